@@ -1,13 +1,14 @@
-# Open: a pair that is deleted or renamed during its creation can leave a record under the old name
+# A pair that was deleted or renamed during its creation left a record under the old name
 
 **Found by** a developer (a model), from a test that failed now and then.
 
 **How it showed.** Two empty nodes read the directory, their pair was renamed, and they then created a record and data under the former name. Ten seconds later they retired.
 
-**Cause.** The first write of a record requires only that the key is absent, which also holds after a deletion or a rename. A pair with data never makes that write.
+**Cause.** The first write of a record required only that the key is absent, which also holds after a deletion or a rename. A pair with data never makes that write.
 
-**Why it is not fixed.** The write would also have to compare the directory's revision. That was not attempted.
+**Fix.** Before that write the node reads the directory, which must assign it to the pair. The write also compares the directory's revision. A deletion or a rename compares
+the record's revision in turn, so whichever comes second sees the other.
 
-**To avoid it,** let `pair create` finish first. Otherwise delete the key `/holdfast/pairs/NAME` before using the name again.
+**Cost.** One more read of etcd in a creation, which is repeated if the directory changes meanwhile.
 
-**Test.** `test_pair_that_is_deleted_during_its_creation_leaves_no_record` is expected to fail.
+**Test.** `test_name_released_during_the_creation_keeps_no_record`.

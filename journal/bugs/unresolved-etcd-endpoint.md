@@ -13,8 +13,8 @@ server together: the takeover took 6.7 s, or never came if that was the only nam
 **Rejected.** Dropping the endpoint would shrink the majority that renews a lease, and a node that starts during an outage of DNS would never use that member.
 Asio's resolver joins its thread at exit, so a silent DNS server would delay every command.
 
-That tester also found by reading that two names of one member could count twice in the majority for a lease. An endpoint that did not resolve at the start now counts as a member, but never as an answer
-(`CountsNoMemberTwiceUnderALateName`).
+That tester also found by reading that two names of one member could count twice in the majority for a lease. An endpoint that did not resolve at the start then counted as a member, but never as an answer,
+which [a later fix](majority-read-misses-members.md) corrects.
 
 **Cost.** None was measured. A name that has resolved keeps its address until the process restarts.
 

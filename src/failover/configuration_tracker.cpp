@@ -63,18 +63,25 @@ std::optional<TimePoint> ConfigurationTracker::read_majority(Duration timeout) {
   TimePoint request_time = context_.loop.get_time();
   const std::vector<StoredValue> values = store_.read_majority(timeout);
   for (const StoredValue& value : values) {
-    if (value.revision != 0) learn_from_peer({parse_configuration(value.value), value.revision});
+    learn_from_peer({parse_configuration(value.value), value.revision});
     request_time = std::min(request_time, value.request_time);
   }
-  const bool is_absent = std::ranges::count(values, 0, &StoredValue::revision) > 0;
-  return values.empty() || is_absent ? std::nullopt : std::optional(request_time);
+  return values.empty() ? std::nullopt : std::optional(request_time);
+}
+
+std::optional<TimePoint> ConfigurationTracker::confirm_empty_store(Duration timeout) {
+  const TimePoint start_time = context_.loop.get_time();
+  const std::optional<StoredValue> answer = store_.read_any_record(timeout);
+  if (!answer || answer->revision != 0) return std::nullopt;
+  return std::min(start_time, answer->request_time);
 }
 
 std::optional<TimePoint> ConfigurationTracker::read_record(Duration timeout) {
   const TimePoint start_time = context_.loop.get_time();
   const std::optional<StoredValue> answer = store_.read_value(timeout);
+  is_record_absent_ = answer && latest_ && answer->revision == 0;
   // A rename moves the record, so its absence does not show that there was no promotion.
-  if (!handle_answer(answer) || (latest_ && answer->revision == 0)) return std::nullopt;
+  if (!handle_answer(answer) || is_record_absent_) return std::nullopt;
   return std::min(start_time, answer->request_time);
 }
 

@@ -31,6 +31,8 @@ class ConfigurationTracker {
   std::optional<TimePoint> read_record(Duration timeout);
   // Likewise, with ConfigurationStore::read_majority().
   std::optional<TimePoint> read_majority(Duration timeout);
+  // Likewise, but returns nothing unless the store has no record of any pair.
+  std::optional<TimePoint> confirm_empty_store(Duration timeout);
   // Returns whether the record can be written, which a node checks before it gives up anything for
   // a change. Suspends, unless that has been shown within `max_age`.
   bool check_availability(Duration max_age);
@@ -59,6 +61,8 @@ class ConfigurationTracker {
   [[nodiscard]] Duration get_last_latency() const { return probe_durations_.back(); }
   // Returns whether the store has ever answered. Only then does an absent record mean anything.
   [[nodiscard]] bool has_answer() const { return answer_time_.has_value(); }
+  // Returns whether the store answered the last read_record() without a record that is known.
+  [[nodiscard]] bool is_record_absent() const { return is_record_absent_; }
   [[nodiscard]] const std::optional<VersionedConfiguration>& get_latest() const { return latest_; }
   // Returns 0 if no record is known.
   [[nodiscard]] Epoch get_epoch() const { return latest_ ? latest_->configuration.epoch : Epoch{}; }
@@ -92,6 +96,7 @@ class ConfigurationTracker {
   std::optional<TimePoint> writable_time_;  // Of the last successful probe or change.
   std::optional<std::string> write_failure_;
   std::array<Duration, 2> probe_durations_{};
+  bool is_record_absent_ = false;
   bool is_polling_ = true;
   Signal polling_started_;
   Task poll_task_;

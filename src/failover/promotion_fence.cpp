@@ -16,6 +16,7 @@ constexpr Duration kPromotionDelay = std::chrono::seconds(3);
 constexpr Duration kMaxPromotionTime = std::chrono::minutes(2);
 // Each request of a check may go to another member of the store.
 constexpr int kRequestsPerCheck = 4;
+constexpr Duration kRequestTimeout = kCheckInterval / kRequestsPerCheck;
 
 static_assert(2 * kCheckInterval < kReplyPeriod && kReplyPeriod < kPromotionDelay);
 
@@ -28,8 +29,8 @@ PromotionFence::PromotionFence(NodeContext& context, const ReplicaResources& res
       tracker_(tracker),
       attempt_deadline_(context.loop.get_time() + kReplyPeriod),
       task_(context.scheduler.start_task([this] { check_periodically(); }, TaskPriority::kHigh)),
-      majority_task_(context.scheduler.start_task([this] { renew_lease_from_majority(); },
-                                                  TaskPriority::kHigh)) {
+      majority_task_(start_renewal_task([this] { return read_majority(); })),
+      empty_store_task_(start_renewal_task([this] { return confirm_empty_store(); })) {
   update_reply_deadline();
 }
 
@@ -95,27 +96,43 @@ void PromotionFence::renew_lease(const PeerMonitor& peers) {
                           context_.reply_deadline < attempt_deadline_;
   if (!std::exchange(is_lease_expired_, is_expired) && is_expired) {
     context_.logger.error(
-        "holding all replies, because neither member reaches etcd or every spare");
+        "holding all replies, because no member reads its record in etcd or reaches every spare");
   }
+}
+
+Task PromotionFence::start_renewal_task(std::function<std::optional<TimePoint>()> read_store) {
+  const auto renew_periodically = [this, read_store = std::move(read_store)] {
+    while (true) {
+      context_.scheduler.sleep_for(kRequestTimeout);
+      // A read that etcd answers leaves more.
+      if (!has_spare() ||
+          get_remaining_lease() >= kReplyPeriod - kCheckInterval - kRequestTimeout ||
+          !tracker_.get_latest() ||
+          !tracker_.get_latest()->configuration.has_member(context_.self.node_name)) {
+        continue;
+      }
+      const std::optional<TimePoint> request_time = read_store();
+      if (!request_time || is_replaced_primary()) continue;
+      own_lease_end_time_ = std::max(own_lease_end_time_, *request_time + kReplyPeriod);
+      update_reply_deadline();
+    }
+  };
+  return context_.scheduler.start_task(renew_periodically, TaskPriority::kHigh);
 }
 
 // The spare's machine may also have the store's leader, and be too slow for both. A promotion is in
 // the log of one member of any majority, which applies it unless it loses its leader just then.
-void PromotionFence::renew_lease_from_majority() {
-  constexpr Duration kInterval = kCheckInterval / kRequestsPerCheck;
-  while (true) {
-    context_.scheduler.sleep_for(kInterval);
-    // A read that etcd answers leaves more.
-    if (!has_spare() || get_remaining_lease() >= kReplyPeriod - kCheckInterval - kInterval ||
-        !tracker_.get_latest() ||
-        !tracker_.get_latest()->configuration.has_member(context_.self.node_name)) {
-      continue;
-    }
-    const std::optional<TimePoint> request_time = tracker_.read_majority(kInterval);
-    if (!request_time || is_replaced_primary()) continue;
-    own_lease_end_time_ = std::max(own_lease_end_time_, *request_time + kReplyPeriod);
-    update_reply_deadline();
-  }
+std::optional<TimePoint> PromotionFence::read_majority() {
+  return tracker_.read_majority(kRequestTimeout);
+}
+
+// A promoted node serves only after it has rewritten its record, so that record exists under some
+// name for kPromotionDelay, which outlasts every earlier lease. The store may lose it afterwards,
+// so an empty store extends a lease but starts none.
+std::optional<TimePoint> PromotionFence::confirm_empty_store() {
+  if (get_remaining_lease() == Duration{}) return std::nullopt;
+  const std::optional<TimePoint> request_time = tracker_.confirm_empty_store(kRequestTimeout);
+  return get_remaining_lease() > Duration{} ? request_time : std::nullopt;
 }
 
 void PromotionFence::update_reply_deadline() {
@@ -130,7 +147,9 @@ void PromotionFence::check_periodically() {
     const TimePoint start_time = context_.loop.get_time();
     std::optional<TimePoint> request_time = read_record();
     // After a pause of the process, the first answer may be that of a request from before it.
-    if (request_time && start_time >= attempt_deadline_) request_time = read_record();
+    if ((request_time || tracker_.is_record_absent()) && start_time >= attempt_deadline_) {
+      request_time = read_record();
+    }
     if (request_time && promotion_deadline_ && *request_time >= *promotion_deadline_)
       promotion_deadline_.reset();
     if (!is_replaced_primary()) {
@@ -141,8 +160,9 @@ void PromotionFence::check_periodically() {
       update_reply_deadline();
     }
     // A lease must not expire after an election has ended, or because an answer was late.
-    const bool is_current = request_time && *request_time >= start_time;
-    const Duration interval = is_current ? kCheckInterval : kCheckInterval / kRequestsPerCheck;
+    const bool is_current =
+        request_time ? *request_time >= start_time : tracker_.is_record_absent();
+    const Duration interval = is_current ? kCheckInterval : kRequestTimeout;
     context_.scheduler.sleep_for(
         std::max(start_time + interval - context_.loop.get_time(), Duration{}));
   }
@@ -151,9 +171,8 @@ void PromotionFence::check_periodically() {
 // Like ConfigurationTracker::read_record(). Takes at most kCheckInterval.
 std::optional<TimePoint> PromotionFence::read_record() {
   for (int count = 0; count < kRequestsPerCheck; ++count) {
-    if (const auto request_time = tracker_.read_record(kCheckInterval / kRequestsPerCheck)) {
-      return request_time;
-    }
+    const std::optional<TimePoint> request_time = tracker_.read_record(kRequestTimeout);
+    if (request_time || tracker_.is_record_absent()) return request_time;
   }
   return std::nullopt;
 }

@@ -628,7 +628,11 @@ ReplicaStatus Replica::Implementation::get_status() const {
   const bool is_disk_stalled = context_.disk.get_wait_time(context_.clock) > options_.disk_timeout;
   if (is_disk_stalled) status.activity += ", but the disk does not answer";
   const bool is_lease_expired = status.role == Role::kPrimary && fence_.is_lease_expired();
-  if (is_lease_expired) status.activity += ", but holds all replies without etcd and a spare";
+  if (is_lease_expired) {
+    status.activity +=
+        ", but holds all replies, because no member reads its record in etcd or reaches every "
+        "spare";
+  }
   status.is_in_sync =
       status.role != Role::kSpare && controller_->is_in_sync() && !is_disk_stalled &&
       !is_lease_expired &&

@@ -251,7 +251,7 @@ void RoleController::execute_transition(const transition::Remain& remain) {
   // This node's copy of the record may lag, and must not make an operator force a promotion.
   if (remain.needs_operator && remain.activity != activity_) {
     const Epoch epoch = tracker_.get_epoch();
-    if (!tracker_.read_record(context_.options.store_timeout)) {
+    if (!tracker_.read_record(context_.options.store_timeout) && !tracker_.is_record_absent()) {
       set_activity("waiting for the configuration store", spdlog::level::warn);
       return sleep_for_tick();
     }

@@ -47,6 +47,22 @@ json make_put_request(const std::string& key, const std::string& value) {
       {"request_put", {{"key", absl::Base64Escape(key)}, {"value", absl::Base64Escape(value)}}}};
 }
 
+json make_swap_transaction(const std::string& key, const StoredValue& expected,
+                           const std::string& value) {
+  const std::string encoded_key = absl::Base64Escape(key);
+  json transaction;
+  transaction["compare"][0] = make_revision_comparison(key, expected.revision);
+  if (!expected.value.empty()) {
+    transaction["compare"][1] = {{"key", encoded_key},
+                                 {"target", "VALUE"},
+                                 {"result", "EQUAL"},
+                                 {"value", absl::Base64Escape(expected.value)}};
+  }
+  transaction["success"][0] = make_put_request(key, value);
+  transaction["failure"][0]["request_range"] = {{"key", encoded_key}};
+  return transaction;
+}
+
 void add_key_move(json& transaction, const KeyMove& move) {
   transaction["compare"].push_back(make_revision_comparison(move.source_key, move.source.revision));
   transaction["success"].emplace_back()["request_delete_range"]["key"] =
@@ -99,11 +115,26 @@ std::optional<StoredValue> EtcdClient::read_revision(const std::string& key, Dur
                    parse_range_response);
 }
 
+std::optional<StoredValue> EtcdClient::read_first_revision(const std::string& prefix,
+                                                           Duration timeout) {
+  std::string range_end = prefix;
+  ++range_end.back();
+  return call_etcd("/v3/kv/range",
+                   {{"key", absl::Base64Escape(prefix)},
+                    {"range_end", absl::Base64Escape(range_end)},
+                    {"limit", 1},
+                    {"keys_only", true}},
+                   timeout, parse_range_response);
+}
+
 std::optional<StoredValue> EtcdClient::compare_and_swap(const std::string& key,
                                                         const StoredValue& expected,
-                                                        const std::string& value,
-                                                        Duration timeout) {
-  return swap_and_move(key, expected, value, std::nullopt, timeout);
+                                                        const std::string& value, Duration timeout,
+                                                        const std::optional<KeyGuard>& guard) {
+  json transaction = make_swap_transaction(key, expected, value);
+  if (guard)
+    transaction["compare"].push_back(make_revision_comparison(guard->key, guard->revision));
+  return run_swap(transaction, value, timeout);
 }
 
 std::optional<StoredValue> EtcdClient::swap_and_move(const std::string& key,
@@ -111,19 +142,13 @@ std::optional<StoredValue> EtcdClient::swap_and_move(const std::string& key,
                                                      const std::string& value,
                                                      const std::optional<KeyMove>& move,
                                                      Duration timeout) {
-  const std::string encoded_key = absl::Base64Escape(key);
-  json transaction;
-  transaction["compare"][0] = make_revision_comparison(key, expected.revision);
-  if (!expected.value.empty()) {
-    transaction["compare"][1] = {{"key", encoded_key},
-                                 {"target", "VALUE"},
-                                 {"result", "EQUAL"},
-                                 {"value", absl::Base64Escape(expected.value)}};
-  }
-  transaction["success"][0] = make_put_request(key, value);
+  json transaction = make_swap_transaction(key, expected, value);
   if (move) add_key_move(transaction, *move);
-  transaction["failure"][0]["request_range"] = {{"key", encoded_key}};
+  return run_swap(transaction, value, timeout);
+}
 
+std::optional<StoredValue> EtcdClient::run_swap(const json& transaction, const std::string& value,
+                                                Duration timeout) {
   return call_etcd("/v3/kv/txn", transaction, timeout, [&](const json& response) {
     if (!response.value("succeeded", false)) {
       return parse_range_response(response.at("responses").at(0).at("response_range"));
@@ -155,6 +180,7 @@ std::optional<StoredValue> EtcdClient::call_etcd(const std::string& path, const 
       check_raft_term(response);
       StoredValue stored = parse_response(response);
       stored.request_time = result.send_time;
+      stored.member_id = response.at("header").value("member_id", "");
       if (failing_paths_.erase(path) > 0 && failing_paths_.empty()) {
         spdlog::info("etcd at {} answers again", endpoints_[endpoint_index_]);
       }

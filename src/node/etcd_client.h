@@ -28,6 +28,12 @@ struct KeyMove {
   std::string target_key;  // The move happens only if it is absent.
 };
 
+// A key that must have `revision` for a write of another key to take effect.
+struct KeyGuard {
+  std::string key;
+  std::int64_t revision = 0;
+};
+
 // Parses etcd's answer to a read of one key. Throws a std::exception if it is malformed.
 StoredValue parse_range_response(const nlohmann::json& response);
 
@@ -43,7 +49,8 @@ class EtcdClient {
   // These have the contracts of ConfigurationStore.
   std::optional<StoredValue> read_value(const std::string& key, Duration timeout);
   std::optional<StoredValue> compare_and_swap(const std::string& key, const StoredValue& expected,
-                                              const std::string& value, Duration timeout);
+                                              const std::string& value, Duration timeout,
+                                              const std::optional<KeyGuard>& guard = std::nullopt);
   // Like compare_and_swap, but makes both the swap and `move`, or neither.
   std::optional<StoredValue> swap_and_move(const std::string& key, const StoredValue& expected,
                                            const std::string& value,
@@ -52,6 +59,8 @@ class EtcdClient {
   std::optional<StoredValue> read_local_value(const std::string& key, Duration timeout);
   // Like read_value, but leaves the value empty.
   std::optional<StoredValue> read_revision(const std::string& key, Duration timeout);
+  // Like read_revision, for the first key that starts with `prefix`, which must end in ASCII.
+  std::optional<StoredValue> read_first_revision(const std::string& prefix, Duration timeout);
 
  private:
   // Throws a std::exception if the response is malformed.
@@ -75,6 +84,9 @@ class EtcdClient {
     std::map<std::string, LateAnswer> late_answers_by_request_body;
   };
 
+  // `transaction` writes `value` under one key, and reads that key if it fails.
+  std::optional<StoredValue> run_swap(const nlohmann::json& transaction, const std::string& value,
+                                      Duration timeout);
   std::optional<StoredValue> call_etcd(const std::string& path, const nlohmann::json& body,
                                        Duration timeout, const ResponseParser& parse_response);
   // `request` is for the current endpoint. If another one answers late, it becomes the current one.

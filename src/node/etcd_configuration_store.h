@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <functional>
 #include <list>
 #include <set>
 #include <string>
@@ -7,7 +9,6 @@
 #include <vector>
 
 #include "failover/configuration_store.h"
-#include "io/host_names.h"
 #include "node/etcd_client.h"
 
 namespace holdfast {
@@ -26,10 +27,7 @@ class EtcdConfigurationStore final : public ConfigurationStore {
     // Fewer addresses may be those of a load balancer, or of a minority.
     const std::set endpoints(options.endpoints.begin(), options.endpoints.end());
     if (endpoints.size() < 3) return;
-    member_count_ = endpoints.size();
     for (const std::string& endpoint : endpoints) {
-      // A name that did not resolve at the start may be that of another endpoint.
-      if (has_host_name(endpoint)) continue;
       member_clients_.emplace_back(loop, scheduler, EtcdOptions{{endpoint}, options.tls_directory});
     }
   }
@@ -38,10 +36,21 @@ class EtcdConfigurationStore final : public ConfigurationStore {
     return client_.read_value(key_, timeout);
   }
   std::vector<StoredValue> read_majority(Duration timeout) override {
+    return read_matching_majority(timeout, [](const StoredValue&) { return true; });
+  }
+  // Like read_majority(), but counts only the members whose value satisfies `is_expected`.
+  std::vector<StoredValue> read_matching_majority(
+      Duration timeout, const std::function<bool(const StoredValue&)>& is_expected) {
     std::vector<StoredValue> values;
     for (EtcdClient& client : member_clients_) {
-      if (auto value = client.read_local_value(key_, timeout)) values.push_back(std::move(*value));
-      if (values.size() > member_count_ / 2) return values;
+      std::optional<StoredValue> value = client.read_local_value(key_, timeout);
+      // Several endpoints may lead to one member.
+      if (!value || value->revision == 0 || !is_expected(*value) ||
+          std::ranges::count(values, value->member_id, &StoredValue::member_id) > 0) {
+        continue;
+      }
+      values.push_back(std::move(*value));
+      if (values.size() > member_clients_.size() / 2) return values;
     }
     return {};
   }
@@ -50,10 +59,11 @@ class EtcdConfigurationStore final : public ConfigurationStore {
     return client_.compare_and_swap(key_, expected, value, timeout);
   }
 
+  EtcdClient& get_client() { return client_; }
+
  private:
   EtcdClient client_;
   std::list<EtcdClient> member_clients_;
-  std::size_t member_count_ = 0;
   std::string key_;
 };
 

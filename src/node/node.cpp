@@ -231,7 +231,8 @@ void Node::start_replica() {
   stored_log_task_ = {};
   stored_log_ = {};
   agent_->set_stored_log({});
-  configuration_store_.emplace(loop_, scheduler_, options_.etcd, options_.replica.pair_name);
+  configuration_store_.emplace(loop_, scheduler_, options_.etcd, options_.replica.pair_name,
+                               options_.replica.node_name);
   replica_.emplace(ReplicaEnvironment{.scheduler = scheduler_,
                                       .network = network_,
                                       .disk = disk_,

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "failover/configuration.h"
+#include "fleet/directory.h"
 #include "node/etcd_configuration_store.h"
+#include "node/fleet_client.h"
 
 namespace holdfast {
 
@@ -13,29 +15,49 @@ namespace holdfast {
 class PairRecordStore final : public ConfigurationStore {
  public:
   PairRecordStore(SystemEventLoop& loop, Scheduler& scheduler, EtcdOptions options,
-                  const std::string& pair_name)
-      : store_(loop, scheduler, std::move(options), make_record_key(pair_name)) {}
+                  const std::string& pair_name, std::string node_name)
+      : loop_(loop),
+        pair_name_(pair_name),
+        node_name_(std::move(node_name)),
+        store_(loop, scheduler, options, make_record_key(pair_name)),
+        search_client_(loop, scheduler, std::move(options)) {}
 
   std::optional<StoredValue> read_value(Duration timeout) override {
     return check_answer(store_.read_value(timeout));
   }
   std::vector<StoredValue> read_majority(Duration timeout) override {
-    std::vector<StoredValue> values = store_.read_majority(timeout);
-    const auto is_of_another_pair = [&](const StoredValue& stored) {
-      return stored.revision != 0 && parse_configuration(stored.value).data_id != data_id_;
-    };
-    if (std::ranges::any_of(values, is_of_another_pair)) values.clear();
-    return values;
+    return store_.read_matching_majority(timeout, [&](const StoredValue& stored) {
+      return parse_configuration(stored.value).data_id == data_id_;
+    });
+  }
+  std::optional<StoredValue> read_any_record(Duration timeout) override {
+    return search_client_.read_first_revision(make_record_key(""), timeout);
   }
   std::optional<StoredValue> compare_and_swap(const StoredValue& expected, const std::string& value,
                                               Duration timeout) override {
-    return check_answer(store_.compare_and_swap(expected, value, timeout));
+    return check_answer(expected.revision == 0 ? create_record(value, timeout)
+                                               : store_.compare_and_swap(expected, value, timeout));
   }
 
   // Returns whether the last answer lacked the record that an earlier one had.
   [[nodiscard]] bool has_lost_record() const { return has_lost_record_; }
 
  private:
+  // The key is also absent after a deletion or a rename, which this node may not have seen yet.
+  std::optional<StoredValue> create_record(const std::string& value, Duration timeout) {
+    const TimePoint deadline = loop_.get_time() + timeout;
+    const std::optional<StoredValue> stored =
+        store_.get_client().read_value(kDirectoryKey, timeout);
+    if (!stored || stored->revision == 0 ||
+        std::ranges::count(parse_directory(stored->value).list_pair_nodes(pair_name_), node_name_,
+                           &DirectoryNode::name) == 0) {
+      return std::nullopt;
+    }
+    return store_.get_client().compare_and_swap(make_record_key(pair_name_), {}, value,
+                                                deadline - loop_.get_time(),
+                                                KeyGuard{kDirectoryKey, stored->revision});
+  }
+
   std::optional<StoredValue> check_answer(std::optional<StoredValue> answer) {
     if (!answer) return answer;
     if (answer->revision == 0) {
@@ -48,7 +70,12 @@ class PairRecordStore final : public ConfigurationStore {
     return has_lost_record_ ? std::nullopt : answer;
   }
 
+  SystemEventLoop& loop_;
+  std::string pair_name_;
+  std::string node_name_;
   EtcdConfigurationStore store_;
+  // The clients of store_ refuse an etcd that has lost its data, if its raft_term has decreased.
+  EtcdClient search_client_;
   std::optional<DataId> data_id_;
   bool has_lost_record_ = false;
 };

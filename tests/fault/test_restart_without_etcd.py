@@ -178,8 +178,8 @@ def test_spare_that_restarts_before_the_write_of_its_promotion_renews_no_lease(n
     check_lease_expires(connection)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the first write does not check the directory")
-def test_pair_that_is_deleted_during_its_creation_leaves_no_record(create_networked_cluster):
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_name_released_during_the_creation_keeps_no_record(create_networked_cluster, is_renamed):
     cluster = create_networked_cluster(spares=0, is_started=False)
     record_key = base64.b64encode(f"/holdfast/pairs/{PAIR_NAME}".encode()).decode()
     directory_key = base64.b64encode(b"/holdfast/directory").decode()
@@ -198,7 +198,8 @@ def test_pair_that_is_deleted_during_its_creation_leaves_no_record(create_networ
         return response.get("kvs")
 
     def has_pair():
-        return json.loads(base64.b64decode(fetch_entries(directory_key)[0]["value"]))["pairs"]
+        directory = json.loads(base64.b64decode(fetch_entries(directory_key)[0]["value"]))
+        return PAIR_NAME in directory["pairs"]
 
     with run_etcd_proxy(cluster, ETCD_MEMBERS[0]) as proxy:
         proxy.handle_request_body = delay_first_record
@@ -209,8 +210,11 @@ def test_pair_that_is_deleted_during_its_creation_leaves_no_record(create_networ
             wait_until(lambda: "pool" in cluster.fetch_node_status(name).get("activity", ""))
         with start_command(cluster, "pair", "create", PAIR_NAME, "--spares=0"):
             wait_until(write_received.is_set)
-        with start_command(cluster, "pair", "delete", PAIR_NAME, "--force"):
+        arguments = ["rename", PAIR_NAME, "sales"] if is_renamed else ["delete", PAIR_NAME]
+        with start_command(cluster, "pair", *arguments, "--force"):
             wait_until(lambda: not has_pair())
         write_released.set()
         time.sleep(OBSERVATION_S)
+        if is_renamed:
+            cluster.wait_until_in_sync()
     assert not fetch_entries(record_key)

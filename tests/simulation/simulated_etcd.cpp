@@ -21,6 +21,10 @@ class SimulatedEtcd::Client final : public ConfigurationStore {
     return run_call(std::nullopt, timeout);
   }
 
+  std::optional<StoredValue> read_any_record(Duration timeout) override {
+    return etcd_.has_other_records ? StoredValue{.revision = 1} : run_call(std::nullopt, timeout);
+  }
+
   std::optional<StoredValue> compare_and_swap(const StoredValue& expected, const std::string& value,
                                               Duration timeout) override {
     return run_call(StoredValue{value, expected.revision}, timeout);
@@ -83,6 +87,7 @@ void SimulatedEtcd::start_call(const std::string& host, const std::shared_ptr<Ca
 
 StoredValue SimulatedEtcd::execute_call(const Call& call, bool is_answered) {
   if (!call.write) {
+    ++read_count_;
     if (faults.lagging_epoch) {
       return *std::ranges::find_if(history_, [&](const StoredValue& stored) {
         return stored.revision != 0 &&

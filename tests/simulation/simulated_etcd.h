@@ -51,7 +51,10 @@ class SimulatedEtcd {
     history_.push_back({format_configuration(configuration), history_.back().revision + 1});
   }
 
+  [[nodiscard]] std::uint64_t get_read_count() const { return read_count_; }
+
   EtcdFaults faults;
+  bool has_other_records = true;  // Under other keys.
 
  private:
   class Client;
@@ -66,6 +69,7 @@ class SimulatedEtcd {
   std::vector<StoredValue> history_{StoredValue{}};
   std::multiset<std::int64_t> pending_revisions_;
   std::uint64_t unanswered_write_count_ = 0;
+  std::uint64_t read_count_ = 0;
 };
 
 }  // namespace holdfast::testing

@@ -1,10 +1,13 @@
 #include "node/etcd_configuration_store.h"
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 
 #include "cli/process.h"
+#include "io/host_names.h"
 #include "io/tcp_acceptor.h"
+#include "node/pair_record_store.h"
 #include "support/reserved_port.h"
 #include "support/system_loop_test.h"
 
@@ -35,20 +38,23 @@ class EtcdConfigurationStoreTest : public SystemLoopTest {
   void SetUp() override { start_etcd(); }
   void TearDown() override { kill_etcd(); }
 
-  void start_etcd() {
-    const std::string client_url = "http://" + client_port.get_address();
-    const std::string peer_url = "http://" + peer_port.get_address();
-    etcd = cli::Process::start_detached(
-        {"etcd", "--data-dir=" + (directory / "data").string(),
+  void start_etcd() { etcd = start_member(client_port.get_address(), peer_port.get_address()); }
+
+  // Starts a cluster with one member.
+  cli::Process start_member(const std::string& client_address, const std::string& peer_address) {
+    const std::string client_url = "http://" + client_address;
+    const std::string peer_url = "http://" + peer_address;
+    cli::Process process = cli::Process::start_detached(
+        {"etcd", "--data-dir=" + (directory / client_address).string(),
          "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
          "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
          "--initial-cluster=default=" + peer_url},
         directory / "log", directory / "pid");
-    EtcdConfigurationStore probe(loop, scheduler, {.endpoints = {client_port.get_address()}},
-                                 "probe");
+    EtcdConfigurationStore probe(loop, scheduler, {.endpoints = {client_address}}, "probe");
     run_task([&] {
       while (!probe.read_value(kTimeout)) scheduler.sleep_for(std::chrono::milliseconds(10));
     });
+    return process;
   }
 
   void kill_etcd() {
@@ -99,7 +105,74 @@ TEST_F(EtcdConfigurationStoreTest, CountsNoMemberTwiceUnderALateName) {
   const decltype(client_port) closed_port;
   EtcdConfigurationStore named_store(
       loop, scheduler, {.endpoints = {address, name, closed_port.get_address()}}, "key");
-  run_task([&] { EXPECT_TRUE(named_store.read_majority(std::chrono::seconds(1)).empty()); });
+  run_task([&] {
+    ASSERT_TRUE(named_store.compare_and_swap({}, "value", kTimeout).has_value());
+    EXPECT_TRUE(named_store.read_majority(kTimeout).empty());
+  });
+}
+
+// Separate clusters stand for members whose local stores differ. They are read in index order.
+class EtcdMajorityTest : public EtcdConfigurationStoreTest {
+ protected:
+  void SetUp() override {
+    for (const ReservedPort& port : client_ports) addresses.push_back(port.get_address());
+    std::ranges::sort(addresses);
+    for (std::size_t index = 0; index < addresses.size(); ++index) {
+      members.push_back(start_member(addresses[index], peer_ports.at(index).get_address()));
+    }
+  }
+  void TearDown() override {
+    for (cli::Process& member : members) {
+      etcd = std::move(member);
+      kill_etcd();
+    }
+  }
+
+  void write_record(std::size_t member_index, DataId data_id) {
+    EtcdConfigurationStore member_store(loop, scheduler, {.endpoints = {addresses[member_index]}},
+                                        make_record_key("sales"));
+    const std::string value = format_configuration({.epoch = Epoch{1}, .data_id = data_id});
+    run_task([&] {
+      EXPECT_TRUE(member_store.compare_and_swap(member_store.read_value(kTimeout).value(), value,
+                                                kTimeout));
+    });
+  }
+
+  std::size_t count_majority(ConfigurationStore& pair_store) {
+    std::size_t member_count = 0;
+    run_task([&] { member_count = pair_store.read_majority(kTimeout).size(); });
+    return member_count;
+  }
+
+  std::array<ReservedPort, 3> client_ports;
+  std::array<ReservedPort, 3> peer_ports;
+  std::vector<std::string> addresses;
+  std::vector<cli::Process> members;
+};
+
+TEST_F(EtcdMajorityTest, CountsOnlyMembersWithThePairsRecord) {
+  PairRecordStore pair_store(loop, scheduler, {.endpoints = {addresses.rbegin(), addresses.rend()}},
+                             "sales", "node1");
+  write_record(2, DataId{1});
+  run_task([&] { EXPECT_TRUE(pair_store.read_value(kTimeout).has_value()); });
+  EXPECT_EQ(count_majority(pair_store), 0);
+  write_record(1, DataId{1});
+  EXPECT_EQ(count_majority(pair_store), 2);
+  write_record(0, DataId{2});
+  EXPECT_EQ(count_majority(pair_store), 2);
+  write_record(1, DataId{2});
+  EXPECT_EQ(count_majority(pair_store), 0);
+}
+
+TEST_F(EtcdMajorityTest, CountsAMemberUnderALateName) {
+  const std::string name = "localhost" + addresses[1].substr(addresses[1].find(':'));
+  EtcdConfigurationStore named_store(loop, scheduler,
+                                     {.endpoints = {addresses[0], name, unused_port.get_address()}},
+                                     make_record_key("sales"));
+  write_record(0, DataId{1});
+  write_record(1, DataId{1});
+  resolve_in_background(name).wait();
+  EXPECT_EQ(count_majority(named_store), 2);
 }
 
 TEST_F(EtcdConfigurationStoreTest, ReturnsNothingWhileEtcdIsPaused) {
