@@ -16,7 +16,7 @@ name that they have counted. The claim of a deleted pair does not count, because
 Nor does a claim from before the holder's record was written: a further tester (a model) showed that a node which had missed its pair's deletion renamed the healthy successor, and ended its sessions
 (`test_node_that_missed_its_deletion_does_not_rename_the_successor`). Ignoring retired nodes did not work, because a snapshot retires the successor's nodes too.
 
-**Limit.** A pair whose nodes have no claim keeps its name if it serves before its successor starts, like [one that was deleted while down](outdated-directory-names.md).
+**Limit.** A pair whose nodes have no claim serves under its name [until its successor starts](deleted-pair-starts-first.md), like [one that was deleted while down](outdated-directory-names.md).
 
 **Cost.** After an upgrade, a pair has no name time until its primary next reads the directory, within 10 s.
 

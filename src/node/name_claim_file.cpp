@@ -98,12 +98,26 @@ void NameClaimFile::set_missing_name_time(bool is_primary) {
     });
     return;
   }
+  if (!claim_) return set_name_time_from_record(pair_name);
   if (!is_primary) return;
-  std::chrono::microseconds time = get_unix_time();
-  if (claim_) time = std::max(time, claim_->name_time + std::chrono::microseconds(1));
+  const auto time = std::max(get_unix_time(), claim_->name_time + std::chrono::microseconds(1));
   fleet_.update_directory([&](FleetDirectory& directory) {
     if (lacks_name_time(directory, pair_name) && has_own_data(pair_name)) {
       set_name_time(directory, pair_name, time);
+    }
+  });
+}
+
+// A node without a claim has only run an earlier release, which may have deleted the pair after a
+// snapshot. The name is certain only until the record's write_time, which a recovery will advance.
+void NameClaimFile::set_name_time_from_record(const std::string& pair_name) {
+  fleet_.update_directory([&](FleetDirectory& directory) {
+    const std::optional<VersionedConfiguration> record = fleet_.fetch_record(pair_name);
+    if (lacks_name_time(directory, pair_name) && record &&
+        record->configuration.data_id == data_id_) {
+      // write_time is rounded down.
+      directory.pairs.at(pair_name).name_time =
+          record->configuration.write_time.time_since_epoch() + std::chrono::seconds(1);
     }
   });
 }

@@ -38,6 +38,7 @@ class NameClaimFile {
   void restore_own_name_time();
   bool has_later_record(const std::string& pair_name);
   void set_missing_name_time(bool is_primary);
+  void set_name_time_from_record(const std::string& pair_name);
   void set_missing_holder_time();
 
   FleetClient& fleet_;

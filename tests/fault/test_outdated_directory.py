@@ -353,3 +353,35 @@ def test_node_that_missed_its_deletion_does_not_rename_the_successor(create_clus
     for node in new_nodes:
         node.send_signal(signal.SIGCONT)
     assert pair_names == ["pair1"]
+
+
+def test_successor_renames_a_deleted_pair_that_starts_first_after_an_earlier_release(
+    create_cluster,
+):
+    cluster = create_cluster(spares=0, pool_nodes=2, buffer_pool="16MB")
+    old_nodes = cluster.fetch_pair().nodes
+    kill_nodes(cluster, old_nodes)
+    write_directory_in_first_format(cluster)
+    take_etcd_snapshot(cluster)
+    time.sleep(1)  # A record's write_time is in whole seconds.
+    run_command(cluster, "pair", "delete", "pair1", "--force")
+    run_command(cluster, "pair", "create", "pair1", "--nodes", "pool-node1", "pool-node2")
+    new_nodes = cluster.fetch_pair().nodes
+    wait_for_stored_name(new_nodes, "pair1")
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+    # Earlier releases store no claim.
+    for node in old_nodes:
+        (Path(node.data_directory) / "name").unlink(missing_ok=True)
+    for node in new_nodes:
+        shutil.move(node.data_directory, f"{node.data_directory}.snapshot")
+    cluster.start_processes()
+    assert cluster.fetch_pair().name == "pair1"
+
+    pool_nodes = [Node(**fields) for fields in cluster.fetch_status()["pool"]]
+    for node in pool_nodes:
+        node.send_signal(signal.SIGKILL)
+    wait_until(lambda: not any(fields["pid"] for fields in cluster.fetch_status()["pool"]))
+    restore_snapshots(cluster)
+    with run_nodes(cluster, new_nodes):
+        wait_until(lambda: "pair1_outdated1" in read_etcd_value(cluster, DIRECTORY_KEY))
