@@ -24,4 +24,4 @@ gateways that lost 15% of its packets, and then both members, stalled for over 6
 
 **Tests.** `SwitchoverTest.EachOfSeveralCutsFromBothMembersCausesAPromptHandover`,
 `SwitchoverTest.OneOfTwoGatewaysWithPacketLossGetsAPromptHandoverAfterEachLongCut` and `test_one_of_two_gateways_that_is_lossy_and_loses_both_members_stalls_briefly`.
-`test_lossy_gateway_that_is_cut_off_again_after_a_short_cut_stalls_briefly` is expected to fail.
+`test_lossy_gateway_that_is_cut_off_again_after_a_short_cut_stalls_briefly` and `test_one_of_two_lossy_gateways_that_is_cut_off_stalls_briefly` are expected to fail.

@@ -161,3 +161,19 @@ def test_lossy_gateway_that_is_cut_off_again_after_a_short_cut_stalls_briefly(ne
         durations += measure_inserts(connection, duration_s=0.1)
     cluster.network.set_dropped_links([])
     assert max(durations) <= STALL_BOUND_S
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the other lossy gateway is heard")
+def test_one_of_two_lossy_gateways_that_is_cut_off_stalls_briefly(networked_cluster):
+    cluster = networked_cluster
+    connection = cluster.open_connection(GATEWAYS[0])
+    connection.execute("CREATE TABLE notes (body text)")
+    lossy_links = [link for name in GATEWAYS for link in cluster.list_isolating_links(name)]
+    conditions = list_loss_conditions(cluster, lossy_links, percent=10)
+    cluster.network.set_dropped_links([], conditions)
+    time.sleep(5)
+    links = list_two_way_links([GATEWAYS[0]], [cluster.find_node("primary").name])
+    cluster.network.set_dropped_links(links, conditions)
+    duration_s = max(measure_inserts(connection, duration_s=0.1))
+    cluster.network.set_dropped_links([])
+    assert duration_s <= STALL_BOUND_S
