@@ -1,0 +1,16 @@
+# Adding an etcd member after a double failure stopped the promoted pair
+
+**Found by** an independent tester of the operator's tools (a model), who followed the manual word for word.
+
+**How it showed.** After `ETCD_FORCE_NEW_CLUSTER`, "Lost etcd member" made the majority two of two. The new member exited with `member count is unequal`,
+so etcd had no majority, and the pair, whose spare was lost too, stopped replying. No step of the manual repaired that.
+
+**Cause.** The procedure was written for a cluster of three. It kept the three names in `ETCD_INITIAL_CLUSTER`, ran `etcdctl` on a machine that
+may be lost, and added a voting member before it ran.
+
+**Fix.** All commands run on the new member's machine, take `ETCD_INITIAL_CLUSTER` from `member add`, and add a learner, which is promoted when it has caught up.
+Correcting only the list would still have left etcd without a majority until the member started.
+
+**Cost.** None; the program is unchanged.
+
+**Test.** `tests/fault/test_etcd_member_replacement.py` runs the commands of the manual itself, beside a workload.
