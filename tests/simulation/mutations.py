@@ -368,7 +368,7 @@ MUTATIONS = {
         ("engine/session_mirror.cpp", "- content.elapsed_time", "+ std::chrono::hours(1)")
     ],
     "a commit's outcome outlives its session": [
-        ("engine/ended_sessions.cpp", "reply.payload = std::move(outcome->reply);", "")
+        ("engine/ended_sessions.cpp", "reply.payload = std::move(outcome->reply);", "{}")
     ],
     "threads 1: batches arrive in order": [
         (

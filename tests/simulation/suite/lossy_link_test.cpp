@@ -177,6 +177,18 @@ TEST_P(LossyLinkTest, ClientThatDropsLargeRepliesChangesNoRole) {
   EXPECT_EQ(get_configuration().epoch, epoch);
 }
 
+// The mirror stream omits a cursor's rows, so only the client's connection has a large message.
+TEST_P(LossyLinkTest, PrimaryThatDropsOnlyALargeReplyIsReplaced) {
+  client->run_query("INSERT INTO sales SELECT generate_series(3, 300); COMMIT");
+  client->run_query("BEGIN; DECLARE all_sales CURSOR FOR SELECT id FROM sales");
+  client->run_query("FETCH all_sales");
+  run_monitored(seconds(1));
+  network.set_link_faults(primary->get_name(), {.max_message_size = 1500});
+  const TimePoint start_time = cluster.world.clock.get_time();
+  EXPECT_EQ(client->run_query("FETCH 200 FROM all_sales").command_tag, "FETCH 200");
+  EXPECT_LE(cluster.world.clock.get_time() - start_time, seconds(3));
+}
+
 TEST_P(LossyLinkTest, PrimaryWithLossyClientsEvictsACutOffStandbyInAPairWithoutASpare) {
   remove_spare();
   cause_packet_loss(*primary);

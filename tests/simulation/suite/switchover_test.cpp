@@ -214,6 +214,23 @@ TEST_F(SwitchoverTest, ClientWithPacketLossThatLosesThePrimaryKeepsItsSession) {
   expect_commit_within(seconds(9));
 }
 
+// The standby never hears the client for as long as a handover needs, except across its silences.
+TEST_F(SwitchoverTest, LossyClientWithRecurringSilencesThatLosesThePrimaryGetsAHandover) {
+  cluster.world.network.set_link_faults("app", {.loss_probability = 0.02});
+  const BlockingClient other_client(cluster, "other");
+  cluster.world.clock.run_for(seconds(20));
+  ASSERT_EQ(cluster.pair.find_node(Role::kPrimary), primary);
+  for (int count = 0; count < 3; ++count) {
+    for (const SimulatedNode* node : {primary, standby, spare}) cut_link("app", node->get_name());
+    cluster.world.clock.run_for(milliseconds(400));
+    cluster.world.network.heal_all();
+    cut_link("app", primary->get_name());
+    cluster.world.clock.run_for(seconds(1));
+  }
+  EXPECT_NE(cluster.pair.find_node(Role::kPrimary), primary);
+  expect_commit_within(seconds(2));
+}
+
 TEST_F(SwitchoverTest, ClientWithPacketLossThatLosesThePrimaryGetsAPromptHandover) {
   std::list<BlockingClient> other_threads;
   for (int count = 0; count < 3; ++count) other_threads.emplace_back(cluster, "app");
