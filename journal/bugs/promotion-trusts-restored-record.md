@@ -26,6 +26,8 @@ can also evict or take over on the outdated record, if every witness of the late
 **That case stays open.** Compare two histories, as the standby sees them. In one, the primary's machine and all of etcd lose power, and etcd returns; the standby must take over.
 In the other, the standby is cut off and evicted, the others commit and are lost, and etcd returns from a copy of its disks from the time of the cut. The standby receives the same messages
 in both, so every rule that refuses the second refuses the first too, and a power failure would end all sessions and need an operator.
+Only `--force-new-cluster` leaves a trace, a shorter member list. A check of that list was not built: it would miss a copy of the disks, and a write that is already being repeated,
+and would stop failovers after an orderly removal of members.
 `test_member_that_keeps_running_does_not_continue_from_an_outdated_record` is expected to fail.
 
 **An earlier record in a running etcd** passed for current at first, and the report said that no commit is lost. The command now also reads the key's earlier versions, back to the first with
