@@ -14,9 +14,6 @@ table's definition now adds a full slice to such a cast, which starts at 1. A vi
 
 **Cost.** A new tag in the stored form and a new terminator in keys, only for such arrays. An earlier release's index on a column of a vector type is rebuilt once.
 
-**Still open.** PostgreSQL sorts `[0:1]={7,8}` just before `{7,8}`; here it is just after. The key of a one-based array ends with the lowest byte, so
-PostgreSQL's order would change every existing array key. A new encoding for zero-based arrays alone cannot work either. The key of `[0:0]={"\\x02"}` as a `bytea[]`
-would have to precede that of `{"\\x02"}` and follow those of `\x01` with any number of `\xff` bytes, and only prefixes of the first key do both. So a fix needs a rewrite of every
-index and table with an array in its key, which was not attempted.
+The order of such arrays was [corrected later](zero-based-array-sorts-last.md).
 
 **Tests.** `tests/sql/scripts/array_bounds.sql` and `test_copy_keeps_the_lower_bound_of_an_array`.

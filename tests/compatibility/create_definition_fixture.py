@@ -4,6 +4,7 @@ Usage, with PYTHONPATH=python:tests/support: create_definition_fixture.py DIRECT
 
 definitions/ is from 4c65a43 with `definitions`, definitions/4c65a43 with `literals patterns`,
 definitions/ambiguous with `ambiguous`, and definitions/c5539ba from that release with `literals`.
+A directory definitions/NAME/RELEASE is from that release with NAME.
 """
 
 import sys

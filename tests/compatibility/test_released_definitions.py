@@ -262,3 +262,28 @@ def test_ambiguous_input_keeps_its_meaning(restore_backup, name):
     connection = restore_backup("ambiguous").open_connection()
     assert get_outcome(connection, f"SELECT * FROM {name}").startswith("SELECT")
     check_stored_results(connection, name)
+
+
+@pytest.mark.parametrize("release", ["4c65a43", "c5539ba"])
+def test_array_keys_accept_zero_based_arrays(restore_backup, release):
+    connection = restore_backup(f"array_keys/{release}").open_connection()
+    check_outcomes(
+        connection,
+        {
+            "INSERT INTO routes VALUES ('{7,8}', NULL)": "23505",
+            "INSERT INTO routes VALUES ('{9}', '{7,8}')": "23505",
+            "INSERT INTO routes VALUES ('[0:1]={7,8}', '[0:1]={7,8}')": "INSERT 0 1",
+        },
+    )
+    arrays = ["{}", "{7}", "{7,7,NULL}", "[0:1]={7,8}", "{7,8}", "{7,8,0}"]
+
+    def select_arrays(column, condition):
+        query = f"SELECT concat({column}) FROM routes WHERE {column} {condition} ORDER BY {column}"
+        return [text for (text,) in connection.execute(query)]
+
+    for column in ("stops", "labels"):
+        for index, bound in enumerate(arrays):
+            assert select_arrays(column, f"< '{bound}'") == arrays[:index]
+            assert select_arrays(column, f"= '{bound}'") == [bound]
+            assert select_arrays(column, f">= '{bound}'") == arrays[index:]
+    assert query_value(connection, "SELECT holdfast_check_table('routes')") == len(arrays)

@@ -34,9 +34,6 @@ SCRIPTS_BY_CAUSE = {
         "ALTER TABLE fares ALTER low TYPE bigint",
         "INSERT INTO fares VALUES (1) ON CONFLICT (id) WHERE low BETWEEN NULL AND high DO NOTHING",
     ],
-    "a zero-based array sorts after the one-based array of its elements": [
-        "SELECT '7 8'::int2vector::int2[] < '{7,8}'::int2[]",
-    ],
 }
 
 

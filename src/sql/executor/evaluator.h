@@ -86,8 +86,9 @@ class Evaluator {
   }
   // Appends the storage encoding of each value.
   void append_stored_values(std::string& output, const ExpressionList& expressions);
-  // Like append_key_value(), but may suspend.
+  // Like append_key_value() with KeyOrder::is_sort_key, but may suspend.
   void append_key(std::string& output, TypeId type, const Value& value, KeyOrder order = {}) const {
+    order.is_sort_key = true;
     if (value.get_heap_size() >= kMinSizeForInterruptCheck) [[unlikely]]
       return append_large_key_value(output, type, value, order, runtime_.get_context());
     append_key_value(output, type, value, order);

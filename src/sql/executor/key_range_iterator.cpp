@@ -127,7 +127,16 @@ bool KeyRangeIterator::apply_bounds(const std::vector<KeyBound>& bounds, bool is
     const Value& value = evaluate_key_value(bound.value, temporary);
     if (value.is_null()) return false;
     std::string suffix;
-    append_key_value(suffix, bounded_column_->type, value, bounded_column_->order);
+    if (is_stored_key_order_exact(bounded_column_->type)) {
+      append_key_value(suffix, bounded_column_->type, value, bounded_column_->order);
+    } else {
+      // The range includes both arrays with these elements, and the filter compares them.
+      const std::span<const Value> elements = value.get_elements();
+      append_key_value(
+          suffix, bounded_column_->type,
+          Value::from_array({elements.begin(), elements.end()}, /*is_zero_based=*/!is_lower),
+          bounded_column_->order);
+    }
     std::size_t position = equality_columns_.size();
     for (const ExpressionPtr& expression : bound.later_values) {
       const Value& later_value = evaluate_key_value(expression, temporary);

@@ -68,6 +68,7 @@ struct KeyEquality {
 };
 
 // In value order, not byte order: a lower bound of a descending column ends the key range.
+// Without is_stored_key_order_exact(), it is inclusive, and the scan's filter has the condition.
 struct KeyBound {
   ExpressionPtr value;  // NULL matches nothing.
   bool is_inclusive = false;

@@ -13,6 +13,7 @@
 #include "sql/planner/key_conditions.h"
 #include "sql/planner/path_builder.h"
 #include "sql/planner/prefilters.h"
+#include "sql/types/key_encoding.h"
 
 namespace holdfast::sql {
 namespace {
@@ -28,6 +29,10 @@ struct KeyColumn {
   ExpressionPtr expression;
   const IndexKey* definition = nullptr;
   bool is_fixed = false;  // It has one value throughout the scan.
+
+  [[nodiscard]] bool has_exact_order() const {
+    return is_stored_key_order_exact(definition->type_id);
+  }
 };
 
 // What a scan uses of a condition such as `(a, b) IN ((1, 2), (3, 4))`.
@@ -196,13 +201,18 @@ class ScanBuilder {
   void add_bounds(const KeyColumn& column, std::span<const KeyColumn> later_columns,
                   const std::vector<KeyCondition>& conditions) {
     using enum ComparisonKind;
-    for (const KeyCondition& condition : conditions) {
+    for (KeyCondition condition : conditions) {
       const ComparisonKind kind = condition.comparison.kind;
       if (kind == kEqual) continue;
       KeyBound bound{condition.comparison.value, kind == kGreaterOrEqual || kind == kLessOrEqual};
+      if (!column.has_exact_order()) {
+        bound.is_inclusive = true;
+        condition.is_exact = false;
+      }
       for (const KeyComparison& field : condition.later_comparisons) {
         const std::size_t index = bound.later_values.size();
-        if (index == later_columns.size() ||
+        if (index == later_columns.size() || !column.has_exact_order() ||
+            !later_columns[index].has_exact_order() ||
             !is_key_match(later_columns[index], field.operand, field.operand_type) ||
             later_columns[index].definition->is_descending != column.definition->is_descending) {
           break;
@@ -272,6 +282,7 @@ class ScanBuilder {
       const bool is_reversed = key.is_descending != match->definition->is_descending;
       const bool has_nulls_first = match->definition->is_nulls_first != is_reversed;
       if (match_position > position || is_backward.value_or(is_reversed) != is_reversed ||
+          !match->has_exact_order() ||
           (key.is_nulls_first != has_nulls_first && can_be_null(*match))) {
         return false;
       }

@@ -32,8 +32,7 @@ int compare_arrays(TypeId element_type, const Value& left_array, const Value& ri
     if (order != 0) return order;
   }
   if (left.size() != right.size()) return compare_numbers(left.size(), right.size());
-  // PostgreSQL has the opposite order, but no key can sort just before that of a one-based array.
-  return compare_numbers(left_array.is_zero_based(), right_array.is_zero_based());
+  return compare_numbers(right_array.is_zero_based(), left_array.is_zero_based());
 }
 
 // As in PostgreSQL, a mismatch is an error only if all earlier fields are equal.

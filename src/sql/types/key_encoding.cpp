@@ -134,7 +134,8 @@ void append_jsonb_key(std::string& output, std::string_view json) {
                   "could not identify a comparison function for type " + name);
 }
 
-void append_ascending_value(std::string& output, TypeId type, const Value& value) {
+void append_ascending_value(std::string& output, TypeId type, const Value& value,
+                            bool is_sort_key) {
   const TypeInfo& info = get_type_info(type);
   if (info.family == TypeFamily::kNumeric) return append_numeric_key(output, value);
   append_byte(output, kValueTag);
@@ -156,15 +157,18 @@ void append_ascending_value(std::string& output, TypeId type, const Value& value
       return append_jsonb_key(output, value.get_string());
     case TypeFamily::kArray:
       for (const Value& element : value.get_elements()) {
-        append_key_value(output, info.element_type, element);
+        append_key_value(output, info.element_type, element, {.is_sort_key = is_sort_key});
       }
-      return append_byte(output, value.is_zero_based() ? kZeroBasedTerminator : kTerminator);
+      // A sort key swaps the two terminators.
+      return append_byte(output,
+                         value.is_zero_based() != is_sort_key ? kZeroBasedTerminator : kTerminator);
     case TypeFamily::kRecord:
       for (std::size_t index = 0; index < value.get_elements().size(); ++index) {
         const TypeId field_type = value.get_field_types()[index];
         if (!is_comparable_type(field_type)) throw_incomparable_field(field_type, index);
         append_integer(output, static_cast<std::int64_t>(field_type));
-        append_key_value(output, field_type, value.get_elements()[index]);
+        append_key_value(output, field_type, value.get_elements()[index],
+                         {.is_sort_key = is_sort_key});
       }
       return append_byte(output, kTerminator);
     case TypeFamily::kInteger:
@@ -325,7 +329,7 @@ void key_detail::append_general_value(std::string& output, TypeId type, const Va
   if (value.get_kind() == Value::Kind::kInteger) {
     append_integer(output, value.get_integer());
   } else {
-    append_ascending_value(output, type, value);
+    append_ascending_value(output, type, value, order.is_sort_key);
   }
   if (order.is_descending) invert_suffix(output, offset);
 }
@@ -353,5 +357,7 @@ bool is_key_decoding_exact(TypeId type) {
   if (info.family == TypeFamily::kArray) return is_key_decoding_exact(info.element_type);
   return info.family == TypeFamily::kInteger || info.family == TypeFamily::kString;
 }
+
+bool is_stored_key_order_exact(TypeId type) { return !is_array_type(type) || is_vector_type(type); }
 
 }  // namespace holdfast::sql

@@ -11,11 +11,16 @@
 // values encode equally. No encoding is a prefix of another, so columns concatenate. The first byte
 // is kKeyNullFirst or kKeyNullLast for NULL, and strictly between them otherwise. Types of one
 // TypeFamily, such as int2, int4 and int8, encode identically.
+//
+// Stored keys have one exception: a zero-based array directly follows the one-based array of its
+// elements, instead of preceding it, because the released encoding leaves no key in that position.
 namespace holdfast::sql {
 
 struct KeyOrder {
   bool is_descending = false;
   bool is_nulls_first = false;  // The position in byte order, whatever is_descending says.
+  // Removes the exception for zero-based arrays. Such a key must not be stored or decoded.
+  bool is_sort_key = false;
 
   friend bool operator==(const KeyOrder&, const KeyOrder&) = default;
 };
@@ -91,5 +96,8 @@ std::optional<Value> try_read_key_value(std::string_view& input, TypeId type, Ke
 // loses the scale of a numeric, the padding of char(n), the sign of a float's zero and the units of
 // an interval.
 bool is_key_decoding_exact(TypeId type);
+
+// Returns whether the stored keys of `type` have the order of compare_values without exception.
+bool is_stored_key_order_exact(TypeId type);
 
 }  // namespace holdfast::sql

@@ -22,3 +22,24 @@ SELECT '[0:2]={1,2}'::int[]
 SELECT '[0:-1]={}'::int[]
 SELECT '[0:1]{1,2}'::int[]
 SELECT '[a]={1}'::int[]
+-- A zero-based array precedes the one-based array of its elements, with and without an index.
+SELECT '7 8'::int2vector::int2[] < '{7,8}'::int2[], '[0:1]={7,8}' > '{7,7,NULL}'::int[], '[0:1]={7,8}' > '{7}'::int[], greatest('[0:0]={1}', '{1}'::int[])
+CREATE TABLE routes (stops int[], id int, labels bytea[], PRIMARY KEY (stops, id))
+INSERT INTO routes SELECT stops::int[], id, stops::bytea[] FROM unnest(ARRAY['{}', '{7}', '[0:0]={7}', '{7,7,NULL}', '{7,8}', '[0:1]={7,8}', '{7,8,0}', '[0:2]={7,8,0}']) stops, generate_series(1, 2) id
+CREATE INDEX ON routes (labels DESC)
+CREATE INDEX ON routes (id, stops)
+SELECT stops, id FROM routes ORDER BY stops, id
+SELECT stops, id FROM routes ORDER BY stops DESC, id DESC LIMIT 5 FOR UPDATE
+SELECT labels FROM routes ORDER BY labels DESC
+SELECT stops FROM routes WHERE id = 1 ORDER BY stops
+SELECT id FROM routes WHERE stops = '[0:1]={7,8}' ORDER BY stops, id DESC
+SELECT stops, count(*), rank() OVER (ORDER BY stops) FROM routes GROUP BY stops ORDER BY stops
+SELECT DISTINCT ON (stops) stops, id FROM routes ORDER BY stops, id
+SELECT string_agg(stops::text, ' ' ORDER BY ROW(stops, id)), string_agg(stops::text, ' ' ORDER BY ARRAY[ROW(stops)] DESC) FROM routes
+SELECT max(stops), min(labels) FROM routes WHERE cardinality(stops) = 2
+SELECT bound, (SELECT count(*) FROM routes WHERE stops < bound), (SELECT count(*) FROM routes WHERE stops <= bound), (SELECT count(*) FROM routes WHERE stops > bound), (SELECT count(*) FROM routes WHERE stops >= bound) FROM (SELECT DISTINCT stops FROM routes) bounds (bound) ORDER BY 1
+SELECT bound, (SELECT count(*) FROM routes WHERE labels < bound), (SELECT count(*) FROM routes WHERE labels <= bound), (SELECT count(*) FROM routes WHERE labels > bound), (SELECT count(*) FROM routes WHERE labels >= bound) FROM (SELECT DISTINCT labels FROM routes) bounds (bound) ORDER BY 1
+SELECT stops, id, (SELECT count(*) FROM routes WHERE (stops, id) > (bound.stops, bound.id)), (SELECT count(*) FROM routes WHERE (id, stops) <= (bound.id, bound.stops)), (SELECT count(*) FROM routes WHERE (id, stops) > (bound.id, bound.stops)) FROM routes bound ORDER BY 1, 2
+SELECT stops, id FROM routes WHERE stops IN ('{7,8}', '[0:1]={7,8}') ORDER BY 1, 2
+DELETE FROM routes WHERE stops BETWEEN '[0:1]={7,8}' AND '{7,8}'
+SELECT stops, id FROM routes ORDER BY 1, 2
