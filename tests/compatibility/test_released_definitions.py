@@ -287,3 +287,24 @@ def test_array_keys_accept_zero_based_arrays(restore_backup, release):
             assert select_arrays(column, f"= '{bound}'") == [bound]
             assert select_arrays(column, f">= '{bound}'") == arrays[index:]
     assert query_value(connection, "SELECT holdfast_check_table('routes')") == len(arrays)
+
+
+@pytest.mark.parametrize("release", ["4c65a43", "c5539ba"])
+def test_index_on_a_skipped_hour_is_rebuilt(restore_backup, release):
+    connection = restore_backup(f"zone_keys/{release}").open_connection()
+    lookup = "SELECT FROM departures WHERE local_time AT TIME ZONE {} = '2011-03-26 22:30+00'"
+    lookups = {lookup.format(zone): "SELECT 1" for zone in ("'MSK'", "zone")}
+    check_outcomes(connection, lookups)
+    check_outcomes(
+        connection,
+        {
+            "INSERT INTO departures VALUES ('2011-03-27 01:30', 'MSK')": "23505",
+            "INSERT INTO departures VALUES ('2011-03-27 03:30', 'MSK')": "INSERT 0 1",
+            **lookups,
+            "SELECT FROM arrivals": "SELECT 2",
+            "DELETE FROM arrivals WHERE false": "23505",
+            "DROP INDEX arrivals_timezone_idx": "DROP INDEX",
+            "DELETE FROM arrivals": "DELETE 2",
+        },
+    )
+    assert query_value(connection, "SELECT holdfast_check_table('departures')") == 2

@@ -10,9 +10,6 @@ SCRIPTS_BY_CAUSE = {
     "a date is cast to timestamp for a comparison, also beyond the range of that type": [
         "SELECT date '2202020-10-05' > timestamp '2020-10-05'",
     ],
-    "AT TIME ZONE reads the hour that MSK skipped with the earlier offset": [
-        "SELECT timestamp '2011-03-27 02:30' AT TIME ZONE 'MSK'",
-    ],
     "a cursor resolves a computed name with the search path of its DECLARE": [
         "CREATE TABLE names AS SELECT 'names' AS name FROM generate_series(1, 2)",
         "BEGIN; DECLARE c CURSOR FOR SELECT to_regclass(name) IS NULL FROM names; FETCH c",

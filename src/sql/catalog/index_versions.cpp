@@ -45,19 +45,6 @@ int get_literal_revision(const ast::Literal& literal) {
   return has_part("msk") ? 1 : 0;
 }
 
-int get_node_revision(const ast::Expression& expression) {
-  if (find_cross_type_nullif(expression) != nullptr) return 2;
-  return std::visit(
-      Overloaded{
-          [](const ast::FunctionCall& node) { return get_name_revision(node.name); },
-          [](const ast::OperatorCall& node) { return get_name_revision(node.name); },
-          [](const ast::ArrayComparison& node) { return get_name_revision(node.operator_name); },
-          [](const ast::Subscript& node) { return node.is_next_dimension ? 2 : 1; },
-          [](const ast::Literal& node) { return get_literal_revision(node); },
-          [](const auto&) { return 0; }},
-      expression.node);
-}
-
 // Returns the argument that names the time zone of a call, without its casts, or null.
 const ast::Expression* find_zone_argument(const ast::Expression& expression) {
   const auto* call = std::get_if<ast::FunctionCall>(&expression.node);
@@ -69,6 +56,23 @@ const ast::Expression* find_zone_argument(const ast::Expression& expression) {
   while (argument != nullptr && std::holds_alternative<ast::Cast>(argument->node))
     argument = std::get<ast::Cast>(argument->node).operand.get();
   return argument;
+}
+
+int get_node_revision(const ast::Expression& expression) {
+  if (find_cross_type_nullif(expression) != nullptr) return 2;
+  if (const ast::Expression* zone = find_zone_argument(expression)) {
+    const auto* name = std::get_if<ast::Literal>(&zone->node);
+    if (name == nullptr || has_changing_offset(name->text)) return 3;
+  }
+  return std::visit(
+      Overloaded{
+          [](const ast::FunctionCall& node) { return get_name_revision(node.name); },
+          [](const ast::OperatorCall& node) { return get_name_revision(node.name); },
+          [](const ast::ArrayComparison& node) { return get_name_revision(node.operator_name); },
+          [](const ast::Subscript& node) { return node.is_next_dimension ? 2 : 1; },
+          [](const ast::Literal& node) { return get_literal_revision(node); },
+          [](const auto&) { return 0; }},
+      expression.node);
 }
 
 std::string format_zone_versions(std::string_view text) {

@@ -155,8 +155,9 @@ Value truncate_timestamp(Arguments arguments, const CallContext& context) {
   const TimeUnit unit = get_time_unit(arguments[0].get_string(), kMillennium);
   const int64_t timestamp = arguments[1].get_integer();
   if (!is_finite_timestamp(timestamp)) return arguments[1];
+  // Here MSK stands for Europe/Moscow at all times, also while that zone had summer time.
   const absl::TimeZone zone =
-      arguments.size() > 2 ? get_time_zone_or_abbreviation(arguments[2].get_string(), timestamp)
+      arguments.size() > 2 ? get_time_zone_or_abbreviation(arguments[2].get_string(), INT64_MAX)
                            : get_zone_of_type(context.result_type, context);
   const auto [day, time] = split_timestamp(convert_utc_to_local(timestamp, zone));
   if (unit <= kHour) return Value::from_integer(timestamp - time % get_unit_microseconds(unit));
@@ -185,9 +186,11 @@ Interval get_age(int64_t end, int64_t start, const CallContext& context) {
 }
 
 int64_t shift_time_zone(const Value& zone_value, int64_t timestamp, const CallContext& context) {
+  const auto get_named_zone =
+      context.argument_types[1] == kTimestamp ? get_zone_of_local_time : get_zone_of_utc_time;
   const absl::TimeZone zone =
       context.argument_types[0] == kText
-          ? get_time_zone_or_abbreviation(zone_value.get_string(), timestamp)
+          ? get_named_zone(zone_value.get_string(), timestamp)
           : make_fixed_time_zone(static_cast<int64_t>(get_interval_span(zone_value.get_interval()) /
                                                       kMicrosecondsPerSecond));
   return convert_datetime(timestamp, context.argument_types[1], context.result_type, zone);
@@ -214,8 +217,7 @@ int64_t make_time(int64_t hour, int64_t minute, double second) {
 
 // Unlike in AT TIME ZONE, a positive number is east of UTC.
 absl::TimeZone get_constructor_zone(std::string_view name, int64_t local_timestamp) {
-  if (name.find_first_of("+-0123456789") != 0)
-    return get_time_zone_or_abbreviation(name, local_timestamp);
+  if (name.find_first_of("+-0123456789") != 0) return get_zone_of_local_time(name, local_timestamp);
   if (const auto seconds_east = parse_iso_zone_offset(name))
     return make_fixed_time_zone(*seconds_east);
   throw_formatted_error(sqlstate::kInvalidParameterValue,

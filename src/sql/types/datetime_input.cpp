@@ -52,17 +52,17 @@ class DateTimeParser {
     if (type_ == TypeId::kDate) return check_date_range(convert_civil_day_to_date(get_day()));
     const std::int64_t local = join_timestamp({get_day(), time_.value_or(0)});
     if (type_ == TypeId::kTimestamp) return check_timestamp_range(local);
-    // In the hour that Moscow skipped on 2011-03-27, MSK already had its new offset.
-    constexpr std::int64_t kSkippedHour = (4018 + 85) * 24 + 2;
-    if (rules_ == InputRules::kCurrent && hour_ == 2 &&
-        local / kMicrosecondsPerHour == kSkippedHour &&
-        ascii::equals_ignoring_case(zone_name_, "msk"))
-      zone_name_ = "UTC-4";
+    // The written second decides the offset, also if its fraction rounds up to the next one.
+    const std::int64_t carry =
+        rules_ == InputRules::kCurrent && fraction_ == kMicrosecondsPerSecond ? 1 : 0;
     if (!zone_name_.empty()) {
-      zone_ = get_time_zone_or_abbreviation(zone_name_,
-                                            rules_ == InputRules::kFirstRelease ? 0 : local);
+      zone_ = rules_ == InputRules::kCurrent
+                  ? get_zone_of_local_time(zone_name_, local - carry)
+                  : get_time_zone_or_abbreviation(zone_name_,
+                                                  rules_ == InputRules::kFirstRelease ? 0 : local);
     }
-    if (!offset_seconds_) return convert_local_to_utc(local, zone_);
+    if (!offset_seconds_)
+      return check_timestamp_range(convert_local_to_utc(local - carry, zone_) + carry);
     return check_timestamp_range(
         subtract_checked(local, *offset_seconds_ * kMicrosecondsPerSecond, type_));
   }
@@ -179,7 +179,8 @@ class DateTimeParser {
     if (ascii::consume_character(input_, '.')) {
       const auto fraction =
           ascii::parse_number<double>("0." + std::string(ascii::consume_digits(input_)));
-      *time_ += std::llrint(fraction.value_or(0) * kMicrosecondsPerSecond);
+      fraction_ = std::llrint(fraction.value_or(0) * kMicrosecondsPerSecond);
+      *time_ += fraction_;
     }
     if (minute > 59 || second > 60 || *time_ > kMicrosecondsPerDay) throw_field_overflow();
   }
@@ -300,7 +301,8 @@ class DateTimeParser {
   std::optional<int> month_;  // From a month name.
   std::optional<absl::CivilDay> relative_day_;
   std::optional<std::int64_t> time_;
-  std::int64_t hour_ = 0;  // As written.
+  std::int64_t hour_ = 0;      // As written.
+  std::int64_t fraction_ = 0;  // The microseconds that the fraction of the second adds to `time_`.
   std::optional<std::int64_t> offset_seconds_;
   std::string_view zone_name_;
   bool is_year_first_ = false;

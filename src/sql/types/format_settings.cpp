@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
@@ -15,13 +16,25 @@ namespace {
 
 constexpr std::int64_t kSecondsPerDay = 86400;
 
-bool has_word(std::string_view words, std::string_view expected_word) {
-  while (!words.empty()) {
-    const std::string_view word = ascii::consume_while(words, ascii::is_letter);
-    if (ascii::equals_ignoring_case(word, expected_word)) return true;
-    ascii::skip_spaces(words);
-  }
-  return false;
+struct Abbreviation {
+  int minutes_east = 0;
+  std::string_view zone_name;  // Empty if `minutes_east` applies.
+};
+
+const Abbreviation* find_abbreviation(std::string_view name) {
+  static const auto kAbbreviations = [] {
+    std::map<std::string_view, Abbreviation> abbreviations;
+    const auto add_names = [&](std::string_view names, Abbreviation abbreviation) {
+      for (; !names.empty(); ascii::skip_spaces(names))
+        abbreviations.emplace(ascii::consume_while(names, ascii::is_letter), abbreviation);
+    };
+    for (const auto& [minutes_east, names] : kOffsetAbbreviations) add_names(names, {minutes_east});
+    for (const auto& [zone_name, names] : kZoneAbbreviations) add_names(names, {0, zone_name});
+    return abbreviations;
+  }();
+  if (!std::ranges::all_of(name, ascii::is_letter)) return nullptr;
+  const auto entry = kAbbreviations.find(ascii::convert_to_lower(name));
+  return entry == kAbbreviations.end() ? nullptr : &entry->second;
 }
 
 std::optional<NamedTimeZone> find_posix_zone(std::string_view name) {
@@ -91,11 +104,10 @@ std::optional<absl::TimeZone> find_time_zone_or_abbreviation(std::string_view na
   // Since the end of 2010, MSK has changed its offset, and is Moscow's only abbreviation.
   constexpr std::int64_t kStartOf2011 = 4018 * kMicrosecondsPerDay;
   if (timestamp >= kStartOf2011 && ascii::equals_ignoring_case(name, "msk")) name = "Europe/Moscow";
-  for (const auto& [minutes_east, names] : kOffsetAbbreviations) {
-    if (has_word(names, name)) return make_fixed_time_zone(minutes_east * 60);
-  }
-  for (const auto& [zone_name, names] : kZoneAbbreviations) {
-    if (has_word(names, name)) name = zone_name;
+  if (const Abbreviation* abbreviation = find_abbreviation(name)) {
+    if (abbreviation->zone_name.empty())
+      return make_fixed_time_zone(abbreviation->minutes_east * 60);
+    name = abbreviation->zone_name;
   }
   const auto zone = find_zone_by_name(name);
   return zone ? std::optional(zone->time_zone) : std::nullopt;
@@ -129,6 +141,30 @@ absl::TimeZone get_time_zone_or_abbreviation(std::string_view name, std::int64_t
   if (const auto zone = find_time_zone_or_abbreviation(name, timestamp)) return *zone;
   throw_formatted_error(sqlstate::kInvalidParameterValue, "time zone {} not recognized",
                         quote_input(name));
+}
+
+bool has_changing_offset(std::string_view abbreviation) {
+  const Abbreviation* entry = find_abbreviation(abbreviation);
+  return entry != nullptr &&
+         (!entry->zone_name.empty() || ascii::equals_ignoring_case(abbreviation, "msk"));
+}
+
+absl::TimeZone get_zone_of_utc_time(std::string_view name, std::int64_t timestamp) {
+  const absl::TimeZone zone = get_time_zone_or_abbreviation(name, timestamp);
+  const Abbreviation* abbreviation = find_abbreviation(name);
+  if (abbreviation == nullptr || abbreviation->zone_name.empty() || !is_finite_timestamp(timestamp))
+    return zone;
+  const std::int64_t local = convert_utc_to_local(timestamp, zone);
+  return make_fixed_time_zone((local - convert_local_to_utc(local, zone)) / kMicrosecondsPerSecond);
+}
+
+absl::TimeZone get_zone_of_local_time(std::string_view name, std::int64_t local_timestamp) {
+  const absl::TimeZone zone = get_time_zone_or_abbreviation(name, local_timestamp);
+  // MSK is the only abbreviation with several offsets that the time zone data still contains.
+  if (!ascii::equals_ignoring_case(name, "msk") || !is_finite_timestamp(local_timestamp))
+    return zone;
+  return make_fixed_time_zone(
+      get_zone_info(convert_local_to_utc(local_timestamp, zone), zone).offset);
 }
 
 }  // namespace holdfast::sql

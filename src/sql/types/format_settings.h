@@ -47,6 +47,13 @@ std::optional<absl::TimeZone> find_time_zone_or_abbreviation(std::string_view na
                                                              std::int64_t timestamp);
 // Like find_time_zone_or_abbreviation, but throws 22023.
 absl::TimeZone get_time_zone_or_abbreviation(std::string_view name, std::int64_t timestamp);
+// Like get_time_zone_or_abbreviation, for the conversion of `local_timestamp` to UTC. In an hour
+// that Moscow skipped, MSK already has its new offset.
+absl::TimeZone get_zone_of_local_time(std::string_view name, std::int64_t local_timestamp);
+// The same for the opposite conversion. In both passes of a repeated hour, an abbreviation of
+// kZoneAbbreviations has the later offset, as in PostgreSQL.
+absl::TimeZone get_zone_of_utc_time(std::string_view name, std::int64_t timestamp);
+bool has_changing_offset(std::string_view abbreviation);
 // Returns the zones that the words of `text` name, if their rules come from this machine's files.
 std::vector<absl::TimeZone> list_installed_zones(std::string_view text);
 // Throws 22023 for an offset of a day or more.
