@@ -11,7 +11,6 @@
 
 A tester of limits and privileges (a model) found the last one, and that `pg_get_serial_sequence` answered without USAGE on the schema. It now checks that.
 
-**Still open.** The grammar of libpg_query refuses `(… LIMIT 2) OFFSET 1`. A date beyond the range of `timestamp` gives 22008 when it is compared with one.
-Both are expected failures in `tests/sql/test_known_differences.py`.
+Two more were fixed later: [a distant date in a comparison](distant-date-comparison-refused.md), and `(… LIMIT 2) OFFSET 1`.
 
 **Tests.** `tests/sql/scripts/client_calls.sql` and `test_name_of_a_serial_sequence_needs_usage_on_the_schema`.

@@ -7,9 +7,6 @@ SCRIPTS_BY_CAUSE = {
     "libpg_query refuses LIMIT and OFFSET on two sides of a parenthesis": [
         "(SELECT generate_series(1, 9) ORDER BY 1 LIMIT 2) OFFSET 1",
     ],
-    "a date is cast to timestamp for a comparison, also beyond the range of that type": [
-        "SELECT date '2202020-10-05' > timestamp '2020-10-05'",
-    ],
     "a cursor resolves a computed name with the search path of its DECLARE": [
         "CREATE TABLE names AS SELECT 'names' AS name FROM generate_series(1, 2)",
         "BEGIN; DECLARE c CURSOR FOR SELECT to_regclass(name) IS NULL FROM names; FETCH c",
