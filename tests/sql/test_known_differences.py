@@ -4,9 +4,6 @@ import pytest
 from sql_oracle.comparison import EXACT_ORDER
 
 SCRIPTS_BY_CAUSE = {
-    "libpg_query refuses LIMIT and OFFSET on two sides of a parenthesis": [
-        "(SELECT generate_series(1, 9) ORDER BY 1 LIMIT 2) OFFSET 1",
-    ],
     "a cursor resolves a computed name with the search path of its DECLARE": [
         "CREATE TABLE names AS SELECT 'names' AS name FROM generate_series(1, 2)",
         "BEGIN; DECLARE c CURSOR FOR SELECT to_regclass(name) IS NULL FROM names; FETCH c",

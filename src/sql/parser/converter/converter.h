@@ -4,6 +4,7 @@
 #include <span>
 
 #include "sql/parser/converter/raw_tree.h"
+#include "sql/parser/converter/wrapped_script.h"
 #include "sql/parser/parser.h"
 
 namespace holdfast::sql::converter {
@@ -19,9 +20,10 @@ SetCommand convert_assignment(const VariableSetStmt& statement);
 class Converter {
  public:
   // `text` is the statement, which starts at `text_offset` in the parsed script. Without an offset,
-  // every location becomes kNoLocation.
-  Converter(std::string_view text, std::optional<int> text_offset)
-      : text_(text), text_offset_(text_offset) {}
+  // every location becomes kNoLocation. The raw tree has the wrappers of `wrapped_script`.
+  Converter(std::string_view text, std::optional<int> text_offset,
+            const WrappedScript& wrapped_script)
+      : text_(text), text_offset_(text_offset), wrapped_script_(wrapped_script) {}
 
   ast::Statement convert_statement(const Node& node);
 
@@ -126,6 +128,7 @@ class Converter {
 
   std::string_view text_;
   std::optional<int> text_offset_;
+  const WrappedScript& wrapped_script_;
   int depth_ = 0;
   int parameter_count_ = 0;
   bool has_write_or_lock_ = false;

@@ -14,6 +14,7 @@ namespace holdfast::sql {
 namespace {
 
 using converter::Converter;
+using converter::WrappedScript;
 
 // libpg_query reports positions in characters.
 int convert_character_position(std::string_view text, int character_position) {
@@ -67,31 +68,60 @@ class MemoryContextScope {
   MemoryContext context_;
 };
 
+// Requires a MemoryContextScope.
+const List* parse_raw_statements(const std::string& script) {
+  const PgQueryInternalParsetreeAndError result = pg_query_raw_parse(script.c_str());
+  std::free(result.stderr_buffer);
+  const std::unique_ptr<PgQueryError, decltype(&pg_query_free_error)> error(result.error,
+                                                                            &pg_query_free_error);
+  if (error) throw_parse_error(*error, script);
+  return result.tree;
+}
+
+std::vector<ParsedStatement> convert_raw_statements(const List* tree, std::string_view script,
+                                                    const WrappedScript& wrapped_script,
+                                                    bool has_locations) {
+  std::vector<ParsedStatement> statements;
+  for (const RawStmt* raw : converter::get_elements<RawStmt>(tree)) {
+    const int start_offset = wrapped_script.get_original_offset(raw->stmt_location);
+    const int end_offset = wrapped_script.get_original_offset(raw->stmt_location + raw->stmt_len);
+    const std::size_t size = raw->stmt_len == 0
+                                 ? std::string_view::npos
+                                 : static_cast<std::size_t>(end_offset - start_offset);
+    constexpr std::string_view kWhiteSpace = " \t\n\r\f";
+    std::string_view text = script.substr(static_cast<std::size_t>(start_offset), size);
+    text.remove_prefix(text.find_first_not_of(kWhiteSpace));
+    text = text.substr(0, text.find_last_not_of(kWhiteSpace) + 1);
+    const auto offset = static_cast<std::size_t>(text.data() - script.data());
+    Converter converter(text, has_locations ? std::optional<int>(offset) : std::nullopt,
+                        wrapped_script);
+    statements.push_back({converter.convert_statement(*raw->stmt), offset, text.size()});
+  }
+  return statements;
+}
+
 std::vector<ParsedStatement> parse_and_convert(std::string_view script, bool has_locations) {
   if (script.find('\0') != std::string_view::npos) {
     throw_sql_error(sqlstate::kCharacterNotInRepertoire,
                     "invalid byte sequence for encoding \"UTF8\": 0x00");
   }
-  const MemoryContextScope scope;
-  const PgQueryInternalParsetreeAndError result = pg_query_raw_parse(std::string(script).c_str());
-  std::free(result.stderr_buffer);
-  const std::unique_ptr<PgQueryError, decltype(&pg_query_free_error)> error(result.error,
-                                                                            &pg_query_free_error);
-  if (error) throw_parse_error(*error, script);
-
-  std::vector<ParsedStatement> statements;
-  for (const RawStmt* raw : converter::get_elements<RawStmt>(result.tree)) {
-    const std::size_t size =
-        raw->stmt_len == 0 ? std::string_view::npos : static_cast<std::size_t>(raw->stmt_len);
-    constexpr std::string_view kWhiteSpace = " \t\n\r\f";
-    std::string_view text = script.substr(static_cast<std::size_t>(raw->stmt_location), size);
-    text.remove_prefix(text.find_first_not_of(kWhiteSpace));
-    text = text.substr(0, text.find_last_not_of(kWhiteSpace) + 1);
-    const auto offset = static_cast<std::size_t>(text.data() - script.data());
-    Converter converter(text, has_locations ? std::optional<int>(offset) : std::nullopt);
-    statements.push_back({converter.convert_statement(*raw->stmt), offset, text.size()});
+  try {
+    const MemoryContextScope scope;
+    return convert_raw_statements(parse_raw_statements(std::string(script)), script, {},
+                                  has_locations);
+  } catch (const SqlException& exception) {
+    if (exception.get_error().message != WrappedScript::kErrorMessage) throw;
   }
-  return statements;
+  const WrappedScript wrapped_script(script);
+  try {
+    const MemoryContextScope scope;
+    return convert_raw_statements(parse_raw_statements(wrapped_script.get_text()), script,
+                                  wrapped_script, has_locations);
+  } catch (SqlException& exception) {
+    int& position = exception.get_error().position;
+    position = wrapped_script.get_original_offset(position - 1) + 1;
+    throw;
+  }
 }
 
 }  // namespace

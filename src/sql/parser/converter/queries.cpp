@@ -42,7 +42,7 @@ ast::QueryPtr Converter::convert_query(const Node& node) {
   has_write_or_lock_ |= node.type != T_SelectStmt;
   switch (node.type) {
     case T_SelectStmt:
-      convert_select(cast_node<SelectStmt>(&node), *query);
+      convert_select(wrapped_script_.unwrap_select(cast_node<SelectStmt>(&node)), *query);
       break;
     case T_InsertStmt: {
       const auto& statement = cast_node<InsertStmt>(&node);

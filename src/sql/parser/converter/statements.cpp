@@ -31,7 +31,8 @@ Converter::DepthGuard::DepthGuard(Converter& converter) : depth_(converter.depth
 }
 
 ast::Location Converter::convert_location(int raw_location) const {
-  return raw_location < 0 || !text_offset_ ? ast::kNoLocation : raw_location - *text_offset_;
+  if (raw_location < 0 || !text_offset_) return ast::kNoLocation;
+  return wrapped_script_.get_original_offset(raw_location) - *text_offset_;
 }
 
 void Converter::throw_error_at(int raw_location, SqlState sqlstate, std::string message) {
