@@ -19,12 +19,6 @@ SCRIPTS_BY_CAUSE = {
         "UPDATE seats SET is_taken = true WHERE id = 2; FETCH 2 c",
         "ROLLBACK",
     ],
-    "after a type change, a predicate with a NULL bound differs from its conflict target": [
-        "CREATE TABLE fares (id int, low int, high int)",
-        "CREATE UNIQUE INDEX ON fares (id) WHERE low BETWEEN NULL AND high",
-        "ALTER TABLE fares ALTER low TYPE bigint",
-        "INSERT INTO fares VALUES (1) ON CONFLICT (id) WHERE low BETWEEN NULL AND high DO NOTHING",
-    ],
 }
 
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "sql/binder/condition_normalization.h"
 #include "sql/binder/expression_analysis.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/types/comparison.h"
@@ -202,6 +203,12 @@ bool is_implied(const ExpressionPtr& condition, const ExpressionPtr& predicate, 
   return compare_atoms();
 }
 
+bool prove_implication(const ExpressionPtr& condition, const ExpressionPtr& predicate) {
+  std::int64_t remaining_step_count = kMaxProofStepCount;
+  return are_expressions_equal(condition, predicate) ||
+         is_implied(condition, predicate, 0, remaining_step_count);
+}
+
 }  // namespace
 
 bool is_predicate_implied(const ExpressionPtr& predicate, const ExpressionList& conditions) {
@@ -212,10 +219,14 @@ bool is_predicate_implied(const ExpressionPtr& predicate, const ExpressionList& 
     require_constant_literals(*condition);
     relevant_conditions.push_back(condition);
   }
-  const ExpressionPtr condition = make_and(relevant_conditions);
-  std::int64_t remaining_step_count = kMaxProofStepCount;
-  return are_expressions_equal(condition, predicate) ||
-         is_implied(condition, predicate, 0, remaining_step_count);
+  return prove_implication(make_and(relevant_conditions), predicate);
+}
+
+bool is_arbiter_predicate_implied(const ExpressionPtr& predicate,
+                                  const ExpressionList& conditions) {
+  return is_predicate_implied(predicate, conditions) ||
+         prove_implication(normalize_condition(make_and(conditions)),
+                           normalize_condition(predicate));
 }
 
 }  // namespace holdfast::sql

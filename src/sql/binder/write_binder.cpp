@@ -364,9 +364,9 @@ class InsertBinder {
     for (std::size_t position = 0; position < indexes.size(); ++position) {
       const BoundIndex& index = indexes[position];
       const bool is_match =
-          keys.empty() ||
-          (is_subset(keys, index.keys) && is_subset(index.keys, keys) &&
-           (index.predicate == nullptr || is_predicate_implied(index.predicate, conditions)));
+          keys.empty() || (is_subset(keys, index.keys) && is_subset(index.keys, keys) &&
+                           (index.predicate == nullptr ||
+                            is_arbiter_predicate_implied(index.predicate, conditions)));
       if (index.definition->is_unique && is_match) arbiters.push_back(position);
     }
     return arbiters;

@@ -34,3 +34,21 @@ CREATE TABLE departures (id int, day timestamp)
 CREATE UNIQUE INDEX ON departures (id) WHERE day > '2020-01-01'
 ALTER TABLE departures ALTER day TYPE date
 INSERT INTO departures VALUES (1) ON CONFLICT (id) WHERE day > '2020-01-01' DO NOTHING
+-- The type of a NULL operand does not matter, nor does that of a constant under NOT.
+CREATE TABLE fares (first int, second int, third int, fourth int, fifth int, low int, high int)
+CREATE UNIQUE INDEX ON fares (first) WHERE low BETWEEN NULL AND high
+CREATE UNIQUE INDEX ON fares (second) WHERE low NOT BETWEEN NULL AND high
+CREATE UNIQUE INDEX ON fares (third) WHERE low NOT BETWEEN high AND '3'
+CREATE UNIQUE INDEX ON fares (fourth) WHERE NOT low IN (1, 2)
+CREATE UNIQUE INDEX ON fares (fifth) WHERE CASE low WHEN NULL THEN true ELSE high > 0 END OR low = NULL
+ALTER TABLE fares ALTER low TYPE bigint
+INSERT INTO fares VALUES (1) ON CONFLICT (first) WHERE low BETWEEN NULL AND high DO NOTHING
+INSERT INTO fares VALUES (1) ON CONFLICT (first) WHERE low <= high DO NOTHING
+INSERT INTO fares VALUES (1) ON CONFLICT (second) WHERE low NOT BETWEEN NULL AND high DO NOTHING
+INSERT INTO fares VALUES (1) ON CONFLICT (second) WHERE low > high DO NOTHING
+INSERT INTO fares VALUES (1) ON CONFLICT (second) WHERE low >= high DO NOTHING
+INSERT INTO fares VALUES (1) ON CONFLICT (third) WHERE low NOT BETWEEN high AND '3' DO NOTHING
+INSERT INTO fares VALUES (1) ON CONFLICT (third) WHERE low NOT BETWEEN high AND '2' DO NOTHING
+INSERT INTO fares VALUES (1) ON CONFLICT (fourth) WHERE NOT low IN (1, 2) DO NOTHING
+INSERT INTO fares VALUES (1) ON CONFLICT (fourth) WHERE NOT low IN (1, 3) DO NOTHING
+INSERT INTO fares VALUES (1) ON CONFLICT (fifth) WHERE CASE low WHEN NULL THEN true ELSE high > 0 END OR low = NULL DO NOTHING
