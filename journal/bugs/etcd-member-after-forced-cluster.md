@@ -11,6 +11,9 @@ may be lost, and added a voting member before it ran.
 **Fix.** All commands run on the new member's machine, take `ETCD_INITIAL_CLUSTER` from `member add`, and add a learner, which is promoted when it has caught up.
 Correcting only the list would still have left etcd without a majority until the member started.
 
+**Failed attempt.** The first version deleted both `ETCD_INITIAL_CLUSTER` settings before `member add` supplied new ones. A tester of the fix (a model) showed that if that command failed, the member started as an empty
+cluster of its own, and that the shorter list later kept it out of "Lost etcd data". The state is now `existing` before any start, and the complete list returns at the end.
+
 **Cost.** None; the program is unchanged.
 
 **Test.** `tests/fault/test_etcd_member_replacement.py` runs the commands of the manual itself, beside a workload.

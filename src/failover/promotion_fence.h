@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 #include "failover/configuration_tracker.h"
 #include "failover/peer_monitor.h"
 #include "failover/replica_resources.h"
@@ -39,10 +37,7 @@ class PromotionFence {
   void check_periodically();
   std::optional<TimePoint> read_record();
   void renew_lease(const PeerMonitor& peers);
-  // Calls `read_store` while little of the lease is left. It returns when a renewal starts.
-  Task start_renewal_task(std::function<std::optional<TimePoint>()> read_store);
-  std::optional<TimePoint> read_majority();
-  std::optional<TimePoint> confirm_empty_store();
+  void renew_lease_from_majority();
   void update_reply_deadline();
   [[nodiscard]] bool has_spare() const { return context_.options.peers.size() > 1; }
   [[nodiscard]] bool is_replaced_primary() const;
@@ -59,7 +54,6 @@ class PromotionFence {
   std::optional<TimePoint> promotion_deadline_;
   Task task_;
   Task majority_task_;
-  Task empty_store_task_;
 };
 
 }  // namespace holdfast

@@ -25,14 +25,26 @@ def substitute_names(cluster, text):
     )
 
 
-def run_procedure(cluster):
+def read_settings(cluster):
+    return dict(
+        re.findall(r'^(\w+)="?(.*?)"?$', (cluster.directory / "etcd.env").read_text(), re.M)
+    )
+
+
+def prepare_procedure(cluster):
+    """Writes the member's settings, and returns the commands as a script."""
     manual = (REPOSITORY_ROOT / "docs/operations.md").read_text()
     section = manual.split("### Lost etcd member\n")[1].split("\n### ")[0]
     commands = substitute_names(cluster, "".join(re.findall(r"```sh\n(.*?)```", section, re.S)))
     settings_path = cluster.directory / "etcd.env"
     example = (REPOSITORY_ROOT / "packaging/examples/etcd.env").read_text()
     settings_path.write_text(substitute_names(cluster, example))
-    script = 'systemctl() { echo "systemctl $1"; }\n' + commands
+    return 'systemctl() { echo "systemctl $1"; }\n' + commands
+
+
+def run_procedure(cluster):
+    script = prepare_procedure(cluster)
+    initial_members = read_settings(cluster)["ETCD_INITIAL_CLUSTER"]
     with cluster.network.enter_host(LOST_MEMBER):
         shell = subprocess.Popen(
             ["timeout", "60", "bash", "-e", "-o", "pipefail", "-c", script],
@@ -42,7 +54,7 @@ def run_procedure(cluster):
         )
     with shell:
         assert "systemctl start\n" in shell.stdout
-        settings = dict(re.findall(r'^(\w+)="?(.*?)"?$', settings_path.read_text(), re.M))
+        settings = read_settings(cluster)
         time.sleep(START_DELAY_S)
         cluster.start_process(
             LOST_MEMBER,
@@ -51,6 +63,17 @@ def run_procedure(cluster):
         )
         shell.communicate()
     assert shell.returncode == 0
+    assert read_settings(cluster)["ETCD_INITIAL_CLUSTER"] == initial_members
+
+
+def test_member_forms_no_cluster_if_it_could_not_be_added(networked_cluster):
+    cluster = networked_cluster
+    cluster.kill_processes(*ETCD_MEMBERS)
+    script = prepare_procedure(cluster).split("systemctl start")[0]
+    with cluster.network.enter_host(LOST_MEMBER):
+        shell = subprocess.run(["bash", "-c", script], cwd=cluster.directory, timeout=60)
+    assert shell.returncode != 0
+    assert read_settings(cluster).get("ETCD_INITIAL_CLUSTER_STATE") == "existing"
 
 
 @pytest.mark.parametrize("is_cluster_forced", [False, True])
