@@ -115,6 +115,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [ALTER COLUMN TYPE dropped the implicit casts of columns in a CHECK or an index](bugs/altered-type-drops-operand-casts.md)
 - [After ALTER COLUMN TYPE, IN, BETWEEN and CASE compared in other types than in PostgreSQL](bugs/altered-type-keeps-shorthands.md)
 - [An array from an int2vector started at 1 once it was stored or combined](bugs/array-lower-bound.md)
+- [Open: a backlog on a member's link delays commits and large requests beyond 3 s](bugs/backlog-on-a-members-link.md)
 - [A slow backup filled the disk of its source](bugs/backup-fills-its-source.md)
 - [A backup from a deposed primary lacked acknowledged commits](bugs/backup-from-deposed-primary.md)
 - [A parameter in BETWEEN failed with 42P08 if the bounds had different types](bugs/between-parameter-type.md)
@@ -143,8 +144,10 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A cycle of views could not be dropped, and blocked DDL on other tables](bugs/cycle-of-views.md)
 - [One damaged page on the only member stopped all commits, although the page was still cached](bugs/damaged-page-on-only-member.md)
 - [A node that needed a data copy exited at every restart if its disk was over half full](bugs/data-copy-space.md)
+- [After a change of the option `user`, default privileges failed, applied to nobody, or reached the wrong role](bugs/default-privileges-after-rename.md)
 - [A default or a view could name a sequence that was being dropped or renamed](bugs/definition-names-dropped-relation.md)
 - [`pair delete` without `--force` ended open transactions while the primary was paused](bugs/delete-assumes-no-sessions.md)
+- [After a restore of an earlier release's snapshot, a deleted pair that started first kept its name for good](bugs/deleted-pair-starts-first.md)
 - [Any role change excused a difference between the simulator's digests](bugs/digest-difference-excused-by-epoch.md)
 - [Rollbacks to a savepoint kept undo that `total_memory_limit` did not count](bugs/discarded-undo-not-charged.md)
 - [A serializable ON CONFLICT DO NOTHING deadlocked with a one-row statement](bugs/do-nothing-locks-row-and-entry.md)
@@ -155,7 +158,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [ON CONFLICT DO NOTHING waited for a transaction that only locked the row](bugs/duplicate-waits-for-row-locker.md)
 - [A cancel that overtook its request was lost in a takeover](bugs/early-cancel-lost-in-takeover.md)
 - [Conditions and arguments ran on rows that should not have reached them](bugs/early-evaluation.md)
+- [Open: after etcd has lost its data, a failure or restart of the spare stops the pair](bugs/empty-etcd-stops-pair.md)
 - [Expressions were merged or kept apart by their shape alone](bugs/equal-expressions.md)
+- [Adding an etcd member after a double failure stopped the promoted pair](bugs/etcd-member-after-forced-cluster.md)
 - [After a failed FETCH, the cursor continued behind rows that the client had discarded](bugs/failed-fetch-skips-rows.md)
 - [An operand that always fails showed whether a view hides a matching row](bugs/failing-operand-reveals-hidden-row.md)
 - [A gateway's credentials could stop a pair with one false notice](bugs/false-witness-stops-pair.md)
@@ -173,6 +178,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Two gateways that had each lost another member tied, and the sessions of one ended](bugs/gateways-tie.md)
 - [An unrelated UPDATE changed a generated column](bugs/generated-column-recomputed.md)
 - [The SQL generator never produced the statements behind many wrong answers](bugs/generator-missed-statement-kinds.md)
+- [The privilege functions refused WITH GRANT OPTION](bugs/grant-option-in-privilege-functions.md)
 - [Errors still revealed the rows that a view hides](bugs/hidden-row-errors.md)
 - [The READ COMMITTED recheck skipped subqueries, outer joins and sorted outputs](bugs/incomplete-recheck.md)
 - [A primary with other time zone data corrupted an index on a local date](bugs/index-on-other-time-zone-rules.md)
@@ -199,6 +205,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One gateway host with packet loss caused a handover every few seconds](bugs/lossy-gateway-handovers.md)
 - [A member with packet loss kept its role, or became the only member](bugs/lossy-member-wins.md)
 - [After slow answers of etcd, one lost request kept a healthy member from acting for seconds](bugs/lost-etcd-check.md)
+- [The majority read for a lease ignored a member with a late name, and failed on a lagging one](bugs/majority-read-misses-members.md)
 - [`11:59:59.9999999 PM` was stored as noon](bugs/meridiem-after-rounding.md)
 - [`10:00 PM-05:30` had another value than in PostgreSQL](bugs/meridiem-before-offset.md)
 - [Most of PostgreSQL's zone abbreviations were invalid input](bugs/missing-zone-abbreviations.md)
@@ -231,9 +238,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a ROLLBACK on a low disk, DROP and TRUNCATE returned no space](bugs/purge-waits-before-a-drop.md)
 - [Quadratic planner steps did not yield, and the primary aborted](bugs/quadratic-planning.md)
 - [The independent check accepted any delay before a waiter entered its queue](bugs/queue-entry-not-checked.md)
-- [Open: a pair that is deleted or renamed during its creation can leave a record under the old name](bugs/record-of-released-name.md)
+- [A pair that was deleted or renamed during its creation left a record under the old name](bugs/record-of-released-name.md)
 - [A recursive CTE accepted another type modifier in its recursive term](bugs/recursive-cte-type-modifier.md)
-- [A regclass() literal in a default or a CHECK did not follow a rename](bugs/regclass-array-follows-rename.md)
+- [A regclass[] literal in a default or a CHECK did not follow a rename](bugs/regclass-array-follows-rename.md)
 - [An optional group inside a loop captured wrongly, or aborted the primary](bugs/regex-optional-iterations-in-loop.md)
 - [A regular expression of 442 bytes aborted the primary](bugs/regex-repeats-empty-groups.md)
 - [A reinstated or promoted node shared a machine with another node of its pair](bugs/reinstatement-ignores-placement.md)
@@ -263,6 +270,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A default that rounded past the last timestamp made its table unreadable](bugs/rounded-default-blocks-table.md)
 - [A row's identity was only its primary key](bugs/row-identity.md)
 - [A stored value whose text exceeded 64 MiB could not be read or dumped](bugs/row-text-over-value-limit.md)
+- [Two failover rules could be removed without a failing test](bugs/rules-without-a-failing-test.md)
 - [Adjacent comments or operators kept the parser busy for hours](bugs/scanner-is-quadratic.md)
 - [A gateway's second cut, or a lossy gateway's cut beside a healthy one, stalled for over 6 s](bugs/second-gateway-cut.md)
 - [A second ALTER COLUMN TYPE kept the cast that the first one wrote](bugs/second-type-change-keeps-cast.md)
@@ -312,6 +320,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Two fault tests were changed for races that nobody had reproduced](bugs/unreplayed-test-races.md)
 - [One name in `etcd_endpoints` that did not resolve stopped every start and every command](bugs/unresolved-etcd-endpoint.md)
 - [Two nodes with failed disks took turns in a pair, and kept a healthy node of the pool out](bugs/unusable-nodes-take-turns.md)
+- [An unused WITH query needed privileges](bugs/unused-with-query-needs-privileges.md)
 - [ON CONFLICT looped for ever, dropped a row, or lost the row that it met](bugs/upsert-conflicts.md)
 - [SUBSTRING FOR a parameter and three catalog queries were refused](bugs/valid-calls-refused.md)
 - [VALIDATE CONSTRAINT accepted a foreign key that a moving row violated](bugs/validation-misses-moved-row.md)

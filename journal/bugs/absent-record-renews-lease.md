@@ -13,4 +13,4 @@
 **Test.** `PromotionFenceTest.AbsentRecordRenewsNoLease`.
 
 A further tester (a model) measured the cost: with etcd's data lost, a restart of the spare stopped the replies after 2.5 s, and ended all sessions after 30 s, in 4 of 4 runs.
-[A later fix](empty-etcd-stops-pair.md) removes most of that cost.
+The fix stays, because lost commits are worse. [An attempt to remove that cost](empty-etcd-stops-pair.md) failed.

@@ -28,8 +28,6 @@ class ConfigurationStore {
   // Returns the key as a majority of the store's members have it locally, which needs no leader, or
   // nothing if the members are not known or too few answer with a value. `timeout` applies to each.
   virtual std::vector<StoredValue> read_majority(Duration /*timeout*/) { return {}; }
-  // Returns any pair's record without its value. The revision is 0 if no pair has a record.
-  virtual std::optional<StoredValue> read_any_record(Duration /*timeout*/) { return std::nullopt; }
   // Writes `value` if the key has the revision of `expected` and, unless that is empty, its value:
   // a store that has lost its data reuses revisions. Returns the key's state after the attempt,
   // whether or not the comparison held. An attempt without an answer may still take effect later.

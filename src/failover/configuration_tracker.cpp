@@ -69,13 +69,6 @@ std::optional<TimePoint> ConfigurationTracker::read_majority(Duration timeout) {
   return values.empty() ? std::nullopt : std::optional(request_time);
 }
 
-std::optional<TimePoint> ConfigurationTracker::confirm_empty_store(Duration timeout) {
-  const TimePoint start_time = context_.loop.get_time();
-  const std::optional<StoredValue> answer = store_.read_any_record(timeout);
-  if (!answer || answer->revision != 0) return std::nullopt;
-  return std::min(start_time, answer->request_time);
-}
-
 std::optional<TimePoint> ConfigurationTracker::read_record(Duration timeout) {
   const TimePoint start_time = context_.loop.get_time();
   const std::optional<StoredValue> answer = store_.read_value(timeout);

@@ -31,8 +31,6 @@ class ConfigurationTracker {
   std::optional<TimePoint> read_record(Duration timeout);
   // Likewise, with ConfigurationStore::read_majority().
   std::optional<TimePoint> read_majority(Duration timeout);
-  // Likewise, but returns nothing unless the store has no record of any pair.
-  std::optional<TimePoint> confirm_empty_store(Duration timeout);
   // Returns whether the record can be written, which a node checks before it gives up anything for
   // a change. Suspends, unless that has been shown within `max_age`.
   bool check_availability(Duration max_age);

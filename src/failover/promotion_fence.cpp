@@ -29,8 +29,8 @@ PromotionFence::PromotionFence(NodeContext& context, const ReplicaResources& res
       tracker_(tracker),
       attempt_deadline_(context.loop.get_time() + kReplyPeriod),
       task_(context.scheduler.start_task([this] { check_periodically(); }, TaskPriority::kHigh)),
-      majority_task_(start_renewal_task([this] { return read_majority(); })),
-      empty_store_task_(start_renewal_task([this] { return confirm_empty_store(); })) {
+      majority_task_(context.scheduler.start_task([this] { renew_lease_from_majority(); },
+                                                  TaskPriority::kHigh)) {
   update_reply_deadline();
 }
 
@@ -100,39 +100,22 @@ void PromotionFence::renew_lease(const PeerMonitor& peers) {
   }
 }
 
-Task PromotionFence::start_renewal_task(std::function<std::optional<TimePoint>()> read_store) {
-  const auto renew_periodically = [this, read_store = std::move(read_store)] {
-    while (true) {
-      context_.scheduler.sleep_for(kRequestTimeout);
-      // A read that etcd answers leaves more.
-      if (!has_spare() ||
-          get_remaining_lease() >= kReplyPeriod - kCheckInterval - kRequestTimeout ||
-          !tracker_.get_latest() ||
-          !tracker_.get_latest()->configuration.has_member(context_.self.node_name)) {
-        continue;
-      }
-      const std::optional<TimePoint> request_time = read_store();
-      if (!request_time || is_replaced_primary()) continue;
-      own_lease_end_time_ = std::max(own_lease_end_time_, *request_time + kReplyPeriod);
-      update_reply_deadline();
-    }
-  };
-  return context_.scheduler.start_task(renew_periodically, TaskPriority::kHigh);
-}
-
 // The spare's machine may also have the store's leader, and be too slow for both. A promotion is in
 // the log of one member of any majority, which applies it unless it loses its leader just then.
-std::optional<TimePoint> PromotionFence::read_majority() {
-  return tracker_.read_majority(kRequestTimeout);
-}
-
-// A promoted node serves only after it has rewritten its record, so that record exists under some
-// name for kPromotionDelay, which outlasts every earlier lease. The store may lose it afterwards,
-// so an empty store extends a lease but starts none.
-std::optional<TimePoint> PromotionFence::confirm_empty_store() {
-  if (get_remaining_lease() == Duration{}) return std::nullopt;
-  const std::optional<TimePoint> request_time = tracker_.confirm_empty_store(kRequestTimeout);
-  return get_remaining_lease() > Duration{} ? request_time : std::nullopt;
+void PromotionFence::renew_lease_from_majority() {
+  while (true) {
+    context_.scheduler.sleep_for(kRequestTimeout);
+    // A read that etcd answers leaves more.
+    if (!has_spare() || get_remaining_lease() >= kReplyPeriod - kCheckInterval - kRequestTimeout ||
+        !tracker_.get_latest() ||
+        !tracker_.get_latest()->configuration.has_member(context_.self.node_name)) {
+      continue;
+    }
+    const std::optional<TimePoint> request_time = tracker_.read_majority(kRequestTimeout);
+    if (!request_time || is_replaced_primary()) continue;
+    own_lease_end_time_ = std::max(own_lease_end_time_, *request_time + kReplyPeriod);
+    update_reply_deadline();
+  }
 }
 
 void PromotionFence::update_reply_deadline() {

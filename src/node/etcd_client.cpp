@@ -115,18 +115,6 @@ std::optional<StoredValue> EtcdClient::read_revision(const std::string& key, Dur
                    parse_range_response);
 }
 
-std::optional<StoredValue> EtcdClient::read_first_revision(const std::string& prefix,
-                                                           Duration timeout) {
-  std::string range_end = prefix;
-  ++range_end.back();
-  return call_etcd("/v3/kv/range",
-                   {{"key", absl::Base64Escape(prefix)},
-                    {"range_end", absl::Base64Escape(range_end)},
-                    {"limit", 1},
-                    {"keys_only", true}},
-                   timeout, parse_range_response);
-}
-
 std::optional<StoredValue> EtcdClient::compare_and_swap(const std::string& key,
                                                         const StoredValue& expected,
                                                         const std::string& value, Duration timeout,

@@ -59,8 +59,6 @@ class EtcdClient {
   std::optional<StoredValue> read_local_value(const std::string& key, Duration timeout);
   // Like read_value, but leaves the value empty.
   std::optional<StoredValue> read_revision(const std::string& key, Duration timeout);
-  // Like read_revision, for the first key that starts with `prefix`, which must end in ASCII.
-  std::optional<StoredValue> read_first_revision(const std::string& prefix, Duration timeout);
 
  private:
   // Throws a std::exception if the response is malformed.

@@ -19,8 +19,7 @@ class PairRecordStore final : public ConfigurationStore {
       : loop_(loop),
         pair_name_(pair_name),
         node_name_(std::move(node_name)),
-        store_(loop, scheduler, options, make_record_key(pair_name)),
-        search_client_(loop, scheduler, std::move(options)) {}
+        store_(loop, scheduler, std::move(options), make_record_key(pair_name)) {}
 
   std::optional<StoredValue> read_value(Duration timeout) override {
     return check_answer(store_.read_value(timeout));
@@ -29,9 +28,6 @@ class PairRecordStore final : public ConfigurationStore {
     return store_.read_matching_majority(timeout, [&](const StoredValue& stored) {
       return parse_configuration(stored.value).data_id == data_id_;
     });
-  }
-  std::optional<StoredValue> read_any_record(Duration timeout) override {
-    return search_client_.read_first_revision(make_record_key(""), timeout);
   }
   std::optional<StoredValue> compare_and_swap(const StoredValue& expected, const std::string& value,
                                               Duration timeout) override {
@@ -74,8 +70,6 @@ class PairRecordStore final : public ConfigurationStore {
   std::string pair_name_;
   std::string node_name_;
   EtcdConfigurationStore store_;
-  // The clients of store_ refuse an etcd that has lost its data, if its raft_term has decreased.
-  EtcdClient search_client_;
   std::optional<DataId> data_id_;
   bool has_lost_record_ = false;
 };

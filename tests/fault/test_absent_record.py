@@ -26,6 +26,7 @@ def restart_etcd(cluster, is_emptied):
     cluster.find_etcd_leader()
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="another etcd may have a promotion")
 def test_pair_serves_when_its_spare_fails_after_etcd_has_lost_its_data(networked_cluster):
     cluster = networked_cluster
     primary, spare = (cluster.find_node(role).name for role in ("primary", "spare"))

@@ -21,10 +21,6 @@ class SimulatedEtcd::Client final : public ConfigurationStore {
     return run_call(std::nullopt, timeout);
   }
 
-  std::optional<StoredValue> read_any_record(Duration timeout) override {
-    return etcd_.has_other_records ? StoredValue{.revision = 1} : run_call(std::nullopt, timeout);
-  }
-
   std::optional<StoredValue> compare_and_swap(const StoredValue& expected, const std::string& value,
                                               Duration timeout) override {
     return run_call(StoredValue{value, expected.revision}, timeout);

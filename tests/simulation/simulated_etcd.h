@@ -54,7 +54,6 @@ class SimulatedEtcd {
   [[nodiscard]] std::uint64_t get_read_count() const { return read_count_; }
 
   EtcdFaults faults;
-  bool has_other_records = true;  // Under other keys.
 
  private:
   class Client;

@@ -145,34 +145,14 @@ TEST_P(PromotionFenceTest, AbsentRecordIsReadOnceASecond) {
   EXPECT_LE(cluster.world.etcd.get_read_count() - initial_count, 3 * 11);
 }
 
-TEST_P(PromotionFenceTest, PairServesWithoutTheSpareWhileEtcdIsEmpty) {
-  cluster.world.etcd.has_other_records = false;
-  cluster.world.etcd.restore_snapshot({{}});
-  expect_steady_replies();
-}
-
 TEST_P(PromotionFenceTest, ReplacedPrimaryDoesNotResumeWhenEtcdLosesThePromotion) {
   cut_members_from_etcd();
   write_promotion();
   const TimePoint successor_time = wait_for_successor();
-  cluster.world.etcd.has_other_records = false;
   cluster.world.etcd.restore_snapshot({{}});
   cluster.world.etcd.faults.unreachable_hosts.clear();
   cluster.world.clock.run_for(seconds(5));
   EXPECT_LT(last_reply_time.value(), successor_time);
-}
-
-TEST_P(PromotionFenceTest, PromotionThatEtcdLosesWithinTheLeaseTakesNoEffect) {
-  cluster.world.etcd.faults.unreachable_hosts = {primary->get_name(), standby->get_name()};
-  write_promotion();
-  cluster.world.clock.run_for(milliseconds(500));
-  ASSERT_EQ(spare->get_status()->epoch, get_configuration().epoch);
-  cluster.world.etcd.has_other_records = false;
-  cluster.world.etcd.restore_snapshot({{}});
-  cluster.world.etcd.faults.unreachable_hosts.clear();
-  cluster.world.clock.run_for(seconds(10));
-  EXPECT_LT(cluster.world.clock.get_time() - last_reply_time.value(), milliseconds(20));
-  EXPECT_NE(spare->get_status()->role, Role::kPrimary);
 }
 
 TEST_P(PromotionFenceTest, PairServesWithoutTheSpare) { expect_steady_replies(); }
