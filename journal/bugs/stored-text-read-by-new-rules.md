@@ -41,6 +41,8 @@ Listing `pg_attribute` over those 1,162 views took 0.24 to 0.43 s instead of 0.0
 - If c5539ba ran on a database of 4c65a43 and created no constraint, it may have left no trace, and its own text is then read as 4c65a43's. The
   catalog is the same as after a direct upgrade, which is the likelier case.
 - A pattern that is computed from more than [literals](constant-text-read-by-new-rules.md), or is part of SIMILAR TO, is not translated, nor is that quantifier.
+  A pattern in a column is data, and a row does not record whose syntax it has. SIMILAR TO cannot spell a translation's flags and assertions, so the operator
+  would have to be replaced, which was not attempted.
 
 **Tests.** `tests/compatibility/test_released_definitions.py`, on backups that hold each release's own results. `test_ambiguous_input_keeps_its_meaning` is an
 expected failure for the first and the last of the open cases.

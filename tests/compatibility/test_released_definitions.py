@@ -256,8 +256,14 @@ def test_literal_keeps_its_value_through_a_length_and_an_array(restore_backup):
     check_stored_results(restore_backup("ambiguous").open_connection(), "indirect_casts")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the release, pattern or day is not known")
-@pytest.mark.parametrize("name", ["clock", "stored_pattern", "relative_time"])
+def test_relative_day_keeps_its_time(restore_backup):
+    check_stored_results(restore_backup("ambiguous").open_connection(), "relative_time")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the release is unknown, or no literal is edited")
+@pytest.mark.parametrize(
+    "name", ["clock", "stored_pattern", "similar_pattern", "function_text", "exact_length"]
+)
 def test_ambiguous_input_keeps_its_meaning(restore_backup, name):
     connection = restore_backup("ambiguous").open_connection()
     assert get_outcome(connection, f"SELECT * FROM {name}").startswith("SELECT")

@@ -1,5 +1,6 @@
 #include "sql/binder/text_upgrader.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -36,13 +37,36 @@ std::optional<std::string> normalize_input(std::string_view text, ResolvedType t
   return std::nullopt;
 }
 
-// Like normalize_input(), but a timestamptz that is in the session's zone stays so.
+// Like normalize_input(), but "yesterday", "today" and "tomorrow" stay relative. Returns nothing if
+// the value depends on the clock in any other way.
+std::optional<std::string> normalize_relative_input(std::string_view text, ResolvedType type,
+                                                    const FormatSettings& settings) {
+  if (auto result = normalize_input(text, type, settings)) return result;
+  const auto normalize_at = [&](absl::CivilHour hour) {
+    const WallTime time(std::chrono::hours(hour - absl::CivilHour(1970)));
+    std::optional<std::string> result = normalize_input(text, type, settings.copy_with_time(time));
+    const auto format_day = [&](int offset) {
+      return absl::FormatCivilTime(absl::CivilDay(hour) + offset);
+    };
+    if (result) {
+      absl::StrReplaceAll(
+          {{format_day(-1), "yesterday"}, {format_day(0), "today"}, {format_day(1), "tomorrow"}},
+          &*result);
+    }
+    return result;
+  };
+  // The two times differ in the hour, for "now", and in the season, for a zone with summer time.
+  const std::optional<std::string> result = normalize_at(absl::CivilHour(2030, 1, 15, 10));
+  return result == normalize_at(absl::CivilHour(2030, 7, 15, 14)) ? result : std::nullopt;
+}
+
+// Like normalize_relative_input(), but a timestamptz that is in the session's zone stays so.
 std::optional<std::string> normalize_literal(std::string_view text, ResolvedType type,
                                              InputRules rules) {
-  std::optional<std::string> result = normalize_input(text, type, {.input_rules = rules});
+  std::optional<std::string> result = normalize_relative_input(text, type, {.input_rules = rules});
   const FormatSettings other_zone{.time_zone = make_fixed_time_zone(1), .input_rules = rules};
-  if (result == normalize_input(text, type, other_zone)) return result;
-  return normalize_input(
+  if (result == normalize_relative_input(text, type, other_zone)) return result;
+  return normalize_relative_input(
       text, {is_array_type(type.type_id) ? TypeId::kTimestampArray : TypeId::kTimestamp},
       {.input_rules = rules});
 }
@@ -60,7 +84,7 @@ bool has_ignore_case_flag(const ast::FunctionCall& call) {
 struct ConstantText {
   std::vector<const ast::Expression*> literals;
   std::string text;
-  std::size_t max_size = SIZE_MAX;  // A cast to varchar(n) may truncate a longer text.
+  std::size_t max_size = SIZE_MAX;  // A cast with a length may truncate a longer text.
 
   // Returns false if `expression` is anything else.
   bool append_expression(const ast::Expression& expression) {
@@ -68,8 +92,10 @@ struct ConstantText {
     if (const auto* cast = std::get_if<ast::Cast>(&expression.node)) {
       for (const std::int32_t length : cast->type.modifiers)
         max_size = std::min(max_size, static_cast<std::size_t>(length));
-      return (cast->type.name == "text" || cast->type.name == "varchar") && !cast->type.is_array &&
-             append_expression(*cast->operand);
+      if (cast->type.is_array || !append_expression(*cast->operand)) return false;
+      // A conversion of char(n) removes its padding, and with it the operand's trailing spaces.
+      return cast->type.name == "text" || cast->type.name == "varchar" ||
+             (cast->type.name == "bpchar" && !text.ends_with(' '));
     }
     if (const auto* call = std::get_if<ast::OperatorCall>(&expression.node)) {
       return call->name == "||" && call->left != nullptr && append_expression(*call->left) &&
