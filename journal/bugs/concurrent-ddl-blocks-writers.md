@@ -13,13 +13,12 @@ statement inherited the lock. The drop ignored its keyword. The validation relie
 releases it if the last round takes over 20 ms, and tries again with half as much time more; a restart releases it first. The drop takes
 its lock with the same backoff. The validation takes ROW SHARE, and reads both rows again before it reports a missing one.
 
-**Still open.** If writers stay faster than the build, its timeout grows until a round fits, so the pauses get long. The alternative was a
-build that never ends. Writers that maintain the unfinished index, as in PostgreSQL, would need a statement that commits several times.
+**Writers that stay faster than the build** made its timeout grow until a round fit: see [index-build-beside-fast-writers.md](index-build-beside-fast-writers.md).
+Writers that maintain the unfinished index, as in PostgreSQL, would need a statement that commits several times.
 
-A later attempt throttled the writers once two rounds in a row had not shrunk: the build held its lock for 20 ms at a time, admitted the waiting
+A first attempt throttled the writers once two rounds in a row had not shrunk: the build held its lock for 20 ms at a time, admitted the waiting
 transactions in between, and lengthened that time with each further such round. It was dropped. Beside two writers whose
 keys took milliseconds to compute, the build had not ended after 40 s, with or without it, and the longest pause rose from 0.1 to 0.6 s (one run each, on a busy machine).
 The likely reason is that the backlog multiplies for two rounds before the throttle starts, which then adapts only once a round. It would have to compare the rates within a round.
-`test_build_ends_beside_a_writer_that_is_faster` is an expected failure.
 
 **Tests.** The last three tests of `tests/fault/test_concurrent_index.py`.

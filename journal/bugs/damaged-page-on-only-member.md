@@ -18,6 +18,10 @@ and a rule for the rollback, purge and replay that need the page. A second look 
 peer has answered without data. That still destroys a page after a read error that would have passed, and overwrites a retired
 node that returns with the rows, so it trades a pair that refuses commits for one that can lose them. Neither was built.
 
+A third way needs no mark: copy the damaged bytes as they are. The standby would then count as a full copy although it lacks the same rows,
+so it could replace an absent node that has them. If the primary's read error passes, it also accepts a write to that page which the standby cannot apply.
+That was not built either.
+
 **Many damaged pages.** A tester of the fix (a model) found that they were repaired one at a time, each after another start of the copy.
 After the second repair, the node now reads its whole file without the verification's rate limit, and rewrites all damaged
 pages in one checkpoint.

@@ -14,4 +14,14 @@ table. The purge of the DROP's catalog rows then waited for space too, so it nev
 fits. The node had reserved that space, so this needs another program that takes it. Sharing the undo's pages between checkpoints
 would fix it, and changes the format; I did not try it.
 
+A second look considered three ways within the format, and built none:
+
+| way | why not |
+|---|---|
+| Punch the dropped table's blocks before the next checkpoint | The committed checkpoint still refers to them. After a crash, the replay of an earlier write to that table would find a damaged page, on every node at once. So would a backup or a data copy. |
+| A checkpoint that omits the undo | The committed pages hold the rolled-back rows, which would become visible after a crash. |
+| Let the cleanup use the last free space | Each restored page needs a new block while the committed checkpoint keeps the old one, so the WAL would get ENOSPC. |
+
+Each replaces refused writes, which end when the other program's files are removed, with a risk to stored data.
+
 **Test.** `test_space_returns_while_a_rollback_waits_for_it` in `tests/fault/test_disk_space.py`, of which one case is an expected failure.

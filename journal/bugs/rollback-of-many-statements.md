@@ -41,12 +41,25 @@ The longest single-row commit of another session, on a pair with a spare on one 
 The 500,000 updates took 33 to 35 s before and 31 to 34 s after. A write set grows by 8 bytes, and a pointer is charged to its transaction
 with 56 bytes and its key.
 
-**Still linear:** the change of state and the pass in `apply_rollback()` are one step on each node, as is the change of state at COMMIT,
-which was not measured. A `transaction_memory_limit` far above the default can therefore still admit a stall of over 3 s.
+**Still linear:** the change of state and the pass in `apply_rollback()` are one step on each node, as is the change of state at COMMIT.
+A `transaction_memory_limit` far above the default can therefore still admit a stall of over 3 s.
+
+A second attempt timed `TransactionTable` alone with 4 million write sets, which use the default limit. COMMIT prefetched all of them before it changed
+the first, so each left the cache again. It now prefetches 8 ahead, as a rollback does. Three alternating runs:
+
+| | before | after |
+|---|---|---|
+| Start of the commit | 0.16 to 0.19 s | 0.08 to 0.09 s |
+| Publication | 0.20 to 0.25 s | 0.15 to 0.16 s |
+| Rollback, unchanged | 0.17 to 0.22 s | 0.18 to 0.23 s |
+
+The pass cannot yield, because a reader or a checkpoint would see half a transaction as ended. Constant time needs a state that the write sets
+share, with a boundary for each partial rollback. That changes every visibility check on two kinds of thread, the copy-on-write capture and
+the accounting of checkpoint sizes. A mistake there gives wrong answers, while the stall needs several times the default limit, so it was not built.
 
 ## Tests
 
 `LongVersionChainTest` in `tests/unit/txn/data_access_test.cpp` counts the visited versions on a primary, a follower, and a follower
 that restarted from a checkpoint. It allows 1,000; without the pointers, they are about 60,000 to 100,000. Its third test checks the rows after
 each of many rollbacks to savepoints. `RollsBackCommandsThatWriteAKeyBeforeAndAfterNestedCommands` hangs without the rule on ids.
-No test covers the cost of the remaining pass.
+`TransactionEndTest` in `transaction_table_test.cpp` counts the write sets that one step changes, as an expected failure.

@@ -4,12 +4,47 @@
 
 namespace holdfast {
 
-std::size_t ChangeFeed::advance_snapshot(Visitor visit_old, Visitor visit_new) {
+namespace {
+
+// Recording inserts costs a writer at most transaction_memory_limit divided by this.
+constexpr std::size_t kRecordingMemoryDivisor = 64;
+// Finding the key, reading its old entry, and reading its new one.
+constexpr std::size_t kStepCountPerChange = 3;
+
+}  // namespace
+
+ChangeFeed::ChangeFeed(DataAccess& access, TreeId tree_id, std::function<void()> on_progress)
+    : access_(access),
+      tree_id_(tree_id),
+      on_progress_(std::move(on_progress)),
+      snapshot_(take_snapshot()),
+      counted_lsn_(snapshot_->get_snapshot_lsn()) {
+  access_.manager_.versions.start_recording_inserts(
+      tree_id_, access_.manager_.transaction_memory_limit / kRecordingMemoryDivisor);
+}
+
+ChangeFeed::~ChangeFeed() { access_.manager_.versions.stop_recording_inserts(tree_id_); }
+
+std::size_t ChangeFeed::advance_snapshot(Visitor visit_old, Visitor visit_new,
+                                         StepCounter count_steps) {
   std::unique_ptr<DataAccess> new_snapshot = take_snapshot();
-  const RangeEndsByBegin ranges = find_changed_ranges(new_snapshot->get_snapshot_lsn());
-  const std::size_t old_count = visit_ranges(*snapshot_, ranges, visit_old);
+  const RangeEndsByBegin ranges =
+      find_changed_ranges(new_snapshot->get_snapshot_lsn(), count_steps);
+  const std::size_t old_count = visit_ranges(*snapshot_, ranges, visit_old, count_steps);
   snapshot_ = std::move(new_snapshot);
-  return old_count + visit_ranges(*snapshot_, ranges, visit_new);
+  return old_count + visit_ranges(*snapshot_, ranges, visit_new, count_steps);
+}
+
+void ChangeFeed::reset_new_step_count() { counted_lsn_ = take_snapshot()->get_snapshot_lsn(); }
+
+std::size_t ChangeFeed::count_new_steps() {
+  // Only the write sets after `snapshot_` are certain to be retained.
+  const Lsn previous_lsn = std::max(counted_lsn_, snapshot_->get_snapshot_lsn());
+  reset_new_step_count();
+  std::size_t change_count = 0;
+  visit_changes(previous_lsn, counted_lsn_,
+                [&](std::string_view, std::string_view) { ++change_count; });
+  return change_count * kStepCountPerChange;
 }
 
 std::unique_ptr<DataAccess> ChangeFeed::take_snapshot() const {
@@ -18,41 +53,55 @@ std::unique_ptr<DataAccess> ChangeFeed::take_snapshot() const {
                                       access_.get_interrupts());
 }
 
-ChangeFeed::RangeEndsByBegin ChangeFeed::find_changed_ranges(Lsn last_lsn) {
-  const TransactionTable& table = access_.manager_.versions.get_table();
+ChangeFeed::RangeEndsByBegin ChangeFeed::find_changed_ranges(Lsn last_lsn,
+                                                             StepCounter count_steps) {
   RangeEndsByBegin ranges;
-  for (Lsn lsn = snapshot_->get_snapshot_lsn();;) {
+  const auto add_range = [&](std::string_view first_key, std::string_view last_key) {
+    const auto [range, is_new] = ranges.try_emplace(std::string(first_key));
+    range->second = std::max(range->second, get_next_key(last_key));
+    count_steps(is_new ? 1 : kStepCountPerChange);
+  };
+  visit_changes(snapshot_->get_snapshot_lsn(), last_lsn, add_range);
+  return ranges;
+}
+
+void ChangeFeed::visit_changes(Lsn previous_lsn, Lsn last_lsn, ChangeVisitor visit) {
+  const TransactionTable& table = access_.manager_.versions.get_table();
+  for (Lsn lsn = previous_lsn;;) {
     check_interrupts_and_snapshot();
     const WriteSetList write_sets = table.list_next_publication(lsn);
-    if (write_sets.empty() || write_sets.front()->commit_lsn > last_lsn) return ranges;
+    if (write_sets.empty() || write_sets.front()->commit_lsn > last_lsn) return;
     lsn = write_sets.front()->commit_lsn;
-    for (const auto& write_set : write_sets) add_changed_ranges(*write_set, ranges);
+    for (const auto& write_set : write_sets) visit_changes(*write_set, visit);
   }
 }
 
-void ChangeFeed::add_changed_ranges(const WriteSet& write_set, RangeEndsByBegin& ranges) {
-  const auto add_range = [&](std::string_view first_key, std::string_view last_key) {
-    std::string& end = ranges[std::string(first_key)];
-    end = std::max(end, get_next_key(last_key));
-  };
+void ChangeFeed::visit_changes(const WriteSet& write_set, ChangeVisitor visit) {
   for (const InsertedRange& range : write_set.inserted_ranges) {
-    if (range.tree_id == tree_id_) add_range(range.first_key, range.last_key);
+    if (range.tree_id == tree_id_) visit(range.first_key, range.last_key);
   }
   RecordLog<UndoRecord>::Cursor cursor;
   while (const auto record = write_set.get_undo_log().read_record(cursor)) {
-    if (record->tree_id == tree_id_) add_range(record->key, record->key);
+    if (record->tree_id == tree_id_) visit(record->key, record->key);
     check_interrupts_and_snapshot();
   }
 }
 
 std::size_t ChangeFeed::visit_ranges(DataAccess& snapshot, const RangeEndsByBegin& ranges,
-                                     Visitor visit) {
+                                     Visitor visit, StepCounter count_steps) {
   std::size_t entry_count = 0;
   std::string visited_end;
   for (const auto& [begin, end] : ranges) {
+    on_progress_();
+    count_steps(1);
     access_.check_interrupts();
     if (end <= visited_end) continue;
-    entry_count += visit_range(snapshot, {std::max(begin, visited_end), end}, visit);
+    bool is_first_entry = true;
+    entry_count +=
+        visit_range(snapshot, {std::max(begin, visited_end), end}, [&](const Entry& entry) {
+          visit(entry);
+          if (!std::exchange(is_first_entry, false)) count_steps(kStepCountPerChange);
+        });
     visited_end = end;
   }
   return entry_count;

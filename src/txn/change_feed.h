@@ -17,26 +17,37 @@ namespace holdfast {
 class ChangeFeed {
  public:
   using Visitor = absl::FunctionRef<void(const Entry&)>;
+  // Receives a number of completed steps, the unit of work of advance_snapshot(). May suspend.
+  using StepCounter = absl::FunctionRef<void(std::size_t)>;
 
   // `on_progress` is called for each undo record and each entry that the feed reads.
-  ChangeFeed(DataAccess& access, TreeId tree_id, std::function<void()> on_progress)
-      : access_(access),
-        tree_id_(tree_id),
-        on_progress_(std::move(on_progress)),
-        snapshot_(take_snapshot()) {}
+  ChangeFeed(DataAccess& access, TreeId tree_id, std::function<void()> on_progress);
+  ChangeFeed(const ChangeFeed&) = delete;
+  ChangeFeed& operator=(const ChangeFeed&) = delete;
+  ~ChangeFeed();
 
   void visit_snapshot(Visitor visit) { visit_range(*snapshot_, {}, visit); }
   // Moves to the latest snapshot. Visits the old entries of all keys that may have changed, and
   // then their new entries, each once. Returns the number of visits.
-  std::size_t advance_snapshot(Visitor visit_old, Visitor visit_new);
+  std::size_t advance_snapshot(Visitor visit_old, Visitor visit_new, StepCounter count_steps);
+
+  // `count_steps` may call the next two.
+  void reset_new_step_count();
+  // Returns the steps that advance_snapshot() will take for the commits since the last call of
+  // either function. A range of inserts without undo records counts as one row.
+  std::size_t count_new_steps();
 
  private:
   using RangeEndsByBegin = absl::btree_map<std::string, std::string>;
+  using ChangeVisitor =
+      absl::FunctionRef<void(std::string_view first_key, std::string_view last_key)>;
 
   [[nodiscard]] std::unique_ptr<DataAccess> take_snapshot() const;
-  RangeEndsByBegin find_changed_ranges(Lsn last_lsn);
-  void add_changed_ranges(const WriteSet& write_set, RangeEndsByBegin& ranges);
-  std::size_t visit_ranges(DataAccess& snapshot, const RangeEndsByBegin& ranges, Visitor visit);
+  RangeEndsByBegin find_changed_ranges(Lsn last_lsn, StepCounter count_steps);
+  void visit_changes(Lsn previous_lsn, Lsn last_lsn, ChangeVisitor visit);
+  void visit_changes(const WriteSet& write_set, ChangeVisitor visit);
+  std::size_t visit_ranges(DataAccess& snapshot, const RangeEndsByBegin& ranges, Visitor visit,
+                           StepCounter count_steps);
   std::size_t visit_range(DataAccess& snapshot, KeyRange range, Visitor visit);
   void check_interrupts_and_snapshot();
 
@@ -44,6 +55,7 @@ class ChangeFeed {
   TreeId tree_id_;
   std::function<void()> on_progress_;
   std::unique_ptr<DataAccess> snapshot_;
+  Lsn counted_lsn_;
 };
 
 }  // namespace holdfast

@@ -17,6 +17,16 @@
 
 namespace holdfast {
 
+// What the attempts of DataAccess::try_lock_key_with_backoff() for one key have learned.
+struct LockBackoff {
+  // The second member tells a session's transactions apart. It is 0 before the first write.
+  using Holder = std::pair<SessionId, WriteId>;
+
+  Duration timeout = std::chrono::milliseconds(20);  // Of the next attempt.
+  Duration wait_time{};
+  std::set<Holder> blockers;  // Of the last attempt that used its timeout.
+};
+
 // Which version of an entry a read returns. All modes see the writes of the transaction's earlier
 // commands; only kCurrent sees those of the current command, or those made after a cursor opened.
 enum class ReadMode : std::uint8_t {
@@ -171,6 +181,9 @@ class DataAccess {
   // Precondition: the session has a lock on `key`.
   void lock_key_with_backoff(TreeId space, std::string_view key, LockMode mode,
                              absl::FunctionRef<void()> prepare_attempt);
+  // Makes one attempt of lock_key_with_backoff(), and ignores lock_timeout.
+  bool try_lock_key_with_backoff(TreeId space, std::string_view key, LockMode mode,
+                                 LockBackoff& backoff);
   // Also removes a queue entry. A restarted statement may inherit either. For the write thread.
   void release_provisional_lock();
   // Returns whether another session holds or awaits a lock that conflicts with `mode` on `key`.

@@ -205,10 +205,12 @@ std::set<SessionId> TransactionTable::list_writing_sessions() const {
 void TransactionTable::set_state(Transaction& transaction, WriteState state, Lsn commit_lsn) {
   transaction.state = state;
   if (state == WriteState::kPublished) retained_size_ += transaction.memory_size;
-  // Each latch would wait for the cache miss before it.
-  for (const auto& write_set : transaction.write_sets)
-    prefetch_memory(write_set.get(), sizeof(WriteSet));
-  for (const auto& write_set : transaction.write_sets) set_state(*write_set, state, commit_lsn);
+  const auto& write_sets = transaction.write_sets;
+  for (std::size_t index = 0; index < write_sets.size() + kPrefetchDistance; ++index) {
+    if (index < write_sets.size()) prefetch_memory(write_sets[index].get(), sizeof(WriteSet));
+    if (index >= kPrefetchDistance)
+      set_state(*write_sets[index - kPrefetchDistance], state, commit_lsn);
+  }
 }
 
 void TransactionTable::set_state(WriteSet& write_set, WriteState state, Lsn commit_lsn) {
@@ -319,10 +321,14 @@ void TransactionTable::forget_write_set(WriteSet& write_set) {
 void TransactionTable::remember_write(WriteSet& write_set, const UndoRecord& record,
                                       bool is_tombstone) {
   const std::size_t previous_size = write_set.get_memory_size();
+  const auto recording_limit = recording_limits_.find(record.tree_id);
+  const bool needs_record =
+      is_tombstone || (recording_limit != recording_limits_.end() &&
+                       get_session_memory_size(write_set.session_id) < recording_limit->second);
   add_skip_pointer(write_set, record);
   const std::lock_guard lock(index_.get_latch(write_set.id));
   checkpoint_size_ -= write_set.get_checkpoint_size();
-  write_set.remember_write(record, is_tombstone);
+  write_set.remember_write(record, needs_record);
   checkpoint_size_ += write_set.get_checkpoint_size();
   const std::size_t added_size = write_set.get_memory_size() - previous_size;
   memory_size_ += added_size;

@@ -116,6 +116,14 @@ class TransactionTable {
 
   // Calls WriteSet::remember_write() and accounts for the memory.
   void remember_write(WriteSet& write_set, const UndoRecord& record, bool is_tombstone = false);
+  // Until the matching stop, even a bulk insert into `tree_id` gets an undo record for each key on
+  // this node, while its transaction uses less memory than `max_transaction_size`.
+  void start_recording_inserts(TreeId tree_id, std::size_t max_transaction_size) {
+    recording_limits_.emplace(tree_id, max_transaction_size);
+  }
+  void stop_recording_inserts(TreeId tree_id) {
+    recording_limits_.erase(recording_limits_.find(tree_id));
+  }
   // Called after a write has replaced a version of the undone write set `write_id`, which made the
   // undone versions of `key` unreachable. Frees their undo records in reserved write sets.
   void discard_overwritten_undo(WriteId write_id, TreeId tree_id, std::string_view key);
@@ -190,6 +198,7 @@ class TransactionTable {
   // The published write sets from a checkpoint or an image, which precede those above.
   absl::btree_multimap<Lsn, std::shared_ptr<WriteSet>> restored_write_sets_;
   absl::btree_set<WriteId> compacted_ids_;  // Reserved write sets that may have chunks to free.
+  absl::btree_multimap<TreeId, std::size_t> recording_limits_;
   std::weak_ptr<WriteSetCapture> capture_;
   std::uint32_t capture_number_ = 0;
   std::size_t memory_size_ = 0;

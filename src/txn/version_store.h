@@ -90,6 +90,10 @@ class VersionStore {
   [[nodiscard]] bool has_written_system_tree(SessionId session_id, TreeId tree_id) const;
   [[nodiscard]] bool has_pending_rollbacks() const { return cleaner_.is_rolling_back(); }
   [[nodiscard]] const TransactionTable& get_table() const { return table_; }
+  void start_recording_inserts(TreeId tree_id, std::size_t max_transaction_size) {
+    table_.start_recording_inserts(tree_id, max_transaction_size);
+  }
+  void stop_recording_inserts(TreeId tree_id) { table_.stop_recording_inserts(tree_id); }
   [[nodiscard]] PageStore& get_pages() const { return pages_; }
 
   // See ReplicatedState for both. Implemented in version_store_checkpoint.cpp.

@@ -32,10 +32,10 @@ void include_key(std::vector<InsertedRange>& ranges, TreeId tree_id, std::string
   }
 }
 
-void WriteSet::remember_write(const UndoRecord& record, bool is_tombstone) {
+void WriteSet::remember_write(const UndoRecord& record, bool needs_record) {
   const std::size_t max_record_count =
       continues_bulk_insert_ ? kMaxRecordCountForContinuedInserts : kMaxRecordCountForInserts;
-  if (record.previous_entry.empty() && !is_tombstone &&
+  if (record.previous_entry.empty() && !needs_record &&
       undo_log_.get_record_count() >= max_record_count) {
     include_key(inserted_ranges, record.tree_id, record.key);
   } else {

@@ -104,8 +104,8 @@ class WriteSet : public WriteSetHeader {
   }
 
   // Remembers the first write to a key. Beyond a few thousand records, an insert only widens a
-  // range, unless it is of a tombstone, which the purge must find.
-  void remember_write(const UndoRecord& record, bool is_tombstone);
+  // range, unless `needs_record`, as for a tombstone, which the purge must find.
+  void remember_write(const UndoRecord& record, bool needs_record);
   void add_undo_record(const UndoRecord& record);
   // Returns the entry that this write set replaced, or an empty view if the key was absent.
   [[nodiscard]] std::string_view find_previous_entry(TreeId tree_id, std::string_view key) const;

@@ -62,20 +62,97 @@ def test_index_has_the_commits_made_during_its_build(
     assert query_column(connection, query) == [2, 6, 10002]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="nothing throttles the writers")
-def test_build_ends_beside_a_writer_that_is_faster(cluster, connection):
-    """The key of each new row takes far longer to compute than its insertion."""
-    connection.execute("UPDATE seats SET fare = 100000 WHERE id <= 40")
+def start_slow_build(cluster, connection, slow_row_count=20):
+    """The key of a row with a high fare takes far longer to compute than its insertion."""
+    connection.execute("UPDATE seats SET fare = 100000 WHERE id <= %s", [2 * slow_row_count])
     builder = cluster.open_connection()
     statement = "CREATE INDEX CONCURRENTLY ON seats (md5(repeat('0123456789', fare)))"
-    build = start_call(builder.execute, statement)
-    insert = "INSERT INTO seats SELECT -5 * %s - n, 0, 100000 FROM generate_series(1, 5) n"
+    return builder, start_call(builder.execute, statement)
+
+
+def insert_slow_rows(connection, batch_index, row_count=5):
+    statement = (
+        "INSERT INTO seats SELECT -%s::int - n, 0, 100000 FROM generate_series(1, %s::int) n"
+    )
+    connection.execute(statement, [batch_index * row_count, row_count])
+
+
+def check_build_has_ended(connection, builder, build):
+    builder.cancel()
+    assert build.exception() is None
+    assert check_table(connection) == query_value(connection, "SELECT count(*) FROM seats")
+
+
+def test_build_ends_beside_a_writer_that_is_faster(cluster, connection):
+    builder, build = start_slow_build(cluster, connection)
     for batch_index in range(2000):
         if build.done():
             break
+        insert_slow_rows(connection, batch_index)
+    check_build_has_ended(connection, builder, build)
+
+
+def test_build_ends_beside_bulk_inserts_of_scattered_keys(cluster, connection):
+    """The keys of the new rows are cheap, but the slow rows lie between them."""
+    builder, build = start_slow_build(cluster, connection, slow_row_count=200)
+    insert = """INSERT INTO seats SELECT (6000 * %s::int + n) * (n %% 2 * 2 - 1), 0, 0
+        FROM generate_series(1, 6000) n"""
+    for batch_index in range(10, 210):
+        if build.done():
+            break
         connection.execute(insert, [batch_index])
-    builder.cancel()
-    assert build.exception() is None
+        time.sleep(0.05)
+    check_build_has_ended(connection, builder, build)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the throttle admits whole transactions")
+def test_build_ends_beside_transactions_that_each_take_it_seconds(cluster, connection):
+    builder, build = start_slow_build(cluster, connection, slow_row_count=500)
+    for batch_index in range(20):
+        insert_slow_rows(connection, batch_index, row_count=2000)
+        time.sleep(0.2)
+    check_build_has_ended(connection, builder, build)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the first scan throttles no writer")
+def test_first_scan_keeps_up_with_a_writer_that_is_faster(cluster, connection):
+    builder, build = start_slow_build(cluster, connection, slow_row_count=ROW_COUNT)
+    for batch_index in range(500):
+        insert_slow_rows(connection, batch_index, row_count=50)
+    check_build_has_ended(connection, builder, build)
+
+
+@pytest.mark.parametrize("interruption", ["cancel", "takeover"])
+def test_interrupted_build_stops_throttling(cluster, connection, interruption):
+    builder, build = start_slow_build(cluster, connection)
+    is_finished = threading.Event()
+
+    def insert_batches():
+        writer = cluster.open_connection()
+        writer.execute("SET lock_timeout = '3s'")
+        batch_count = 0
+        while not is_finished.wait(0.01):
+            insert_slow_rows(writer, batch_count, row_count=50)
+            batch_count += 1
+        return batch_count
+
+    insertion = start_call(insert_batches)
+    lock_query = "SELECT count(*) FROM pg_locks WHERE mode = 'ShareLock' AND granted"
+    try:
+        wait_until(lambda: query_value(connection, lock_query) == 1)
+        if interruption == "cancel":
+            builder.cancel()
+            assert isinstance(build.exception(), errors.QueryCanceled)
+        else:
+            cluster.kill_node("primary")
+            connection.execute("SET lock_timeout = '3s'; UPDATE seats SET code = 0 WHERE id = 100")
+            is_finished.set()  # The restarted build's first scan would not throttle the writer.
+            assert build.exception() is None
+        assert query_value(connection, lock_query) == 0
+    finally:
+        is_finished.set()
+    expected_row_count = ROW_COUNT + 50 * insertion.result()
+    assert check_table(connection) == expected_row_count
 
 
 def test_duplicate_committed_during_the_build_leaves_no_index(cluster, connection):

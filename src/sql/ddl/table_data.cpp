@@ -6,6 +6,7 @@
 
 #include "sql/catalog/index_versions.h"
 #include "sql/ddl/index_rebuild.h"
+#include "sql/ddl/writer_throttle.h"
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/run_plan.h"
@@ -234,8 +235,10 @@ void build_index_concurrently(CatalogEditor& editor, const TableDefinition& tabl
   access.release_provisional_lock();
   IndexBuilder builder(editor, table, *table.find_index(index_id));
   EventLoop& loop = access.get_scheduler().get_loop();
-  std::optional<TimePoint> lock_deadline;  // Set while the build holds the provisional lock.
+  std::optional<TimePoint> lock_deadline;  // Set while a final round holds the provisional lock.
+  WriterThrottle throttle(access, table.id);
   ChangeFeed changes(access, table.tree_id, [&] {
+    throttle.release_expired_lock();
     if (!lock_deadline || loop.get_time() < *lock_deadline) return;
     access.release_provisional_lock();
     lock_deadline.reset();
@@ -244,8 +247,13 @@ void build_index_concurrently(CatalogEditor& editor, const TableDefinition& tabl
 
   const auto apply_changes = [&] {
     access.advance_command();
+    throttle.start_round(changes);
     return changes.advance_snapshot([&](const Entry& row) { builder.remove_row(row); },
-                                    [&](const Entry& row) { builder.add_row(row); });
+                                    [&](const Entry& row) { builder.add_row(row); },
+                                    [&](std::size_t step_count) {
+                                      if (!lock_deadline)
+                                        throttle.count_applied_steps(changes, step_count);
+                                    });
   };
   // Each round applies what was committed during the previous one, for as long as that shrinks.
   const auto catch_up = [&] {
@@ -254,12 +262,13 @@ void build_index_concurrently(CatalogEditor& editor, const TableDefinition& tabl
       if (row_count >= previous_row_count) break;
     }
   };
-  // One round must complete under the lock. Its timeout grows, so that the build ends even if the
-  // writers are faster than it.
+  // One round must complete under the lock. Its timeout grows, because the throttle cannot make a
+  // round smaller than the transactions that it admits at a time.
   for (Duration timeout = kFirstFinalRoundTimeout; !lock_deadline; timeout += timeout / 2) {
     access.lock_key_with_backoff(kTableLockSpace, make_table_lock_key(table.id), LockMode::kShare,
                                  catch_up);
-    lock_deadline = loop.get_time() + timeout;
+    throttle.transfer_lock();
+    lock_deadline = loop.get_time() + std::max(timeout, throttle.get_hold_timeout());
     apply_changes();
   }
   lock_table(access, table.id, LockMode::kShare);
