@@ -14,8 +14,6 @@ The first version replaced only the parsed values. An independent tester (a mode
 reads that of `search_path`. The state now has both texts. Another showed that a JSON aggregate in a paused window was accumulated again with the later settings,
 so it now keeps its first ones too.
 
-**Still open.** `to_regclass`, a cast to `regclass` and `pg_table_is_visible` in a cursor keep the `search_path` of its DECLARE (`tests/sql/test_known_differences.py`).
-
 | Option | Why not |
 |---|---|
 | Store every buffer that has a stable function | `now() - interval '1 day'` is one, so common cursors would keep large results in the session |

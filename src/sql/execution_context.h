@@ -147,6 +147,8 @@ struct ExecutionContext {
   std::string_view user_name;
   std::string_view database_name;
   std::string_view search_path = "public";  // The setting, as of the start of the statement.
+  // Set while a plan runs. Its functions then resolve names with get_search_path_text().
+  bool is_running_plan = false;
   // Bytes that sorts, hash tables and other buffers of the statement may use; beyond it, 53200.
   std::size_t memory_limit;
   // For DDL: StatementDescription::read_object_ids of the session's open cursors.

@@ -146,8 +146,8 @@ bool lock_analyzed_tables(const PreparedPlan& plan, const ast::Statement& syntax
                                         get_catalog_read_mode(context.concurrency_mode));
 }
 
-// Checks the privileges of `plan` and takes its table locks. Returns false if it must be replaced
-// because the catalog changed.
+// Checks the privileges of `plan`, unless an earlier step has, and takes its table locks. Returns
+// false if it must be replaced because the catalog changed.
 bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is_resumed,
                  ExecutionContext& context) {
   if (syntax.has_write_or_lock && context.is_read_only) {
@@ -159,7 +159,7 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
                                     ? "SELECT"
                                     : get_command_names(statement_plan.command).write_name));
   }
-  check_all_privileges(context, plan.get_plan().required_privileges);
+  if (!is_resumed) check_all_privileges(context, plan.get_plan().required_privileges);
   if (!syntax.has_write_or_lock && !context.locks_read_tables) return true;
   rebuild_outdated_indexes(plan.get_outdated_table_ids(), context);
   DataAccess& access = context.access;

@@ -212,6 +212,19 @@ def test_revocation_applies_when_it_commits_also_to_an_open_transaction(admin, a
     assert not is_permitted(app, "TABLE seats")
 
 
+@pytest.mark.parametrize("isolation_level", ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"])
+@pytest.mark.parametrize("locking_clause", ["", "FOR UPDATE"])
+def test_cursor_keeps_the_privileges_of_its_declaration(
+    admin, app, isolation_level, locking_clause
+):
+    admin.execute("GRANT SELECT, UPDATE ON seats TO app")
+    declaration = f"CURSOR FOR SELECT seat FROM seats ORDER BY seat {locking_clause}"
+    app.execute(f"BEGIN ISOLATION LEVEL {isolation_level}; DECLARE early {declaration}")
+    admin.execute("REVOKE ALL ON seats FROM app")
+    assert [query_value(app, "FETCH early") for _ in range(2)] == [1, 2]
+    assert not is_permitted(app, f"DECLARE late {declaration}")
+
+
 def test_session_of_a_dropped_role_gains_nothing_from_its_successor(cluster, admin, app):
     admin.execute("GRANT SELECT ON seats TO PUBLIC; DROP ROLE app")
     check_login_fails(cluster, "app", "app password")

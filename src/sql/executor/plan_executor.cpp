@@ -64,6 +64,8 @@ Operator& PlanExecutor::build_collecting_operator(const PlanNode& node, LockColl
 std::uint64_t PlanExecutor::execute_plan(ExecutionContext& context, RowSink& sink,
                                          std::optional<ResumePosition>* position) {
   runtime_.set_context(context, /*is_repetition=*/false);
+  context.is_running_plan = true;
+  const absl::Cleanup end_plan = [&] { context.is_running_plan = false; };
   return run_execution(sink, position);
 }
 

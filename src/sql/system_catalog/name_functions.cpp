@@ -106,11 +106,7 @@ Value is_collation_visible(Arguments arguments, const CallContext& /*context*/) 
 }
 
 Value list_current_schemas(Arguments arguments, const CallContext& context) {
-  // The statement may have called set_config.
-  ExecutionContext execution = *context.execution;
-  const std::optional<std::string> setting = execution.get_search_path_text();
-  if (setting) execution.search_path = *setting;
-  CatalogReader catalog(execution);
+  CatalogReader catalog(*context.execution);
   const bool includes_implicit = !arguments.empty() && arguments[0].get_bool();
   std::vector<Value> names;
   std::ranges::transform(

@@ -47,3 +47,14 @@ COMMIT
 BEGIN; SET LOCAL TimeZone = 'UTC'; DECLARE c CURSOR FOR SELECT id, jsonb_agg(to_timestamp(id)) OVER (), json_agg(id / 3::float8) OVER () FROM (SELECT id FROM cabin ORDER BY id FOR UPDATE) locked; FETCH c
 SET LOCAL TimeZone = 'Asia/Tokyo'; SET LOCAL extra_float_digits = -10; FETCH c
 COMMIT
+-- Functions resolve names with the search path of their fetch, and the query keeps its tables.
+CREATE TABLE names AS SELECT 'names' AS name, 'pg_class'::regclass AS relation FROM generate_series(1, 3)
+UPDATE names SET relation = 'names'
+BEGIN; DECLARE c CURSOR FOR SELECT to_regclass(name) IS NULL, pg_table_is_visible(relation), relation, relation::text FROM names; FETCH c
+SET LOCAL search_path = pg_catalog; FETCH c
+SET LOCAL search_path = public; FETCH c
+ROLLBACK
+BEGIN; DECLARE c CURSOR FOR SELECT name::regclass FROM names FOR UPDATE; FETCH c
+SET LOCAL search_path = pg_catalog; FETCH c
+ROLLBACK
+SELECT to_regclass(name) IS NULL, set_config('search_path', 'pg_catalog', true), to_regclass(name || '') IS NULL FROM names

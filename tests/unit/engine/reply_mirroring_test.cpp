@@ -186,7 +186,8 @@ TEST_F(ReplyMirroringTest, RegeneratesRowsAfterTheirReaderLostItsPrivilege) {
     pair.take_over();
     EXPECT_EQ(clerk.repeat_request(), result);
   }
-  EXPECT_EQ(clerk.run_query("FETCH 15 FROM page"), "E:42501|Z:E");
+  EXPECT_EQ(clerk.run_query("FETCH page"), "T:id,owner|D:16,passenger16|C:FETCH 1|Z:T");
+  EXPECT_EQ(clerk.run_query("TABLE seats"), "E:42501|Z:E");
 }
 
 // Each change either waits for the reader's locks or leaves its rows as they were.
