@@ -12,6 +12,6 @@ reported a seat as free that the transaction had taken since.
 
 **Cost.** Each lookup of such a cursor scans the buffered rows, so its time is the product of the two row counts.
 
-**Still open.** A volatile `WITH` query is still hashed, as is one that locks only through another query, or is read by a portal with a row limit. So is a locking one that a join reads on both sides, which is an expected failure in `tests/sql/test_known_differences.py`.
+**Replaced.** This missed a volatile `WITH` query, one that locks only through another query, portals and joins. A [lazy hash table](cursor-cannot-keep-buffers.md) covers them, without that cost.
 
 **Tests.** `tests/sql/scripts/cursor_lookups.sql`, and `test_a_locking_with_query_is_hashed_outside_a_cursor`.

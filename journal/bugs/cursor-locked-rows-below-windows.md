@@ -18,9 +18,9 @@ although a nested loop or `UNION ALL` starts such an input only for a later row.
 **A wrong guess.** The known issue also named `DISTINCT`, and a first version streamed it over an ordered subquery. PostgreSQL 15 turned out to lock all rows there,
 even with that order, so the change was dropped.
 
-**What remains.** Each pause stores these rows again, so beyond 64 KiB the query computes its remaining rows at once, as before.
+**What remained.** Beyond 64 KiB the query computed its remaining rows at once, until [a later fix](cursor-cannot-keep-buffers.md).
 
 **Cost.** Up to 64 KiB are mirrored for each such buffer and fetch. Not timed.
 
-**Tests.** `tests/sql/scripts/lazy_cursor_inputs.sql` and `test_generated_cursors.py`, which has an expected failure for large rows.
+**Tests.** `tests/sql/scripts/lazy_cursor_inputs.sql` and `test_generated_cursors.py`.
 `FailsALockingCursorWhoseOtherRowsDependOnAWrittenRow` needs a query that cannot pause, so its `WITH` query now has over 64 KiB.

@@ -2,6 +2,7 @@
 
 import os
 
+import psycopg
 import pytest
 from holdfast_tools.cluster import run_cluster, run_holdfast
 from sql_oracle.locking_cursors import check_locking_cursors
@@ -59,6 +60,11 @@ def test_a_buffer_that_outgrows_a_pause_keeps_its_rows(cluster, query):
         rows = []
         while batch := reader.execute("FETCH berths").fetchall():
             rows += batch
+            if len(rows) == 20:
+                run_holdfast(
+                    "switchover", "--all", "--data-dir", cluster.directory
+                ).check_returncode()
+                cluster.wait_until_in_sync()
         assert rows == reader.execute(query).fetchall()
 
 
@@ -72,7 +78,6 @@ def test_a_window_above_a_locking_subquery_locks_only_fetched_rows(cluster):
             assert observer.execute(query).fetchall() == [(2,), (3,)]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a pause saves at most 64 KiB of a buffer")
 def test_a_window_over_large_rows_locks_only_fetched_rows(cluster):
     query = "SELECT id, repeat('x', 70000) AS note FROM bunk FOR UPDATE SKIP LOCKED"
     with cluster.open_connection() as reader, cluster.open_connection() as observer:
@@ -82,3 +87,21 @@ def test_a_window_over_large_rows_locks_only_fetched_rows(cluster):
             reader.execute(f"DECLARE bunks CURSOR FOR SELECT lag(note) OVER () FROM ({query}) q")
             reader.execute("FETCH bunks")
             assert observer.execute(query).rowcount == 2
+
+
+@pytest.mark.parametrize("order", ["id", "-id"])
+def test_a_cursor_that_cannot_pause_returns_no_outdated_row(cluster, order):
+    with cluster.open_connection() as reader, reader.transaction(force_rollback=True):
+        reader.execute(
+            "CREATE TABLE sleeper (id int PRIMARY KEY, is_taken bool);"
+            "INSERT INTO sleeper SELECT generate_series(1, 4), false;"
+            "DECLARE sleepers CURSOR FOR WITH RECURSIVE"
+            f" free AS (SELECT * FROM sleeper ORDER BY {order} FOR UPDATE),"
+            " drawn (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM drawn WHERE random() < 2)"
+            " SELECT (SELECT is_taken FROM free OFFSET n LIMIT 1) FROM drawn LIMIT 4"
+        )
+        reader.execute("FETCH sleepers")
+        reader.execute("UPDATE sleeper SET is_taken = true WHERE id IN (1, 4)")
+        assert reader.execute("FETCH 2 sleepers").fetchall() == [(False,), (False,)]
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            reader.execute("FETCH sleepers")

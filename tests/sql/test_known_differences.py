@@ -4,19 +4,14 @@ import pytest
 from sql_oracle.comparison import EXACT_ORDER
 
 SCRIPTS_BY_CAUSE = {
-    "a cursor resolves a computed name with the search path of its DECLARE": [
-        "CREATE TABLE names AS SELECT 'names' AS name FROM generate_series(1, 2)",
-        "BEGIN; DECLARE c CURSOR FOR SELECT to_regclass(name) IS NULL FROM names; FETCH c",
-        "SET LOCAL search_path = pg_catalog; FETCH c",
-        "ROLLBACK",
-    ],
-    "a cursor cannot pause with a join that reads a locking WITH query on both sides": [
+    "a cursor cannot pause within a volatile, recursive WITH query": [
         "CREATE TABLE seats AS SELECT id, false AS is_taken FROM generate_series(1, 9) id",
         "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR"
-        " WITH free AS (SELECT * FROM seats ORDER BY id FOR UPDATE)"
-        " SELECT * FROM free first, free second",
+        " WITH RECURSIVE free AS (SELECT * FROM seats ORDER BY id FOR UPDATE),"
+        " numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 3 + random() / 2)"
+        " SELECT (SELECT is_taken FROM free WHERE id = n LIMIT 1) FROM numbers LIMIT 3",
         "FETCH c",
-        "UPDATE seats SET is_taken = true WHERE id = 2; FETCH 2 c",
+        "UPDATE seats SET is_taken = true WHERE id = 2; FETCH c",
         "ROLLBACK",
     ],
 }

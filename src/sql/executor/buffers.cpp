@@ -92,23 +92,6 @@ std::size_t KeyTable::find_bucket(std::string_view key, std::uint32_t hash) cons
   }
 }
 
-bool RowBuffer::is_too_large_to_save() const {
-  std::size_t size = 0;
-  for (std::size_t index = 0; index < rows_.size() && size <= kMaxSavedResultSize; ++index)
-    size += 1 + rows_[index].size();
-  return size > kMaxSavedResultSize;
-}
-
-void RowBuffer::save_rows(std::string& state) const {
-  append_varint(state, rows_.size());
-  for (std::size_t index = 0; index < rows_.size(); ++index) append_encoded(state, rows_[index]);
-}
-
-void RowBuffer::restore_rows(Decoder& state) {
-  for (std::uint64_t count = state.read_varint(); count > 0; --count)
-    append_row(state.read_value<std::string_view>());
-}
-
 std::optional<std::size_t> KeyTable::find_key(std::string_view key) const {
   if (buckets_.empty()) return std::nullopt;
   const Bucket bucket = buckets_[find_bucket(key, hash_key(key))];

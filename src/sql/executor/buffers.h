@@ -124,7 +124,7 @@ class ByteArena {
 void append_slots(std::string& output, const Value* values, std::span<const Slot> slots);
 void restore_slots(std::string_view input, Value* values, std::span<const Slot> slots);
 
-// Each pause stores the buffers of a query again, so it avoids larger ones.
+// Each pause stores this much of a buffer again. A larger one is stored once, or computed again.
 inline constexpr std::size_t kMaxSavedResultSize = std::size_t{64} << 10;
 
 // A sequence of encoded rows.
@@ -135,10 +135,6 @@ class RowBuffer {
   [[nodiscard]] std::size_t get_row_count() const { return rows_.size(); }
   [[nodiscard]] std::string_view get_row(std::size_t index) const { return rows_[index]; }
   void append_row(std::string_view row) { rows_.push_back(arena_.copy_bytes(row)); }
-  // For a pause.
-  [[nodiscard]] bool is_too_large_to_save() const;
-  void save_rows(std::string& state) const;
-  void restore_rows(Decoder& state);
   void clear() {
     rows_.clear();
     arena_.clear();

@@ -9,7 +9,7 @@ CteBuffer::CteBuffer(std::uint32_t index, PlanExecutor& executor)
     : buffer_id_{BufferId::Kind::kCte, index},
       plan_(executor.get_plan().ctes[index]),
       executor_(executor),
-      rows_(executor.get_runtime()) {}
+      rows_(executor) {}
 
 void CteBuffer::build_source() {
   if (input_ == nullptr) input_ = &executor_.build_operator(*plan_.source.plan);
@@ -68,8 +68,7 @@ void CteBuffer::clear() {
 
 bool CteBuffer::can_pause() {
   PausedState unused_state;
-  return !failure_ && !rows_.is_too_large_to_save() &&
-         (!is_started_ || is_finished_ || input_->save_state(unused_state));
+  return !failure_ && (!is_started_ || is_finished_ || input_->save_state(unused_state));
 }
 
 void CteBuffer::copy_source_slots() {
@@ -89,19 +88,21 @@ std::string CteBuffer::save_state() {
     copy_source_slots();
     while (!is_finished_) compute_row();
   }
-  std::string bytes;
-  rows_.save_rows(bytes);
+  PausedState row_state;
+  rows_.save_rows(row_state);
+  row_state.write_spools();
+  std::string bytes = std::move(row_state.bytes);
   if (is_finished_) return bytes;
   copy_source_slots();
   append_encoded(bytes, *source_slots_);
-  for (const std::function<void()>& write_spool : state.spool_writes) write_spool();
+  state.write_spools();
   return bytes + state.bytes;
 }
 
 std::string CteBuffer::save_complete_rows() const {
-  std::string bytes;
-  if (is_finished_ && !rows_.is_too_large_to_save()) rows_.save_rows(bytes);
-  return bytes;
+  PausedState state;
+  if (is_finished_ && !rows_.is_large()) rows_.save_rows(state);
+  return state.bytes;
 }
 
 void CteBuffer::restore_state(std::string_view bytes) {

@@ -8,6 +8,7 @@
 #include "sql/executor/buffer_settings.h"
 #include "sql/executor/buffers.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/pausable_row_buffer.h"
 
 namespace holdfast::sql {
 
@@ -50,7 +51,7 @@ class CteBuffer {
   bool is_started_ = false;
   bool is_finished_ = false;
   std::exception_ptr failure_;
-  RowBuffer rows_;
+  PausableRowBuffer rows_;
   std::string row_;
   std::optional<std::string> source_slots_;  // Present during a pause.
 };

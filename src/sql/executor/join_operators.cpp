@@ -148,19 +148,22 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
   void finish_execution() override {
-    is_built_ = is_reading_spool_ = is_partitioned_ = false;
+    is_built_ = is_reading_spool_ = is_partitioned_ = is_extending_table_ = false;
     probe_count_ = 0;
     trim_scratch_string(inner_key_);
+    trim_scratch_string(inner_row_);
     clear_table();
     trim_scratch_string(scratch_);
   }
 
   // A large table that a second fetch has built is stored in partitions by key, so that each later
   // fetch loads only those that it probes. If memory is scarce, each fetch builds it again instead.
+  // A table that could get other rows then is always stored.
   bool save_state(PausedState& state) override {
     constexpr std::size_t kMinPartitionedRowCount = 4096;
     const bool has_partitions =
         is_partitioned_ ||
+        (is_built_ && !node_.is_inner_repeatable && !node_.is_lazy && !node_.is_stored_at_pause) ||
         (is_built_ && executor_.is_resuming() &&
          first_rows_.size() + other_rows_.size() >= kMinPartitionedRowCount && has_spare_memory());
     append_encoded(state.bytes, has_partitions);
@@ -177,6 +180,20 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     JoinOperator::resume_rows(state);
   }
 
+  void store_reusable_buffer() override {
+    auto& spool_ids = executor_.get_hash_table_spool_ids();
+    if (!is_built_ || !node_.is_stored_at_pause || spool_ids.contains(node_.hash_table_index))
+      return;
+    const SpoolId spool_id = executor_.allocate_buffer_spool_id();
+    spool_ids[node_.hash_table_index] = spool_id;
+    for (std::size_t index = 0; index < keys_.get_key_count(); ++index)
+      write_row_list(spool_id, keys_.get_key(index), first_rows_[index]);
+    for (const InnerRow& row : other_rows_) {
+      runtime_.check_interrupts();
+      if (row.last != nullptr) write_row_list(spool_id, std::nullopt, row);
+    }
+  }
+
   bool save_matches(PausedState& state) {
     state.spool_writes.emplace_back([this] {
       if (is_reading_spool_) return executor_.get_spools().keep_spool(spool_id_);
@@ -185,20 +202,33 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
         executor_.get_spools().append_spooled_row(spool_id_, next_row_->values);
       }
     });
-    return true;
+    append_encoded(state.bytes, is_reading_inner_);
+    if (!is_reading_inner_) return true;
+    append_encoded(state.bytes, scratch_);
+    return inner_.save_state(state);
   }
 
-  void resume_matches(Decoder& /*state*/) { is_reading_spool_ = true; }
+  void resume_matches(Decoder& state) {
+    is_reading_spool_ = true;
+    next_row_ = nullptr;
+    is_reading_inner_ = state.read_value<bool>();
+    if (!is_reading_inner_) return;
+    scratch_ = state.read_value<std::string_view>();
+    inner_.resume_rows(state);
+  }
 
   void start_matches() {
     is_reading_spool_ = false;
-    if (!is_built_ && ++probe_count_ > node_.unbuffered_probe_count) build_table();
+    if (!is_built_ && !is_extending_table_ && ++probe_count_ > node_.unbuffered_probe_count)
+      node_.is_lazy ? start_lazy_table() : build_table();
     next_row_ = nullptr;
     scratch_.clear();
     const bool has_key = evaluator_.append_key_values(scratch_, node_.outer_keys);
-    is_reading_inner_ = has_key && !is_built_;
-    if (is_reading_inner_) inner_.start_rows();
-    if (!has_key || !is_built_) return;
+    // A nested loop reads, and so locks, all inner rows for a NULL key. No inner key is empty.
+    if (!has_key) scratch_.clear();
+    is_reading_inner_ = (has_key || node_.is_lazy) && !is_built_;
+    if (!has_key && !is_reading_inner_) return;
+    if (!is_built_ && !is_extending_table_) return inner_.start_rows();
     if (is_partitioned_) load_partition(get_partition(scratch_));
     if (const std::optional<std::size_t> index = keys_.find_key(scratch_)) {
       next_row_ = &first_rows_[*index];
@@ -206,8 +236,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
   bool read_next_match() {
-    if (is_reading_spool_) return read_spooled_match();
-    if (is_reading_inner_) return read_unbuffered_match();
+    if (is_reading_spool_ && read_spooled_match()) return true;
     while (next_row_ != nullptr) {
       runtime_.check_interrupts();
       InnerRow& row = *std::exchange(next_row_, next_row_->next);
@@ -221,11 +250,11 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
         return true;
       }
     }
-    return false;
+    return is_reading_inner_ && read_unbuffered_match();
   }
 
  private:
-  // The rows with one key form a list, in input order.
+  // The rows with one key form a list, in input order. A row with a NULL key is its own list.
   struct InnerRow {
     std::string_view values;
     InnerRow* next = nullptr;
@@ -234,7 +263,8 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   };
 
   static constexpr SpoolId kPartitionCount = 256;
-  using PartitionRow = std::pair<std::string_view, std::string_view>;  // The key and the values.
+  // The key, unless it has a NULL, and the values.
+  using SpooledRow = std::pair<std::optional<std::string_view>, std::string_view>;
 
   static SpoolId get_partition(std::string_view key) {
     return XXH3_64bits(key.data(), key.size()) % kPartitionCount;
@@ -258,32 +288,44 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     for (SpoolId partition = 0; partition < kPartitionCount; ++partition) {
       for (std::size_t number = first_key_numbers[partition]; number != 0;
            number = next_key_numbers[number - 1]) {
-        for (const InnerRow* row = &first_rows_[number - 1]; row != nullptr; row = row->next) {
-          runtime_.check_interrupts();
-          executor_.get_spools().append_spooled_row(
-              first_partition_id_ + partition,
-              encode_value(PartitionRow(keys_.get_key(number - 1), row->values)));
-        }
+        write_row_list(first_partition_id_ + partition, keys_.get_key(number - 1),
+                       first_rows_[number - 1]);
       }
     }
     next_key_numbers.clear();
   }
 
-  void keep_partitions() {
-    for (SpoolId partition = 0; partition < kPartitionCount; ++partition) {
-      executor_.get_spools().rewind_spool(first_partition_id_ + partition);
-      executor_.get_spools().keep_spool(first_partition_id_ + partition);
+  void write_row_list(SpoolId spool_id, std::optional<std::string_view> key,
+                      const InnerRow& first_row) {
+    for (const InnerRow* row = &first_row; row != nullptr; row = row->next) {
+      runtime_.check_interrupts();
+      executor_.get_spools().append_spooled_row(spool_id,
+                                                encode_value(SpooledRow(key, row->values)));
     }
+  }
+
+  void keep_partitions() {
+    for (SpoolId partition = 0; partition < kPartitionCount; ++partition)
+      executor_.get_spools().keep_whole_spool(first_partition_id_ + partition);
   }
 
   void load_partition(SpoolId partition) {
     if (loaded_partitions_[partition]) return;
-    while (const auto row =
-               executor_.get_spools().read_spooled_row(first_partition_id_ + partition)) {
-      const auto [key, values] = decode_value<PartitionRow>(*row);
-      insert_row(key, values);
-    }
+    load_spool(first_partition_id_ + partition);
     loaded_partitions_.set(partition);
+  }
+
+  void load_spool(SpoolId spool_id) {
+    executor_.get_spools().rewind_spool(spool_id);
+    while (const auto row = executor_.get_spools().read_spooled_row(spool_id)) {
+      const auto [key, values] = decode_value<SpooledRow>(*row);
+      key ? insert_row(*key, values) : insert_row_with_null_key(values);
+    }
+  }
+
+  void insert_row_with_null_key(std::string_view values) {
+    InnerRow& row = store_row(other_rows_, values);
+    row.last = &row;
   }
 
   void insert_row(std::string_view key, std::string_view values) {
@@ -302,14 +344,25 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
   bool read_unbuffered_match() {
+    // After an error, the table lacks a row, so the next probe starts it again.
+    const bool extends_table = std::exchange(is_extending_table_, false);
     while (inner_.read_next()) {
       inner_key_.clear();
-      if (evaluator_.append_key_values(inner_key_, node_.inner_keys) && inner_key_ == scratch_ &&
-          evaluator_.test_condition(node_.condition)) {
+      if (!evaluator_.append_key_values(inner_key_, node_.inner_keys)) continue;
+      if (extends_table) insert_row(inner_key_, encode_inner_row());
+      if (inner_key_ == scratch_ && evaluator_.test_condition(node_.condition)) {
+        is_extending_table_ = extends_table;
         return true;
       }
     }
+    is_built_ = extends_table;
     return false;
+  }
+
+  void start_lazy_table() {
+    clear_table();
+    inner_.start_rows();
+    is_extending_table_ = true;
   }
 
   [[nodiscard]] BufferId get_buffer_id() const {
@@ -317,6 +370,12 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
   void build_table() {
+    const auto& spool_ids = executor_.get_hash_table_spool_ids();
+    if (const auto entry = spool_ids.find(node_.hash_table_index); entry != spool_ids.end()) {
+      load_spool(entry->second);
+      is_built_ = true;
+      return;
+    }
     node_.is_inner_repeatable
         ? executor_.compute_buffer(get_buffer_id(), [this] { insert_inner_rows(); })
         : insert_inner_rows();
@@ -330,7 +389,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
       if (evaluator_.append_key_values(inner_key_, node_.inner_keys)) {
         insert_row(inner_key_, encode_inner_row());
       } else if (keeps_unmatched_inner_) {
-        store_row(other_rows_, encode_inner_row());
+        insert_row_with_null_key(encode_inner_row());
       }
     }
     is_built_ = true;
@@ -344,9 +403,9 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
   std::string_view encode_inner_row() {
-    scratch_.clear();
-    append_slots(scratch_, slots_, node_.inner_slots);
-    return scratch_;
+    inner_row_.clear();
+    append_slots(inner_row_, slots_, node_.inner_slots);
+    return inner_row_;
   }
 
   InnerRow& store_row(ChunkedVector<InnerRow>& rows, std::string_view values) {
@@ -376,8 +435,10 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   bool is_reading_spool_ = false;  // It has the inner rows with the current outer row's key.
   bool is_built_ = false;
   std::uint32_t probe_count_ = 0;
-  bool is_reading_inner_ = false;  // The current outer row's key is in `scratch_`.
+  bool is_reading_inner_ = false;    // The current outer row's key is in `scratch_`.
+  bool is_extending_table_ = false;  // A lazy table has the rows that `inner_` has returned.
   std::string inner_key_;
+  std::string inner_row_;
   KeyTable keys_;
   ByteArena arena_;
   // Parallel to `keys_`, so that a probe reaches its first match without another indirection.

@@ -38,7 +38,9 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
         if (!load_latest_rows(/*takes_locks=*/false)) continue;
         restore_input_row();
       }
-      if (load_latest_rows(/*takes_locks=*/true)) return true;
+      if (!load_latest_rows(/*takes_locks=*/true)) continue;
+      executor_.report_locks(*this);
+      return true;
     }
     return false;
   }

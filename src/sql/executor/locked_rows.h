@@ -32,6 +32,11 @@ class DeferringRowSink : public RowSink {
   virtual void keep_spool(SpoolId spool_id) = 0;
   // Makes the rows unread that this execution has read, if no earlier one has read any.
   virtual void rewind_spool(SpoolId spool_id) = 0;
+  // Precondition: this execution reads no further row of the spool.
+  void keep_whole_spool(SpoolId spool_id) {
+    rewind_spool(spool_id);
+    keep_spool(spool_id);
+  }
   // Returns the next row that the previous execution has kept. It is valid until this one ends.
   virtual std::optional<std::string_view> read_spooled_row(SpoolId spool_id) = 0;
 };
@@ -43,8 +48,12 @@ void append_locked_row(std::string& locked_rows, TreeId tree_id, std::string_vie
 // Records that omitting the result row would also change other rows, as under a LIMIT.
 void forbid_row_omission(std::string& locked_rows);
 
+// Adds `input_rows`, which are like `locked_rows` and were locked anywhere in the query while it
+// computed the result row. Precondition: no other row is added later.
+void append_locked_inputs(std::string& locked_rows, std::string_view input_rows);
+
 // Returns whether the transaction has since updated or deleted one of `locked_rows`. Throws 0A000
-// in place of true after forbid_row_omission(). May suspend.
+// in place of true after forbid_row_omission(), or if it has written only an input. May suspend.
 bool has_written_locked_row(std::string_view locked_rows, DataAccess& access);
 
 }  // namespace holdfast::sql

@@ -19,6 +19,10 @@ struct PausedState {
   std::vector<std::function<void()>> spool_writes;
   bool has_large_subquery_result = false;  // Each later execution might compute it again.
   bool must_spool_input = false;           // From a LockRowsNode to the SpoolNode below it.
+
+  void write_spools() const {
+    for (const std::function<void()>& write_spool : spool_writes) write_spool();
+  }
 };
 
 // An iterator that leaves each row in the executor's slots. It is built once and then serves many
@@ -43,7 +47,11 @@ class Operator {
   // Appends what resume_rows() needs besides the slots, which it leaves unchanged. Returns false if
   // the query cannot pause, and then the iteration continues. Precondition: there is a current row.
   virtual bool save_state(PausedState& /*state*/) { return false; }
-  // Returns whether save_state() would append more than a pause should store.
+  // Stores a buffer that a later start_rows() would reuse. A pause calls this last, for every
+  // operator.
+  virtual void store_reusable_buffer() {}
+  // Returns whether the state is large and no input row is left, so that a pause should rather
+  // store the remaining rows.
   [[nodiscard]] virtual bool is_state_large() const { return false; }
   // Returns whether the current row is known to be the last one.
   [[nodiscard]] virtual bool is_finished() const { return false; }

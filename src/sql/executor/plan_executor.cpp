@@ -130,10 +130,7 @@ bool PlanExecutor::save_operator_state() {
   PausedState state;
   for (const std::unique_ptr<SubqueryRunner>& subquery : subqueries_)
     state.has_large_subquery_result |= subquery && subquery->is_result_large();
-  const auto can_save_result = [](const std::unique_ptr<SubqueryRunner>& subquery) {
-    return !subquery || subquery->can_save_result();
-  };
-  if (!std::ranges::all_of(subqueries_, can_save_result) || !root_->save_state(state)) return false;
+  if (!root_->save_state(state)) return false;
   const auto pausable_cte_indexes = std::views::reverse(plan_->pausable_cte_indexes);
   if (!std::ranges::all_of(pausable_cte_indexes,
                            [this](std::uint32_t index) { return ctes_[index].can_pause(); }))
@@ -142,29 +139,47 @@ bool PlanExecutor::save_operator_state() {
   std::string slots;
   for (const Value& value : std::span(evaluator_.get_slots(), plan_->slot_count))
     append_stored_value(slots, value);
-  for (const std::function<void()>& write_spool : state.spool_writes) write_spool();
+  state.write_spools();
   std::vector<std::string> cte_states(ctes_.size());
   for (const std::uint32_t index : pausable_cte_indexes)
     cte_states[index] = ctes_[index].save_state();
 
   // The spools may have run further subqueries.
-  std::map<std::size_t, std::string> results;
-  for (std::size_t index = 0; index < subqueries_.size(); ++index) {
-    if (subqueries_[index] && subqueries_[index]->has_result_to_save())
-      results[index] = subqueries_[index]->encode_result();
-  }
+  const std::string results = save_subquery_results();
+  for (const auto& [index, spool_id] : get_hash_table_spool_ids())
+    deferring_sink_->keep_whole_spool(spool_id);
+  for (const OperatorPtr& plan_operator : operators_) plan_operator->store_reusable_buffer();
   for (std::size_t index = 0; index < ctes_.size(); ++index) {
     if (cte_states[index].empty()) cte_states[index] = ctes_[index].save_complete_rows();
   }
-  for (const std::string& part : {buffer_settings_.encode_settings(), encode_value(results), slots,
-                                  encode_value(cte_states), state.bytes})
+  for (const std::string& part : {buffer_settings_.encode_settings(), encode_value(buffer_spools_),
+                                  results, slots, encode_value(cte_states), state.bytes})
     deferring_sink_->append_spooled_row(kStateSpoolId, part);
   return true;
+}
+
+std::string PlanExecutor::save_subquery_results() {
+  std::map<std::size_t, std::string> small_results;
+  auto& spool_ids = buffer_spools_.spool_ids_by_subquery;
+  for (const auto& [index, spool_id] : spool_ids) deferring_sink_->keep_whole_spool(spool_id);
+  for (std::size_t index = 0; index < subqueries_.size(); ++index) {
+    const SubqueryRunner* runner = subqueries_[index].get();
+    if (runner == nullptr || !runner->has_result() || spool_ids.contains(index)) continue;
+    if (!runner->is_result_large()) {
+      runner->encode_result([&](std::string_view part) { small_results[index] += part; });
+    } else if (!plan_->subqueries[index].is_repeatable) {
+      const SpoolId spool_id = spool_ids[index] = allocate_buffer_spool_id();
+      runner->encode_result(
+          [&](std::string_view part) { deferring_sink_->append_spooled_row(spool_id, part); });
+    }
+  }
+  return encode_value(small_results);
 }
 
 void PlanExecutor::resume_operators() {
   const auto read_part = [this] { return *deferring_sink_->read_spooled_row(kStateSpoolId); };
   buffer_settings_.restore_settings(read_part());
+  buffer_spools_ = decode_value<BufferSpools>(read_part());
   for (const auto& [index, result] :
        decode_value<std::map<std::size_t, std::string_view>>(read_part())) {
     get_subquery_runner(index).restore_result(result);
@@ -195,6 +210,7 @@ std::uint64_t PlanExecutor::produce_rows(RowSink& sink, std::optional<ResumePosi
       if (pause == Pause::kPaused) *position = position_;
       if (pause != Pause::kImpossible) break;
       can_pause = false;
+      locked_inputs_.emplace();
     }
   }
   if (is_limit_reached_.has_value()) write_limited_rows(sink);
@@ -209,6 +225,8 @@ void PlanExecutor::write_or_buffer_row(RowSink& sink) {
   locked_rows_.clear();
   // A statement that writes has run to its end before any later one, so it omits no row.
   if (!has_nested_write_) root_->append_locked_rows(locked_rows_);
+  if (locked_inputs_ && !locked_inputs_->empty())
+    append_locked_inputs(locked_rows_, std::exchange(*locked_inputs_, {}));
   if (!is_limit_reached_.has_value()) return write_row_with_locks(sink, output_row_);
   std::string row;
   for (const Value& value : output_row_) append_stored_value(row, value);
@@ -250,6 +268,8 @@ void PlanExecutor::release_buffers() {
   for (const std::unique_ptr<SubqueryRunner>& subquery : subqueries_) {
     if (subquery) subquery->clear_results();
   }
+  if (deferring_sink_ != nullptr) buffer_spools_ = {};
+  locked_inputs_.reset();
   for (CteBuffer& cte : ctes_) cte.clear();
   for (RowBuffer& work_table : work_tables_) work_table.clear();
   if (std::exchange(is_limit_reached_, std::nullopt).has_value()) limited_rows_.clear();
@@ -277,7 +297,13 @@ Value PlanExecutor::evaluate_subquery(const Expression& expression) {
   SubqueryRunner& runner = get_subquery_runner(expression.index);
   runner.assign_operands(expression.arguments);
   if (runner.needs_buffer()) {
-    const auto fill_buffer = [&] { runner.fill_buffer(); };
+    const auto& spool_ids = buffer_spools_.spool_ids_by_subquery;
+    const auto fill_buffer = [&] {
+      const auto entry = spool_ids.find(expression.index);
+      if (entry == spool_ids.end()) return runner.fill_buffer();
+      while (const auto part = deferring_sink_->read_spooled_row(entry->second))
+        runner.restore_result(*part);
+    };
     plan_->subqueries[expression.index].is_repeatable
         ? compute_buffer({BufferId::Kind::kSubquery, expression.index}, fill_buffer)
         : fill_buffer();

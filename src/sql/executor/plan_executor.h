@@ -1,5 +1,7 @@
 #pragma once
 
+#include <limits>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -77,11 +79,21 @@ class PlanExecutor final : private SubqueryEvaluator {
   SpoolId allocate_spool_id(SpoolId count = 1) {
     return std::exchange(last_spool_id_, last_spool_id_ + count) + 1;
   }
+  // For rows that a pause stores once, for all later executions.
+  SpoolId allocate_buffer_spool_id() { return --buffer_spools_.last_spool_id; }
+  // By HashJoinNode::hash_table_index. Each pause keeps these spools.
+  [[nodiscard]] std::map<std::size_t, SpoolId>& get_hash_table_spool_ids() {
+    return buffer_spools_.spool_ids_by_hash_table;
+  }
   // Precondition: the execution pauses, or has resumed, by the state of its operators.
   [[nodiscard]] DeferringRowSink& get_spools() const { return *deferring_sink_; }
   // Calls `compute`, which adds rows to a buffer that a later execution may compute again.
   void compute_buffer(BufferId buffer_id, absl::FunctionRef<void()> compute);
   [[nodiscard]] BufferSettings& get_buffer_settings() { return buffer_settings_; }
+  // An operator calls this when it has locked its current row.
+  void report_locks(const Operator& locking_operator) {
+    if (locked_inputs_) locking_operator.append_locked_rows(*locked_inputs_);
+  }
   // A LIMIT calls this from append_locked_rows(), if it counts locked rows.
   void report_limit(bool is_reached) {
     is_limit_reached_ = is_reached || is_limit_reached_ == true;
@@ -94,10 +106,18 @@ class PlanExecutor final : private SubqueryEvaluator {
   std::uint64_t produce_rows(RowSink& sink, std::optional<ResumePosition>* position);
   enum class Pause : std::uint8_t { kPaused, kFinished, kImpossible };
 
+  // The spools that outlast several pauses. Their ids descend, and those of operators ascend.
+  struct BufferSpools {
+    SpoolId last_spool_id = std::numeric_limits<SpoolId>::max();
+    std::map<std::size_t, SpoolId> spool_ids_by_subquery;  // For large, unrepeatable results.
+    std::map<std::size_t, SpoolId> spool_ids_by_hash_table;
+  };
+
   // Returns whether the execution stops when `sink` is full.
   bool prepare_pause(RowSink& sink, std::optional<ResumePosition>* position);
   Pause pause_execution();
   bool save_operator_state();
+  std::string save_subquery_results();
   void resume_operators();
   void evaluate_output_row();
   void write_or_buffer_row(RowSink& sink);
@@ -119,8 +139,9 @@ class PlanExecutor final : private SubqueryEvaluator {
   // The outputs themselves if they are consecutive slots, and otherwise `output_values_`.
   std::span<const Value> output_row_;
   std::vector<Value> output_values_;
-  std::string locked_rows_;                  // Of `output_row_`.
-  std::vector<const Value*> output_leaves_;  // Evaluator::find_leaf_value() of each output.
+  std::string locked_rows_;                   // Of `output_row_`.
+  std::optional<std::string> locked_inputs_;  // Likewise. Present once a pause has failed.
+  std::vector<const Value*> output_leaves_;   // Evaluator::find_leaf_value() of each output.
   // Locked rows under a LIMIT wait here until it is known whether the limit is reached.
   RowBuffer limited_rows_{runtime_};
   std::optional<bool> is_limit_reached_;
@@ -128,6 +149,7 @@ class PlanExecutor final : private SubqueryEvaluator {
   Operator* root_ = nullptr;
   LockCollector* lock_collector_ = nullptr;
   SpoolId last_spool_id_ = 0;
+  BufferSpools buffer_spools_;
   BufferSettings buffer_settings_;              // Empty without `deferring_sink_`.
   DeferringRowSink* deferring_sink_ = nullptr;  // Set if the operators may save their state.
   SavepointNumber cursor_savepoint_number_{};   // Of the locks that precede their row's fetch.

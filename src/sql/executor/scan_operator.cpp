@@ -317,8 +317,10 @@ class ScanOperator final : public NodeOperator<ScanNode> {
       return false;
     }
     // Under two-phase locking the row is locked already, unless only its index entry was read.
-    if (range_lock_ && !(is_secondary_ && node_.is_index_only)) return true;
-    return runtime_.is_repetition() || lock_loaded_row();
+    const bool is_locked = range_lock_ && !(is_secondary_ && node_.is_index_only);
+    if (!is_locked && !runtime_.is_repetition() && !lock_loaded_row()) return false;
+    executor_.report_locks(*this);
+    return true;
   }
 
   bool lock_loaded_row() {

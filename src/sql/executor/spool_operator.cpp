@@ -51,7 +51,8 @@ class SpoolOperator final : public NodeOperator<SpoolNode> {
 
   bool save_state(PausedState& state) override {
     const bool must_spool =
-        std::exchange(state.must_spool_input, false) || input_.is_state_large() ||
+        std::exchange(state.must_spool_input, false) ||
+        (input_.is_state_large() && !node_.is_limited) ||
         (state.has_large_subquery_result && !node_.is_limited && !node_.has_side_effects);
     const bool resumes_input = !must_spool && node_.is_optional && !is_reading_spool_;
     append_encoded(state.bytes, resumes_input);

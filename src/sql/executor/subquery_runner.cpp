@@ -112,14 +112,14 @@ bool SubqueryRunner::is_result_large() const {
          kMaxSavedResultSize;
 }
 
-std::string SubqueryRunner::encode_result() const {
-  std::string result;
-  if (cached_result_) append_stored_value(result, *cached_result_);
+void SubqueryRunner::encode_result(absl::FunctionRef<void(std::string_view)> write_part) const {
+  std::string value;
+  if (cached_result_) append_stored_value(value, *cached_result_);
+  write_part(value);
   for (std::size_t index = 0; index < rows_.get_row_count(); ++index) {
     runtime_.check_interrupts();
-    result += rows_.get_row(index);
+    write_part(rows_.get_row(index));
   }
-  return result;
 }
 
 void SubqueryRunner::restore_result(std::string_view encoded_result) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <exception>
 #include <optional>
 #include <string>
@@ -37,14 +39,13 @@ class SubqueryRunner {
   // Called at the end of an execution. May suspend.
   void clear_results();
 
-  // A paused query keeps the result of an uncorrelated subquery. Each pause stores it again, so a
-  // large one must be computed again instead.
-  [[nodiscard]] bool has_result_to_save() const {
-    return (cached_result_ || is_buffered_) && !(plan_.is_repeatable && is_result_large());
-  }
-  [[nodiscard]] bool can_save_result() const { return plan_.is_repeatable || !is_result_large(); }
+  // A paused query keeps the result of an uncorrelated subquery. Each pause stores a small one
+  // again. A large one is computed again if it is repeatable, and otherwise stored once.
+  [[nodiscard]] bool has_result() const { return cached_result_ || is_buffered_; }
   [[nodiscard]] bool is_result_large() const;
-  [[nodiscard]] std::string encode_result() const;
+  // Passes the encoded result in parts.
+  void encode_result(absl::FunctionRef<void(std::string_view)> write_part) const;
+  // Takes the concatenation of the next parts.
   void restore_result(std::string_view encoded_result);
 
  private:

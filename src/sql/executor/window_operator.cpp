@@ -2,6 +2,7 @@
 #include <functional>
 
 #include "common/check.h"
+#include "sql/executor/pausable_row_buffer.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/functions/function_failure.h"
 
@@ -29,18 +30,17 @@ struct WindowPosition {
 class WindowFunction {
  public:
   // `load_row` puts the partition's row with the given index into the slots. `count_rows` returns
-  // the partition's row count or its argument, whichever is less. `pausing_executor` is null
-  // unless the window is lazy.
-  WindowFunction(const WindowCall& call, Evaluator& evaluator, PlanExecutor* pausing_executor,
+  // the partition's row count or its argument, whichever is less.
+  WindowFunction(const WindowCall& call, PlanExecutor& executor, bool is_lazy,
                  std::function<void(std::int64_t)> load_row,
                  std::function<std::int64_t(std::int64_t)> count_rows)
       : call_(call),
-        evaluator_(evaluator),
-        pausing_executor_(pausing_executor),
-        runtime_(evaluator.get_runtime()),
+        evaluator_(executor.get_evaluator()),
+        pausing_executor_(is_lazy ? &executor : nullptr),
+        runtime_(executor.get_runtime()),
         load_row_(std::move(load_row)),
         count_rows_(std::move(count_rows)),
-        argument_rows_(runtime_),
+        argument_rows_(executor),
         arguments_(call.aggregate ? call.aggregate->arguments.size() : 0) {}
 
   void evaluate_frame_offsets() {
@@ -56,14 +56,14 @@ class WindowFunction {
     return call_.kind != Kind::kRowNumber && call_.kind != Kind::kRank &&
            call_.kind != Kind::kDenseRank;
   }
-  [[nodiscard]] bool is_state_large() const { return argument_rows_.is_too_large_to_save(); }
+  [[nodiscard]] bool is_state_large() const { return argument_rows_.is_large(); }
 
   // A later execution accumulates the saved arguments again.
-  void save_state(std::string& state) const {
+  void save_state(PausedState& state) const {
     std::string bucket_count;
     if (bucket_count_) append_stored_value(bucket_count, *bucket_count_);
-    append_encoded(state, std::pair(start_offset_, end_offset_));
-    append_encoded(state, bucket_count);
+    append_encoded(state.bytes, std::pair(start_offset_, end_offset_));
+    append_encoded(state.bytes, bucket_count);
     argument_rows_.save_rows(state);
   }
 
@@ -279,7 +279,7 @@ class WindowFunction {
   std::optional<Value> bucket_count_;
   std::int64_t start_offset_ = 0;
   std::int64_t end_offset_ = 0;
-  RowBuffer argument_rows_;
+  PausableRowBuffer argument_rows_;
   std::vector<Value> arguments_;
   std::string row_;
   std::unique_ptr<Accumulator> accumulator_;
@@ -293,13 +293,12 @@ class WindowOperator final : public NodeOperator<WindowNode> {
   WindowOperator(const WindowNode& node, PlanExecutor& executor)
       : NodeOperator(node, executor),
         input_(executor.build_operator(*node.input)),
-        rows_(runtime_),
+        rows_(executor),
         peer_group_ends_(runtime_) {
     functions_.reserve(node.calls.size());
     for (const WindowCall& call : node.calls) {
       functions_.emplace_back(
-          call, evaluator_, node.is_lazy ? &executor : nullptr,
-          [this](std::int64_t index) { load_row(index); },
+          call, executor, node.is_lazy, [this](std::int64_t index) { load_row(index); },
           [this](std::int64_t max_count) { return count_rows(max_count); });
     }
   }
@@ -313,17 +312,16 @@ class WindowOperator final : public NodeOperator<WindowNode> {
   }
 
   [[nodiscard]] bool is_state_large() const override {
-    // Otherwise only the current row is buffered, which the slots have too.
-    return reads_rows() && (rows_.is_too_large_to_save() ||
-                            std::ranges::any_of(functions_, &WindowFunction::is_state_large));
+    return is_input_finished_ &&
+           (rows_.is_large() || std::ranges::any_of(functions_, &WindowFunction::is_state_large));
   }
 
   // Precondition: WindowNode::is_lazy.
   bool save_state(PausedState& state) override {
     append_encoded(state.bytes, std::pair(position_.row_index, first_row_index_));
     append_encoded(state.bytes, is_input_finished_);
-    rows_.save_rows(state.bytes);
-    for (const WindowFunction& function : functions_) function.save_state(state.bytes);
+    rows_.save_rows(state);
+    for (const WindowFunction& function : functions_) function.save_state(state);
     if (is_input_finished_) return true;
     load_last_row();
     const bool is_saved = input_.save_state(state);
@@ -458,7 +456,7 @@ class WindowOperator final : public NodeOperator<WindowNode> {
 
   Operator& input_;
   std::vector<WindowFunction> functions_;
-  RowBuffer rows_;
+  PausableRowBuffer rows_;
   std::int64_t first_row_index_ = 0;  // Of `rows_`. A lazy window drops rows that no call reads.
   bool is_input_finished_ = false;    // For a lazy window.
   ChunkedVector<std::int64_t> peer_group_ends_;

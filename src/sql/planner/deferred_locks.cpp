@@ -17,6 +17,12 @@ bool is_any_node(const PlanNode& node) {
   return (std::holds_alternative<Nodes>(node.operation) || ...);
 }
 
+// Returns whether `join` must remember which inner rows have had a match.
+bool returns_inner_rows(const HashJoinNode& join) {
+  return join.kind == JoinKind::kRight || join.kind == JoinKind::kFull ||
+         join.kind == JoinKind::kRightSemi;
+}
+
 // Returns whether the time of a call of `function` matters to other statements.
 bool has_side_effect(const Function& function) {
   constexpr auto kIndependentNames = std::to_array<std::string_view>(
@@ -81,10 +87,19 @@ bool has_locking_query(const BoundStatement& statement, const Relation& relation
       relation.node);
 }
 
+const CteScanNode* find_lazy_cte_scan(const HashJoinNode& join) {
+  if (returns_inner_rows(join) || (join.unbuffered_probe_count == 0 && !join.inner_keys.empty()))
+    return nullptr;
+  const PlanNode* node = join.inner.get();
+  while (const auto* filter = std::get_if<FilterNode>(&node->operation)) node = filter->input.get();
+  const auto* scan = std::get_if<CteScanNode>(&node->operation);
+  return scan != nullptr && !scan->is_work_table ? scan : nullptr;
+}
+
 bool can_save_state(const PlanNode& node) {
   if (const auto* join = std::get_if<HashJoinNode>(&node.operation)) {
-    return join->unbuffered_probe_count == 0 && join->kind != JoinKind::kRight &&
-           join->kind != JoinKind::kFull && join->kind != JoinKind::kRightSemi;
+    return join->unbuffered_probe_count == 0 ? !returns_inner_rows(*join)
+                                             : find_lazy_cte_scan(*join) != nullptr;
   }
   if (const auto* window = std::get_if<WindowNode>(&node.operation))
     return window->partition_keys.empty() && window->order_keys.empty();

@@ -17,6 +17,10 @@ bool is_pausable_select(const BoundStatement& statement);
 bool has_locking_query(const BoundStatement& statement, const Relation& relation);
 bool is_locking_query(const BoundStatement& statement, const BoundQuery& query);
 
+// Returns the scan of a CTE that `join` can hash lazily, or null. PostgreSQL has no hash table for
+// a correlated lookup or a join without keys, and so reads no row of the CTE ahead.
+const CteScanNode* find_lazy_cte_scan(const HashJoinNode& join);
+
 // Returns whether the operator of `node` implements Operator::save_state().
 bool can_save_state(const PlanNode& node);
 

@@ -197,6 +197,11 @@ struct HashJoinNode {
   // kInner only. This many outer rows each read `inner` again before it is buffered, so that a few
   // probes of a large input need no memory.
   std::uint32_t unbuffered_probe_count = 0;
+  // `inner` filters a CTE that locks rows or is volatile. A probe reads a row of it only after the
+  // matches that are already buffered, so the effects are those of a nested loop.
+  bool is_lazy = false;
+  // A restart of the join reuses the table, and a later fetch could not compute the same rows.
+  bool is_stored_at_pause = false;
   bool is_inner_repeatable = true;     // See SubqueryPlan::is_repeatable.
   std::uint32_t hash_table_index = 0;  // Unique in the statement.
 };

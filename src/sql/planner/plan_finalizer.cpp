@@ -76,8 +76,7 @@ class Finalizer {
 
   [[nodiscard]] std::optional<std::uint64_t> compute_pausable_plan_hash() {
     digest_.add_values(state_.statement.slots.size());
-    const bool is_pausable =
-        state_.is_pausable_select && effects_.has_deferred_effects && !has_unrepeatable_buffer_;
+    const bool is_pausable = state_.is_pausable_select && effects_.has_deferred_effects;
     return is_pausable ? std::optional(digest_.get_hash()) : std::nullopt;
   }
 
@@ -290,10 +289,12 @@ class Finalizer {
 
   // Precondition: has_buffer(node), and `effects` are those of its subtree.
   [[nodiscard]] bool is_worth_resuming(const PlanNode& node, const Effects& effects) const {
-    // A resumed hash join builds its table again, which only a side effect or a LIMIT justifies.
-    if (const auto* join = std::get_if<HashJoinNode>(&node.operation))
-      return join->is_inner_repeatable &&
-             (context_.is_limited || effects.has_deferred_effects || effects.is_volatile);
+    if (const auto* join = std::get_if<HashJoinNode>(&node.operation)) {
+      if (join->is_lazy || join->unbuffered_probe_count > 0) return join->is_lazy;
+      // Its table is stored or built again, which only a side effect or a LIMIT justifies.
+      return context_.is_limited || effects.has_deferred_effects ||
+             (effects.is_volatile && join->is_inner_repeatable);
+    }
     const auto* window = std::get_if<WindowNode>(&node.operation);
     return effects.has_deferred_effects && (window == nullptr || window->is_lazy);
   }
@@ -302,7 +303,11 @@ class Finalizer {
   void add_spool(PlanPtr& plan, Position start, SpoolNode node) {
     node.input = plan;
     node.kept_slots = get_kept_slots(start, start);
-    node.is_limited = context_.is_limited && !is_blocking_node(*plan);
+    // PostgreSQL's DISTINCT reads all of its input first, even under a LIMIT.
+    const bool is_eager =
+        is_blocking_node(*plan) ||
+        (node.has_side_effects && std::holds_alternative<DistinctNode>(plan->operation));
+    node.is_limited = context_.is_limited && !is_eager;
     digest_.add_values(node.kept_slots);
     plan = std::make_shared<const PlanNode>(
         PlanNode{std::move(node), plan->estimated_rows, plan->estimated_cost});
@@ -432,11 +437,20 @@ class Finalizer {
     const Effects condition_effects =
         finalize_in_context(context_, [&] { finalize_expression(node.condition); });
     const Position consumer = get_position();
-    const bool is_restarted = context_.is_restarted || node.unbuffered_probe_count > 0;
+    const CteScanNode* cte_scan = state_.is_pausable_select ? find_lazy_cte_scan(node) : nullptr;
+    const std::uint32_t cte_index = cte_scan != nullptr ? cte_scan->cte_index : 0;
+    const bool may_be_lazy =
+        cte_scan != nullptr && !state_.statement.ctes[cte_index]->is_correlated;
+    const bool is_restarted =
+        context_.is_restarted || node.unbuffered_probe_count > 0 || may_be_lazy;
+    const bool had_deferred_effects = effects_.has_deferred_effects;
     const Effects inner_effects = finalize_in_context({.is_restarted = is_restarted}, [&] {
       for (ExpressionPtr& key : node.inner_keys) finalize_expression(key);
       finalize_input(node.inner);
     });
+    node.is_lazy = may_be_lazy && cte_effects_[cte_index].has_side_effects();
+    // Otherwise the table is complete before the first row.
+    if (!node.is_lazy && !is_restarted) effects_.has_deferred_effects = had_deferred_effects;
     node.inner_slots = get_kept_slots(consumer, consumer);
     node.is_inner_reusable = !has_outer_reads(consumer);
     const Position outer_start = get_position();
@@ -448,7 +462,8 @@ class Finalizer {
         condition_effects.has_side_effects() || outer_effects.has_side_effects();
     node.outer_slots = get_kept_slots(outer_start, consumer);
     node.is_inner_repeatable = inner_effects.is_repeatable();
-    has_unrepeatable_buffer_ |= is_restarted && node.is_inner_reusable && !node.is_inner_repeatable;
+    node.is_stored_at_pause = context_.is_restarted && node.is_inner_reusable &&
+                              !node.is_inner_repeatable && !node.is_lazy;
   }
 
   void finalize_node(AggregateNode& node) {
@@ -614,8 +629,6 @@ class Finalizer {
   std::map<std::uint32_t, Effects> subquery_effects_;
   std::map<std::uint32_t, Effects> cte_effects_;
   bool has_probe_side_effects_ = false;  // Of the hash join that was finalized last.
-  // A resumed execution would compute other rows for a hash table that is read again.
-  bool has_unrepeatable_buffer_ = false;
   Digest digest_;
   bool is_caching_ = true;
   bool is_in_write_ = state_.statement.query->has_write();

@@ -112,8 +112,7 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
       .access = binder.context.execution.access,
       .resumed_tree_id = has_saved_state ? std::nullopt : options.resumed_tree_id,
       .table_statistics = {options.table_statistics.begin(), options.table_statistics.end()},
-      .is_pausable_select = is_pausable_select(statement),
-      .is_for_cursor = options.is_for_cursor};
+      .is_pausable_select = is_pausable_select(statement)};
   auto plan = std::make_shared<StatementPlan>();
   const Path path = plan_query(state, query, options.is_for_cursor ? kCursorRowGoal : kAllRows);
   state.is_pausable_select &= find_resumable_scan(statement, *path.plan) == nullptr;

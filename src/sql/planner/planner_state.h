@@ -18,10 +18,9 @@ struct PlannerState {
   DataAccess& access;
   std::optional<TreeId> resumed_tree_id;
   std::vector<TableStatistics> table_statistics;
-  bool has_view_rows = false;       // A query that was simplified so far has them.
-  ExpressionPtr operand_check;      // See StatementPlan.
-  bool is_pausable_select = false;  // See deferred_locks.h.
-  bool is_for_cursor = false;
+  bool has_view_rows = false;              // A query that was simplified so far has them.
+  ExpressionPtr operand_check;             // See StatementPlan.
+  bool is_pausable_select = false;         // See deferred_locks.h.
   std::map<Slot, double> distinct_counts;  // Estimates. See cost_model.h.
   // Planning a nested relation again with join conditions multiplies the work at each nesting
   // level, so the number of such attempts is limited.

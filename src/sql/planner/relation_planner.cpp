@@ -8,7 +8,6 @@
 #include "sql/planner/condition_order.h"
 #include "sql/planner/constant_operands.h"
 #include "sql/planner/cost_model.h"
-#include "sql/planner/deferred_locks.h"
 #include "sql/planner/equal_rows.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/path_builder.h"
@@ -305,12 +304,6 @@ std::vector<Path> plan_item(PlannerState& state, const JoinItem& item, const Ord
     const auto* cte = std::get_if<CteRelation>(&item.relation->node);
     is_hash_useful &= std::holds_alternative<TableRelation>(item.relation->node) ||
                       (cte != nullptr && cte->dependency == nullptr);
-    // The hash table would lock all rows at once, and keep the cursor from pausing.
-    if (is_hash_useful && cte != nullptr && state.is_for_cursor && state.is_pausable_select &&
-        !cte->scan.is_work_table) {
-      const BoundQuery& query = *state.statement.ctes[cte->scan.cte_index]->query;
-      is_hash_useful = !is_locking_query(state.statement, query);
-    }
   }
   std::optional<Path> path = is_hash_useful ? plan_correlated_hash(state, item) : std::nullopt;
   if (!path) return paths;

@@ -57,7 +57,7 @@ def make_locking_query(random, locking_clause, conditions=CONDITIONS):
     )
 
 
-def make_query(random, locking_clause, has_small_rows):
+def make_query(random, locking_clause):
     query = make_locking_query(random, locking_clause)
     joins = f"{make_join(random, 'free', 1)} {make_join(random, 'free', 2)}"
     # The order of the calls in two inputs depends on the plan.
@@ -73,8 +73,11 @@ def make_query(random, locking_clause, has_small_rows):
             f"SELECT free.id, coach.id FROM coach, LATERAL ({coach_seats} LIMIT 3) free",
             f"SELECT ({coach_seats} LIMIT 1) FROM coach WHERE id < 3",
             f"SELECT id, row_number() OVER () > 0 FROM ({query}) free",
-            # A pause saves only 64 KiB of the rows of a WITH query.
-            *[f"WITH free AS ({query}) TABLE free UNION ALL TABLE free"] * has_small_rows,
+            f"WITH free AS ({query}) TABLE free UNION ALL TABLE free",
+            f"WITH free AS ({query}) SELECT free.id FROM coach, free WHERE coach.id < 2",
+            f"SELECT id, length(first_value(note) OVER ()) FROM ({query}) free",
+            f"SELECT free.id FROM ({query}) free LEFT JOIN"
+            " (SELECT * FROM coach WHERE id < 6 FOR SHARE) shared ON code = coach_id",
         ]
     )
 
@@ -89,7 +92,7 @@ def check_cursor(random, reader, observer, change_primary):
     # Otherwise two-phase locking locks what the query scans, and excludes the observer's inserts.
     wait_action = "SKIP LOCKED" if isolation_level == "SERIALIZABLE" else ""
     note_size = random.choice([1, 1, 1, 100_000])
-    query = make_query(random, f"FOR UPDATE OF seat {wait_action}", has_small_rows=note_size == 1)
+    query = make_query(random, f"FOR UPDATE OF seat {wait_action}")
     plan_changes = PLAN_CHANGES[isolation_level == "SERIALIZABLE" :]
     observer.execute(SCHEMA.format(note_size=note_size))
     expected_rows = observer.execute(query).fetchall()

@@ -238,13 +238,13 @@ TEST_P(SessionProtocolTest, TakesThePortalSnapshotAtBind) {
 
 TEST_P(SessionProtocolTest, FailsALockingCursorWhoseOtherRowsDependOnAWrittenRow) {
   for (const std::string_view query :
-       {"SELECT id FROM t WHERE (SELECT max(x) FROM r) < 2 LIMIT 2 FOR UPDATE",
+       {"SELECT id FROM t WHERE (TABLE r LIMIT 1) < 2 LIMIT 2 FOR UPDATE",
         "SELECT id FROM generate_series(1, 2) n LEFT JOIN LATERAL "
-        "(SELECT id FROM t WHERE id = n FOR UPDATE) s ON true WHERE (SELECT max(x) FROM r) < 2"}) {
-    // A volatile WITH query of over 64 KiB prevents a pause.
+        "(SELECT id FROM t WHERE id = n FOR UPDATE) s ON true WHERE (TABLE r LIMIT 1) < 2"}) {
+    // A volatile, recursive WITH query that has not ended prevents a pause.
     session.run_query(
-        fmt::format("BEGIN; DECLARE c CURSOR FOR WITH r AS "
-                    "(SELECT random() AS x FROM generate_series(1, 20000)) {}",
+        fmt::format("BEGIN; DECLARE c CURSOR FOR WITH RECURSIVE r AS "
+                    "(SELECT random() AS x UNION ALL SELECT random() FROM r) {}",
                     query));
     EXPECT_EQ(session.run_query("FETCH c"), "T:id|D:1|C:FETCH 1|Z:T") << query;
     session.run_query("DELETE FROM t WHERE id = 2");
