@@ -18,9 +18,12 @@ Waking a queued insert at the end of every writer would have covered that, but m
 - If it meets a second writer with a locker behind it, and the key has a committed version, that version is its duplicate. In PostgreSQL the insert races with that writer.
 - A writer's rollback to an unrelated savepoint wakes the insert, which had counted that as its one wait. It now compares the transactions.
 
-**What remains.** The insert can wait for a locker that is behind 64 queued inserts, or that is behind a second writer of a key without a committed version. At
+**Third fix.** The search for a queued locker ended after 64 waiters, so the insert waited for one that was behind more inserts than that. The index of waiters now
+keeps turns apart from locks, so one query finds a locker in any queue.
+
+**What remains.** The insert can wait for a locker that is behind a second writer of a key without a committed version. At
 `SERIALIZABLE` it has to lock the duplicate.
 
-**Cost.** A later request can pass the insert if it is granted between the writer's end and the insert's next step. An insert that meets a writer visits up to 64 waiters.
+**Cost.** A later request can pass the insert if it is granted between the writer's end and the insert's next step.
 
 **Tests.** `tests/unit/sql/scripts/duplicate_of_updated_row.txt` and `tests/fault/test_duplicate_waits.py`.

@@ -351,20 +351,13 @@ bool DataAccess::has_awaited_other_writer(TreeId tree_id, std::string_view key,
 }
 
 // Returns whether the turn of `key` would follow a queued request for a lock, which unlike a turn
-// lasts as long as its transaction. The search is bounded, because the queue may consist of turns.
+// lasts as long as its transaction.
 bool DataAccess::has_queued_locker(TreeId tree_id, std::string_view key) const {
-  constexpr std::size_t kMaxVisitCount = 64;
   const LockState& locks = manager_.locks.get_state();
-  WaiterFilter filter;
+  WaiterFilter filter{.skips_session_scope = true};
   // After a takeover, the session may be in the queue already.
   if (const Waiter* waiter = locks.find_waiter(session_id_)) filter.end_ticket = waiter->ticket;
-  bool is_found = false;
-  std::size_t visit_count = 0;
-  locks.find_conflicting_waiters(session_id_, make_turn(tree_id, key), filter, [&](SessionId id) {
-    is_found = locks.find_waiter(id)->request.scope == LockScope::kTransaction;
-    return is_found || ++visit_count == kMaxVisitCount;
-  });
-  return is_found;
+  return locks.has_conflicting_waiter(session_id_, make_turn(tree_id, key), filter);
 }
 
 // An insert that has waited for one writer need not wait for the next one and the lockers behind

@@ -5,6 +5,7 @@
 namespace holdfast {
 
 IntervalTree& WaiterIndex::Space::get_tree(const Waiter& waiter) {
+  auto& modes = waiter.request.scope == LockScope::kSession ? session_modes : transaction_modes;
   ModeWaiters& mode = modes[to_integer(waiter.request.mode)];
   Trees& trees = waiter.is_searched ? mode.searched : mode.unsearched;
   return waiter.request.target.kind == LockTarget::Kind::kKey ? trees.keys : trees.ranges;
@@ -47,9 +48,13 @@ bool WaiterIndex::visit_trees(const LockRequest& request, const WaiterFilter& fi
     return (!trees.keys.is_empty() && visit(trees.keys)) ||
            (!trees.ranges.is_empty() && visit(trees.ranges));
   };
+  const auto visit_mode = [&](const ModeWaiters& mode) {
+    return visit_pair(mode.unsearched) || (!filter.skips_searched && visit_pair(mode.searched));
+  };
   for (unsigned mask = get_conflict_mask(request.mode); mask != 0; mask &= mask - 1) {
-    const ModeWaiters& mode = entry->second->modes[std::countr_zero(mask)];
-    if (visit_pair(mode.unsearched) || (!filter.skips_searched && visit_pair(mode.searched))) {
+    const auto index = static_cast<std::size_t>(std::countr_zero(mask));
+    if (visit_mode(entry->second->transaction_modes[index]) ||
+        (!filter.skips_session_scope && visit_mode(entry->second->session_modes[index]))) {
       return true;
     }
   }

@@ -17,6 +17,7 @@ struct WaiterFilter {
   Ticket begin_ticket{};
   Ticket end_ticket{std::numeric_limits<std::uint64_t>::max()};
   bool skips_searched = false;  // See Waiter::is_searched.
+  bool skips_session_scope = false;
 };
 
 // Finds the queued requests that conflict with a request. A query skips whole subtrees of
@@ -51,7 +52,8 @@ class WaiterIndex {
     Trees searched;
   };
   struct Space {
-    std::array<ModeWaiters, kLockModeCount> modes;
+    std::array<ModeWaiters, kLockModeCount> transaction_modes;
+    std::array<ModeWaiters, kLockModeCount> session_modes;
     std::size_t waiter_count = 0;
 
     void insert_interval(const Waiter& waiter);

@@ -121,3 +121,10 @@ def test_insert_behind_a_locker_keeps_its_queue_position(cluster, writer, change
     assert insert.result(timeout=5).rowcount == 1
     inserter.execute("COMMIT")
     assert upsert.result(timeout=5).fetchall() == [(2,)]
+
+
+def test_duplicate_does_not_wait_for_a_row_locker_behind_many_inserts(cluster, writer):
+    writer.execute(DELETE)
+    calls = queue_statements(cluster, [DO_NOTHING] * 70 + [LOCK, DO_NOTHING])
+    writer.execute("ROLLBACK")
+    check_duplicate_result(calls[-1][1], DO_NOTHING)
