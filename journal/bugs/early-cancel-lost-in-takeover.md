@@ -20,7 +20,9 @@ then. So the driver's next statement is always younger than the date, whatever t
 
 **What remains.** The cancel is still lost if the pair had no standby at the lookup, or if that standby is replaced before the request arrives.
 The primary could repeat the lookup to each new standby with its age. But the frame's transit would make that date too late, so the cancel could hit the next statement. A safe date needs the
-age at the moment when the standby has acknowledged that frame, in a second record. That was not attempted.
+age at the moment when the standby has acknowledged that frame, in a second record. An attempt instead subtracted the age from the standby's first receipt in the epoch.
+That date is never too late, and the test below passed. But it is too early by the duration of the admission, so it missed a request sent less than that before its cancel. It also needed a list of
+sessions in each worker that a loss of the role leaves outdated. It was dropped.
 `test_cancel_of_a_request_in_transit_outlasts_the_replacement_of_both_members` is expected to fail.
 
 **Cost.** Two small session records for each cancel, of two new types.

@@ -363,3 +363,25 @@ def test_lastval_needs_a_privilege_on_the_sequence(admin, app):
 def test_name_of_a_serial_sequence_needs_usage_on_the_schema(admin, app):
     admin.execute("CREATE SCHEMA hidden; CREATE TABLE hidden.tickets (id serial)")
     assert not is_permitted(app, "SELECT pg_get_serial_sequence('hidden.tickets', 'id')")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a scan locks the rows that its filter rejects")
+def test_lock_wait_does_not_reveal_a_row_that_a_view_hides(admin, app):
+    admin.execute("GRANT SELECT ON free_seats TO app")
+    admin.execute("UPDATE seats SET passenger = 'Ada' WHERE seat = 1")
+    app.execute("SET lock_timeout = '200ms'")
+
+    def has_lock_wait(seat):
+        try:
+            with app.transaction():
+                app.execute("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE")
+                app.execute(f"SELECT FROM free_seats WHERE seat = {seat}")
+        except psycopg.errors.LockNotAvailable:
+            return True
+        return False
+
+    with admin.transaction():
+        admin.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED")
+        admin.execute("UPDATE seats SET passenger = 'Grace' WHERE passenger = 'Ada'")
+        hidden_seat, absent_seat = 1, 3
+        assert has_lock_wait(hidden_seat) == has_lock_wait(absent_seat)
