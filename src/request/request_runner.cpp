@@ -85,6 +85,7 @@ void RequestRunner::start_request(Request request) {
 
 void RequestRunner::inherit_request() {
   bool is_waiting = false;
+  bool is_prepared = false;
   std::size_t restarted_write_size = 0;
   auto released_locks = session_.advisory_lock_counts.get_sorted_keys();
   session_.handle->call_write_thread([&](Interrupts&) {
@@ -95,14 +96,15 @@ void RequestRunner::inherit_request() {
     std::erase_if(released_locks, [&](const AdvisoryLock& lock) {
       return !session_.has_released_advisory_lock(lock);
     });
-    if (commits_.is_prepared(session_.id)) return;
+    is_prepared = commits_.is_prepared(session_.id);
+    if (is_prepared) return;
     const WriteId first_write_id = session_.progress->first_write_id;
     manager.versions.reserve_writes(session_.id, first_write_id);
     restarted_write_size =
         manager.versions.get_table().sum_reserved_size(session_.id, first_write_id);
   });
   session_.progress.edit().restarted_write_size = restarted_write_size;
-  account_for_takeover(is_waiting);
+  if (!is_prepared) account_for_takeover(is_waiting);
   session_.released_advisory_locks = {released_locks.begin(), released_locks.end()};
   session_.reply.discard_output();
   session_.discard_unfinished_chunks();
@@ -118,11 +120,11 @@ void RequestRunner::account_for_takeover(bool is_waiting) {
   RequestProgress& progress = session_.progress.edit();
   const TimePoint now = loop_.get_time();
   const Duration offset = now - session_.request_start_time;
+  // A commit that is still in its deferred checks has not begun to wait for a standby.
+  if (progress.phase == Phase::kCommit) progress.timeout_start_offset = offset;
   if (is_waiting) {
     progress.delay_end_offset = {};
-    // A commit that waits for the lock of a deferred check has not begun to wait for a standby.
-    if (progress.phase == Phase::kCommit) progress.timeout_start_offset = offset;
-  } else if (progress.phase != Phase::kCommit) {
+  } else {
     const Duration delay = std::min(now - session_.last_record_time, kMaxTakeoverTime);
     progress.delay_end_offset = std::max(progress.delay_end_offset + delay, offset) + delay;
   }

@@ -291,5 +291,18 @@ TEST_F(RestartedStatementTest, WaitsFiveSecondsForAStandbyAfterItsDeferredCheck)
   EXPECT_EQ(waiter.wait_for_result(200ms), "E:40000|Z:I");
 }
 
+TEST_F(RestartedStatementTest, WaitsForAStandbyAfterATakeoverBetweenItsDeferredChecks) {
+  holder.run_query("CREATE TABLE sales (id int REFERENCES seats DEFERRABLE INITIALLY DEFERRED)");
+  holder.run_query("INSERT INTO seats SELECT generate_series(7, 3000)");
+  holder.run_query("BEGIN; SELECT * FROM seats WHERE id = 3 FOR UPDATE");
+  waiter.send_query("INSERT INTO sales SELECT 3 UNION ALL SELECT generate_series(7, 3000)");
+  EXPECT_EQ(waiter.wait_for_result(6s), "(waiting)");
+  pair.set_commits_enabled(false);
+  holder.run_query("ROLLBACK");
+  pair.take_over();
+  EXPECT_EQ(waiter.wait_for_result(4400ms), "(waiting)");
+  EXPECT_EQ(waiter.wait_for_result(700ms), "E:40000|Z:I");
+}
+
 }  // namespace
 }  // namespace holdfast::testing
