@@ -222,7 +222,7 @@ void FleetAgent::follow_directory() {
   }
 }
 
-// Returns whether the primary of this retired node's former pair has all of its commits. The node
+// Returns whether two members of this retired node's former pair have all of its commits. The node
 // returns to a pair that lacks them, which then waits for an operator.
 bool FleetAgent::check_stored_log() {
   StoredLog stored = [&] {
@@ -245,7 +245,8 @@ bool FleetAgent::check_stored_log() {
       is_needed = has_commits_beyond(stored.log, primary.log, record) ||
                   (bypassed_commit && is_binding(*bypassed_commit, record));
       if (!is_needed) {
-        return !may_have_abandoned_commits(stored.log, primary.log, record.forced_epoch) &&
+        return record.standby &&
+               !may_have_abandoned_commits(stored.log, primary.log, record.forced_epoch) &&
                !has_superseded_files(options_.data_directory);
       }
     }

@@ -79,8 +79,8 @@ const char* describe_wait(const Assignment& assignment) {
   if (!assignment.is_retired) return "waiting in the pool";
   return assignment.is_data_redundant
              ? "retired; empty the data directory to return this node to the pool"
-             : "retired; keep the data directory, because no running primary has shown that it has "
-               "these commits";
+             : "retired; keep the data directory, because no running primary with a standby has "
+               "shown that it has these commits";
 }
 
 // Runs a replica for as long as the fleet directory gives the node a pair.

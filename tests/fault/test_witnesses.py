@@ -80,6 +80,21 @@ def test_restored_etcd_leads_to_the_nodes_that_it_has_in_the_pool(create_cluster
         assert "empty the data directory" not in log_before_promotion
 
 
+def test_retired_node_keeps_its_data_while_the_primary_has_no_standby(create_cluster):
+    cluster = create_cluster(spares=0, pool_nodes=1)
+    cluster.restart_with_node_options(replacement_delay="1s")
+    commit_sale(cluster, 1)
+    retired_node = cluster.find_node("standby")
+    retired_node.send_signal(signal.SIGKILL)
+    wait_until(lambda: all(node.name != retired_node.name for node in cluster.fetch_pair().nodes))
+    wait_until_settled(cluster)
+    standby = cluster.find_node("standby")
+    with run_nodes(cluster, [retired_node]):
+        wait_for_activity(retired_node, "retired; empty the data directory")
+        standby.send_signal(signal.SIGKILL)
+        wait_for_activity(retired_node, "retired; keep the data directory")
+
+
 def test_retired_node_stops_a_pair_that_resumed_without_its_commits(create_cluster, tmp_path):
     cluster = create_cluster(spares=0, pool_nodes=2)
     old_nodes, new_nodes = replace_members_after_snapshots(cluster)
