@@ -110,6 +110,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 
 - [After a rename and a forced promotion, the replaced primary renewed its lease from an absent record](bugs/absent-record-renews-lease.md)
 - [A role with the name of the initial administrator was listed twice](bugs/administrator-listed-twice.md)
+- [`status` advised emptying the second copy of the data](bugs/advice-to-empty-the-second-copy.md)
 - [A rolled-back ALTER SEQUENCE left the sequence behind values that it had issued](bugs/alter-sequence-rollback.md)
 - [ALTER TABLE ran each action to its end, in written order](bugs/alter-table-action-order.md)
 - [ALTER COLUMN TYPE dropped the implicit casts of columns in a CHECK or an index](bugs/altered-type-drops-operand-casts.md)
@@ -130,10 +131,12 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Concatenating text and an integer was refused in an index or a generated column](bugs/concatenation-not-immutable.md)
 - [Concurrent index builds, concurrent drops and VALIDATE CONSTRAINT blocked writers](bugs/concurrent-ddl-blocks-writers.md)
 - [ON CONFLICT did not find a partial index with a time literal](bugs/conflict-target-misses-partial-index.md)
+- [ON CONFLICT missed a partial index with a NULL operand after a type change](bugs/conflict-target-with-null-operand.md)
 - [A condition on a parameter did not guard a cast in the ON clause of an outer join](bugs/constant-guard-in-outer-join.md)
 - [A released literal changed its meaning if it was cast through text or concatenated](bugs/constant-text-read-by-new-rules.md)
 - [A restore dropped a U+FEFF at the start of a table's first value](bugs/copy-drops-leading-byte-order-mark.md)
 - [A cursor bound its text again at each FETCH](bugs/cursor-bound-again.md)
+- [A locking cursor locked all remaining rows at once if it could not keep a buffer across a pause](bugs/cursor-cannot-keep-buffers.md)
 - [DECLARE accepted a data-modifying WITH clause, and pg_cursors was absent](bugs/cursor-declaration-and-listing.md)
 - [A cursor that looked up a locking WITH query returned a row that its transaction had changed](bugs/cursor-hashed-locking-with-query.md)
 - [A cursor locked all rows at its first fetch if a join, a UNION or a LIMIT kept it from pausing](bugs/cursor-locked-rows-below-joins.md)
@@ -145,11 +148,14 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One damaged page on the only member stopped all commits, although the page was still cached](bugs/damaged-page-on-only-member.md)
 - [A node that needed a data copy exited at every restart if its disk was over half full](bugs/data-copy-space.md)
 - [After a change of the option `user`, default privileges failed, applied to nobody, or reached the wrong role](bugs/default-privileges-after-rename.md)
+- [Deferred checks before a takeover counted as waiting for a standby](bugs/deferred-checks-shorten-commit-wait.md)
 - [A default or a view could name a sequence that was being dropped or renamed](bugs/definition-names-dropped-relation.md)
 - [`pair delete` without `--force` ended open transactions while the primary was paused](bugs/delete-assumes-no-sessions.md)
+- [Open: a deleted pair cannot be promoted while another pair has its name](bugs/deleted-pair-beside-successor.md)
 - [After a restore of an earlier release's snapshot, a deleted pair that started first kept its name for good](bugs/deleted-pair-starts-first.md)
 - [Any role change excused a difference between the simulator's digests](bugs/digest-difference-excused-by-epoch.md)
 - [Rollbacks to a savepoint kept undo that `total_memory_limit` did not count](bugs/discarded-undo-not-charged.md)
+- [Comparing a date after the year 294276 with a timestamp failed](bugs/distant-date-comparison-refused.md)
 - [A serializable ON CONFLICT DO NOTHING deadlocked with a one-row statement](bugs/do-nothing-locks-row-and-entry.md)
 - [PostgreSQL's dump of jsonb_extract_path was refused](bugs/dumped-variadic-path.md)
 - [A dumped view's column took the new name of a renamed enum type](bugs/dumped-view-column-follows-enum.md)
@@ -164,10 +170,12 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a failed FETCH, the cursor continued behind rows that the client had discarded](bugs/failed-fetch-skips-rows.md)
 - [An operand that always fails showed whether a view hides a matching row](bugs/failing-operand-reveals-hidden-row.md)
 - [A gateway's credentials could stop a pair with one false notice](bugs/false-witness-stops-pair.md)
+- [FETCH failed after a REVOKE](bugs/fetch-checks-privileges.md)
 - [A float's cast to text was refused in an index](bugs/float-text-in-index.md)
 - [Deleting a referenced row left orphans if a referencing row moved during the scan](bugs/foreign-key-scan-missed-moved-rows.md)
 - [`format` refused a width that is given as an argument](bugs/format-width-argument.md)
 - [An exception in a built-in function aborted the node](bugs/function-exception-aborts-node.md)
+- [Functions in a cursor resolved names with the search path of its DECLARE](bugs/functions-ignore-later-search-path.md)
 - [The idle timeout ended a session that was sending a pipeline or reading a reply](bugs/gateway-activity-counted-as-idle.md)
 - [A gateway authority with a second OU could certify nodes and administrators](bugs/gateway-authority-with-two-units.md)
 - [The gateway closed some connections too early, and others too late](bugs/gateway-closing-connections.md)
@@ -181,6 +189,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The privilege functions refused WITH GRANT OPTION](bugs/grant-option-in-privilege-functions.md)
 - [Errors still revealed the rows that a view hides](bugs/hidden-row-errors.md)
 - [The READ COMMITTED recheck skipped subqueries, outer joins and sorted outputs](bugs/incomplete-recheck.md)
+- [CREATE INDEX CONCURRENTLY did not end beside fast writers](bugs/index-build-beside-fast-writers.md)
 - [A primary with other time zone data corrupted an index on a local date](bugs/index-on-other-time-zone-rules.md)
 - [The rebuild of an index after a tzdata update dropped range locks, and a seat was sold twice](bugs/index-rebuild-drops-range-locks.md)
 - [`INTERVAL $1 MINUTE` was accepted, and read its parameter as seconds](bugs/interval-parameter-loses-unit.md)
@@ -196,10 +205,12 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A checkpoint's undo was read a page at a time, and held three times](bugs/large-undo-in-checkpoints.md)
 - [A late answer from etcd extended the lease, so a replaced pair acknowledged commits](bugs/late-etcd-answer-extends-lease.md)
 - [With a long `failure_timeout`, the loss of etcd alone stopped a pair](bugs/lease-with-long-failure-timeout.md)
+- [LIMIT and OFFSET on two sides of a parenthesis were refused](bugs/limit-around-parenthesis-refused.md)
 - [The independent check put no time bound on a request that can wait for a lock](bugs/lock-waits-without-time-bound.md)
 - [A locking SELECT omitted the rows that its own WITH query wrote](bugs/locking-select-omits-rows-of-own-write.md)
 - [pg_advisory_unlock and ROLLBACK TO kept locks that PostgreSQL releases](bugs/locks-released-late.md)
 - [Four slow expressions blocked every larger statement of other sessions](bugs/long-jobs-block-other-sessions.md)
+- [A serializable lookup by a secondary key deadlocks with an update of that key](bugs/lookup-deadlocks-with-key-update.md)
 - [Open: a lossy machine with a member and etcd's leader stalls statements for up to 7 s](bugs/lossy-etcd-leader.md)
 - [A lossy gateway waited 6 s or more, although the primary heard no client](bugs/lossy-gateway-cut-off.md)
 - [One gateway host with packet loss caused a handover every few seconds](bugs/lossy-gateway-handovers.md)
@@ -270,6 +281,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A default that rounded past the last timestamp made its table unreadable](bugs/rounded-default-blocks-table.md)
 - [A row's identity was only its primary key](bugs/row-identity.md)
 - [A stored value whose text exceeded 64 MiB could not be read or dumped](bugs/row-text-over-value-limit.md)
+- [Open: following a row that returns to its former keys takes quadratic time](bugs/row-that-returns-to-its-key.md)
 - [Two failover rules could be removed without a failing test](bugs/rules-without-a-failing-test.md)
 - [Adjacent comments or operators kept the parser busy for hours](bugs/scanner-is-quadratic.md)
 - [A gateway's second cut, or a lossy gateway's cut beside a healthy one, stalled for over 6 s](bugs/second-gateway-cut.md)
@@ -321,6 +333,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One name in `etcd_endpoints` that did not resolve stopped every start and every command](bugs/unresolved-etcd-endpoint.md)
 - [Two nodes with failed disks took turns in a pair, and kept a healthy node of the pool out](bugs/unusable-nodes-take-turns.md)
 - [An unused WITH query needed privileges](bugs/unused-with-query-needs-privileges.md)
+- [The upgrade could hand a pair to a pool node of the old release](bugs/upgrade-takes-old-pool-node.md)
 - [ON CONFLICT looped for ever, dropped a row, or lost the row that it met](bugs/upsert-conflicts.md)
 - [SUBSTRING FOR a parameter and three catalog queries were refused](bugs/valid-calls-refused.md)
 - [VALIDATE CONSTRAINT accepted a foreign key that a moving row violated](bugs/validation-misses-moved-row.md)
@@ -334,5 +347,6 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Without a spare, a healthy primary waited 1.75 s, and could lose its role to a cut-off standby](bugs/wait-without-a-spare.md)
 - [A concurrent index build that only waited counted as the cause of silent primaries](bugs/waiting-index-build-counts-as-stall.md)
 - [Three kinds of statement wrote into an outdated index, which a former primary then took for current](bugs/writes-into-outdated-index.md)
+- [A zero-based array sorted after the one-based array of its elements](bugs/zero-based-array-sorts-last.md)
 - [Three spellings of a stored time with a zone name changed their values](bugs/zone-literal-spellings.md)
 - [A stored timestamp literal with a zone name changed its value with the time zone data](bugs/zone-name-in-stored-literal.md)

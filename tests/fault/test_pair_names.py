@@ -189,6 +189,19 @@ def test_node_that_missed_a_rename_rejoins_after_a_regrouping(cluster):
         run_command(cluster, "status", "--wait", "30s")
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="only its name identifies data without a record")
+def test_deleted_pair_is_promoted_beside_its_successor(create_cluster):
+    cluster = create_cluster(spares=0, pool_nodes=2)
+    commit_sale(cluster, 1)
+    node_names = [node.name for node in cluster.fetch_pair().nodes]
+    run_command(cluster, "pair", "delete", "pair1", "--force")
+    run_command(cluster, "pair", "create", "pair1", "--spares=0")
+    for node in cluster.fetch_status()["pool"]:
+        wait_for_activity(Node(**node), "retired")
+    run_command(cluster, "pair", "create", "former", "--nodes", *node_names)
+    assert "pair rename" not in run_promote(cluster, "--pair", "former", "--force").stderr
+
+
 def test_promotion_refuses_data_with_another_name(create_cluster):
     cluster = create_cluster(spares=0)
     commit_sale(cluster, 1)
