@@ -116,6 +116,10 @@ void TransactionBlock::roll_back(bool is_chained) {
     session_.settings.edit().restore_values(*transaction.initial_settings);
   }
   session_.close_transaction_portals_if([](const Portal&) { return true; });
+  // A chained transaction does not inherit a READ ONLY that was set after a savepoint.
+  if (const auto& savepoints = session_.savepoints.get_slots(); is_chained && !savepoints.empty()) {
+    session_.transaction.edit().is_read_only = savepoints.begin()->second.value.is_read_only;
+  }
   end_transaction(is_chained);
 }
 

@@ -4,6 +4,22 @@ import pytest
 from sql_oracle.comparison import EXACT_ORDER
 
 SCRIPTS_BY_CAUSE = {
+    "READ UNCOMMITTED is shown as read committed": [
+        "BEGIN ISOLATION LEVEL READ UNCOMMITTED",
+        "SHOW transaction_isolation",
+        "ROLLBACK",
+    ],
+    "the setting transaction_deferrable does not exist": ["SHOW transaction_deferrable"],
+    "a locking subquery in RETURNING returns a row that its statement updated": [
+        "CREATE TABLE audit AS SELECT 1 AS id",
+        "UPDATE audit SET id = id RETURNING (SELECT max(id) FROM (TABLE audit FOR UPDATE) locked)",
+    ],
+    "TRUNCATE accepts a table with pending deferred checks": [
+        "CREATE TABLE parts (id int PRIMARY KEY, parent int REFERENCES parts INITIALLY DEFERRED)",
+        "BEGIN; INSERT INTO parts VALUES (1, 2)",
+        "TRUNCATE parts",
+        "ROLLBACK",
+    ],
     "a cursor cannot pause within a volatile, recursive WITH query": [
         "CREATE TABLE seats AS SELECT id, false AS is_taken FROM generate_series(1, 9) id",
         "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR"

@@ -385,3 +385,45 @@ def test_lock_wait_does_not_reveal_a_row_that_a_view_hides(admin, app):
         admin.execute("UPDATE seats SET passenger = 'Grace' WHERE passenger = 'Ada'")
         hidden_seat, absent_seat = 1, 3
         assert has_lock_wait(hidden_seat) == has_lock_wait(absent_seat)
+
+
+REPLACE_VIEW = (
+    "DROP VIEW free_seats; CREATE VIEW free_seats AS SELECT 7; GRANT SELECT ON free_seats TO app"
+)
+REVOKE_VIEW = "REVOKE SELECT ON free_seats FROM app"
+
+
+@pytest.mark.parametrize(
+    ("privilege", "migration", "is_readable"),
+    [
+        ("SELECT", REPLACE_VIEW, True),
+        ("UPDATE", REPLACE_VIEW, False),
+        ("SELECT", f"{REVOKE_VIEW}; {REPLACE_VIEW}", False),
+        ("SELECT", f"{REPLACE_VIEW}; {REVOKE_VIEW}", False),
+        pytest.param(
+            "SELECT",
+            f"{REPLACE_VIEW}; REVOKE UPDATE ON trains FROM app",
+            True,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, reason="any REVOKE ends the privileges on dropped relations"
+            ),
+        ),
+    ],
+)
+def test_snapshot_reader_has_its_last_privileges_on_a_replaced_view(
+    admin, app, privilege, migration, is_readable
+):
+    admin.execute(f"GRANT {privilege} ON free_seats TO app; GRANT SELECT ON trains TO app")
+    app.execute("BEGIN READ ONLY; TABLE trains")
+    admin.execute(migration)
+    try:
+        seats = query_column(app, "SELECT * FROM free_seats ORDER BY 1")
+    except InsufficientPrivilege:
+        seats = None
+    assert seats == ([1, 2] if is_readable else None)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="every RETURNING list needs SELECT")
+def test_returning_without_a_column_needs_no_select(admin, app):
+    admin.execute("GRANT INSERT ON trains TO app")
+    assert is_permitted(app, "INSERT INTO trains VALUES (2) RETURNING 1")

@@ -14,6 +14,7 @@ using Target = ast::Grant::Target;
 
 constexpr std::size_t kMaxPasswordSize = 1024;
 constexpr std::size_t kMd5HashSize = 35;
+constexpr std::size_t kMaxDroppedObjectCount = 1000;
 
 std::string_view resolve_name(const CatalogEditor& editor, const ast::RoleName& name) {
   return name ? *name : editor.get_context().user_name;
@@ -102,6 +103,21 @@ std::vector<RelationEntry> list_granted_relations(CatalogReader& catalog,
   return relations;
 }
 
+// Erases the entries of all dropped objects if there are more than `max_count`.
+void prune_dropped_objects(CatalogReader& catalog, PrivilegesByRelation& privileges,
+                           std::size_t max_count) {
+  const std::vector<SchemaDefinition> schemas = catalog.list_schemas();
+  std::vector<ObjectId> dropped_ids;
+  for (const auto& entry : privileges) {
+    if (!catalog.find_relation(entry.first) &&
+        std::ranges::count(schemas, entry.first, &SchemaDefinition::id) == 0) {
+      dropped_ids.push_back(entry.first);
+    }
+  }
+  if (dropped_ids.size() <= max_count) return;
+  for (const ObjectId id : dropped_ids) privileges.erase(id);
+}
+
 }  // namespace
 
 void lock_roles(CatalogEditor& editor) {
@@ -144,13 +160,11 @@ void change_role_privileges(CatalogEditor& editor, const ast::RoleName& grantee_
     PrivilegeSet& privileges = role.privileges[relation_id];
     privileges = is_revoke ? privileges & ~changed_privileges : privileges | changed_privileges;
   }
-  CatalogReader& catalog = editor.open_reader();
-  const std::vector<SchemaDefinition> schemas = catalog.list_schemas();
-  std::erase_if(role.privileges, [&](const auto& entry) {
-    return entry.second == 0 ||
-           (!catalog.find_relation(entry.first) &&
-            std::ranges::count(schemas, entry.first, &SchemaDefinition::id) == 0);
-  });
+  std::erase_if(role.privileges, [](const auto& entry) { return entry.second == 0; });
+  // A snapshot reader still needs its privileges on a dropped object. REVOKE cannot name such an
+  // object, so it ends them all. GRANT does so only to bound the size of the role.
+  prune_dropped_objects(editor.open_reader(), role.privileges,
+                        is_revoke ? 0 : kMaxDroppedObjectCount);
   store_role(editor, role);
 }
 

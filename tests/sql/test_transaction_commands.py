@@ -1,0 +1,83 @@
+"""Transaction modes, and commands whose result depends on the state of the transaction."""
+
+import psycopg
+import pytest
+from postgres_tools import query_value
+
+
+@pytest.fixture
+def connection(cluster):
+    with cluster.open_connection() as connection:
+        yield connection
+
+
+@pytest.mark.parametrize(
+    ("script", "expected_mode"),
+    [
+        ("BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; SAVEPOINT t; ROLLBACK AND CHAIN", "off"),
+        ("BEGIN; SET TRANSACTION READ ONLY; SAVEPOINT s; ROLLBACK AND CHAIN", "on"),
+    ],
+)
+def test_chained_rollback_inherits_the_mode_before_the_savepoints(
+    connection, script, expected_mode
+):
+    connection.execute(script)
+    mode = query_value(connection, "SHOW transaction_read_only")
+    connection.execute("ROLLBACK")
+    assert mode == expected_mode
+
+
+@pytest.mark.parametrize(
+    ("script", "expected_sqlstate"),
+    [
+        ("DELETE FROM trains; TRUNCATE trains", "0A000"),
+        ("INSERT INTO seats VALUES (2); TRUNCATE seats; INSERT INTO seats VALUES (2)", "23503"),
+        ("DELETE FROM trains; TRUNCATE trains CASCADE; INSERT INTO seats VALUES (1)", "23503"),
+        (
+            "INSERT INTO seats VALUES (2); SAVEPOINT s; TRUNCATE seats;"
+            " SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s",
+            "23503",
+        ),
+        ("DELETE FROM trains; SAVEPOINT s; TRUNCATE seats; ROLLBACK TO s", "23503"),
+    ],
+)
+def test_truncate_with_deferred_checks_commits_no_violation(connection, script, expected_sqlstate):
+    with pytest.raises(psycopg.Error) as error:
+        connection.execute(
+            "CREATE TABLE trains (id int PRIMARY KEY); INSERT INTO trains VALUES (1);"
+            "CREATE TABLE seats AS SELECT 1 AS train_id;"
+            "ALTER TABLE seats ADD FOREIGN KEY (train_id) REFERENCES trains INITIALLY DEFERRED;"
+            "COMMIT;"
+            f"BEGIN; {script}; COMMIT"
+        )
+    assert error.value.sqlstate == expected_sqlstate
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="COPY accepts parameters")
+def test_copy_rejects_an_untyped_parameter(connection):
+    result = connection.pgconn.prepare(b"", b"COPY (SELECT $1) TO STDOUT", [0])
+    assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"42P18"
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="a pipeline does not count as a block")
+def test_discard_all_fails_after_a_query_in_a_pipeline(connection):
+    with pytest.raises(psycopg.errors.ActiveSqlTransaction), connection.pipeline():
+        connection.execute("SELECT 1")
+        connection.execute("DISCARD ALL")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="SET CONSTRAINTS does not test for a block")
+def test_set_constraints_warns_outside_a_block(connection):
+    sqlstates = []
+    connection.add_notice_handler(lambda notice: sqlstates.append(notice.sqlstate))
+    connection.execute("SET CONSTRAINTS ALL DEFERRED")
+    assert sqlstates == ["25P01"]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an error closes the running portal")
+def test_failed_portal_reports_the_failed_transaction(connection):
+    connection.execute("BEGIN")
+    connection.pgconn.exec_params(b"SELECT 1 / n FROM generate_series(0, 1) n", [])
+    result = connection.pgconn.describe_portal(b"")
+    connection.execute("ROLLBACK")
+    assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"25P02"
