@@ -125,6 +125,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Many slow calls in one row aborted the primary](bugs/calls-in-one-row-never-yield.md)
 - [Cancelling a task during a disk call blocked the event loop until the call returned](bugs/cancelled-disk-call-blocks-loop.md)
 - [Consecutive array subscripts were applied one after the other](bugs/chained-array-subscripts.md)
+- [ROLLBACK AND CHAIN kept the READ ONLY of a savepoint](bugs/chained-rollback-read-only.md)
 - [A checkpoint filled the disks of all three nodes, which then could not restart](bugs/checkpoint-space.md)
 - [A clone of a disk replaced a member that still served](bugs/clone-replaces-member.md)
 - [After a takeover, an acknowledged commit still held its locks](bugs/committed-locks-after-takeover.md)
@@ -155,7 +156,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a restore of an earlier release's snapshot, a deleted pair that started first kept its name for good](bugs/deleted-pair-starts-first.md)
 - [Any role change excused a difference between the simulator's digests](bugs/digest-difference-excused-by-epoch.md)
 - [Rollbacks to a savepoint kept undo that `total_memory_limit` did not count](bugs/discarded-undo-not-charged.md)
-- [Comparing a date after the year 294276 with a timestamp failed](bugs/distant-date-comparison-refused.md)
+- [Open: comparing a date after the year 294276 with a timestamp fails](bugs/distant-date-comparison-refused.md)
 - [A serializable ON CONFLICT DO NOTHING deadlocked with a one-row statement](bugs/do-nothing-locks-row-and-entry.md)
 - [PostgreSQL's dump of jsonb_extract_path was refused](bugs/dumped-variadic-path.md)
 - [A dumped view's column took the new name of a renamed enum type](bugs/dumped-view-column-follows-enum.md)
@@ -230,6 +231,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [NULLIF converted a date or a timestamp to the other argument's type](bugs/nullif-converts-time.md)
 - [COPY and arrays did not accept the names of regclass, regtype and regnamespace](bugs/object-names-in-copy-and-arrays.md)
 - [A faulty machine could become the only member, and then two healthy nodes could not serve](bugs/only-member-window.md)
+- [Open: small differences in transaction modes, portals and RETURNING](bugs/open-session-differences.md)
 - [After a restore of etcd, a name served a deleted or another database, or the nodes exited](bugs/outdated-directory-names.md)
 - [CREATE TABLE AS refused parameters, and a function call one of type void](bugs/parameters-refused.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)
@@ -298,6 +300,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [JSON paths with repeated keys, logarithms near 1, and two valid expressions that were refused](bugs/small-function-differences.md)
 - [Many small statements took a node past its documented size](bugs/small-statements-exceed-resident-bound.md)
 - [Beside DDL, a snapshot saw a row that its own cascade had deleted, or lost its enum type](bugs/snapshot-beside-ddl.md)
+- [A snapshot reader lost its privileges on a replaced view](bugs/snapshot-reader-privileges.md)
 - [A spare host handed its role back to a node whose disk was full](bugs/spare-host-resigns-to-full-node.md)
 - [A rejoining spare filled its disk, and then exited at every start](bugs/spare-outgrows-its-disk.md)
 - [Open: a spare that restarts while etcd is down stops the pair's replies](bugs/spare-restart-without-etcd.md)

@@ -1,15 +1,14 @@
-# Comparing a date after the year 294276 with a timestamp failed
+# Open: comparing a date after the year 294276 with a timestamp fails
 
 **Found by** an independent tester (a model).
 
-**How it showed.** `date '2202020-10-05' > timestamp '2020-10-05'` failed with 22008, as did `'294276-12-31 24:00 Asia/Tokyo' IN (day, utc_time)` in a view.
+**How it shows.** `date '2202020-10-05' > timestamp '2020-10-05'` fails with 22008, as does `'294276-12-31 24:00 Asia/Tokyo' IN (day, utc_time)` in a view.
 
 **Cause.** PostgreSQL has an operator for each pair of these types. Here the binder casts one operand, and that cast checks the range.
-And a stored literal that several comparisons share was read as all three types, also as one that none of them has.
+And a stored literal that several comparisons share is read as all three types, also as one that none of them has.
 
-**Fix.** The operand of a comparison has a cast of its own. It maps a value outside the range to one between the finite timestamps and the infinity on that side.
-Both operands keep one type, so hash joins and index ranges work as before, which operators for mixed types would have lost. A shared literal is read only as the types that accept it.
+**Failed attempt.** Commit 1fcf407 gave the operand of a comparison a cast of its own, which mapped such a value to one beyond the finite timestamps. That cast no longer equalled an explicit one.
+A tester of the fix (a model) showed that a released view with `GROUP BY day::timestamptz HAVING day < now()` then failed with 42803, and that comparisons lost an index on `day::timestamp`.
+PostgreSQL does the same, but those definitions had worked, and are more common than such dates. So the fix was undone.
 
-**Cost.** The cast of a comparison no longer equals an explicit one. As in PostgreSQL, only `day::timestamp = $1` matches an index or a `GROUP BY` on `day::timestamp`.
-
-**Test.** `tests/sql/scripts/distant_dates.sql`.
+**Test.** An expected failure in `tests/sql/test_known_differences.py`.

@@ -11,6 +11,6 @@
 
 A tester of limits and privileges (a model) found the last one, and that `pg_get_serial_sequence` answered without USAGE on the schema. It now checks that.
 
-Two more were fixed later: [a distant date in a comparison](distant-date-comparison-refused.md), and [`(… LIMIT 2) OFFSET 1`](limit-around-parenthesis-refused.md).
+[`(… LIMIT 2) OFFSET 1`](limit-around-parenthesis-refused.md) was fixed later. [A distant date in a comparison](distant-date-comparison-refused.md) is still refused.
 
 **Tests.** `tests/sql/scripts/client_calls.sql` and `test_name_of_a_serial_sequence_needs_usage_on_the_schema`.

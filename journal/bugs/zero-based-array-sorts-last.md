@@ -17,6 +17,7 @@
 with the elements of a bound, and the scan's filter decides. The planner does not take an array key's order for that of `ORDER BY`.
 
 **Cost.** No format changes. `ORDER BY`, `min` and `max` on an indexed array read all rows of the range, also with `LIMIT`. A row comparison narrows a range only up to its first array.
+A tester of the fix (a model) measured 114 to 162 ms instead of 1 ms for a page of 100,000 rows, and showed that a serializable query now locks that whole range. The fix stays, because a wrong order is worse.
 
 **Checked.** 6,000 random queries on keys of 8 array types, with ranges, row comparisons, joins, windows and both directions, had PostgreSQL's results.
 

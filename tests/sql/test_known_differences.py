@@ -4,6 +4,9 @@ import pytest
 from sql_oracle.comparison import EXACT_ORDER
 
 SCRIPTS_BY_CAUSE = {
+    "a date is cast to timestamp for a comparison, also beyond the range of that type": [
+        "SELECT date '2202020-10-05' > timestamp '2020-10-05'",
+    ],
     "READ UNCOMMITTED is shown as read committed": [
         "BEGIN ISOLATION LEVEL READ UNCOMMITTED",
         "SHOW transaction_isolation",

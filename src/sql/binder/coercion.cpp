@@ -15,7 +15,6 @@
 #include "sql/binder/text_upgrader.h"
 #include "sql/catalog/enums.h"
 #include "sql/catalog/oid_input.h"
-#include "sql/functions/builtin_functions.h"
 #include "sql/functions/large_values.h"
 #include "sql/parser/sql_text.h"
 #include "sql/types/comparison.h"
@@ -25,6 +24,19 @@
 
 namespace holdfast::sql {
 namespace {
+
+// Returns nothing if `compute` rejects its input with SQLSTATE class 22, or with 0A000, as
+// parse_text_value does for 'now'.
+template <typename Compute>
+std::optional<Value> try_compute(const Compute& compute) {
+  try {
+    return compute();
+  } catch (const SqlException& exception) {
+    const SqlState state = exception.get_error().sqlstate;
+    if (!state.code.starts_with("22") && state != sqlstate::kFeatureNotSupported) throw;
+  }
+  return std::nullopt;
+}
 
 // Returns `examine(text)`, which does not yield, so a large `text` needs a job.
 template <typename Function>
@@ -363,16 +375,6 @@ ExpressionPtr coerce_implicitly(BinderState& state, const ExpressionPtr& express
   return coerce_explicitly(state, expression, {target}, expression->location);
 }
 
-ExpressionPtr coerce_operand(BinderState& state, const ExpressionPtr& operand, TypeId target,
-                             const Function& function) {
-  ExpressionPtr result = coerce_implicitly(state, operand, target);
-  if (function.comparison_kind == ComparisonKind::kNone ||
-      result->kind == ExpressionKind::kConstant)
-    return result;
-  const Function* cast = find_comparison_cast(operand->type_id, target);
-  return cast == nullptr ? result : fold_call(state, make_cast_call(*cast, operand, target));
-}
-
 ExpressionPtr coerce_argument(BinderState& state, const ExpressionPtr& expression, TypeId target,
                               std::string_view construct, ast::Location location) {
   if (ExpressionPtr result = try_coerce(state, expression, {target}, CastContext::kAssignment)) {
@@ -444,8 +446,7 @@ ExpressionPtr make_call(BinderState& state, const ResolvedCall& call, Expression
         {coerce_explicitly(state, arguments[0], {TypeId::kText}, arguments[0]->location)});
   }
   for (std::size_t index = 0; index < arguments.size(); ++index) {
-    arguments[index] =
-        coerce_operand(state, arguments[index], call.argument_types[index], *call.function);
+    arguments[index] = coerce_implicitly(state, arguments[index], call.argument_types[index]);
   }
   const Function* function = select_locale_variant(*call.function, arguments);
   return fold_call(state, {.kind = ExpressionKind::kCall,

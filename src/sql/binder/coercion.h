@@ -19,10 +19,6 @@ ExpressionPtr coerce_explicitly(BinderState& state, const ExpressionPtr& express
                                 ResolvedType target, ast::Location location);
 // Applies the implicit cast that overload or common-type resolution has selected.
 ExpressionPtr coerce_implicitly(BinderState& state, const ExpressionPtr& expression, TypeId target);
-// Like coerce_implicitly, for an argument of `function`. If that is a comparison, a date or time
-// may be outside the range of `target`, so nothing else may use the result.
-ExpressionPtr coerce_operand(BinderState& state, const ExpressionPtr& operand, TypeId target,
-                             const Function& function);
 // For the argument of `construct`, such as WHERE or LIMIT. Throws 42804.
 ExpressionPtr coerce_argument(BinderState& state, const ExpressionPtr& expression, TypeId target,
                               std::string_view construct, ast::Location location);
@@ -55,19 +51,6 @@ void check_comparable(const BinderState& state, const Expression& expression,
 void check_collatable(TypeId type_id);
 // Returns the variant of `function` for the collation of `arguments`.
 const Function* select_locale_variant(const Function& function, const ExpressionList& arguments);
-
-// Returns nothing if `compute` rejects its input with SQLSTATE class 22, or with 0A000, as
-// parse_text_value does for 'now'.
-template <typename Compute>
-std::optional<Value> try_compute(const Compute& compute) {
-  try {
-    return compute();
-  } catch (const SqlException& exception) {
-    const SqlState state = exception.get_error().sqlstate;
-    if (!state.code.starts_with("22") && state != sqlstate::kFeatureNotSupported) throw;
-  }
-  return std::nullopt;
-}
 
 // Returns nothing if the text is invalid, or if its value depends on a setting or the clock.
 std::optional<Value> parse_in_any_session(TypeId type_id, std::string_view text);

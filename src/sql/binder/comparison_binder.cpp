@@ -51,28 +51,19 @@ void resolve_shared_literals(BinderState& state, const ExpressionList& fields) {
     const FormatSettings settings = execution.get_literal_settings().copy_with_time(
         execution.get_literal_settings().transaction_time.value_or(execution.transaction_time));
     const std::string_view text = field->constant.get_string();
-    const auto parse_literal = [&](TypeId type) {
-      return try_compute([&] { return parse_text_value(type, text, settings); });
-    };
-    // No comparison has read the literal as a type whose range it exceeds.
-    const std::optional<Value> date = parse_literal(TypeId::kDate);
-    if (!date || !is_finite_date(date->get_integer())) continue;
-    const std::optional<Value> local_time = parse_literal(TypeId::kTimestamp);
-    const std::optional<Value> utc_time = parse_literal(TypeId::kTimestampTz);
-    if (!local_time && !utc_time) continue;
+    const Value local_time = parse_text_value(TypeId::kTimestamp, text, settings);
+    const Value utc_time = parse_text_value(TypeId::kTimestampTz, text, settings);
+    const std::int64_t offset_seconds =
+        (local_time.get_integer() - utc_time.get_integer()) / kMicrosecondsPerSecond;
+    entry->second = format_text_value(TypeId::kTimestampTz, utc_time,
+                                      {.time_zone = make_fixed_time_zone(offset_seconds)});
     // As a date, 24:00 is still the written day.
-    const std::int64_t midnight = date->get_integer() * kMicrosecondsPerDay;
-    const std::int64_t time =
-        local_time ? local_time->get_integer() - midnight
-                   : parse_literal(TypeId::kTime).value_or(Value::from_integer(0)).get_integer();
-    entry->second = format_text_value(TypeId::kDate, *date, {});
-    std::string suffix = " ";
-    append_time_of_day(suffix, static_cast<std::uint64_t>(time));
-    if (utc_time) {
-      append_zone_offset(suffix, static_cast<int>((midnight + time - utc_time->get_integer()) /
-                                                  kMicrosecondsPerSecond));
+    const Value date = parse_text_value(TypeId::kDate, text, settings);
+    if (is_finite_date(date.get_integer()) &&
+        local_time.get_integer() == (date.get_integer() + 1) * kMicrosecondsPerDay) {
+      entry->second = format_text_value(TypeId::kDate, date, {}) + " 24:00:00";
+      append_zone_offset(entry->second, static_cast<int>(offset_seconds));
     }
-    entry->second.insert(std::min(entry->second.find(" BC"), entry->second.size()), suffix);
   }
 }
 
@@ -143,10 +134,8 @@ ExpressionPtr make_distinct_test(BinderState& state, const ExpressionPtr& left,
   const ResolvedCall equality = call_with_location(location, [&] {
     return state.context.functions.resolve_operator("=", left->type_id, right->type_id);
   });
-  const ExpressionPtr first =
-      coerce_operand(state, left, equality.argument_types[0], *equality.function);
-  const ExpressionPtr second =
-      coerce_operand(state, right, equality.argument_types[1], *equality.function);
+  const ExpressionPtr first = coerce_implicitly(state, left, equality.argument_types[0]);
+  const ExpressionPtr second = coerce_implicitly(state, right, equality.argument_types[1]);
   // The equality is NULL only if an operand is.
   return make_not(make_expression(ExpressionKind::kCoalesce, TypeId::kBool,
                                   {make_call(state, equality, {first, second}),
@@ -170,14 +159,13 @@ ExpressionPtr make_array_comparison(BinderState& state, std::string_view name, b
                    "op ANY/ALL (array) requires operator to yield boolean");
   }
   if (call.argument_types[1] != element_type) {
-    array = coerce_operand(state, array, get_array_type(call.argument_types[1]), *call.function);
+    array = coerce_implicitly(state, array, get_array_type(call.argument_types[1]));
   }
   const Function* function = select_locale_variant(*call.function, {left, array});
   return make_expression(
       {.kind = is_all ? ExpressionKind::kAll : ExpressionKind::kAny,
        .type_id = TypeId::kBool,
-       .arguments = {coerce_operand(state, left, call.argument_types[0], *call.function),
-                     std::move(array)},
+       .arguments = {coerce_implicitly(state, left, call.argument_types[0]), std::move(array)},
        .function = function,
        .argument_types = call.argument_types});
 }
@@ -237,9 +225,8 @@ ExpressionList bind_quantified_test(Scope& scope, const ast::Subquery& node,
       return scope.get_functions().resolve_operator(node.operator_name, operands[index]->type_id,
                                                     outputs[index]->type_id);
     });
-    operands[index] =
-        coerce_operand(state, operands[index], call.argument_types[0], *call.function);
-    outputs[index] = coerce_operand(state, outputs[index], call.argument_types[1], *call.function);
+    operands[index] = coerce_implicitly(state, operands[index], call.argument_types[0]);
+    outputs[index] = coerce_implicitly(state, outputs[index], call.argument_types[1]);
     plan.operand_slots.push_back(state.statement.allocate_slot());
     plan.row_slots.push_back(
         state.statement.allocate_slot({.name = subquery.query->columns[index].name}));

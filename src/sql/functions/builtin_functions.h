@@ -33,9 +33,6 @@ Value convert_similar_to_regex(Arguments arguments, const CallContext& context);
 Value cast_via_text(Arguments arguments, const CallContext& context);
 // Casts each element of the only argument with a built-in cast.
 Value cast_array_elements(Arguments arguments, const CallContext& context);
-// Returns the cast that replaces the implicit one for an operand of a comparison, and cannot
-// overflow (convert_compared_datetime), or null if the two types have none.
-const Function* find_comparison_cast(TypeId source_type, TypeId target_type);
 
 // Returns the argument at `index` with names in place of the reg* fields of its records.
 Value get_printable_argument(Arguments arguments, std::size_t index, const CallContext& context);

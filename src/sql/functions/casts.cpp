@@ -166,25 +166,6 @@ Value cast_datetime(std::int64_t value, const CallContext& context) {
                                               context.get_format_settings().time_zone));
 }
 
-// Also casts the elements of an array.
-Value cast_compared_datetime(Arguments arguments, const CallContext& context) {
-  const auto convert_value = [&](const Value& value, TypeId source_type, TypeId target_type) {
-    return Value::from_integer(convert_compared_datetime(
-        value.get_integer(), source_type, target_type, get_zone_of_type(target_type, context)));
-  };
-  if (!is_array_type(context.result_type))
-    return convert_value(arguments[0], context.argument_types[0], context.result_type);
-  std::vector<Value> elements;
-  for (const Value& element : arguments[0].get_elements()) {
-    context.check_interrupts();
-    elements.push_back(element.is_null()
-                           ? element
-                           : convert_value(element, get_element_type(context.argument_types[0]),
-                                           get_element_type(context.result_type)));
-  }
-  return Value::from_array(std::move(elements));
-}
-
 void add_datetime_casts(FunctionBuilder& builder) {
   const auto add_cast = [&](TypeId source_type, TypeId target_type, CastContext context) {
     const bool has_zone = source_type == kTimestampTz || target_type == kTimestampTz;
@@ -270,18 +251,6 @@ Value cast_array_elements(Arguments arguments, const CallContext& context) {
   }
   return Value::from_array(std::move(elements),
                            get_lower_bound(context.argument_types[0], arguments[0]) == 0);
-}
-
-const Function* find_comparison_cast(TypeId source_type, TypeId target_type) {
-  static const Function kLocalCast{
-      "cast", {kAny}, kAny, cast_compared_datetime, Volatility::kImmutable};
-  static const Function kZonedCast{
-      "cast", {kAny}, kAny, cast_compared_datetime, Volatility::kStable};
-  if (is_array_type(source_type))
-    return find_comparison_cast(get_element_type(source_type), get_element_type(target_type));
-  if (source_type == kDate && target_type == kTimestamp) return &kLocalCast;
-  const bool is_local = source_type == kDate || source_type == kTimestamp;
-  return is_local && target_type == kTimestampTz ? &kZonedCast : nullptr;
 }
 
 void add_casts(FunctionBuilder& builder) {

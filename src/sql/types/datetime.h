@@ -75,10 +75,6 @@ std::int64_t convert_local_to_utc(std::int64_t local_timestamp, const absl::Time
 // Precondition for time: `value` is finite.
 std::int64_t convert_datetime(std::int64_t value, TypeId source_type, TypeId target_type,
                               const absl::TimeZone& zone);
-// Like convert_datetime to a timestamp type, for an operand of a comparison. A value outside that
-// type's range becomes one between the finite timestamps and the infinity on its side.
-std::int64_t convert_compared_datetime(std::int64_t value, TypeId source_type, TypeId target_type,
-                                       const absl::TimeZone& zone);
 // Adds the months and the days in the local time of `zone`, then the microseconds.
 std::int64_t add_interval_to_timestamp(std::int64_t timestamp, const Interval& interval,
                                        const absl::TimeZone& zone = {});
