@@ -8,6 +8,8 @@
 
 **Fix.** It does so for every commit that has not stored its outcome, which follows the checks. The takeover itself still counts, for up to 500 ms, as it does for a statement before its commit.
 
+**Failed attempt.** The same offset starts `statement_timeout` while a commit materializes held cursors, so my first version restarted that too, as a tester of the fix (a model) showed. Such a commit now keeps it.
+
 **Cost.** None was measured.
 
-**Test.** `WaitsForAStandbyAfterATakeoverBetweenItsDeferredChecks`.
+**Tests.** `WaitsForAStandbyAfterATakeoverBetweenItsDeferredChecks` and `KeepsItsTimeoutWhileItMaterializesACursor`.

@@ -121,7 +121,10 @@ void RequestRunner::account_for_takeover(bool is_waiting) {
   const TimePoint now = loop_.get_time();
   const Duration offset = now - session_.request_start_time;
   // A commit that is still in its deferred checks has not begun to wait for a standby.
-  if (progress.phase == Phase::kCommit) progress.timeout_start_offset = offset;
+  // Until its held cursors are materialized, the offset is that of statement_timeout.
+  if (progress.phase == Phase::kCommit && session_.find_unmaterialized_cursor({}) == nullptr) {
+    progress.timeout_start_offset = offset;
+  }
   if (is_waiting) {
     progress.delay_end_offset = {};
   } else {

@@ -304,5 +304,14 @@ TEST_F(RestartedStatementTest, WaitsForAStandbyAfterATakeoverBetweenItsDeferredC
   EXPECT_EQ(waiter.wait_for_result(700ms), "E:40000|Z:I");
 }
 
+TEST_F(RestartedStatementTest, KeepsItsTimeoutWhileItMaterializesACursor) {
+  waiter.run_query("SET statement_timeout = '4s'");
+  waiter.run_query("BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT pg_sleep(10)::text");
+  waiter.send_query("COMMIT");
+  EXPECT_EQ(waiter.wait_for_result(3s), "(waiting)");
+  pair.take_over();
+  EXPECT_EQ(waiter.wait_for_result(1500ms), "E:57014|Z:I");
+}
+
 }  // namespace
 }  // namespace holdfast::testing
