@@ -12,7 +12,12 @@ may be lost, and added a voting member before it ran.
 Correcting only the list would still have left etcd without a majority until the member started.
 
 **Failed attempt.** The first version deleted both `ETCD_INITIAL_CLUSTER` settings before `member add` supplied new ones. A tester of the fix (a model) showed that if that command failed, the member started as an empty
-cluster of its own, and that the shorter list later kept it out of "Lost etcd data". The state is now `existing` before any start, and the complete list returns at the end.
+cluster of its own, and that the shorter list later kept it out of "Lost etcd data". The second version kept the list and set the state to `existing`. Another tester (a model) showed that if
+`member remove` failed too, the member started empty under its old identity and elected a lagging one, so that a pair served from an outdated record. Now nothing is deleted or started
+unless `member add` succeeds, as that tester proposed, and the settings return at the end.
+
+**What remains.** A member that boots by itself without its data can vote in the same way. That equals a restore of etcd beside running nodes, for which
+`test_member_that_keeps_running_does_not_continue_from_an_outdated_record` is expected to fail.
 
 **Cost.** None; the program is unchanged.
 

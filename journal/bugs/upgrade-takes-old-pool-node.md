@@ -7,7 +7,7 @@ so every commit was refused until the pool was upgraded too. With starts 8 s apa
 
 **Cause.** The procedure left the pool running until all pairs were upgraded.
 
-**Fix.** It stops the pool first, and starts it last.
+**Fix.** It stops the pool first, and starts it last. My first wording did not name retired nodes, and a tester of the fix (a model) showed that a running one takes the pair too.
 
 **Cost.** No node is replaced during the upgrade.
 

@@ -44,7 +44,7 @@ def prepare_procedure(cluster):
 
 def run_procedure(cluster):
     script = prepare_procedure(cluster)
-    initial_members = read_settings(cluster)["ETCD_INITIAL_CLUSTER"]
+    initial_settings = read_settings(cluster)
     with cluster.network.enter_host(LOST_MEMBER):
         shell = subprocess.Popen(
             ["timeout", "60", "bash", "-e", "-o", "pipefail", "-c", script],
@@ -63,17 +63,17 @@ def run_procedure(cluster):
         )
         shell.communicate()
     assert shell.returncode == 0
-    assert read_settings(cluster)["ETCD_INITIAL_CLUSTER"] == initial_members
+    assert read_settings(cluster) == initial_settings
 
 
-def test_member_forms_no_cluster_if_it_could_not_be_added(networked_cluster):
+def test_member_stays_stopped_if_it_could_not_be_added(networked_cluster):
     cluster = networked_cluster
     cluster.kill_processes(*ETCD_MEMBERS)
-    script = prepare_procedure(cluster).split("systemctl start")[0]
+    command = ["timeout", "60", "bash", "-c", prepare_procedure(cluster)]
     with cluster.network.enter_host(LOST_MEMBER):
-        shell = subprocess.run(["bash", "-c", script], cwd=cluster.directory, timeout=60)
-    assert shell.returncode != 0
-    assert read_settings(cluster).get("ETCD_INITIAL_CLUSTER_STATE") == "existing"
+        shell = subprocess.run(command, cwd=cluster.directory, stdout=subprocess.PIPE, text=True)
+    assert shell.stdout == "systemctl stop\n"
+    assert (cluster.directory / "data" / LOST_MEMBER).exists()
 
 
 @pytest.mark.parametrize("is_cluster_forced", [False, True])
