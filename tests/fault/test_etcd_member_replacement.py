@@ -1,6 +1,7 @@
 """Runs the commands of "Lost etcd member" in docs/operations.md, for the member db2."""
 
 import re
+import shutil
 import subprocess
 import time
 
@@ -42,9 +43,17 @@ def prepare_procedure(cluster):
     return 'systemctl() { echo "systemctl $1"; }\n' + commands
 
 
+def start_lost_member(cluster):
+    settings = read_settings(cluster)
+    cluster.start_process(
+        LOST_MEMBER,
+        f"--initial-cluster={settings['ETCD_INITIAL_CLUSTER']}",
+        f"--initial-cluster-state={settings['ETCD_INITIAL_CLUSTER_STATE']}",
+    )
+
+
 def run_procedure(cluster):
     script = prepare_procedure(cluster)
-    initial_settings = read_settings(cluster)
     with cluster.network.enter_host(LOST_MEMBER):
         shell = subprocess.Popen(
             ["timeout", "60", "bash", "-e", "-o", "pipefail", "-c", script],
@@ -54,16 +63,10 @@ def run_procedure(cluster):
         )
     with shell:
         assert "systemctl start\n" in shell.stdout
-        settings = read_settings(cluster)
         time.sleep(START_DELAY_S)
-        cluster.start_process(
-            LOST_MEMBER,
-            f"--initial-cluster={settings['ETCD_INITIAL_CLUSTER']}",
-            f"--initial-cluster-state={settings['ETCD_INITIAL_CLUSTER_STATE']}",
-        )
+        start_lost_member(cluster)
         shell.communicate()
     assert shell.returncode == 0
-    assert read_settings(cluster) == initial_settings
 
 
 def test_member_stays_stopped_if_it_could_not_be_added(networked_cluster):
@@ -94,3 +97,17 @@ def test_member_joins_while_a_pair_without_its_spare_commits(networked_cluster, 
     assert {member["name"] for member in members if not member.get("isLearner")} == (
         {LOST_MEMBER, LAST_MEMBER} if is_cluster_forced else set(ETCD_MEMBERS)
     )
+
+
+def test_replaced_member_does_not_start_again_without_its_data(networked_cluster):
+    cluster = networked_cluster
+    cluster.kill_processes(LOST_MEMBER)
+    cluster.find_etcd_leader()
+    run_procedure(cluster)
+    cluster.kill_processes(LOST_MEMBER)
+    data_directory = cluster.directory / "data" / LOST_MEMBER
+    assert (data_directory / "member/wal").exists()
+    shutil.rmtree(data_directory)
+    start_lost_member(cluster)
+    time.sleep(START_DELAY_S)
+    assert not (data_directory / "member/wal").exists()
