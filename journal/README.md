@@ -165,6 +165,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [ON CONFLICT DO NOTHING waited for a transaction that only locked the row](bugs/duplicate-waits-for-row-locker.md)
 - [A cancel that overtook its request was lost in a takeover](bugs/early-cancel-lost-in-takeover.md)
 - [Conditions and arguments ran on rows that should not have reached them](bugs/early-evaluation.md)
+- [An etcd member without its data voted, and a pair served without acknowledged commits](bugs/empty-etcd-member-votes.md)
 - [Open: after etcd has lost its data, a failure or restart of the spare stops the pair](bugs/empty-etcd-stops-pair.md)
 - [Expressions were merged or kept apart by their shape alone](bugs/equal-expressions.md)
 - [Adding an etcd member after a double failure stopped the promoted pair](bugs/etcd-member-after-forced-cluster.md)

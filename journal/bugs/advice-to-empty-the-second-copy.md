@@ -7,7 +7,7 @@ After that, the loss of the primary's disk left no node with data.
 
 **Cause.** The retired node compared its log only with the primary's.
 
-**Fix.** The record must also name a standby, which has the whole log on disk. The advice is withdrawn when the pair loses its standby.
+**Fix.** The record must also name a standby, which has the whole log on disk. The advice is withdrawn when the pair loses its standby, though, by reading, not while etcd is unreachable.
 
 **What remains.** The retired node does not rejoin by itself, so commits wait for the copy, [like those beside any backlog](backlog-on-a-members-link.md).
 

@@ -10,6 +10,6 @@
 
 **Failed attempt.** The same offset starts `statement_timeout` while a commit materializes held cursors, so my first version restarted that too, as a tester of the fix (a model) showed. Such a commit now keeps it.
 
-**Cost.** None was measured.
+**Cost.** After a takeover of 2 s, a commit that was in its deferred checks is refused after 6.6 s instead of 5.0 s, like one whose statement was interrupted.
 
 **Tests.** `WaitsForAStandbyAfterATakeoverBetweenItsDeferredChecks` and `KeepsItsTimeoutWhileItMaterializesACursor`.

@@ -14,10 +14,7 @@ Correcting only the list would still have left etcd without a majority until the
 **Failed attempt.** The first version deleted both `ETCD_INITIAL_CLUSTER` settings before `member add` supplied new ones. A tester of the fix (a model) showed that if that command failed, the member started as an empty
 cluster of its own, and that the shorter list later kept it out of "Lost etcd data". The second version kept the list and set the state to `existing`. Another tester (a model) showed that if
 `member remove` failed too, the member started empty under its old identity and elected a lagging one, so that a pair served from an outdated record. Now nothing is deleted or started
-unless `member add` succeeds, as that tester proposed, and the settings return at the end.
-
-**What remains.** A member that boots by itself without its data can vote in the same way. That equals a restore of etcd beside running nodes, for which
-`test_member_that_keeps_running_does_not_continue_from_an_outdated_record` is expected to fail.
+unless `member add` succeeds, as that tester proposed. [A related bug](empty-etcd-member-votes.md) needed no command at all.
 
 **Cost.** None; the program is unchanged.
 
