@@ -9,7 +9,7 @@
 
 #include "cli/command.h"
 #include "cli/server_options.h"
-#include "node/fleet_client.h"
+#include "coordination/fleet_client.h"
 
 namespace holdfast::cli {
 

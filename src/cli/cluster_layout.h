@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "coordination/etcd_client.h"
 #include "fleet/directory.h"
-#include "node/etcd_client.h"
 
 namespace holdfast::cli {
 

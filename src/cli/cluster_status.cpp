@@ -8,8 +8,8 @@
 
 #include "cli/directory_cache.h"
 #include "cli/process.h"
+#include "coordination/status_server.h"
 #include "node/node.h"
-#include "node/status_server.h"
 
 namespace holdfast::cli {
 namespace {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "cli/cluster_layout.h"
-#include "node/http_client.h"
+#include "coordination/http_client.h"
 
 namespace holdfast::cli {
 

@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "cli/option_set.h"
+#include "coordination/etcd_proxy.h"
 #include "gateway/gateway.h"
-#include "node/etcd_proxy.h"
 #include "node/node.h"
 
 namespace holdfast::cli {

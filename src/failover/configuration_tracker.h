@@ -4,8 +4,8 @@
 #include <array>
 #include <optional>
 
-#include "failover/configuration.h"
-#include "failover/configuration_store.h"
+#include "coordination/configuration.h"
+#include "coordination/configuration_store.h"
 #include "replication/node_context.h"
 
 namespace holdfast {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "failover/configuration.h"
+#include "coordination/configuration.h"
 #include "failover/latency_window.h"
 #include "failover/witnessed_commits.h"
 #include "replication/log_description.h"

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "coordination/configuration.h"
 #include "engine/replicated_state.h"
-#include "failover/configuration.h"
 #include "replication/log_description.h"
 #include "storage/page_store.h"
 

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "failover/configuration.h"
+#include "coordination/configuration.h"
 #include "replication/log_description.h"
 #include "replication/node_context.h"
 

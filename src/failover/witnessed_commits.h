@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "failover/configuration.h"
+#include "coordination/configuration.h"
 #include "replication/log_description.h"
 
 namespace holdfast {

@@ -1,1 +1,1 @@
-holdfast_add_library(gateway holdfast_client holdfast_node)
+holdfast_add_library(gateway holdfast_client holdfast_coordination)

@@ -3,9 +3,9 @@
 #include <functional>
 #include <optional>
 
+#include "coordination/fleet_client.h"
+#include "coordination/periodic_thread.h"
 #include "gateway/gateway.h"
-#include "node/fleet_client.h"
-#include "node/periodic_thread.h"
 
 namespace holdfast {
 

@@ -13,6 +13,8 @@
 #include <stdexcept>
 #include <thread>
 
+#include "coordination/metrics_format.h"
+#include "coordination/status_server.h"
 #include "gateway/directory_watcher.h"
 #include "gateway/gateway_worker.h"
 #include "gateway/listener_set.h"
@@ -21,8 +23,6 @@
 #include "io/system_random.h"
 #include "io/tcp_network.h"
 #include "io/termination_signals.h"
-#include "node/metrics_format.h"
-#include "node/status_server.h"
 
 namespace holdfast {
 namespace {

@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "common/event_loop.h"
+#include "coordination/etcd_client.h"
 #include "fleet/directory.h"
 #include "io/polling_policy.h"
-#include "node/etcd_client.h"
 
 namespace holdfast {
 

@@ -8,8 +8,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "node/etcd_configuration_store.h"
-#include "node/fleet_client.h"
+#include "coordination/etcd_configuration_store.h"
+#include "coordination/fleet_client.h"
 
 namespace holdfast {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <string>
 
+#include "coordination/etcd_client.h"
 #include "failover/forced_promotion.h"
-#include "node/etcd_client.h"
 
 namespace holdfast {
 

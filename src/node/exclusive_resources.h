@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
+#include "coordination/member.h"
 #include "fleet/directory.h"
-#include "replication/member.h"
 
 namespace holdfast {
 

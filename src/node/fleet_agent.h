@@ -7,13 +7,13 @@
 #include <string>
 #include <vector>
 
+#include "coordination/fleet_client.h"
+#include "coordination/periodic_thread.h"
 #include "failover/replica_status.h"
 #include "failover/stored_log.h"
 #include "failover/witnessed_commits.h"
 #include "fleet/replacement.h"
-#include "node/fleet_client.h"
 #include "node/name_claim_file.h"
-#include "node/periodic_thread.h"
 #include "replication/replica_options.h"
 
 namespace holdfast {

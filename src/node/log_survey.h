@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "node/fleet_client.h"
+#include "coordination/fleet_client.h"
 #include "replication/log_description.h"
 
 namespace holdfast {

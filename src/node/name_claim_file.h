@@ -4,8 +4,8 @@
 #include <optional>
 #include <string>
 
+#include "coordination/fleet_client.h"
 #include "fleet/name_claim.h"
-#include "node/fleet_client.h"
 
 namespace holdfast {
 

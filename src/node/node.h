@@ -3,10 +3,10 @@
 #include <filesystem>
 #include <string>
 
+#include "coordination/etcd_client.h"
 #include "engine/engine_limits.h"
 #include "io/cpu_limits.h"
 #include "io/polling_policy.h"
-#include "node/etcd_client.h"
 #include "replication/replica_options.h"
 
 namespace holdfast {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "failover/configuration.h"
+#include "coordination/configuration.h"
+#include "coordination/etcd_configuration_store.h"
+#include "coordination/fleet_client.h"
 #include "fleet/directory.h"
-#include "node/etcd_configuration_store.h"
-#include "node/fleet_client.h"
 
 namespace holdfast {
 

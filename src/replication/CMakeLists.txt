@@ -1,1 +1,1 @@
-holdfast_add_library(replication holdfast_protocol holdfast_storage holdfast_txn)
+holdfast_add_library(replication holdfast_coordination holdfast_protocol holdfast_storage holdfast_txn)

@@ -4,8 +4,8 @@
 
 #include "common/disk.h"
 #include "common/scheduler.h"
+#include "coordination/member.h"
 #include "replication/backup_format.h"
-#include "replication/member.h"
 
 namespace holdfast {
 

@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "coordination/member.h"
 #include "replication/epoch_history.h"
-#include "replication/member.h"
 
 namespace holdfast {
 

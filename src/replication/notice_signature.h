@@ -5,8 +5,8 @@
 
 #include <string_view>
 
+#include "coordination/member.h"
 #include "protocol/session_envelopes.h"
-#include "replication/member.h"
 
 namespace holdfast {
 

@@ -11,7 +11,7 @@
 
 #include "common/event_loop.h"
 #include "common/ids.h"
-#include "replication/member.h"
+#include "coordination/member.h"
 #include "storage/disk_space.h"
 
 namespace holdfast {

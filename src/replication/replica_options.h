@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "common/event_loop.h"
-#include "replication/member.h"
+#include "coordination/member.h"
 
 namespace holdfast {
 

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "common/scheduler.h"
-#include "failover/configuration.h"
-#include "failover/configuration_store.h"
+#include "coordination/configuration.h"
+#include "coordination/configuration_store.h"
 #include "support/seeded_random.h"
 
 namespace holdfast::testing {

@@ -7,7 +7,7 @@
 
 #include <fstream>
 
-#include "failover/configuration.h"
+#include "coordination/configuration.h"
 #include "fleet/directory.h"
 #include "replication/backup_format.h"
 #include "replication/checkpoint_scheduler.h"

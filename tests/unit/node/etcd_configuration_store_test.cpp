@@ -1,4 +1,4 @@
-#include "node/etcd_configuration_store.h"
+#include "coordination/etcd_configuration_store.h"
 
 #include <algorithm>
 #include <array>

@@ -10,13 +10,13 @@
 #include <thread>
 
 #include "cli/certificates.h"
+#include "coordination/http_client.h"
+#include "coordination/status_server.h"
 #include "io/crash_handler.h"
 #include "io/notice_thread.h"
 #include "io/tcp_network.h"
 #include "io/text_file.h"
 #include "io/tls_stream.h"
-#include "node/http_client.h"
-#include "node/status_server.h"
 #include "support/reserved_port.h"
 #include "support/system_loop_test.h"
 

@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "common/scheduler.h"
-#include "failover/configuration_store.h"
+#include "coordination/configuration_store.h"
+#include "coordination/http_client.h"
 #include "io/system_event_loop.h"
-#include "node/http_client.h"
 
 namespace holdfast {
 

@@ -1,4 +1,4 @@
-#include "node/status_server.h"
+#include "coordination/status_server.h"
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
@@ -12,10 +12,10 @@
 #include <nlohmann/json.hpp>
 
 #include "common/versions.h"
+#include "coordination/asio_thread.h"
+#include "coordination/http_stream.h"
 #include "io/socket_address.h"
 #include "io/tcp_acceptor.h"
-#include "node/asio_thread.h"
-#include "node/http_stream.h"
 
 namespace holdfast {
 

@@ -8,8 +8,8 @@
 #include <utility>
 #include <vector>
 
-#include "failover/configuration_store.h"
-#include "node/etcd_client.h"
+#include "coordination/configuration_store.h"
+#include "coordination/etcd_client.h"
 
 namespace holdfast {
 

@@ -1,4 +1,4 @@
-#include "node/fleet_client.h"
+#include "coordination/fleet_client.h"
 
 #include <fmt/format.h>
 
@@ -6,9 +6,9 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "coordination/etcd_configuration_store.h"
+#include "coordination/status_server.h"
 #include "io/system_random.h"
-#include "node/etcd_configuration_store.h"
-#include "node/status_server.h"
 
 namespace holdfast {
 namespace {

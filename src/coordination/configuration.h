@@ -8,7 +8,7 @@
 
 #include "common/event_loop.h"
 #include "common/ids.h"
-#include "replication/member.h"
+#include "coordination/member.h"
 
 namespace holdfast {
 

@@ -1,4 +1,4 @@
-#include "node/http_stream.h"
+#include "coordination/http_stream.h"
 
 #include <stdexcept>
 

@@ -1,4 +1,4 @@
-#include "node/metrics_format.h"
+#include "coordination/metrics_format.h"
 
 #include <fmt/format.h>
 

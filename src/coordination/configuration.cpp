@@ -1,4 +1,4 @@
-#include "failover/configuration.h"
+#include "coordination/configuration.h"
 
 #include <fmt/core.h>
 

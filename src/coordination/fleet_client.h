@@ -9,9 +9,9 @@
 #include <string>
 #include <vector>
 
-#include "failover/configuration.h"
+#include "coordination/configuration.h"
+#include "coordination/etcd_client.h"
 #include "fleet/directory.h"
-#include "node/etcd_client.h"
 
 namespace holdfast {
 

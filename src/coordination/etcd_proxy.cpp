@@ -1,4 +1,4 @@
-#include "node/etcd_proxy.h"
+#include "coordination/etcd_proxy.h"
 
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
@@ -11,13 +11,13 @@
 #include <boost/beast/http.hpp>
 #include <nlohmann/json.hpp>
 
+#include "coordination/asio_thread.h"
+#include "coordination/fleet_client.h"
+#include "coordination/http_stream.h"
 #include "io/process_isolation.h"
 #include "io/socket_address.h"
 #include "io/tcp_acceptor.h"
 #include "io/termination_signals.h"
-#include "node/asio_thread.h"
-#include "node/fleet_client.h"
-#include "node/http_stream.h"
 
 namespace holdfast {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/etcd_client.h"
+#include "coordination/etcd_client.h"
 
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>

@@ -1,4 +1,4 @@
-#include "node/http_client.h"
+#include "coordination/http_client.h"
 
 #include <fmt/format.h>
 
@@ -8,10 +8,10 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 
+#include "coordination/asio_thread.h"
+#include "coordination/http_stream.h"
 #include "io/host_names.h"
 #include "io/socket_address.h"
-#include "node/asio_thread.h"
-#include "node/http_stream.h"
 
 namespace holdfast {
 
