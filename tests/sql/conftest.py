@@ -2,7 +2,7 @@ from contextlib import contextmanager
 
 import pytest
 from holdfast_tools.cluster import run_cluster
-from postgres_server import run_postgres
+from postgres_server import BINARY_DIRECTORY, install_postgres_18, run_postgres
 from sql_oracle.comparison import ServerPair
 
 # PostgreSQL's index scans and merge joins assume that the cast from timestamp to timestamptz keeps
@@ -13,12 +13,11 @@ POSTGRES_SETTINGS.append("autovacuum=off")
 
 
 @contextmanager
-def run_servers(tmp_path_factory):
+def run_servers(tmp_path_factory, binary_directory=BINARY_DIRECTORY):
     directory = tmp_path_factory.mktemp("cluster")
-    with run_postgres(*POSTGRES_SETTINGS) as postgres_uri, run_cluster(
-        directory, spares=0
-    ) as cluster:
-        yield postgres_uri, cluster.uri
+    with run_postgres(*POSTGRES_SETTINGS, binary_directory=binary_directory) as postgres_uri:
+        with run_cluster(directory, spares=0) as cluster:
+            yield postgres_uri, cluster.uri
 
 
 @pytest.fixture(scope="module")
@@ -31,6 +30,13 @@ def server_uris(tmp_path_factory):
 def empty_servers(tmp_path_factory):
     """Like `servers`, without the objects that earlier tests have left."""
     with run_servers(tmp_path_factory) as uris:
+        yield from open_servers(uris)
+
+
+@pytest.fixture
+def servers_18(tmp_path_factory):
+    """Like `empty_servers`, with PostgreSQL 18, which decides where the versions differ."""
+    with run_servers(tmp_path_factory, install_postgres_18()) as uris:
         yield from open_servers(uris)
 
 

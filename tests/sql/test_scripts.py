@@ -1,4 +1,7 @@
-"""PostgreSQL is the oracle for the statements in scripts/, one on each line."""
+"""PostgreSQL is the oracle for the statements in scripts/, one on each line.
+
+A script named NAME.18.sql is compared with PostgreSQL 18, and the others with 15.
+"""
 
 from pathlib import Path
 
@@ -10,8 +13,8 @@ SCRIPT_PATHS = sorted(Path(__file__).with_name("scripts").glob("*.sql"))
 
 
 @pytest.mark.parametrize("path", SCRIPT_PATHS, ids=lambda path: path.stem)
-def test_script_matches_postgres(empty_servers, path):
-    servers = empty_servers
+def test_script_matches_postgres(request, path):
+    servers = request.getfixturevalue("servers_18" if ".18" in path.suffixes else "empty_servers")
     for line in path.read_text().splitlines():
         if line and not line.startswith("--"):
             servers.compare_statement(line, EXACT_ORDER)
