@@ -1,8 +1,11 @@
 """Opens the data directories, etcd records and backups that released versions wrote."""
 
+import ctypes
+import functools
 import json
 import lzma
 import shutil
+import subprocess
 import tarfile
 from pathlib import Path
 
@@ -15,6 +18,7 @@ from released_data import (
     COMPATIBILITY_DIRECTORY,
     DIRECTORY_KEY,
     PAIR_KEY,
+    fetch_probe_results,
     fetch_query_results,
     read_etcd_value,
     write_etcd_value,
@@ -22,7 +26,6 @@ from released_data import (
 
 RELEASE_DIRECTORIES = sorted((COMPATIBILITY_DIRECTORY / "releases").iterdir())
 CLUSTER_OPTIONS = {"spares": 0, "buffer_pool": "16MB"}
-MEMBER_ROLES = ["primary", "standby"]
 INDEXED_EXPRESSIONS = [
     ("customers", "lower(email)"),
     ("customers", "upper(name)"),
@@ -44,22 +47,51 @@ SQLSTATES_BY_STATEMENT = {
 }
 
 
-def relocate_members(cluster, released_record):
-    """Return the record with the ids of the cluster's own directories and sockets."""
+def encode_varint(value):
+    return bytes([value]) if value < 128 else bytes([value % 128 + 128]) + encode_varint(value >> 7)
+
+
+def encode_string(text):
+    return encode_varint(len(text)) + text.encode()
+
+
+def compute_digest(*inputs):
+    compute_hash = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
+    compute_hash.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
+    compute_hash.restype = ctypes.c_uint64
+    return functools.reduce(lambda seed, data: compute_hash(data, len(data), seed), inputs, 0)
+
+
+def compute_directory_id(node):
+    """Return the releases' hash of the machine name, and the directory's inode and birth time."""
+    output = subprocess.check_output(["stat", "--format=%i.%.9W", node.data_directory], text=True)
+    inode, seconds, nanoseconds = map(int, output.split("."))
+    inputs = [encode_string(node.name) + encode_varint(inode)]
+    if seconds:
+        inputs.append(encode_varint(2 * seconds) + encode_varint(nanoseconds))
+    return compute_digest(*inputs)
+
+
+def relocate_members(nodes, directory, released_record):
+    """Return the record with the ids of the data directories and peer addresses of `nodes`."""
     record = json.loads(released_record)
-    current_record = json.loads(read_etcd_value(cluster, PAIR_KEY))
-    members = {current_record[role]["node_name"]: current_record[role] for role in MEMBER_ROLES}
-    for role in MEMBER_ROLES:
-        for key in {"directory_id", "socket_id"} & record[role].keys():
-            record[role][key] = members[record[role]["node_name"]][key]
+    nodes_by_name = {node.name: node for node in nodes}
+    for member in (record["primary"], record["standby"]):
+        name = member["node_name"]
+        ids = {
+            "directory_id": compute_directory_id(nodes_by_name[name]),
+            "address_id": compute_digest(encode_string(directory["nodes"][name]["peer_address"])),
+        }
+        member |= {key: ids[key] for key in ids.keys() & member.keys()}
     return json.dumps(record)
 
 
 def open_data_directories(create_cluster, release_directory, tmp_path):
-    cluster = create_cluster(**CLUSTER_OPTIONS)
+    records = json.loads((release_directory / "etcd.json").read_text())
+    directory = json.loads(records[DIRECTORY_KEY])
+    cluster = create_cluster(**CLUSTER_OPTIONS | {"spares": len(directory["nodes"]) - 2})
     nodes = cluster.fetch_pair().nodes
     kill_nodes(cluster, nodes)
-    records = json.loads((release_directory / "etcd.json").read_text())
     for node in nodes:
         if "directory_id" in records[PAIR_KEY]:
             # The directory itself stays, because the pair's record identifies it by its inode.
@@ -70,11 +102,10 @@ def open_data_directories(create_cluster, release_directory, tmp_path):
     with tarfile.open(release_directory / "data.tar.xz") as archive:
         archive.extractall(cluster.directory / "data")
 
-    directory = json.loads(records[DIRECTORY_KEY])
     for name, node in json.loads(read_etcd_value(cluster, DIRECTORY_KEY))["nodes"].items():
         directory["nodes"][name] |= {key: node[key] for key in node if key.endswith("_address")}
     write_etcd_value(cluster, DIRECTORY_KEY, json.dumps(directory))
-    write_etcd_value(cluster, PAIR_KEY, relocate_members(cluster, records[PAIR_KEY]))
+    write_etcd_value(cluster, PAIR_KEY, relocate_members(nodes, directory, records[PAIR_KEY]))
     cluster.stop_processes()
     cluster.start_processes()
     return cluster
@@ -170,6 +201,35 @@ def test_released_data_moves_to_postgres(create_cluster, tmp_path, release_direc
         tools.run_psql(server_uri, "-cCREATE ROLE app; CREATE ROLE migrations")
         copy_uri = tools.copy_database(cluster.uri, tools.create_database(), tmp_path / "dump.sql")
         assert read_contents(copy_uri) == read_contents(cluster.uri)
+
+
+def check_clerk_privileges(cluster, schema):
+    with cluster.open_connection(user=f"{schema}_clerk", password="clerk-password") as connection:
+        assert connection.execute("SELECT * FROM dependent").fetchall() == [(1,)]
+        for statement in ("SELECT FROM replaced", "DELETE FROM bookings"):
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                connection.execute(statement)
+
+
+@pytest.mark.parametrize("open_cluster", [open_data_directories, restore_backup])
+def test_released_catalog_keeps_its_behaviour(create_cluster, tmp_path, open_cluster):
+    """One copy of sql/catalog.sql is in the data file, and one only in the WAL."""
+    fixture_directory = COMPATIBILITY_DIRECTORY / "catalogs/13ff551"
+    expected_results = json.loads((fixture_directory / "expected.json").read_text())
+    cluster = open_cluster(create_cluster, fixture_directory, tmp_path)
+
+    def check_schemas():
+        for schema in ("checkpointed", "logged"):
+            with cluster.open_connection() as connection:
+                assert fetch_probe_results(connection, schema, expected_results) == expected_results
+            check_clerk_privileges(cluster, schema)
+
+    check_schemas()
+    kill_and_restart(cluster, "primary")
+    check_schemas()
+    cluster.stop_processes()
+    cluster.start_processes()
+    check_schemas()
 
 
 def test_tree_of_the_former_maximum_height_opens_and_grows(create_cluster, tmp_path):

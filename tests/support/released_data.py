@@ -5,6 +5,7 @@ import json
 from contextlib import closing
 from pathlib import Path
 
+import psycopg
 from holdfast_tools.cluster import create_http_connection
 
 COMPATIBILITY_DIRECTORY = Path(__file__).resolve().parents[1] / "compatibility"
@@ -22,6 +23,21 @@ def fetch_query_results(connection, queries):
     for query in queries:
         with connection.cursor().copy(f"COPY ({query}) TO STDOUT") as copy:
             results[query] = b"".join(copy).decode().splitlines()
+    return results
+
+
+def fetch_probe_results(connection, schema, probes):
+    """Run and roll back each probe. Return its last statement's rows, or its error's identity."""
+    connection.execute(f"SET search_path = {schema}; SET TimeZone = 'UTC'")
+    results = {}
+    for probe in probes:
+        setup, _, query = probe.rpartition("; ")
+        try:
+            connection.execute(f"BEGIN; {setup}")
+            results[probe] = fetch_query_results(connection, [query])[query]
+        except psycopg.DatabaseError as error:
+            results[probe] = {"sqlstate": error.sqlstate, "constraint": error.diag.constraint_name}
+        connection.execute("ROLLBACK")
     return results
 
 
