@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/event_loop.h"
+#include "common/pair_id.h"
 
 namespace holdfast {
 
@@ -11,6 +12,7 @@ class ReassemblyBudget;
 
 struct ClientOptions {
   std::string pair_name;
+  PairId pair_id{};  // 0 accepts any pair with that name.
   std::string cluster_secret;
   // The client addresses of all nodes of the pair, spares included. See
   // PairClient::set_node_addresses().

@@ -20,8 +20,8 @@ constexpr std::string_view kMagic = "HOLDFAST";
 using Nonce = std::array<std::uint8_t, 32>;
 
 // Follows the magic and the version, whose encoding no later version may change. For kReplication
-// the replication version follows. Further bytes are ignored, so that a later release can add
-// fields.
+// the replication version follows, and then the pair id unless it is 0. Further bytes are ignored,
+// so that a later release can add fields.
 struct Greeting {
   ConnectionPurpose purpose;
   std::string pair_name;
@@ -67,8 +67,18 @@ std::optional<HandshakeFailure> check_greeting(std::string_view message,
                             fmt::format(R"(peer names pair "{}", expected "{}")",
                                         absl::CEscape(greeting.pair_name), options.pair_name)};
   }
-  if (options.purpose != ConnectionPurpose::kReplication) return std::nullopt;
-  return check_version(decoder, "replication", options.replication_versions);
+  if (options.purpose == ConnectionPurpose::kReplication) {
+    if (auto failure = check_version(decoder, "replication", options.replication_versions)) {
+      return failure;
+    }
+  }
+  const auto pair_id = decoder.is_at_end() ? PairId{} : decoder.read_value<PairId>();
+  if (pair_id != PairId{} && options.pair_id != PairId{} && pair_id != options.pair_id) {
+    return HandshakeFailure{HandshakeError::kPairMismatch,
+                            fmt::format("peer names pair id {:016x}, expected {:016x}",
+                                        to_integer(pair_id), to_integer(options.pair_id))};
+  }
+  return std::nullopt;
 } catch (const DecodeError& error) {
   return HandshakeFailure{HandshakeError::kMalformedMessage,
                           fmt::format("peer sent no Holdfast greeting: {}", error.what())};
@@ -87,6 +97,7 @@ class AuthenticatedConnection final : public Connection {
     if (options.purpose == ConnectionPurpose::kReplication) {
       append_encoded(handshake_->greeting, options.replication_versions.written);
     }
+    if (options.pair_id != PairId{}) append_encoded(handshake_->greeting, options.pair_id);
     transport_->set_handlers({
         .on_message = [this](std::string_view message) { handle_message(message); },
         .on_closed = [this](CloseReason reason) { handle_closure(reason); },

@@ -1,7 +1,7 @@
 #pragma once
 
 // Mutual authentication of a connection with the cluster secret. Each side sends a nonce and then
-// an HMAC of both nonces, its role, the protocol version, the pair name and the purpose.
+// an HMAC of both nonces, its role, the protocol version, the pair's name and id, and the purpose.
 // docs/session-protocol.md specifies the messages. Later messages are neither encrypted nor signed.
 
 #include <cstdint>
@@ -11,6 +11,7 @@
 
 #include "common/event_loop.h"
 #include "common/network.h"
+#include "common/pair_id.h"
 #include "common/random.h"
 #include "common/versions.h"
 
@@ -31,6 +32,7 @@ struct HandshakeOptions {
   Duration timeout = std::chrono::seconds(2);
   VersionSupport protocol_versions = kProtocolVersions;
   VersionSupport replication_versions = kReplicationVersions;  // Checked only for kReplication.
+  PairId pair_id{};                                            // 0 matches any pair.
 };
 
 enum class HandshakeError : std::uint8_t {

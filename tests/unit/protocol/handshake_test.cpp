@@ -97,6 +97,19 @@ TEST_F(HandshakeTest, BothEndsLearnTheCauseOfAMismatchAndNoMessagePasses) {
   }
 }
 
+TEST_F(HandshakeTest, ComparesPairIdsOnlyIfBothEndsHaveOne) {
+  acceptor_options.pair_id = PairId{7};
+  const std::pair<PairId, std::optional<HandshakeError>> test_cases[] = {
+      {PairId{}, std::nullopt},
+      {PairId{7}, std::nullopt},
+      {PairId{8}, HandshakeError::kPairMismatch}};
+  for (const auto& [pair_id, expected_error] : test_cases) {
+    connect_with({.cluster_secret = "secret", .pair_name = "main", .pair_id = pair_id});
+    EXPECT_EQ(initiator.error, expected_error);
+    EXPECT_EQ(acceptor.error, expected_error);
+  }
+}
+
 TEST_F(HandshakeTest, RejectsSilenceGarbageAndOtherVersions) {
   send_raw_messages({});
   EXPECT_EQ(acceptor.error, HandshakeError::kTimeout);
