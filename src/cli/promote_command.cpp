@@ -29,6 +29,7 @@ constexpr std::chrono::minutes kRecoveryTimeout{10};
 struct PromoteCommand {
   std::string pair_name;
   std::optional<std::string> node_name;
+  std::vector<std::string> fenced_node_names;
   bool is_forced = false;
   bool is_etcd_restored = false;
   bool is_etcd_intact = false;
@@ -36,7 +37,7 @@ struct PromoteCommand {
 
 struct Survey {
   std::vector<NodeInspection> inspections;
-  std::size_t absent_node_count = 0;
+  std::vector<std::string> absent_node_names;
 };
 
 std::string describe_record(const std::optional<Configuration>& record) {
@@ -164,7 +165,7 @@ void inspect_other_nodes(Survey& survey, FleetClient& fleet, const std::string& 
     const DirectoryNode& node = other.node;
     if (other.log.condition == DataCondition::kClosed) {
       if (!node.pair_name.empty() && node.pair_name != pair_name) continue;
-      ++survey.absent_node_count;
+      survey.absent_node_names.push_back(node.name);
       if (node.state == NodeState::kAssigned) continue;
       fmt::print("  {}: {}, and has not reported its log\n", node.name,
                  format_node_state(node.state));
@@ -315,6 +316,23 @@ RecordRecency determine_recency(const FleetClient& fleet, const PromoteCommand& 
   return recency;
 }
 
+// No timeout proves that a node has stopped serving, because its clock may be stopped too.
+void check_fencing(const PromoteCommand& command, const FleetDirectory& directory,
+                   std::vector<std::string> node_names) {
+  std::erase_if(node_names, [&](const std::string& name) {
+    return std::ranges::count(command.fenced_node_names, name) > 0 ||
+           directory.get_node(name).state == NodeState::kUnassigned;
+  });
+  if (node_names.empty()) return;
+  const std::string message = fmt::format(
+      "the nodes that do not answer may still acknowledge commits. Power off or erase them "
+      "(pausing "
+      "does not suffice), and add: --powered-off {}",
+      fmt::join(node_names, " "));
+  if (command.is_forced) throw std::runtime_error("cannot promote: " + message);
+  fmt::print("Warning: {}\n", message);
+}
+
 void run_promotion(const AdminOptions& options, PromoteCommand command) {
   FleetClient fleet = create_fleet_client(options);
   const FleetDirectory& directory = fleet.fetch_directory();
@@ -334,8 +352,8 @@ void run_promotion(const AdminOptions& options, PromoteCommand command) {
   }
 
   const RecordRecency recency = determine_recency(fleet, command, stored);
-  PromotionPlan plan = plan_forced_promotion(record, survey.inspections, survey.absent_node_count,
-                                             command.node_name, recency);
+  PromotionPlan plan = plan_forced_promotion(
+      record, survey.inspections, survey.absent_node_names.size(), command.node_name, recency);
   if (plan.undecided_position) {
     throw std::runtime_error("cannot promote: " + describe_undecided_commits(plan));
   }
@@ -348,9 +366,7 @@ void run_promotion(const AdminOptions& options, PromoteCommand command) {
              command.node_name ? "" : "has the longest log, and ",
              command.is_forced ? "becomes" : "would become", describe_loss(plan));
   print_assumptions(plan, recency);
-  if (survey.absent_node_count > 0) {
-    fmt::print("Make sure that the nodes that do not answer are stopped or powered off.\n");
-  }
+  check_fencing(command, directory, survey.absent_node_names);
   if (!command.is_forced) {
     fmt::print("Nothing has changed. Repeat the command with --force to promote that node.\n");
     return;
@@ -382,6 +398,10 @@ void add_promote_command(CLI::App& parent) {
       [command](const AdminOptions& options) { run_promotion(options, *command); });
   subcommand.add_option("--node", command->node_name,
                         "Promote this node instead of that with the longest log");
+  subcommand
+      .add_option("--powered-off", command->fenced_node_names,
+                  "The silent nodes that are powered off or erased")
+      ->type_name("NODE");
   CLI::Option* restored_option = subcommand.add_flag(
       "--restored-etcd", command->is_etcd_restored,
       "etcd was restored or forced into a new cluster, so its record may be outdated");

@@ -22,7 +22,7 @@ from node_tools import (
 )
 from postgres_tools import query_value, start_call
 from recorded_workload import run_recorded_workload
-from recovery_tools import run_nodes, wait_for_activity
+from recovery_tools import run_command, run_nodes, wait_for_activity
 
 
 def run_admin_command(cluster, *arguments):
@@ -120,7 +120,7 @@ def test_retired_node_with_the_last_copy_can_be_promoted(create_cluster):
     wait_until(lambda: retired_node.fetch_status()["activity"].startswith("retired"))
     run_admin_command(cluster, "pool", "reinstate", retired_node.name)
     wait_until(lambda: retired_node.fetch_status()["activity"] == "waiting for a primary")
-    run_admin_command(cluster, "promote", "--force")
+    run_command(cluster, "promote", "--force")
     assert query_value(cluster.open_connection(), "SELECT seat FROM seats") == 7
 
 
@@ -248,7 +248,7 @@ def test_returning_node_never_shares_a_zone_with_its_replacement(create_cluster)
         run_admin_command(cluster, "pool", "reinstate", retired_node.name)
 
     kill_nodes(cluster, cluster.fetch_pair().nodes)
-    run_admin_command(cluster, "promote", "--force", "--node", retired_node.name)
+    run_command(cluster, "promote", "--force", "--node", retired_node.name)
     assert [name for name in names if name in list_nodes(cluster, "pair")] == [retired_node.name]
 
 

@@ -62,6 +62,9 @@ def test_spare_is_promoted_only_with_force_and_without_a_primary(cluster):
     assert result.returncode == 0, result.stderr
     assert f"Node {spare.name} has the longest log, and would become the primary" in result.stdout
     assert "MAY BE LOST" in result.stdout and " UTC" in result.stdout
+    arguments = ["promote", "--force", "--data-dir", cluster.directory]
+    result = run_holdfast(*arguments, "--powered-off", primary.name)
+    assert result.returncode == 1 and f"add: --powered-off {standby.name}" in result.stderr
     assert spare.fetch_status()["epoch"] == epoch
 
     assert f"Node {spare.name} is the primary" in run_promote(cluster, "--force").stdout

@@ -198,7 +198,7 @@ class NetworkedCluster(Cluster):
         self.has_pair = True
 
     def force_promotion(self):
-        command = [HOLDFAST_PROGRAM, "promote", "--force"]
+        command = [HOLDFAST_PROGRAM, "promote", "--force", "--powered-off", *self.node_names]
         command += self.list_common_options("administrator-local")
         with self.network.enter_host(GATEWAYS[0]):
             subprocess.run(command, cwd=self.directory, check=True, timeout=30)

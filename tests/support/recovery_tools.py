@@ -9,7 +9,16 @@ from contextlib import ExitStack, contextmanager
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, run_holdfast, wait_until
 
 
+def list_fencing_options(cluster):
+    """Return the options that declare the nodes without a process as powered off."""
+    status = cluster.fetch_status()
+    nodes = status["pool"] + [node for pair in status["pairs"] for node in pair["nodes"]]
+    return [f"--powered-off={node['name']}" for node in nodes if node["pid"] is None]
+
+
 def run_command(cluster, *arguments, expected_error=None):
+    if arguments[0] == "promote":
+        arguments += tuple(list_fencing_options(cluster))
     result = run_holdfast(*arguments, "--data-dir", cluster.directory)
     assert (result.returncode == 0) == (expected_error is None), result.stderr
     assert (expected_error or "") in result.stderr
@@ -17,7 +26,8 @@ def run_command(cluster, *arguments, expected_error=None):
 
 
 def run_promote(cluster, *arguments):
-    return run_holdfast("promote", "--data-dir", cluster.directory, *arguments)
+    options = list_fencing_options(cluster)
+    return run_holdfast("promote", "--data-dir", cluster.directory, *options, *arguments)
 
 
 def commit_sale(cluster, sale_id):
