@@ -44,24 +44,31 @@ struct BackupOrigin {
 
 using BackupConsumer = std::function<BackupSummary(BackupReader&, const std::function<void()>&)>;
 
-BackupSummary read_backup_file(const fs::path& path, const std::string& activity,
-                               const BackupConsumer& consume_backup) try {
+template <typename Consumer>
+auto open_backup_file(const fs::path& path, const Consumer& consume_records) try {
   std::ifstream file;
   if (path != "-") {
     file.open(path, std::ios::binary);
     if (!file) throw_system_error("cannot open " + path.string());
   }
-  const std::uint64_t total_size =
-      file.is_open() && fs::is_regular_file(path) ? fs::file_size(path) : 0;
-  ProgressPrinter progress(activity);
   BackupReader reader(file.is_open() ? file : std::cin);
-  BackupSummary summary =
-      consume_backup(reader, [&] { progress.report_progress(reader.get_offset(), total_size); });
-  progress.report_completion(reader.get_offset());
-  return summary;
+  return consume_records(reader);
 } catch (const InvalidBackupError& error) {
   throw std::runtime_error(
       fmt::format("cannot use the backup {}: {}", path.string(), error.what()));
+}
+
+BackupSummary read_backup_file(const fs::path& path, const std::string& activity,
+                               const BackupConsumer& consume_backup) {
+  const std::uint64_t total_size =
+      path != "-" && fs::is_regular_file(path) ? fs::file_size(path) : 0;
+  return open_backup_file(path, [&](BackupReader& reader) {
+    ProgressPrinter progress(activity);
+    BackupSummary summary =
+        consume_backup(reader, [&] { progress.report_progress(reader.get_offset(), total_size); });
+    progress.report_completion(reader.get_offset());
+    return summary;
+  });
 }
 
 std::string describe_backup(const BackupSummary& summary) {
@@ -241,6 +248,11 @@ BackupSummary restore_files(const fs::path& directory, BackupReader& reader,
 }
 
 }  // namespace
+
+BackupHeader read_backup_header(const fs::path& path) {
+  return open_backup_file(
+      path, [](BackupReader& reader) { return std::get<BackupHeader>(reader.read_record()); });
+}
 
 void restore_node_directory(const fs::path& input_path, const fs::path& node_directory) {
   fs::path directory = fs::weakly_canonical(fs::absolute(node_directory));

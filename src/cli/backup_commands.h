@@ -3,10 +3,15 @@
 #include <CLI/App.hpp>
 #include <filesystem>
 
+#include "replication/backup_format.h"
+
 namespace holdfast::cli {
 
 // Adds `backup`, `verify-backup` and `restore`.
 void add_backup_commands(CLI::App& parent);
+
+// Throws std::runtime_error if the file does not start as a backup does.
+BackupHeader read_backup_header(const std::filesystem::path& path);
 
 // Atomically creates `node_directory` from the backup in `input_path`. Throws std::runtime_error,
 // and creates nothing, if the backup is invalid or the directory is not empty.

@@ -8,10 +8,12 @@
 #include <csignal>
 #include <deque>
 #include <fstream>
+#include <iterator>
 #include <ranges>
 #include <set>
 #include <thread>
 
+#include "cli/backup_assignment.h"
 #include "cli/backup_commands.h"
 #include "cli/cluster_status.h"
 #include "cli/process.h"
@@ -56,7 +58,7 @@ FileDescriptor lock_cluster(const std::filesystem::path& directory) {
 
 ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options,
                              const ClusterStartFlags& flags) {
-  if (stored_options && !flags.backup_paths.empty()) {
+  if (stored_options && !flags.backups.empty()) {
     throw std::runtime_error(
         "--restore creates a new cluster; omit it or choose another --data-dir");
   }
@@ -88,12 +90,12 @@ ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options
 
 // The cluster comes into existence only after every backup has been accepted.
 void create_cluster(const ClusterLayout& layout, const std::filesystem::path& directory,
-                    const std::vector<std::filesystem::path>& backup_paths) {
-  const std::vector<PairLayout>& pairs = layout.get_pairs();
-  if (!backup_paths.empty() && backup_paths.size() != pairs.size()) {
-    throw std::runtime_error(fmt::format("--restore names {} backups, but --pairs is {}",
-                                         backup_paths.size(), pairs.size()));
-  }
+                    const std::vector<std::string>& backups) {
+  if (backups.empty()) return layout.create_files();
+  std::vector<std::string> pair_names;
+  std::ranges::transform(layout.get_pairs(), std::back_inserter(pair_names), &PairLayout::name);
+  const auto paths_by_pair = assign_backups(backups, pair_names);
+
   const std::filesystem::path staging_directory = directory / "restore.partial";
   const auto remove_staging_directory = [&] {
     std::error_code ignored;
@@ -101,13 +103,13 @@ void create_cluster(const ClusterLayout& layout, const std::filesystem::path& di
   };
   remove_staging_directory();
   const auto cleanup = absl::MakeCleanup(remove_staging_directory);
-  for (std::size_t index = 0; index < backup_paths.size(); ++index) {
-    restore_node_directory(backup_paths[index], staging_directory / pairs[index].name);
+  for (const auto& [pair_name, path] : paths_by_pair) {
+    restore_node_directory(path, staging_directory / pair_name);
   }
   layout.create_files();
-  for (std::size_t index = 0; index < backup_paths.size(); ++index) {
-    const std::filesystem::path& node_directory = pairs[index].nodes.front().data_directory;
-    std::filesystem::rename(staging_directory / pairs[index].name, node_directory);
+  for (const PairLayout& pair : layout.get_pairs()) {
+    const std::filesystem::path& node_directory = pair.nodes.front().data_directory;
+    std::filesystem::rename(staging_directory / pair.name, node_directory);
     sync_path(node_directory.parent_path());
   }
 }
@@ -267,14 +269,19 @@ void initialize_directory(const ClusterLayout& layout,
   // A refused connection is expected here, so it is not logged.
   spdlog::set_level(spdlog::level::err);
   FleetClient fleet(layout.build_etcd_options(), Duration::zero());
+  auto progress_time = Clock::now() + kProgressInterval;
   for (const auto deadline = Clock::now() + kStartTimeout;;
        std::this_thread::sleep_for(kPollInterval)) {
     check_processes_are_running(started_processes);
     try {
       fleet.update_directory(write_initial_directory);
       return;
-    } catch (const EtcdUnavailableError&) {
+    } catch (const EtcdUnavailableError& error) {
       if (Clock::now() > deadline) throw;
+      if (Clock::now() > progress_time) {
+        fmt::print(stderr, "waiting for etcd: {}\n", error.what());
+        progress_time = Clock::now() + kProgressInterval;
+      }
     }
   }
 }
@@ -313,7 +320,7 @@ std::vector<std::string> start_cluster(const std::filesystem::path& directory,
   std::vector<const ProcessLayout*> down_processes = list_down_processes(layout);
   check_ports_are_free(layout, down_processes);
   if (!stored_options) {
-    create_cluster(layout, directory, flags.backup_paths);
+    create_cluster(layout, directory, flags.backups);
   } else if (flags.buffer_pool_size) {
     layout.store_options();
   }

@@ -18,7 +18,7 @@ struct ClusterStartFlags {
   std::optional<std::uint64_t> pool_node_count;
   std::optional<std::uint64_t> buffer_pool_size;
   bool has_tls = false;
-  std::vector<std::filesystem::path> backup_paths;  // Only for a new cluster.
+  std::vector<std::string> backups;  // Only for a new cluster; see assign_backups().
 };
 
 // Creates the cluster if needed, starts the processes that are down, and returns each pair's URI

@@ -174,6 +174,7 @@ std::optional<StoredValue> EtcdClient::call_etcd(const std::string& path, const 
       }
       return stored;
     } catch (const std::exception& error) {
+      last_error_ = error.what();
       if (failing_paths_.insert(path).second) {
         spdlog::warn("request to etcd at {} failed: {}", endpoint, error.what());
       }

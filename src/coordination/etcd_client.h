@@ -60,6 +60,9 @@ class EtcdClient {
   // Like read_value, but leaves the value empty.
   std::optional<StoredValue> read_revision(const std::string& key, Duration timeout);
 
+  // Returns why the last failed request failed.
+  [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
+
  private:
   // Throws a std::exception if the response is malformed.
   using ResponseParser = std::function<StoredValue(const nlohmann::json&)>;
@@ -96,6 +99,7 @@ class EtcdClient {
   std::size_t endpoint_index_ = 0;
   std::int64_t highest_raft_term_ = 0;
   std::set<std::string> failing_paths_;  // Writes may fail while reads succeed.
+  std::string last_error_;
   std::shared_ptr<Inbox> inbox_;
   HttpClient http_client_;
 };

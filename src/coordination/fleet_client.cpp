@@ -133,9 +133,9 @@ StoredValue FleetClient::call_etcd(
   });
   loop_.run_until_stopped();
   if (!answer) {
-    throw EtcdUnavailableError(
-        fmt::format("etcd at {} did not answer within {} ms", fmt::join(options_.endpoints, ", "),
-                    std::chrono::duration_cast<milliseconds>(timeout_).count()));
+    throw EtcdUnavailableError(fmt::format(
+        "etcd at {} did not answer within {} ms: {}", fmt::join(options_.endpoints, ", "),
+        std::chrono::duration_cast<milliseconds>(timeout_).count(), etcd_.get_last_error()));
   }
   return std::move(*answer);
 }

@@ -94,7 +94,11 @@ class ConnectionPool {
                                            address.get_port());
     co_await stream.get_tcp_stream().async_connect(endpoint, asio::use_awaitable);
     stream.get_tcp_stream().socket().set_option(asio::ip::tcp::no_delay(true));
-    co_await stream.start_tls(tls_context_);
+    try {
+      co_await stream.start_tls(tls_context_);
+    } catch (const boost::system::system_error& error) {
+      throw std::runtime_error("the TLS 1.3 handshake failed: " + error.code().message());
+    }
   }
 
   // Moves `stream` to idle_streams_ if it can carry another request.

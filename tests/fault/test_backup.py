@@ -81,7 +81,8 @@ def test_backup_under_load_restores_into_a_new_cluster(create_cluster, tmp_path)
     open_connection.execute("COMMIT")
 
     # The pairs exchange their names.
-    restored = create_cluster(pairs=2, buffer_pool="16MB", backups=paths[::-1])
+    backups = [f"pair2={paths[0]}", f"pair1={paths[1]}"]
+    restored = create_cluster(pairs=2, buffer_pool="16MB", backups=backups)
     assert restored.uri.split("@")[0] != cluster.uri.split("@")[0]
     with pytest.raises(psycopg.errors.UndefinedTable):
         restored.open_connection(0).execute("SELECT * FROM large")
@@ -98,6 +99,30 @@ def test_backup_under_load_restores_into_a_new_cluster(create_cluster, tmp_path)
         (writer, number + 1) for writer, count in totals for number in range(count)
     ]
     assert connection.execute("UPDATE large SET version = 2 WHERE key = 0").rowcount == 1
+
+
+def test_backups_are_matched_by_their_headers_and_not_by_their_order(create_cluster, tmp_path):
+    options = {"pairs": 3, "spares": 0, "buffer_pool": "16MB"}
+    cluster = create_cluster(**options)
+    for index in range(3):
+        with cluster.open_connection(index) as connection:
+            connection.execute(f"CREATE TABLE origin AS SELECT {index} AS pair_index")
+    run_command(cluster, "backup", "--pair=pair1", "--output", tmp_path / "pair1")
+    run_command(cluster, "backup", "--pair=pair3", "--output", tmp_path / "pair3")
+    run_command(cluster, "pair", "rename", "pair2", "sales", "--force")
+    run_command(cluster, "backup", "--pair=sales", "--output", tmp_path / "sales")
+    cluster.stop_processes()
+
+    def restore_backups(*names):
+        return create_cluster(**options, backups=[tmp_path / name for name in names])
+
+    with pytest.raises(RuntimeError, match="are both backups for pair1; name the pair"):
+        restore_backups("pair1", "pair3", "pair1")
+    with pytest.raises(RuntimeError, match="match no pair of this cluster"):
+        restore_backups("pair1", "sales", "sales")
+    restored = restore_backups("sales", "pair3", "pair1")
+    for index in range(3):
+        assert query_column(restored.open_connection(index), "TABLE origin") == [index]
 
 
 def test_restore_creates_the_first_node_of_a_new_pair(create_cluster, tmp_path):
