@@ -8,7 +8,6 @@ last column comes from reading the code.
 | `READ UNCOMMITTED` is shown as `read committed`. | The parser and the setting map it to that level. It needs a fourth level, and a review of each comparison of levels. |
 | `SHOW transaction_deferrable` gives 42704. | The parser drops `DEFERRABLE`. A constant would be a wrong answer, so the transaction needs a mirrored field. |
 | `INSERT ... RETURNING 1` needs `SELECT`. | Privileges are chosen before the list is bound. The binder must track references to the new row, also in subqueries; a missed one would disclose data. |
-| A `FOR UPDATE` subquery in `RETURNING` returns a row that its statement updated. | Not traced. |
 | A failed portal gives 34000, not 25P02. | The error closes it. It needs a failed state that survives `ROLLBACK TO`. |
 | `COPY (SELECT $1) TO STDOUT` starts, instead of 42P18. | Its query is bound like any other. Rejecting it would break programs that rely on it. |
 | `DISCARD ALL` after a query in a pipeline is accepted. | Only blocks and scripts are rejected. The same compatibility concern applies. |

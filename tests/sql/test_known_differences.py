@@ -13,10 +13,6 @@ SCRIPTS_BY_CAUSE = {
         "ROLLBACK",
     ],
     "the setting transaction_deferrable does not exist": ["SHOW transaction_deferrable"],
-    "a locking subquery in RETURNING returns a row that its statement updated": [
-        "CREATE TABLE audit AS SELECT 1 AS id",
-        "UPDATE audit SET id = id RETURNING (SELECT max(id) FROM (TABLE audit FOR UPDATE) locked)",
-    ],
     "TRUNCATE accepts a table with pending deferred checks": [
         "CREATE TABLE parts (id int PRIMARY KEY, parent int REFERENCES parts INITIALLY DEFERRED)",
         "BEGIN; INSERT INTO parts VALUES (1, 2)",

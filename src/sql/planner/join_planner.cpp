@@ -312,7 +312,8 @@ class JoinSearch {
                                       .outer = outer.plan,
                                       .inner = inner.plan,
                                       .condition = make_filter_condition(conditions),
-                                      .has_single_outer_row = outer.has_at_most_one_row});
+                                      .has_single_outer_row = outer.has_at_most_one_row,
+                                      .is_lateral = item.lateral_items.any()});
   }
 
   static Path make_hash_join(HashJoinNode join, const Path& outer, const Path& inner, double rows) {

@@ -101,7 +101,7 @@ struct ScanNode {
   std::optional<RowLock> lock;
   ExpressionPtr recheck;  // The key conditions and `filter` together. May be null.
   // With `lock`: omits a row that the transaction has written since the statement or cursor began.
-  // Not set inside DML, where a restarted subquery with LIMIT must return the same rows.
+  // Not set for the target of UPDATE or DELETE, whose node makes that test itself.
   bool skips_own_writes = false;
   // Set if a LockRowsNode above locks some of these rows. Two-phase locking can take this lock
   // instead of a shared one, which avoids upgrade deadlocks.
@@ -179,6 +179,7 @@ struct NestedLoopNode {
   ExpressionPtr condition;  // May be null.
   std::vector<Slot> inner_slots;
   bool has_single_outer_row = false;  // At most.
+  bool is_lateral = false;            // The query itself makes `inner` read the outer row.
 };
 
 // Buffers all of `inner`, then probes it with each outer row. Keeps outer order, apart from the

@@ -40,6 +40,12 @@ bool has_buffer(const PlanNode& node) {
          std::holds_alternative<CteScanNode>(node.operation);
 }
 
+bool has_single_write(const BoundStatement& statement) {
+  return statement.query->has_write() &&
+         std::ranges::none_of(statement.ctes,
+                              [](const BoundCtePtr& cte) { return cte->query->has_write(); });
+}
+
 // Visits consumers before producers, so that a producer knows which of its slots are read.
 class Finalizer {
  public:
@@ -57,7 +63,6 @@ class Finalizer {
     if (plan_.ctes[cte.index].source.plan != nullptr) return;
     const Position start = get_position();
     RowSource source = plan_source(*cte.query, kAllRows);
-    const bool was_in_write = std::exchange(is_in_write_, is_in_write_ || cte.query->has_write());
     // An uncorrelated CTE starts once, and any reader may stop early.
     const bool is_pausable = state_.is_pausable_select && !cte.is_correlated;
     const Effects effects = finalize_nested_source(
@@ -65,7 +70,6 @@ class Finalizer {
         {.is_pausable = is_pausable, .is_limited = is_pausable, .is_restarted = !is_pausable});
     cte_effects_[cte.index] = effects;
     if (is_pausable && !effects.is_repeatable()) plan_.pausable_cte_indexes.push_back(cte.index);
-    is_in_write_ = was_in_write;
     plan_.ctes[cte.index] = {cte.name, std::move(source), cte.query->has_write(),
                              effects.is_repeatable()};
     if (cte.is_correlated) return;
@@ -86,6 +90,9 @@ class Finalizer {
     bool is_pausable = false;  // A pause saves its state.
     bool is_limited = false;
     bool is_restarted = false;
+    // It is an independent input of the statement's only write. Its rows must not depend on how
+    // the join order interleaves its reads with that write.
+    bool precedes_all_writes = false;
   };
 
   // What a subtree does, with its subqueries.
@@ -348,7 +355,7 @@ class Finalizer {
     finalize_uncached(node.recheck);
     finalize_target(node.target);
     node.is_index_only = is_index_only(node);
-    node.skips_own_writes = !is_in_write_;
+    node.skips_own_writes &= !context_.precedes_all_writes;
     node.is_pausable = context_.is_pausable;
     if (node.is_pausable) digest_.add_values(get_scanned_tree(node));
     record_scan_effects(node);
@@ -425,6 +432,7 @@ class Finalizer {
     const Position start = get_position();
     Context context = context_;
     context.is_restarted |= !node.has_single_outer_row;
+    context.precedes_all_writes &= !node.is_lateral;
     const Effects inner_effects = finalize_in_context(context, [&] { finalize_input(node.inner); });
     // A spool stores only the rows of the current start.
     effects_.has_deferred_effects |= inner_effects.has_side_effects() && !node.has_single_outer_row;
@@ -444,7 +452,9 @@ class Finalizer {
     const bool is_restarted =
         context_.is_restarted || node.unbuffered_probe_count > 0 || may_be_lazy;
     const bool had_deferred_effects = effects_.has_deferred_effects;
-    const Effects inner_effects = finalize_in_context({.is_restarted = is_restarted}, [&] {
+    const Context inner_context{.is_restarted = is_restarted,
+                                .precedes_all_writes = context_.precedes_all_writes};
+    const Effects inner_effects = finalize_in_context(inner_context, [&] {
       for (ExpressionPtr& key : node.inner_keys) finalize_expression(key);
       finalize_input(node.inner);
     });
@@ -575,7 +585,7 @@ class Finalizer {
 
   void finalize_node(LockRowsNode& node) {
     plan_.effects.may_read_many_ranges = true;
-    node.skips_own_writes = !is_in_write_;
+    node.skips_own_writes &= !context_.precedes_all_writes;
     finalize_uncached(node.recheck);
     for (SortExpression& key : node.lock_order) finalize_expression(key.expression);
     for (LockRowsNode::Target& target : node.targets) {
@@ -624,14 +634,14 @@ class Finalizer {
   std::map<Slot, std::size_t> need_order_;  // Numbers the slots in the order of their first read.
   std::vector<Slot> reads_;
   std::vector<Slot> writes_;
-  Context context_{.is_pausable = state_.is_pausable_select};
+  Context context_{.is_pausable = state_.is_pausable_select,
+                   .precedes_all_writes = has_single_write(state_.statement)};
   Effects effects_;  // Since the innermost finalize_in_context() began.
   std::map<std::uint32_t, Effects> subquery_effects_;
   std::map<std::uint32_t, Effects> cte_effects_;
   bool has_probe_side_effects_ = false;  // Of the hash join that was finalized last.
   Digest digest_;
   bool is_caching_ = true;
-  bool is_in_write_ = state_.statement.query->has_write();
 };
 
 }  // namespace

@@ -265,6 +265,7 @@ class QueryPlanner {
       ScanNode locking_scan = *scan;
       locking_scan.lock = std::exchange(locking_scan.later_lock, std::nullopt);
       locking_scan.recheck = join_.recheck.condition;
+      locking_scan.skips_own_writes = !query_.has_write();
       path_ = attach_plan(path_, std::move(locking_scan));
       return;
     }
@@ -274,6 +275,7 @@ class QueryPlanner {
     const SlotSet& slots = join_.recheck.modified_slots;
     LockRowsNode node{
         path_.plan, join_.lock_targets, join_.recheck.condition, {slots.begin(), slots.end()}};
+    node.skips_own_writes = !query_.has_write();
     if (std::holds_alternative<SortNode>(path_.plan->operation)) choose_lock_order(node);
     path_ = attach_plan(path_, std::move(node));
   }
