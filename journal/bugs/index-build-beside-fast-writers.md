@@ -34,7 +34,9 @@ pause would approach the promised 3 s. Inserts beyond the memory bound above are
 
 The first scan throttles nobody, because its sort has no point at which to release the lock. A writer that is n times as fast as the build
 therefore makes it take about 2n times as long, and a takeover repeats that on the grown table. The first draft of the takeover test
-kept its writer running until the build ended, and timed out after 120 s. It now stops the writer, and an expected failure shows the scan.
+kept its writer running until the build ended, and timed out after 120 s. That was no hang. In a traced run, the 800 slow rows at the kill became 10,700
+during the repeated scan and 17,450 by the end, which took 29 s, and the table check computes every key again. The test keeps its writer running,
+and took 57, 62 and 63 s in three runs. An expected failure shows the scan.
 
 **Tests.** `test_build_ends_beside_*`, of which one is an expected failure, as is `test_first_scan_keeps_up_with_a_writer_that_is_faster`, and
 `test_interrupted_build_stops_throttling`, in `tests/fault/test_concurrent_index.py`.

@@ -122,6 +122,7 @@ def test_first_scan_keeps_up_with_a_writer_that_is_faster(cluster, connection):
     check_build_has_ended(connection, builder, build)
 
 
+@pytest.mark.long_running
 @pytest.mark.parametrize("interruption", ["cancel", "takeover"])
 def test_interrupted_build_stops_throttling(cluster, connection, interruption):
     builder, build = start_slow_build(cluster, connection)
@@ -146,7 +147,6 @@ def test_interrupted_build_stops_throttling(cluster, connection, interruption):
         else:
             cluster.kill_node("primary")
             connection.execute("SET lock_timeout = '3s'; UPDATE seats SET code = 0 WHERE id = 100")
-            is_finished.set()  # The restarted build's first scan would not throttle the writer.
             assert build.exception() is None
         assert query_value(connection, lock_query) == 0
     finally:
