@@ -1,5 +1,6 @@
 """Seeded regular expressions and date and time texts, compared with PostgreSQL."""
 
+import itertools
 import os
 import random
 
@@ -11,6 +12,8 @@ CASES_PER_SEED = 1500
 QUANTIFIERS = ["", "", "?", "*", "+", "{0,2}", "{1,3}", "{2}", "??", "*?", "+?", "{0,2}?"]
 DATES = ["2024-01-15", "01-15-2024", "2024/01/15", "01/15/2024", "2024.01.15", "20240115"]
 DATES += ["15-Jan-2024", "15/Jan/2024", "Jan-15-2024", "Jan/15/2024", "Jan 15, 2024", "2024-Jan-15"]
+DATE_FIELDS = ["3", "03", "003", "12", "26", "026", "99", "2026", "260103", "Jan", "March"]
+DATE_SEPARATORS = ["-", "/", ".", " ", ", ", ". ", ""]
 TIMES = ["", "10:30", "10:30:00", "12:00", "00:15", "12:59:59.9999999", "11:59:59.9999999"]
 TIMES += ["11:59:60", "13:00", "103000", "10:30.5", "10:30.0", "24:00", "05"]
 INTERVAL_PARTS = ["02:30", "02:30.0", "02:30.", "02:30.1", "1:02:30.0", "1.5:30", "1:2.5:3"]
@@ -36,6 +39,18 @@ def generate_timestamp(generator):
     separator = generator.choice(separators)
     time = generator.choice(TIMES) + generator.choice(["", "", " AM ", " PM ", "pm "])
     return date + separator + time + generator.choice(["", "", "+02", "-05", " -05:30", " UTC"])
+
+
+def generate_date(generator):
+    first, second, third = generator.choices(DATE_FIELDS, k=3)
+    separator = generator.choice(DATE_SEPARATORS)
+    return (
+        first
+        + separator
+        + second
+        + generator.choice([separator, generator.choice(DATE_SEPARATORS)])
+        + third
+    )
 
 
 def compare_accepted_input(servers, statement):
@@ -66,3 +81,42 @@ def test_accepted_times_match_postgres(servers, seed):
         compare_accepted_input(servers, f"SELECT interval '{interval}' {fields}")
     assert servers.counts["with rows"] > CASES_PER_SEED / 2
     assert not servers.differences, "\n".join(servers.differences)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("field_order", ["MDY", "DMY"])
+def test_accepted_date_fields_match_postgres(servers, field_order, seed):
+    generator = random.Random(seed)
+    servers.compare_statement(f"SET DateStyle = 'ISO, {field_order}'")
+    for _ in range(CASES_PER_SEED):
+        compare_accepted_input(servers, f"SELECT date '{generate_date(generator)}'")
+    assert servers.counts["with rows"] > CASES_PER_SEED / 20
+    assert not servers.differences, "\n".join(servers.differences)
+
+
+def test_iso_intervals_match_postgres(servers):
+    dates = ["", "1Y2M", "3W", "0001-02-03", "1-14", "2", "1.5-2.5-3.5", "00010203", "-00010203.5"]
+    dates += ["-1--2--3", "1-2-3-4", "1Y2", "1-2D", "1-", "0010203"]
+    times = ["", "T4H5M", "T04:05:06", "T4:75", "T4", "T1.5:2.5:3.5", "T040506", "T-040506"]
+    times += ["T-4:-5", "T4:5:6:7", "T4H5", "T4:5S", "T4:", "T04050"]
+    for date, time in itertools.product(dates, times):
+        servers.compare_statement(f"SELECT interval 'P{date}{time}'")
+    assert not servers.differences, "\n".join(servers.differences)
+
+
+def test_abbreviations_of_the_session_zone_match_postgres(servers_18):
+    zones = ["Europe/Dublin", "Europe/Moscow", "Asia/Kolkata", "Asia/Shanghai", "Asia/Manila"]
+    zones += ["Asia/Seoul", "Asia/Jakarta", "America/Havana", "America/New_York", "UTC"]
+    names = ["IST", "ist", "CST", "CDT", "PST", "MSK", "MSD", "KST", "WIB", "LMT", "BST", "EWT"]
+    days = [(1850, 1, 1), (1916, 7, 1), (1958, 1, 1), (2012, 7, 1), (2026, 7, 1), (2300, 1, 1)]
+    for zone in zones:
+        servers_18.compare_statement(f"SET TimeZone = '{zone}'")
+        for name, (year, month, day) in itertools.product(names, days):
+            for expression in (
+                f"timestamptz '{year}-{month}-{day} 08:00 {name}'",
+                f"timestamp '{year}-{month}-{day} 08:00 {name}'",
+                f"'{{{year}-{month}-{day} 08:00 {name}}}'::timestamptz[]",
+                f"make_timestamptz({year}, {month}, {day}, 8, 0, 0, '{name}')",
+            ):
+                servers_18.compare_statement(f"SELECT {expression} -- {zone}")
+    assert not servers_18.differences, "\n".join(servers_18.differences)

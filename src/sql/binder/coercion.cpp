@@ -497,7 +497,8 @@ const Function* select_locale_variant(const Function& function, const Expression
 std::optional<Value> parse_in_any_session(TypeId type_id, std::string_view text) {
   constexpr int kOtherZoneOffsetSeconds = 3600;
   const FormatSettings other_settings{.time_zone = absl::FixedTimeZone(kOtherZoneOffsetSeconds),
-                                      .is_day_first = true};
+                                      .is_day_first = true,
+                                      .rejects_zone_abbreviations = true};
   std::optional<Value> value = try_compute([&] { return parse_text_value(type_id, text, {}); });
   if (!is_comparable_type(type_id)) return value;
   const std::optional<Value> other_value =

@@ -6,6 +6,7 @@
 #include "sql/types/format_settings.h"
 #include "sql/types/interval.h"
 #include "sql/types/time_unit.h"
+#include "sql/types/time_zone_database.h"
 #include "sql/types/type_info.h"
 #include "sql/types/value_errors.h"
 
@@ -216,7 +217,10 @@ int64_t make_time(int64_t hour, int64_t minute, double second) {
 }
 
 // Unlike in AT TIME ZONE, a positive number is east of UTC.
-absl::TimeZone get_constructor_zone(std::string_view name, int64_t local_timestamp) {
+absl::TimeZone get_constructor_zone(std::string_view name, int64_t local_timestamp,
+                                    absl::TimeZone session_zone) {
+  if (const auto zone = find_abbreviation_in_zone(name, session_zone, local_timestamp))
+    return *zone;
   if (name.find_first_of("+-0123456789") != 0) return get_zone_of_local_time(name, local_timestamp);
   if (const auto seconds_east = parse_iso_zone_offset(name))
     return make_fixed_time_zone(*seconds_east);
@@ -229,9 +233,8 @@ Value make_timestamp(Arguments arguments, const CallContext& context) {
   const int64_t date = call_adapted<make_date>(arguments, context).get_integer();
   const int64_t time = call_adapted<make_time>(arguments.subspan(3), context).get_integer();
   const int64_t local = join_timestamp({convert_date_to_civil_day(date), time});
-  const absl::TimeZone zone = arguments.size() > 6
-                                  ? get_constructor_zone(arguments[6].get_string(), local)
-                                  : get_zone_of_type(context.result_type, context);
+  absl::TimeZone zone = get_zone_of_type(context.result_type, context);
+  if (arguments.size() > 6) zone = get_constructor_zone(arguments[6].get_string(), local, zone);
   return Value::from_integer(convert_local_to_utc(local, zone));
 }
 

@@ -1,10 +1,12 @@
 // Text input of dates, times and timestamps.
+#include <algorithm>
 #include <cmath>
 #include <vector>
 
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
 #include "sql/types/format_settings.h"
+#include "sql/types/time_zone_database.h"
 #include "sql/types/value_errors.h"
 
 namespace holdfast::sql {
@@ -23,6 +25,12 @@ std::optional<int> find_name_index(std::span<const std::string_view> names, std:
   return std::nullopt;
 }
 
+bool is_local_abbreviation(std::string_view zone_name) {
+  const std::string name = ascii::convert_to_lower(zone_name);
+  return std::ranges::all_of(name, ascii::is_letter) && name != "z" && name != "utc" &&
+         name != "gmt";
+}
+
 // Accepts ISO 8601, month/day/year or day/month/year, and dates with month names, followed by a
 // time and a zone.
 class DateTimeParser {
@@ -34,7 +42,8 @@ class DateTimeParser {
         zone_(settings.time_zone),
         is_day_first_(settings.is_day_first),
         current_time_(settings.transaction_time),
-        rules_(settings.input_rules) {}
+        rules_(settings.input_rules),
+        rejects_zone_abbreviations_(settings.rejects_zone_abbreviations) {}
 
   std::int64_t parse_value() {
     if (const auto timestamp = parse_special_value()) {
@@ -54,12 +63,10 @@ class DateTimeParser {
     if (type_ == TypeId::kTimestamp) return check_timestamp_range(local);
     // The written second decides the offset, also if its fraction rounds up to the next one.
     const std::int64_t carry =
-        rules_ == InputRules::kCurrent && fraction_ == kMicrosecondsPerSecond ? 1 : 0;
+        rules_ >= InputRules::kThirdRelease && fraction_ == kMicrosecondsPerSecond ? 1 : 0;
     if (!zone_name_.empty()) {
-      zone_ = rules_ == InputRules::kCurrent
-                  ? get_zone_of_local_time(zone_name_, local - carry)
-                  : get_time_zone_or_abbreviation(zone_name_,
-                                                  rules_ == InputRules::kFirstRelease ? 0 : local);
+      require_syntax(!rejects_zone_abbreviations_ || !is_local_abbreviation(zone_name_));
+      zone_ = get_named_zone(local - carry);
     }
     if (!offset_seconds_)
       return check_timestamp_range(convert_local_to_utc(local - carry, zone_) + carry);
@@ -84,9 +91,9 @@ class DateTimeParser {
     if (!is_valid) throw_invalid_input(type_, text_);
   }
 
-  // For a condition that the releases did not check.
-  void require_current_syntax(bool is_valid) const {
-    require_syntax(is_valid || rules_ != InputRules::kCurrent);
+  // For a condition that the releases before `first_rules` did not check.
+  void require_syntax_since(InputRules first_rules, bool is_valid) const {
+    require_syntax(is_valid || rules_ < first_rules);
   }
 
   [[nodiscard]] std::int64_t convert_digits(std::string_view digits) const {
@@ -130,13 +137,25 @@ class DateTimeParser {
     }
   }
 
+  // Punctuation joins all fields of a date or none. It varies only after a leading month name.
+  void set_date_separator(char separator) {
+    const char previous = std::exchange(date_separator_, separator).value_or(separator);
+    require_syntax_since(
+        InputRules::kCurrent,
+        previous == separator || (is_month_name_first_ && previous != ' ' && separator != ' '));
+  }
+
   void skip_date_separator() {
     if (is_date_complete())
-      return require_current_syntax(!is_hyphen_in_date_ || !input_.starts_with('-'));
+      return require_syntax_since(InputRules::kThirdRelease,
+                                  !is_hyphen_in_date_ || !input_.starts_with('-'));
     if (input_.size() < 2 || (input_[0] != '-' && input_[0] != '/' && input_[0] != '.')) {
       is_hyphen_in_date_ = true;
-      return;
+      return set_date_separator(' ');
     }
+    set_date_separator(input_[0]);
+    require_syntax_since(InputRules::kCurrent,
+                         ascii::is_digit(input_[1]) || ascii::is_letter(input_[1]));
     is_hyphen_in_date_ |= input_[0] == '-' || date_numbers_.empty();
     input_.remove_prefix(1);
   }
@@ -169,6 +188,11 @@ class DateTimeParser {
     if (date_numbers_.empty()) is_year_first_ = digits.size() > 2;
     date_numbers_.push_back(digits);
     skip_date_separator();
+    // PostgreSQL reads these numbers as something other than the next field.
+    const bool is_day_of_year =
+        digits.size() == 3 && date_numbers_.size() == 2 && is_year_first_ && !month_;
+    const bool has_several_fields = digits.size() >= 6 && date_separator_ == ' ';
+    require_syntax_since(InputRules::kCurrent, !is_day_of_year && !has_several_fields);
   }
 
   // Also reads the fraction of the second.
@@ -214,13 +238,14 @@ class DateTimeParser {
         ascii::convert_to_lower(ascii::consume_while(input_, ascii::is_letter));
     if (word == "t") {
       ascii::skip_spaces(input_);
-      return require_current_syntax(!input_.empty() && ascii::is_digit(input_.front()));
+      return require_syntax_since(InputRules::kThirdRelease,
+                                  !input_.empty() && ascii::is_digit(input_.front()));
     }
     if (word == "at" || word == "ad" || find_name_index(kWeekdayNames, word)) return;
     if (word == "bc") {
       is_before_common_era_ = true;
     } else if (word == "am" || word == "pm") {
-      if (rules_ != InputRules::kCurrent || !input_.starts_with('-'))
+      if (rules_ < InputRules::kThirdRelease || !input_.starts_with('-'))
         return apply_meridiem(word == "pm");
       // PM-05:30 is one word, and names a POSIX zone.
       require_syntax(type_ == TypeId::kTime || is_date_complete());
@@ -228,7 +253,11 @@ class DateTimeParser {
       parse_zone_name();
     } else if (const auto index = find_name_index(kMonthNames, word == "sept" ? "sep" : word)) {
       require_syntax(!month_ && !is_date_complete());
+      // Two short numbers do not say which is the year.
+      require_syntax_since(InputRules::kCurrent,
+                           date_numbers_.size() < 2 || (is_year_first_ && date_separator_ == ' '));
       month_ = *index + 1;
+      is_month_name_first_ = date_numbers_.empty();
       skip_date_separator();
     } else if (word == "today" || word == "tomorrow" || word == "yesterday") {
       require_syntax(!relative_day_ && !month_ && date_numbers_.empty() &&
@@ -246,8 +275,8 @@ class DateTimeParser {
   // Rounding or a leap second may have carried `time_` into the next hour, so `hour_` decides.
   void apply_meridiem(bool is_afternoon) {
     require_syntax(time_.has_value());
-    require_current_syntax(!std::exchange(has_meridiem_, true));
-    if (rules_ != InputRules::kCurrent) hour_ = *time_ / kMicrosecondsPerHour;
+    require_syntax_since(InputRules::kThirdRelease, !std::exchange(has_meridiem_, true));
+    if (rules_ < InputRules::kThirdRelease) hour_ = *time_ / kMicrosecondsPerHour;
     constexpr std::int64_t kHoursPerHalfDay = 12;
     if (hour_ > kHoursPerHalfDay) throw_field_overflow();
     const std::int64_t hour = hour_ % kHoursPerHalfDay + (is_afternoon ? kHoursPerHalfDay : 0);
@@ -259,12 +288,26 @@ class DateTimeParser {
     const std::string_view name =
         ascii::consume_while(input_, [](char next) { return !ascii::is_space(next); });
     require_syntax(!has_zone_);
-    if (name.find('/') == std::string_view::npos) {
-      require_syntax(find_time_zone_or_abbreviation(name, 0).has_value());
-    }
-    get_time_zone_or_abbreviation(name, 0);  // Every type rejects an unknown name.
     zone_name_ = name;
     has_zone_ = true;
+    // Every type rejects an unknown name.
+    if (find_time_zone_or_abbreviation(name, 0) || find_session_abbreviation(0)) return;
+    require_syntax(name.find('/') != std::string_view::npos);
+    get_named_zone(0);  // Throws.
+  }
+
+  [[nodiscard]] std::optional<absl::TimeZone> find_session_abbreviation(
+      std::int64_t local_timestamp) const {
+    if (rules_ != InputRules::kCurrent) return std::nullopt;
+    return find_abbreviation_in_zone(zone_name_, zone_, local_timestamp);
+  }
+
+  absl::TimeZone get_named_zone(std::int64_t local_timestamp) const {
+    if (const auto zone = find_session_abbreviation(local_timestamp)) return *zone;
+    if (rules_ >= InputRules::kThirdRelease)
+      return get_zone_of_local_time(zone_name_, local_timestamp);
+    return get_time_zone_or_abbreviation(zone_name_,
+                                         rules_ == InputRules::kFirstRelease ? 0 : local_timestamp);
   }
 
   absl::CivilDay get_day() {
@@ -296,9 +339,11 @@ class DateTimeParser {
   bool is_day_first_;
   std::optional<WallTime> current_time_;
   InputRules rules_;
+  bool rejects_zone_abbreviations_;
 
   std::vector<std::string_view> date_numbers_;
-  std::optional<int> month_;  // From a month name.
+  std::optional<char> date_separator_;  // The last one. A space also stands for none.
+  std::optional<int> month_;            // From a month name.
   std::optional<absl::CivilDay> relative_day_;
   std::optional<std::int64_t> time_;
   std::int64_t hour_ = 0;      // As written.
@@ -306,6 +351,7 @@ class DateTimeParser {
   std::optional<std::int64_t> offset_seconds_;
   std::string_view zone_name_;
   bool is_year_first_ = false;
+  bool is_month_name_first_ = false;
   bool is_before_common_era_ = false;
   bool has_zone_ = false;
   bool has_meridiem_ = false;

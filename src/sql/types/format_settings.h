@@ -22,6 +22,8 @@ struct FormatSettings {
   // The start of the transaction. Without it, inputs such as 'now' and 'today' fail with 0A000.
   std::optional<WallTime> transaction_time;
   InputRules input_rules = InputRules::kCurrent;
+  // Makes a timestamptz fail if it has an abbreviation to which `time_zone` could give a meaning.
+  bool rejects_zone_abbreviations = false;
 
   [[nodiscard]] FormatSettings copy_with_time(WallTime time) const {
     FormatSettings copy = *this;

@@ -9,6 +9,7 @@ namespace holdfast::sql {
 enum class InputRules : std::uint8_t {
   kFirstRelease,   // Commit 4c65a43.
   kSecondRelease,  // Commit c5539ba.
+  kThirdRelease,   // Commit 13ff551.
   kCurrent,
 };
 

@@ -1,5 +1,7 @@
 #include "sql/types/interval.h"
 
+#include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "sql/types/ascii.h"
@@ -60,13 +62,26 @@ Interval scale_interval(const Interval& interval, Operation scale) {
           truncate_checked<std::int32_t>(months, kType)};
 }
 
+// The part of an ISO 8601 duration before or after its T.
+struct IsoPart {
+  std::string_view designators;
+  // These describe the alternative format, which has no designators.
+  std::array<TimeUnit, 3> units;
+  char separator;
+  std::size_t unseparated_digit_count;
+};
+
+constexpr IsoPart kIsoDatePart{"YMWD", {TimeUnit::kYear, TimeUnit::kMonth, TimeUnit::kDay}, '-', 8};
+constexpr IsoPart kIsoTimePart{
+    "HMS", {TimeUnit::kHour, TimeUnit::kMinute, TimeUnit::kSecond}, ':', 6};
+
 class IntervalParser {
  public:
   IntervalParser(std::string_view text, TypeModifier modifier, InputRules rules)
       : text_(text),
         input_(ascii::trim_spaces(text)),
         range_(get_field_range(modifier)),
-        has_current_rules_(rules == InputRules::kCurrent) {}
+        has_strict_numbers_(rules >= InputRules::kThirdRelease) {}
 
   Interval parse_value() {
     if (ascii::consume_character(input_, 'P')) {
@@ -117,7 +132,7 @@ class IntervalParser {
     if (!integer) throw_field_overflow();
     return {is_negative, *integer,
             ascii::parse_number<double>("0." + std::string(fraction)).value_or(0),
-            has_decimal_point && has_current_rules_};
+            has_decimal_point && has_strict_numbers_};
   }
 
   Number read_number() {
@@ -180,7 +195,7 @@ class IntervalParser {
     const auto unit = word.empty() ? TimeUnit::kDay : find_time_unit(word);
     require_syntax(unit.has_value());
     add_quantity(number, *unit);
-    needs_hours_ = word.empty() && has_current_rules_;
+    needs_hours_ = word.empty() && has_strict_numbers_;
   }
 
   // Parses the rest of HH:MM, HH:MM:SS or MM:SS.fraction.
@@ -202,22 +217,47 @@ class IntervalParser {
   }
 
   void parse_iso_duration() {
-    bool is_time_part = false;
-    while (!input_.empty()) {
-      if (ascii::consume_character(input_, 'T')) is_time_part = true;
+    if (!input_.starts_with('T')) parse_iso_part(kIsoDatePart);
+    if (ascii::consume_character(input_, 'T') && !input_.empty()) parse_iso_part(kIsoTimePart);
+    require_syntax(input_.empty());
+  }
+
+  void parse_iso_part(const IsoPart& part) {
+    const std::string_view text = input_.substr(0, input_.find('T'));
+    if (std::ranges::none_of(text, ascii::is_letter)) return parse_iso_alternative_format(part);
+    while (!input_.empty() && !input_.starts_with('T')) {
       const Number number = read_number();
-      const std::string_view designators = is_time_part ? "HMS" : "YMWD";
-      require_syntax(!input_.empty() && designators.find(input_.front()) != std::string_view::npos);
-      const bool is_month = !is_time_part && input_.front() == 'M';
-      add_quantity(number, is_month ? TimeUnit::kMonth : *find_time_unit(input_.substr(0, 1)));
+      require_syntax(!input_.empty() &&
+                     part.designators.find(input_.front()) != std::string_view::npos);
+      add_quantity(number,
+                   input_.front() == 'M' ? part.units[1] : *find_time_unit(input_.substr(0, 1)));
       input_.remove_prefix(1);
+    }
+  }
+
+  // Parses up to three separated fields, as in 0001-02-03 or 04:05, or all without separators.
+  void parse_iso_alternative_format(const IsoPart& part) {
+    std::string_view unsigned_input = input_.substr(input_.starts_with('-') ? 1 : 0);
+    const std::size_t digit_count = ascii::consume_digits(unsigned_input).size();
+    const Number first = read_number();
+    if (digit_count == part.unseparated_digit_count && !input_.starts_with(part.separator)) {
+      // PostgreSQL takes the fraction of an unseparated time for microseconds, unlike ISO 8601.
+      const bool is_time = part.units[2] == TimeUnit::kSecond;
+      add_quantity({first.is_negative, first.integer / 10000}, part.units[0]);
+      add_quantity({first.is_negative, first.integer / 100 % 100}, part.units[1]);
+      add_quantity({first.is_negative, first.integer % 100, first.fraction}, part.units[2]);
+      return require_syntax(!is_time || first.fraction == 0);
+    }
+    add_quantity(first, part.units[0]);
+    for (const TimeUnit unit : {part.units[1], part.units[2]}) {
+      if (ascii::consume_character(input_, part.separator)) add_quantity(read_number(), unit);
     }
   }
 
   std::string_view text_;
   std::string_view input_;
   FieldRange range_;
-  bool has_current_rules_;  // The releases ignored a decimal point without a fraction.
+  bool has_strict_numbers_;  // Early releases ignored a decimal point without a fraction.
   Int128 months_ = 0;
   Int128 days_ = 0;
   Int128 microseconds_ = 0;

@@ -1,11 +1,15 @@
 #include "sql/types/time_zone_database.h"
 
+#include <absl/container/node_hash_map.h>
+
+#include <algorithm>
 #include <fstream>
 #include <map>
 #include <sstream>
 
 #include "common/digest.h"
 #include "sql/types/ascii.h"
+#include "sql/types/datetime.h"
 
 namespace holdfast::sql {
 namespace {
@@ -36,6 +40,33 @@ const std::map<std::string, std::string>& get_zone_names() {
   return kZoneNames;
 }
 
+// Returns a time in the first period of `zone`, and then the start of each further period.
+std::vector<absl::Time> list_period_starts(absl::TimeZone zone) {
+  // Later transitions only repeat the rule of the last years.
+  constexpr absl::civil_year_t kLastYear = 2100;
+  std::vector<absl::Time> starts{absl::FromCivil(absl::CivilYear(1800), absl::UTCTimeZone())};
+  absl::TimeZone::CivilTransition transition;
+  while (zone.NextTransition(starts.back(), &transition) && transition.to.year() <= kLastYear)
+    starts.push_back(std::max(zone.At(transition.to).trans, starts.back() + absl::Seconds(1)));
+  return starts;
+}
+
+// For each lowercase abbreviation of a zone: its fixed offsets, by the time of their first use.
+using AbbreviationHistory = std::map<std::string, std::map<absl::Time, absl::TimeZone>>;
+
+const AbbreviationHistory& get_abbreviation_history(absl::TimeZone zone) {
+  thread_local absl::node_hash_map<absl::TimeZone, AbbreviationHistory> histories;
+  AbbreviationHistory& history = histories[zone];
+  if (!history.empty()) return history;
+  for (const absl::Time start : list_period_starts(zone)) {
+    const absl::TimeZone::CivilInfo period = zone.At(start);
+    const absl::TimeZone offset = absl::FixedTimeZone(period.offset);
+    auto& offsets = history[ascii::convert_to_lower(period.zone_abbr)];
+    if (offsets.empty() || offsets.rbegin()->second != offset) offsets.emplace(start, offset);
+  }
+  return history;
+}
+
 }  // namespace
 
 std::optional<NamedTimeZone> find_iana_zone(std::string_view name) {
@@ -46,18 +77,26 @@ std::optional<NamedTimeZone> find_iana_zone(std::string_view name) {
   return NamedTimeZone{zone, entry->second};
 }
 
+std::optional<absl::TimeZone> find_abbreviation_in_zone(std::string_view abbreviation,
+                                                        absl::TimeZone zone,
+                                                        std::int64_t local_timestamp) {
+  if (!std::ranges::all_of(abbreviation, ascii::is_letter)) return std::nullopt;
+  const AbbreviationHistory& history = get_abbreviation_history(zone);
+  const auto entry = history.find(ascii::convert_to_lower(abbreviation));
+  if (entry == history.end()) return std::nullopt;
+  const auto& offsets = entry->second;
+  if (offsets.size() == 1) return offsets.begin()->second;
+  const absl::Time time = absl::FromUnixMicros(-kUnixEpochTimestamp) +
+                          absl::Microseconds(convert_local_to_utc(local_timestamp, zone));
+  const auto next = offsets.upper_bound(time);
+  return (next == offsets.begin() ? next : std::prev(next))->second;
+}
+
 std::uint64_t hash_zone_rules(absl::TimeZone zone) {
-  // Later transitions only repeat the rule of the last years.
-  constexpr absl::civil_year_t kLastYear = 2100;
-  absl::Time time = absl::FromCivil(absl::CivilYear(1800), absl::UTCTimeZone());
   Digest digest;
-  absl::TimeZone::CivilTransition transition;
-  while (true) {
-    digest.add_values(absl::ToUnixSeconds(time), zone.At(time).offset);
-    if (!zone.NextTransition(time, &transition) || transition.to.year() > kLastYear)
-      return digest.get_hash();
-    time = std::max(zone.At(transition.to).trans, time + absl::Seconds(1));
-  }
+  for (const absl::Time start : list_period_starts(zone))
+    digest.add_values(absl::ToUnixSeconds(start), zone.At(start).offset);
+  return digest.get_hash();
 }
 
 std::uint64_t hash_all_zone_rules() {
