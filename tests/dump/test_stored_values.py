@@ -59,15 +59,18 @@ def test_byte_order_mark_of_an_editor_is_skipped_or_reported(holdfast_uri):
         for clause, data, warning_count in [
             ("FROM STDIN", "1\tBER\r\n", 0),
             ("(code) FROM STDIN (HEADER MATCH)", "code\nBER\n", 0),
-            ("(code) FROM STDIN (FORMAT csv)", "BER\n", 0),
+            ("FROM STDIN (FORMAT csv)", "1,BER\n", 0),
+            ("(code) FROM STDIN (FORMAT csv, HEADER)", "code\r\nBER\r\n", 0),
+            ("(code) FROM STDIN (FORMAT csv)", "BER\n", 1),
+            ("(code) FROM STDIN", "BER\r\n", 1),
             ("(code) FROM STDIN", "HAM\n\ufeffHAM\n", 1),
         ]:
+            notices.clear()
             with connection.cursor().copy(f"COPY stations {clause}") as copy:
                 copy.write("\ufeff" + data)
-            assert len(notices) == warning_count, clause
-        assert "byte order mark" in notices[0]
+            assert ["byte order mark" in notice for notice in notices] == [True] * warning_count
         assert (
-            query_column(connection, "SELECT code FROM stations") == ["BER"] * 3 + ["\ufeffHAM"] * 2
+            query_column(connection, "SELECT code FROM stations") == ["BER"] * 6 + ["\ufeffHAM"] * 2
         )
 
 

@@ -121,7 +121,10 @@ class PieceLoader {
         defaulted_columns_.push_back(column.number);
       }
     }
-    if (can_start_with_byte_order_mark()) reader_.keep_byte_order_mark();
+    // Dumps use the text format, and spreadsheets CSV.
+    if (options_.format == ast::CopyOptions::Format::kText &&
+        can_value_start_with_byte_order_mark())
+      reader_.keep_byte_order_mark();
   }
 
   void load_rows() {
@@ -136,25 +139,34 @@ class PieceLoader {
   }
 
  private:
-  // Dumps use the text format without a header, and do not escape U+FEFF in their first value.
-  [[nodiscard]] bool can_start_with_byte_order_mark() const {
-    if (options_.format != ast::CopyOptions::Format::kText || options_.header != Header::kAbsent ||
-        targets_.empty())
+  // PostgreSQL neither escapes nor quotes U+FEFF, so such a value looks like a byte order mark.
+  [[nodiscard]] bool can_value_start_with_byte_order_mark() const {
+    if (is_binary_format(options_) || options_.header != Header::kAbsent || targets_.empty())
       return false;
     const TypeId type = targets_.front().column->type_id;
     return is_enum_type(type) || get_type_info(type).category == TypeCategory::kString;
   }
 
   void warn_about_byte_order_mark() const {
-    if (!reader_.get_line().starts_with(kByteOrderMark) || !can_start_with_byte_order_mark())
-      return;
-    context_.session.send_notice(
-        "WARNING", {.sqlstate = sqlstate::kWarning,
-                    .message = fmt::format("the input starts with a byte order mark (U+FEFF), "
-                                           "which is loaded as part of column \"{}\"",
-                                           targets_.front().column->name),
-                    .hint = "That is correct for a dump. If an editor added the mark, save the "
-                            "file without it, or use HEADER or FORMAT csv, which skip it."});
+    if (!can_value_start_with_byte_order_mark()) return;
+    const auto send_warning = [&](std::string_view treatment, std::string hint) {
+      context_.session.send_notice(
+          "WARNING", {.sqlstate = sqlstate::kWarning,
+                      .message = fmt::format("the input starts with a byte order mark (U+FEFF), "
+                                             "which is {} as part of column \"{}\"",
+                                             treatment, targets_.front().column->name),
+                      .hint = std::move(hint)});
+    };
+    if (reader_.has_skipped_byte_order_mark()) {
+      send_warning("not loaded",
+                   "That is correct for a file from a spreadsheet or an editor. If the "
+                   "character belongs to the value, use HEADER, or quote the value in FORMAT csv.");
+    } else if (options_.format == ast::CopyOptions::Format::kText &&
+               reader_.get_line().starts_with(kByteOrderMark)) {
+      send_warning("loaded",
+                   "That is correct for a dump. If an editor added the mark, save the "
+                   "file without it, or use HEADER or FORMAT csv, which skip it.");
+    }
   }
 
   void load_row() {

@@ -129,6 +129,7 @@ bool CopyReader::read_text_row() {
   const bool is_mark_data = keeps_byte_order_mark_ && ending == "\n";
   if (state_.line_number == 0 && !is_mark_data && line.starts_with(kByteOrderMark)) {
     line.remove_prefix(kByteOrderMark.size());
+    has_skipped_byte_order_mark_ = true;
   }
   state_.line_number += 1 + embedded_line_count;
   state_.has_end_marker = line == kEndMarker;

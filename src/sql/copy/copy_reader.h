@@ -47,6 +47,9 @@ class CopyReader {
   // Makes a leading byte order mark part of the first field.
   void keep_byte_order_mark() { keeps_byte_order_mark_ = true; }
 
+  // Whether this reader has removed a leading byte order mark.
+  [[nodiscard]] bool has_skipped_byte_order_mark() const { return has_skipped_byte_order_mark_; }
+
   // Returns false if no complete row remains; the rest of the input is then in the state.
   bool read_row();
 
@@ -72,6 +75,7 @@ class CopyReader {
   CopyReaderState& state_;
   bool is_last_;
   bool keeps_byte_order_mark_ = false;
+  bool has_skipped_byte_order_mark_ = false;
   std::function<void()> check_interrupts_;
   mutable std::size_t step_count_ = 0;
   std::string joined_input_;
