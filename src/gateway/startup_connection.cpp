@@ -161,17 +161,21 @@ void StartupConnection::start_login(postgres::StartupMessage message) {
     throw_sql_error(sqlstate::kInvalidAuthorizationSpecification,
                     "no user name specified in startup packet");
   }
-  std::string database = take_parameter(parameters_, "database");
-  if (database.empty()) database = user_;
-  const auto entry = clients_.find(database);
+  database_name_ = take_parameter(parameters_, "database");
+  if (database_name_.empty()) database_name_ = user_;
+  // As in PostgreSQL, this precedes the check of the database name. Health checks wait for it.
+  send_authentication(AuthenticationStep::kSasl, scram::kMechanismName);
+  step_ = Step::kSaslInitialResponse;
+}
+
+void StartupConnection::select_pair() {
+  const auto entry = clients_.find(database_name_);
   if (entry == clients_.end()) {
     throw SqlException({.sqlstate = sqlstate::kInvalidCatalogName,
-                        .message = fmt::format("database \"{}\" does not exist", database),
+                        .message = fmt::format("database \"{}\" does not exist", database_name_),
                         .hint = "The database name is the name of a pair."});
   }
   client_ = &entry->second;
-  send_authentication(AuthenticationStep::kSasl, scram::kMechanismName);
-  step_ = Step::kSaslInitialResponse;
 }
 
 // The packet names no database, so every pair gets the key. Closing the socket tells the driver
@@ -199,6 +203,7 @@ void StartupConnection::start_exchange(std::string_view body) {
                     fmt::format("invalid SASL mechanism: expected {}", scram::kMechanismName));
   }
   exchange_.emplace(response.data);
+  select_pair();
   calls_.push_back(
       {client_, client_->request_salt(user_, [this](const auto* answer) { handle_salt(answer); })});
 }

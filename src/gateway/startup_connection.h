@@ -55,6 +55,7 @@ class StartupConnection final : public ApplicationConnection, private SessionObs
   void answer_encryption_request(postgres::EncryptionRequest request, std::string_view input);
   void check_encryption() const;
   void start_login(postgres::StartupMessage message);
+  void select_pair();
   void start_cancel(const postgres::BackendKeyData& key);
   void start_exchange(std::string_view body);
   void handle_salt(const EngineMessageView* answer);
@@ -68,6 +69,7 @@ class StartupConnection final : public ApplicationConnection, private SessionObs
   bool is_tls_direct_ = false;
   PairClient* client_ = nullptr;
   std::string user_;
+  std::string database_name_;
   StartupParameters parameters_;
   std::optional<scram::ServerExchange> exchange_;
   std::optional<ClientSession> session_;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "common/ids.h"
@@ -12,6 +13,8 @@ namespace holdfast::postgres {
 namespace {
 
 constexpr std::uint32_t kMajorVersion = 3;
+// Version 3.2 differs from 3.0 only in that a server may issue cancel keys of over 4 bytes.
+constexpr std::uint16_t kLatestMinorVersion = 2;
 constexpr std::uint32_t kCancelRequestCode = 80877102;
 constexpr std::uint32_t kSslRequestCode = 80877103;
 constexpr std::uint32_t kGssapiRequestCode = 80877104;
@@ -29,7 +32,7 @@ StartupPacket read_startup_packet(FieldReader& reader) {
   StartupMessage message{.minor_version = static_cast<std::uint16_t>(code)};
   if (code >> 16U != kMajorVersion) {
     throw_sql_error(sqlstate::kFeatureNotSupported,
-                    fmt::format("unsupported frontend protocol {}.{}: server supports 3.0",
+                    fmt::format("unsupported frontend protocol {}.{}: server supports 3.0 to 3.2",
                                 code >> 16U, message.minor_version));
   }
   for (std::string_view name = reader.read_string(); !name.empty(); name = reader.read_string()) {
@@ -83,9 +86,10 @@ void negotiate_protocol_version(std::string& output, StartupMessage& message) {
   for (const auto& [name, value] : message.parameters) {
     if (name.starts_with(kProtocolOptionPrefix)) option_names.push_back(name);
   }
-  if (message.minor_version == 0 && option_names.empty()) return;
+  if (message.minor_version <= kLatestMinorVersion && option_names.empty()) return;
   build_message(output, BackendType::kNegotiateProtocolVersion, [&] {
-    append_integer(output, kMajorVersion << 16U);
+    append_integer(output,
+                   kMajorVersion << 16U | std::min(message.minor_version, kLatestMinorVersion));
     append_integer<std::uint32_t>(output, option_names.size());
     for (const std::string& name : option_names) append_string(output, name);
   });

@@ -32,8 +32,8 @@ using StartupPacket = std::variant<StartupMessage, EncryptionRequest, BackendKey
 std::optional<StartupPacket> take_startup_packet(std::string_view& input);
 void append_startup_packet(std::string& output, const StartupPacket& packet);
 
-// Appends NegotiateProtocolVersion if `message` asks for more than version 3.0, and removes the
-// protocol options from its parameters.
+// Appends NegotiateProtocolVersion if `message` asks for a version after 3.2 or for protocol
+// options, and removes those from its parameters.
 void negotiate_protocol_version(std::string& output, StartupMessage& message);
 
 enum class AuthenticationStep : std::uint32_t {

@@ -5,15 +5,13 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <stringprep.h>
 
 #include <algorithm>
-#include <cstdlib>
-#include <memory>
 #include <vector>
 
 #include "common/sql_error.h"
 #include "protocol/digest.h"
+#include "protocol/saslprep.h"
 
 namespace holdfast::scram {
 namespace {
@@ -35,18 +33,6 @@ std::string generate_bytes(Random& random, std::size_t size) {
   std::string bytes(size, '\0');
   random.fill_bytes(std::as_writable_bytes(std::span(bytes)));
   return bytes;
-}
-
-std::string apply_saslprep(std::string_view password) {
-  std::string raw(password);
-  if (std::ranges::all_of(raw, absl::ascii_isascii) || raw.find('\0') != std::string::npos) {
-    return raw;
-  }
-  char* prepared = nullptr;
-  const int status =
-      stringprep_profile(raw.c_str(), &prepared, "SASLprep", STRINGPREP_NO_UNASSIGNED);
-  const std::unique_ptr<char, decltype(&std::free)> owner(prepared, &std::free);
-  return status == STRINGPREP_OK && *prepared != '\0' ? prepared : raw;
 }
 
 // Precondition: the sizes are equal.

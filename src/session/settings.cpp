@@ -149,6 +149,7 @@ void Settings::set_startup_value(std::string_view name, std::string_view value) 
 
 void Settings::set_value(std::string_view name, const std::optional<std::string>& value,
                          bool is_local) {
+  get_writable_definition(name);  // RESET checks the name too.
   const std::string key = make_key(name);
   std::string new_value = value ? normalize_new_value(*this, name, *value)
                                 : find_initial_value(startup_values, key).value_or("");

@@ -97,7 +97,6 @@ TEST_F(GatewayTest, RefusesInvalidStartupPackets) {
     return output;
   };
   const std::pair<std::string, std::string> test_cases[] = {
-      {encode_startup({{"user", "agent"}, {"database", "other"}}), "FATAL 3D000"},
       {encode_startup({{"database", "main"}}), "FATAL 28000"},
       {encode_startup({{"user", "main"}}) + make_query("first"), "FATAL 08P01"},
       {encode_startup({{"user", std::string(10000, 'x')}}), "FATAL 08P01"},

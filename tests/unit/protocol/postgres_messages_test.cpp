@@ -155,7 +155,7 @@ TEST(PostgresMessagesTest, MutatedBindIsRejectedOrEncodesToTheSameBytes) {
 
 TEST(PostgresStartupTest, WaitsForAWholePacketAndNegotiatesTheVersion) {
   std::string packet;
-  append_startup_packet(packet, StartupMessage{2, {{"_pq_.x", "1"}, {"user", "agent"}}});
+  append_startup_packet(packet, StartupMessage{3, {{"_pq_.x", "1"}, {"user", "agent"}}});
   for (std::size_t size = 0; size < packet.size(); ++size) {
     std::string_view prefix(packet.data(), size);
     ASSERT_FALSE(take_startup_packet(prefix));
@@ -164,7 +164,7 @@ TEST(PostgresStartupTest, WaitsForAWholePacketAndNegotiatesTheVersion) {
   auto message = std::get<StartupMessage>(take_startup_packet(input).value());
   std::string output;
   negotiate_protocol_version(output, message);
-  EXPECT_EQ(output, "v\0\0\0\x13\0\3\0\0\0\0\0\1_pq_.x\0"sv);
+  EXPECT_EQ(output, "v\0\0\0\x13\0\3\0\2\0\0\0\1_pq_.x\0"sv);
   EXPECT_THAT(message.parameters, ElementsAre(::testing::Pair("user", "agent")));
 }
 
