@@ -1,5 +1,8 @@
 #include "sql/functions/function.h"
 
+#include <fmt/format.h>
+#include <xxhash.h>
+
 #include "sql/execution_context.h"
 #include "sql/types/format_settings.h"
 
@@ -15,6 +18,17 @@ void CallContext::check_interrupts() const {
   if (is_abandoned != nullptr && *is_abandoned) {
     throw_sql_error(sqlstate::kQueryCanceled, "the statement has ended");
   }
+}
+
+FunctionId make_function_id(std::string_view signature) {
+  constexpr std::uint32_t kFirstBuiltinId = 1U << 30;
+  const std::uint32_t hash = XXH32(signature.data(), signature.size(), /*seed=*/0);
+  return FunctionId{kFirstBuiltinId + hash % kFirstBuiltinId};
+}
+
+Function make_internal_function(std::string_view unique_name, Function function) {
+  function.id = make_function_id(fmt::format("internal {}", unique_name));
+  return function;
 }
 
 }  // namespace holdfast::sql

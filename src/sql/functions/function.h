@@ -83,6 +83,10 @@ struct FunctionColumn {
   TypeId type;  // kAnyElement: the element type of the first argument.
 };
 
+// Identifies a Function in stored definitions and mirrored plans. The id of a built-in function is
+// a hash of its signature, so no release changes it. It is at least 2^30, above every ObjectId.
+enum class FunctionId : std::uint32_t {};
+
 // One overload of a function, operator, aggregate or cast. Exactly one of `evaluate`,
 // `create_accumulator` and `create_generator` is set.
 struct Function {
@@ -105,10 +109,17 @@ struct Function {
   bool has_shared_key_encoding = false;
   // Replaces this function for arguments with COLLATE "C". Null if the locale does not matter.
   std::shared_ptr<const Function> ascii_variant;
+  FunctionId id{};  // Assigned by FunctionRegistry or make_internal_function().
 
   [[nodiscard]] bool is_aggregate() const { return create_accumulator != nullptr; }
   [[nodiscard]] bool is_set_returning() const { return create_generator != nullptr; }
 };
+
+// `signature` is any text that no other built-in function has.
+FunctionId make_function_id(std::string_view signature);
+
+// Returns `function` with the id of `unique_name`. SQL cannot call an internal function by name.
+Function make_internal_function(std::string_view unique_name, Function function);
 
 // Where a cast applies without being written. Each context includes the preceding ones.
 enum class CastContext : std::uint8_t { kImplicit, kAssignment, kExplicit };
@@ -126,6 +137,8 @@ struct FunctionTable {
   std::vector<Function> functions;
   std::vector<Function> operators;  // A prefix operator has one parameter.
   std::vector<CastDefinition> casts;
+  // Results of make_internal_function() with static storage duration.
+  std::vector<const Function*> internal_functions;
 };
 
 }  // namespace holdfast::sql

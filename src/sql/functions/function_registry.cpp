@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "common/check.h"
 #include "sql/catalog/enums.h"
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
@@ -20,14 +21,6 @@ using enum TypeId;
 
 bool is_string_type(TypeId type) { return get_type_info(type).category == TypeCategory::kString; }
 
-// Returns a cast that reads its source and target type from the CallContext.
-template <ScalarFunction kEvaluate>
-Cast make_generic_cast(bool is_stable) {
-  static const Function kImmutable{"cast", {kAny}, kAny, kEvaluate, Volatility::kImmutable};
-  static const Function kStable{"cast", {kAny}, kAny, kEvaluate, Volatility::kStable};
-  return {is_stable ? &kStable : &kImmutable};
-}
-
 Value cast_to_user_type(Arguments arguments, const CallContext& context) {
   return parse_enum_input(context.result_type, arguments[0].get_string(), InputFormat::kText,
                           *context.execution);
@@ -40,14 +33,43 @@ Value cast_to_oid_alias_array(Arguments arguments, const CallContext& context) {
                              {{&kNamesType, 1}, context.result_type, context.execution});
 }
 
+// A cast that reads its source and target type from the CallContext.
+struct GenericCast {
+  GenericCast(std::string_view unique_name, ScalarFunction evaluate)
+      : immutable_function(make_internal_function(unique_name, {"cast", {kAny}, kAny, evaluate})),
+        stable_function(
+            make_internal_function(fmt::format("stable {}", unique_name),
+                                   {"cast", {kAny}, kAny, evaluate, Volatility::kStable})) {}
+
+  [[nodiscard]] Cast make_cast(bool is_stable) const {
+    return {is_stable ? &stable_function : &immutable_function};
+  }
+
+  Function immutable_function;
+  Function stable_function;
+};
+
+struct GenericCasts {
+  GenericCast via_text{"cast via text", cast_via_text};
+  GenericCast of_array_elements{"cast of array elements", cast_array_elements};
+  GenericCast to_user_type{"cast to user type", cast_to_user_type};
+  GenericCast to_oid_alias_array{"cast to OID alias array", cast_to_oid_alias_array};
+};
+
+const GenericCasts& get_generic_casts() {
+  static const GenericCasts kCasts;
+  return kCasts;
+}
+
 Cast make_text_input_cast(TypeId target_type) {
   if (is_oid_alias_type(get_element_type(target_type)))
-    return make_generic_cast<cast_to_oid_alias_array>(/*is_stable=*/true);
-  if (is_user_type(target_type)) return make_generic_cast<cast_to_user_type>(/*is_stable=*/true);
+    return get_generic_casts().to_oid_alias_array.make_cast(/*is_stable=*/true);
+  if (is_user_type(target_type))
+    return get_generic_casts().to_user_type.make_cast(/*is_stable=*/true);
   const TypeId scalar_type =
       is_array_type(target_type) ? get_element_type(target_type) : target_type;
-  return make_generic_cast<cast_via_text>(get_type_info(scalar_type).category ==
-                                          TypeCategory::kDateTime);
+  return get_generic_casts().via_text.make_cast(get_type_info(scalar_type).category ==
+                                                TypeCategory::kDateTime);
 }
 
 void add_overload(std::vector<Function>& overloads, Function function) {
@@ -106,6 +128,54 @@ bool may_contain_object_id(TypeId type) {
 FunctionRegistry::FunctionRegistry(const std::vector<FunctionTable>& extensions) {
   add_table(make_builtin_functions());
   for (const FunctionTable& table : extensions) add_table(table);
+  // The addresses are final from here on.
+  for (auto& [name, overloads] : functions_) {
+    for (Function& function : overloads) assign_id(function, "function");
+  }
+  for (auto& [name, overloads] : operators_) {
+    for (Function& function : overloads) assign_id(function, "operator");
+  }
+  for (auto& [types, entry] : casts_) {
+    assign_id(entry.function, fmt::format("to {}", to_integer(types.second)));
+  }
+  const GenericCasts& casts = get_generic_casts();
+  for (const GenericCast* cast : {&casts.via_text, &casts.of_array_elements, &casts.to_user_type,
+                                  &casts.to_oid_alias_array}) {
+    index_function(cast->immutable_function);
+    index_function(cast->stable_function);
+  }
+  index_function(get_type_modifier_function());
+}
+
+// The text of the signature is part of the data format.
+void FunctionRegistry::assign_id(Function& function, std::string_view qualifier) {
+  std::string signature = fmt::format("{} {}", qualifier, function.name);
+  for (const TypeId type : function.parameter_types) {
+    signature += fmt::format(" {}", to_integer(type));
+  }
+  function.id = make_function_id(signature);
+  index_function(function);
+  if (!function.ascii_variant) return;
+  const auto variant = std::make_shared<Function>(*function.ascii_variant);
+  assign_id(*variant, fmt::format("ASCII {}", qualifier));
+  function.ascii_variant = variant;
+}
+
+void FunctionRegistry::index_function(const Function& function) {
+  const bool is_unique_id = functions_by_id_.emplace(function.id, &function).second;
+  HOLDFAST_CHECK(is_unique_id);
+}
+
+const Function* FunctionRegistry::find_function(FunctionId id) const {
+  const auto entry = functions_by_id_.find(id);
+  return entry == functions_by_id_.end() ? nullptr : entry->second;
+}
+
+std::vector<const Function*> FunctionRegistry::list_functions() const {
+  std::vector<const Function*> functions;
+  functions.reserve(functions_by_id_.size());
+  for (const auto& [id, function] : functions_by_id_) functions.push_back(function);
+  return functions;
 }
 
 void FunctionRegistry::add_table(const FunctionTable& table) {
@@ -113,6 +183,7 @@ void FunctionRegistry::add_table(const FunctionTable& table) {
     add_overload(functions_[function.name], function);
   for (const Function& function : table.operators)
     add_overload(operators_[function.name], function);
+  for (const Function* function : table.internal_functions) index_function(*function);
   for (const CastDefinition& cast : table.casts) {
     casts_[{cast.source_type, cast.target_type}] = {
         cast.context,
@@ -206,13 +277,13 @@ std::optional<Cast> FunctionRegistry::find_cast(TypeId source_type, TypeId targe
     const auto cast = find_cast(source_element, target_element, context);
     if (!cast || is_vector_type(target_type)) return std::nullopt;
     if (cast->function == nullptr && !is_vector_type(source_type)) return Cast{};
-    return make_generic_cast<cast_array_elements>(
+    return get_generic_casts().of_array_elements.make_cast(
         cast->function != nullptr && cast->function->volatility != Volatility::kImmutable);
   }
   if (context >= CastContext::kAssignment && is_string_type(target_type)) {
-    return make_generic_cast<cast_via_text>(is_text_format_session_dependent(source_type) ||
-                                            is_user_type(source_type) ||
-                                            has_object_names(source_type));
+    return get_generic_casts().via_text.make_cast(is_text_format_session_dependent(source_type) ||
+                                                  is_user_type(source_type) ||
+                                                  has_object_names(source_type));
   }
   if (context == CastContext::kExplicit && is_string_type(source_type)) {
     return make_text_input_cast(target_type);
@@ -221,15 +292,16 @@ std::optional<Cast> FunctionRegistry::find_cast(TypeId source_type, TypeId targe
 }
 
 const Function& FunctionRegistry::get_type_modifier_function() {
-  static const Function kFunction{
-      "apply_type_modifier",
-      {kAnyElement, kInt4, kBool},
-      kAnyElement,
-      Implementation([](const Value& value, std::int64_t modifier, bool is_explicit_cast,
-                        const CallContext& context) {
-        return apply_type_modifier(context.result_type, static_cast<TypeModifier>(modifier), value,
-                                   is_explicit_cast);
-      }).evaluate};
+  static const Function kFunction = make_internal_function(
+      "apply_type_modifier", {"apply_type_modifier",
+                              {kAnyElement, kInt4, kBool},
+                              kAnyElement,
+                              Implementation([](const Value& value, std::int64_t modifier,
+                                                bool is_explicit_cast, const CallContext& context) {
+                                return apply_type_modifier(context.result_type,
+                                                           static_cast<TypeModifier>(modifier),
+                                                           value, is_explicit_cast);
+                              }).evaluate});
   return kFunction;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <optional>
 #include <span>
@@ -47,6 +49,14 @@ class FunctionRegistry {
   // one with the same signature. The catalog supplies the casts between text and regclass,
   // regnamespace or regproc, which then also serve unknown literals, other string types and output.
   explicit FunctionRegistry(const std::vector<FunctionTable>& extensions = {});
+  FunctionRegistry(const FunctionRegistry&) = delete;
+  FunctionRegistry& operator=(const FunctionRegistry&) = delete;
+
+  // Finds functions, aggregates, operators, casts, their ASCII variants and internal functions.
+  // Returns null for an unknown `id`.
+  [[nodiscard]] const Function* find_function(FunctionId id) const;
+  // Returns everything that find_function() finds, in no particular order.
+  [[nodiscard]] std::vector<const Function*> list_functions() const;
 
   // These throw 42883 if no overload matches and 42725 if several do.
   [[nodiscard]] ResolvedCall resolve_function(std::string_view name,
@@ -91,6 +101,8 @@ class FunctionRegistry {
   };
 
   void add_table(const FunctionTable& table);
+  void assign_id(Function& function, std::string_view qualifier);
+  void index_function(const Function& function);
   [[nodiscard]] ResolvedCall resolve_operator_call(std::string_view name,
                                                    std::span<const TypeId> operand_types) const;
   [[nodiscard]] const CastEntry* find_cast_entry(TypeId source_type, TypeId target_type) const;
@@ -98,6 +110,7 @@ class FunctionRegistry {
   OverloadMap functions_;
   OverloadMap operators_;
   std::map<std::pair<TypeId, TypeId>, CastEntry> casts_;
+  absl::flat_hash_map<FunctionId, const Function*> functions_by_id_;
 };
 
 }  // namespace holdfast::sql
