@@ -108,6 +108,8 @@ inline constexpr SqlState kInvalidObjectDefinition{"42P17"};
 inline constexpr SqlState kIndeterminateDatatype{"42P18"};
 inline constexpr SqlState kInvalidRecursion{"42P19"};
 inline constexpr SqlState kWindowingError{"42P20"};
+inline constexpr SqlState kCollationMismatch{"42P21"};
+inline constexpr SqlState kIndeterminateCollation{"42P22"};
 inline constexpr SqlState kInsufficientResources{"53000"};
 inline constexpr SqlState kDiskFull{"53100"};
 inline constexpr SqlState kOutOfMemory{"53200"};
@@ -128,6 +130,7 @@ inline constexpr SqlState kCannotConnectNow{"57P03"};
 inline constexpr SqlState kIdleSessionTimeout{"57P05"};
 inline constexpr SqlState kSnapshotTooOld{"72000"};
 inline constexpr SqlState kInternalError{"XX000"};
+inline constexpr SqlState kDataCorrupted{"XX001"};
 inline constexpr SqlState kIndexCorrupted{"XX002"};
 
 }  // namespace sqlstate
