@@ -7,6 +7,7 @@
 #include "common/fiber.h"
 #include "common/overloaded.h"
 #include "sql/binder/from_binder.h"
+#include "sql/parser/sql_text.h"
 
 namespace holdfast::sql {
 namespace {
@@ -104,19 +105,6 @@ void bind_locking_clauses(Scope& scope, const ast::Query& node) {
       lock_relation(scope.state.statement, resolve_locked_relation(scope, name, clause.mode), lock,
                     scope.state.is_in_view);
     }
-  }
-}
-
-std::string_view get_row_lock_name(LockMode mode) {
-  switch (mode) {
-    case LockMode::kForKeyShare:
-      return "FOR KEY SHARE";
-    case LockMode::kForShare:
-      return "FOR SHARE";
-    case LockMode::kForNoKeyUpdate:
-      return "FOR NO KEY UPDATE";
-    default:
-      return "FOR UPDATE";
   }
 }
 

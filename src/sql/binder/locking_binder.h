@@ -1,7 +1,5 @@
 #pragma once
 
-#include <string_view>
-
 #include "sql/binder/scope.h"
 
 namespace holdfast::sql {
@@ -9,8 +7,5 @@ namespace holdfast::sql {
 // Marks the tables that FOR UPDATE and the other locking clauses of `node` apply to.
 // Precondition: the other clauses of scope.query are bound.
 void bind_locking_clauses(Scope& scope, const ast::Query& node);
-
-// Returns a name such as "FOR UPDATE".
-std::string_view get_row_lock_name(LockMode mode);
 
 }  // namespace holdfast::sql

@@ -140,7 +140,6 @@ void PreparedPlan::plan_query(const StatementData& statement, const ast::Stateme
        .is_for_explain = std::holds_alternative<ast::Explain>(syntax.node)},
       {get_function_registry(), catalog, context, &record});
   read_set_ = catalog.get_read_set();
-  has_session_dependent_constant_ = !record.resolved_literals.empty();
   outdated_table_ids_ = find_outdated_tables(list_written_tables(*plan_), catalog);
   description_ = std::make_shared<const StatementDescription>(
       StatementDescription{.parameter_types = plan_->parameter_types,
@@ -191,7 +190,7 @@ bool PreparedPlan::has_session_dependent_literal(const StatementData& statement)
       return true;
     }
   }
-  return has_session_dependent_constant_;
+  return plan_->has_session_dependent_literal;
 }
 
 CatalogEntries PreparedPlan::list_unlocked_entries() const {

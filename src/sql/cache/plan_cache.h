@@ -86,7 +86,6 @@ class PreparedPlan {
   std::shared_ptr<const StatementDescription> description_;
   std::vector<TypeId> requested_types_;
   std::vector<ObjectId> outdated_table_ids_;
-  bool has_session_dependent_constant_ = false;
   std::vector<LiteralBinding> literal_bindings_;
   // Each thread keeps its idle executors in its own CPU cache.
   ExecutorPool worker_executors_;

@@ -246,6 +246,19 @@ std::string format_string_literal(std::string_view text) {
   return '\'' + absl::StrReplaceAll(std::string(text), {{"'", "''"}}) + '\'';
 }
 
+std::string_view get_row_lock_name(LockMode mode) {
+  switch (mode) {
+    case LockMode::kForKeyShare:
+      return "FOR KEY SHARE";
+    case LockMode::kForShare:
+      return "FOR SHARE";
+    case LockMode::kForNoKeyUpdate:
+      return "FOR NO KEY UPDATE";
+    default:
+      return "FOR UPDATE";
+  }
+}
+
 std::string format_expression(const ast::Expression& expression,
                               const ExpressionOverride& override_node) {
   return ExpressionFormatter(override_node).format_tree(expression);

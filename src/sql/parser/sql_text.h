@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "sql/parser/ast_expression.h"
+#include "txn/lock_mode.h"
 
 namespace holdfast::sql {
 
@@ -14,6 +15,8 @@ namespace holdfast::sql {
 std::string format_identifier(std::string_view name);
 std::string format_qualified_name(std::string_view schema, std::string_view name);
 std::string format_string_literal(std::string_view text);
+// Returns a name such as "FOR UPDATE".
+std::string_view get_row_lock_name(LockMode mode);
 
 // Called for each node before it is formatted, parents first. If it returns text, that stands for
 // the node and its children.

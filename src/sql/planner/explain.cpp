@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "common/fiber.h"
-#include "sql/binder/locking_binder.h"
+#include "sql/parser/sql_text.h"
 #include "sql/planner/expression_printer.h"
 #include "sql/planner/planner.h"
 

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "sql/binder/expression_builder.h"
-#include "sql/binder/locking_binder.h"
+#include "sql/parser/sql_text.h"
 #include "sql/planner/cost_model.h"
 #include "sql/planner/deferred_locks.h"
 #include "sql/planner/join_graph.h"

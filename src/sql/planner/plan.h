@@ -491,6 +491,8 @@ struct StatementPlan {
   // The plan is resumable, and its output depends only on its parameters and the rows that it sees.
   // It locks the same keys in each run, however many rows the run takes.
   bool is_repeatable = false;
+  // A literal that is not a parameter depends on a setting, the clock or the rules of a time zone.
+  bool has_session_dependent_literal = false;
   PlanEffects effects;
 
   std::vector<std::string> slot_names;  // For EXPLAIN. Empty unless PlanOptions::is_for_explain.

@@ -135,6 +135,8 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
     plan->pausable_plan_hash.reset();
   }
   plan->is_repeatable = !binder.has_regclass_constant && is_plan_repeatable(*plan);
+  plan->has_session_dependent_literal =
+      binder.context.record != nullptr && !binder.context.record->resolved_literals.empty();
   if (options.is_for_explain) {
     for (const SlotDescription& slot : statement.slots) plan->slot_names.push_back(slot.name);
   }
