@@ -83,6 +83,7 @@ class EngineBenchmark final : private PrimaryHost {
   void wait_for_stream_capacity() override {}
   [[nodiscard]] bool has_stream_capacity() const override { return true; }
   [[nodiscard]] bool has_crashed_peer(const TaskLabel&) const override { return false; }
+  [[nodiscard]] HistoryId get_history_id() const override { return {}; }
 
   // Lets the engine run, seals its frame and publishes the commits in it.
   void run_engine() {

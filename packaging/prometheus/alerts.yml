@@ -105,3 +105,10 @@ groups:
         annotations:
           summary: "A transaction of pair {{ $labels.pair }} has been open for {{ $value | humanizeDuration }}"
           description: "It holds locks or old row versions. Find it by xact_start in pg_stat_activity."
+
+      - alert: HoldfastOldPreparedTransaction
+        expr: max by (pair) (holdfast_oldest_prepared_transaction_seconds) > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "A transaction of pair {{ $labels.pair }} has been prepared for {{ $value | humanizeDuration }}"
+          description: "It holds its locks until its transaction manager decides. Find it in pg_prepared_xacts."

@@ -24,9 +24,9 @@ struct VersionSupport {
 // The handshake, and the messages between clients and nodes.
 inline constexpr VersionSupport kProtocolVersions{1, 1, 1};
 // The data that nodes store and also send to each other: frames, their records, and checkpoints.
-inline constexpr VersionSupport kFormatVersions{1, 1, 1};
+inline constexpr VersionSupport kFormatVersions{2, 1, 2};
 // Everything on a node's peer port: peer messages, the mirror stream and administrative requests.
 // That includes frames and checkpoints, so a new format version needs a new version here too.
-inline constexpr VersionSupport kReplicationVersions{3, 3, 3};
+inline constexpr VersionSupport kReplicationVersions{4, 4, 4};
 
 }  // namespace holdfast

@@ -31,6 +31,10 @@ void ImageRound::run_round() {
     for (const SessionId session_id : append_session_images()) append_lock_image(session_id);
   }
   reset_encoders();  // A session may have ended before its image did.
+  // After the sessions, because a transaction may be prepared before its session's image is
+  // complete.
+  resources_.transactions.versions.get_prepared_transactions().visit_prepared(
+      [this](const PreparedTransaction& transaction) { append_lock_image(transaction.holder_id); });
   resources_.transactions.versions.append_undo_images(resources_.pause_round);
   resources_.writer.append_record(RecordClass::kSession, SessionRecord(RoundEndRecord{}));
 }

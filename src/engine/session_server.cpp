@@ -21,7 +21,7 @@ bool is_commit_finished(const Session& session, const TransactionManager& transa
     return entry.second.value.view && session.portals.find(entry.first)->is_held;
   };
   return session.progress->phase == Phase::kCommit &&
-         transactions.versions.get_table().find_transaction(session.id) == nullptr &&
+         !transactions.versions.needs_commit_record(session.id) &&
          std::ranges::none_of(session.portal_positions.get_slots(), is_unread_held_cursor);
 }
 

@@ -234,6 +234,7 @@ void ConfigurationTracker::learn_configuration(VersionedConfiguration versioned)
   }
   stored_ = {format_configuration(versioned.configuration), versioned.revision};
   context_.notice_key = versioned.configuration.notice_key;
+  context_.forced_epoch = versioned.configuration.forced_epoch;
   latest_ = std::move(versioned);
   context_.role_event.notify_all();
 }

@@ -12,6 +12,8 @@ namespace holdfast {
 // Too costly for ReplicaStatus, so they are taken only for the status endpoint.
 struct NodeMeasurements {
   Duration oldest_transaction_age{};
+  std::uint64_t prepared_transaction_count = 0;
+  Duration oldest_prepared_age{};
   std::uint64_t resident_memory_size = 0;
   std::map<std::string, double> busy_seconds_by_thread;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/encoding.h"
+#include "common/versions.h"
 #include "storage/checksum.h"
 #include "storage/page.h"
 
@@ -12,7 +13,6 @@ namespace holdfast {
 namespace {
 
 constexpr std::string_view kMagic = "HOLDBACK";
-constexpr std::uint32_t kFormatVersion = 1;
 // A damaged size must claim no more memory than the largest frame, or than the input has bytes.
 constexpr std::uint64_t kMaxBodySize = std::uint64_t{1} << 31;
 constexpr std::size_t kMaxReadSize = std::size_t{4} << 20;
@@ -21,6 +21,9 @@ struct RecordPrefix {
   std::uint64_t body_size;
   std::uint64_t checksum;  // Of the body, seeded with the previous record's checksum.
 };
+
+// The first checksum thus covers the version. Version 1 used the seed 0.
+std::uint64_t get_first_seed(std::uint32_t version) { return version - 1; }
 
 template <typename Value>
 void append_bytes(std::string& output, const Value& value) {
@@ -32,7 +35,8 @@ void append_bytes(std::string& output, const Value& value) {
 void BackupWriter::append_record(std::string& output, const BackupRecord& record) {
   if (!std::exchange(has_started_, true)) {
     output.append(kMagic);
-    append_bytes(output, kFormatVersion);
+    append_bytes(output, kFormatVersions.written);
+    checksum_ = get_first_seed(kFormatVersions.written);
   }
   const std::string body = encode_value(record);
   checksum_ = storage::compute_checksum(body, checksum_);
@@ -43,11 +47,13 @@ void BackupWriter::append_record(std::string& output, const BackupRecord& record
 BackupReader::BackupReader(std::istream& input) : input_(input) {
   if (read_bytes(kMagic.size()) != kMagic) throw InvalidBackupError("it is not a Holdfast backup");
   const auto version =
-      storage::load_unaligned<std::uint32_t>(read_bytes(sizeof kFormatVersion).data());
-  if (version != kFormatVersion) {
-    throw InvalidBackupError(fmt::format(
-        "it has format version {}, but this release reads version {}", version, kFormatVersion));
+      storage::load_unaligned<std::uint32_t>(read_bytes(sizeof(std::uint32_t)).data());
+  if (!kFormatVersions.can_read(version)) {
+    throw InvalidBackupError(
+        fmt::format("it has format version {}, but this release reads versions {} to {}", version,
+                    kFormatVersions.min_readable, kFormatVersions.max_readable));
   }
+  checksum_ = get_first_seed(version);
 }
 
 BackupRecord BackupReader::read_record() {

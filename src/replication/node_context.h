@@ -64,6 +64,7 @@ struct NodeContext {
   std::map<std::string, std::string> peer_addresses;
   SkippedWrites skipped_writes;
   std::string notice_key;  // That of the latest record; see replication/notice_signature.h.
+  Epoch forced_epoch{};    // That of the latest record.
 };
 
 // Starts a new incarnation. The arguments must outlive the result.

@@ -68,6 +68,7 @@ struct Acknowledgement {
   Lsn applied_lsn{};
   Lsn durable_lsn{};
   TimePoint echoed_send_time;             // Of the last batch.
+  WallTime receive_wall_time;             // The follower's wall clock when that batch arrived.
   std::uint64_t received_byte_count = 0;  // Frame bytes on this connection.
   Duration disk_wait_time{};              // See MonitoredDisk::get_wait_time().
   Duration source_silence{};              // Since the follower last received from the source.

@@ -24,7 +24,8 @@ class CommitCoordinator {
   // Returns whether it had writes.
   //
   // Returns once the session's writes are published. Throws, with no commit record pending, if the
-  // session is interrupted or has no standby `standby_wait_timeout` after `start_time`.
+  // session is interrupted or has no standby `standby_wait_timeout` after `start_time`. COMMIT
+  // PREPARED and ROLLBACK PREPARED have no such timeout.
   bool commit_transaction(SessionId session_id, Interrupts& interrupts, TimePoint start_time,
                           absl::FunctionRef<void()> prepare);
 

@@ -7,6 +7,7 @@
 #include "request/reply_writer.h"
 #include "request/statement_binding.h"
 #include "request/transaction_block.h"
+#include "request/two_phase_commands.h"
 #include "session/setting_definitions.h"
 #include "sql/catalog/authorizer.h"
 
@@ -44,6 +45,24 @@ class CommandVisitor {
     check_block_exists("ROLLBACK", command.is_chained);
     block_.roll_back(command.is_chained);
     return {"ROLLBACK"};
+  }
+
+  CommandOutcome operator()(const sql::PrepareTransactionCommand& command) {
+    if (session_.transaction->block_state == BlockState::kFailed) {
+      return (*this)(sql::RollbackCommand{});
+    }
+    check_block_exists("PREPARE TRANSACTION", /*is_chained=*/false);
+    // PostgreSQL reports this tag, but lets the implicit transaction commit.
+    if (is_implicit() && !session_.is_in_script()) return {"ROLLBACK"};
+    request_prepare(environment_, session_, command);
+    return {.command_tag = "PREPARE TRANSACTION", .requests_commit = true};
+  }
+
+  CommandOutcome operator()(const sql::FinishPreparedCommand& command) {
+    const std::string_view tag = command.is_commit ? "COMMIT PREPARED" : "ROLLBACK PREPARED";
+    reject_in_block(tag);
+    request_decision(environment_, session_, command);
+    return {.command_tag = tag, .requests_commit = true};
   }
 
   CommandOutcome operator()(const sql::SavepointCommand& command) {
@@ -131,10 +150,7 @@ class CommandVisitor {
       return {"DISCARD PLANS"};
     }
     if (command.target == Target::kTemporary) return {"DISCARD TEMP"};
-    if (command.target == Target::kAll && (!is_implicit() || session_.is_in_script())) {
-      throw_sql_error(sqlstate::kActiveSqlTransaction,
-                      "DISCARD ALL cannot run inside a transaction block");
-    }
+    if (command.target == Target::kAll) reject_in_block("DISCARD ALL");
     session_.sequences.reset();
     if (command.target == Target::kSequences) return {"DISCARD SEQUENCES"};
     close_all_portals();
@@ -154,6 +170,12 @@ class CommandVisitor {
  private:
   [[nodiscard]] bool is_implicit() const {
     return session_.transaction->block_state == BlockState::kImplicit;
+  }
+
+  void reject_in_block(std::string_view command_name) const {
+    if (is_implicit() && !session_.is_in_script()) return;
+    throw_sql_error(sqlstate::kActiveSqlTransaction,
+                    fmt::format("{} cannot run inside a transaction block", command_name));
   }
 
   void send_warning(SqlState sqlstate, std::string message) {

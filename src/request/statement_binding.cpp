@@ -43,6 +43,7 @@ bool is_rollback(const sql::Statement& statement) {
 
 bool frees_memory(const sql::Statement& statement) {
   return is_rollback(statement) || find_command<sql::CommitCommand>(statement) != nullptr ||
+         find_command<sql::FinishPreparedCommand>(statement) != nullptr ||
          find_command<sql::CloseCursorCommand>(statement) != nullptr ||
          find_command<sql::DeallocateCommand>(statement) != nullptr ||
          find_command<sql::DiscardCommand>(statement) != nullptr;
@@ -362,7 +363,9 @@ const Portal& StatementBinder::get_portal(std::string_view name, std::string_vie
 
 void StatementBinder::reject_if_failed(const std::optional<sql::Statement>& statement) {
   if (session_.transaction->block_state != BlockState::kFailed || !statement) return;
-  if (find_command<sql::CommitCommand>(*statement) == nullptr && !is_rollback(*statement)) {
+  if (find_command<sql::CommitCommand>(*statement) == nullptr &&
+      find_command<sql::PrepareTransactionCommand>(*statement) == nullptr &&
+      !is_rollback(*statement)) {
     TransactionBlock(environment_, session_).reject_if_failed();
   }
 }

@@ -165,6 +165,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"log_min_duration_statement", "-1", normalize_optional_duration, false, true},
     {"max_identifier_length", "63", nullptr},
     {"max_index_keys", "32", nullptr},
+    {"max_prepared_transactions", "65536", nullptr},  // kMaxPreparedCount.
     {"role", kNone, require_value<kNone>},
     {"search_path", "\"$user\", public", normalize_search_path},
     {"server_encoding", "UTF8", nullptr, true},

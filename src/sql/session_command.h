@@ -30,6 +30,14 @@ struct CommitCommand {
 struct RollbackCommand {
   bool is_chained = false;
 };
+struct PrepareTransactionCommand {
+  std::string global_id;
+};
+// COMMIT PREPARED or ROLLBACK PREPARED.
+struct FinishPreparedCommand {
+  std::string global_id;
+  bool is_commit = false;
+};
 struct SavepointCommand {
   enum class Action : std::uint8_t { kCreate, kRelease, kRollback };
   Action action;
@@ -86,6 +94,6 @@ using SessionCommand =
     std::variant<BeginCommand, CommitCommand, RollbackCommand, SavepointCommand,
                  SetTransactionCommand, SetCommand, ShowCommand, DeclareCursorCommand, FetchCommand,
                  CloseCursorCommand, PrepareCommand, ExecuteCommand, DeallocateCommand,
-                 DiscardCommand, UnlistenCommand>;
+                 DiscardCommand, UnlistenCommand, PrepareTransactionCommand, FinishPreparedCommand>;
 
 }  // namespace holdfast::sql

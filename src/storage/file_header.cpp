@@ -53,10 +53,10 @@ std::optional<std::string> read_file_header(File& file, const std::string& file_
       std::string_view(sector.magic.data(), sector.magic.size()) != format.magic) {
     return std::nullopt;
   }
-  if (sector.version != format.version) {
+  if (sector.version < format.min_version || sector.version > format.version) {
     throw FormatVersionError(
-        fmt::format("file \"{}\" has format version {}, but this release reads only version {}",
-                    file_name, sector.version, format.version));
+        fmt::format("file \"{}\" has format version {}, but this release reads versions {} to {}",
+                    file_name, sector.version, format.min_version, format.version));
   }
   return std::string(sector.body.data(), sector.body_size);
 }

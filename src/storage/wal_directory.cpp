@@ -9,13 +9,16 @@
 #include <set>
 
 #include "common/encoding.h"
+#include "common/versions.h"
 #include "storage/file_header.h"
 #include "storage/storage_error.h"
 
 namespace holdfast::storage {
 namespace {
 
-constexpr FileFormat kSegmentFormat{"HOLDFWAL", 1};
+// The versions differ only in the records that an entry may hold.
+constexpr FileFormat kSegmentFormat{"HOLDFWAL", kFormatVersions.written,
+                                    kFormatVersions.min_readable};
 constexpr const char* kSpareSuffix = ".spare";
 constexpr std::size_t kMaxSpareCount = 8;
 constexpr std::size_t kZeroFillSize = std::size_t{256} << 10;

@@ -1,18 +1,27 @@
 #pragma once
 
 // The durable records (RecordClass::kData). A session has at most one transaction with writes, so
-// its id names that transaction.
+// its id names that transaction. The order of DataRecord and of each record's fields is the format
+// of the WAL; docs/development/data-format.md describes its versions.
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <variant>
 #include <vector>
 
+#include "common/event_loop.h"
 #include "common/ids.h"
 #include "txn/write_set.h"
 
 namespace holdfast {
+
+// The id that clients see. Only a transaction that asks for one, or is prepared, has one. Never 0.
+enum class TransactionId : std::uint64_t {};
+// Changes whenever a log may have given up acknowledged commits: at a restore or a forced
+// promotion.
+enum class HistoryId : std::uint64_t {};
 
 // Opens a write set, and with the first one a transaction.
 struct WriteSetRecord {
@@ -55,8 +64,10 @@ struct ReserveRecord {
   WriteId first_write_id;
 };
 
+// Takes effect only when it is published. Until then an EpochStartRecord may void it.
 struct CommitRecord {
   SessionId session_id;
+  Trailing<TransactionId> transaction_id;  // 0: it has none.
 };
 
 // Publishes the commit records in frames up to `lsn`.
@@ -72,7 +83,7 @@ struct PurgeRecord {
 // Publishes the commit records up to `published_lsn` and voids the others.
 struct EpochStartRecord {
   Lsn published_lsn;
-  bool is_recovery;  // Also rolls back every open transaction.
+  bool is_recovery;  // Also rolls back every open transaction that is not prepared.
 };
 
 // Removes an entry outside any transaction.
@@ -109,9 +120,74 @@ struct AppendRecord {
   std::vector<KeyValue> entries;
 };
 
-using DataRecord = std::variant<WriteSetRecord, WriteRecord, AllocateIdRecord, DropIdRecord,
-                                CounterRecord, RollbackRecord, CommitRecord, PublishRecord,
-                                PurgeRecord, EpochStartRecord, ExpireRecord, ReserveRecord,
-                                WriteFragmentRecord, AssembledWriteRecord, AppendRecord>;
+// The time of the commit records in its frame, which it precedes. Times strictly ascend.
+struct TimestampRecord {
+  WallTime time;
+};
+
+// Gives the session's transaction an id. It then ends with a CommitRecord or an AbortRecord.
+struct TransactionIdRecord {
+  SessionId session_id;
+  TransactionId transaction_id;
+};
+
+// Ends a transaction that has an id or a DecisionRecord. A RollbackRecord undoes its writes.
+struct AbortRecord {
+  SessionId session_id;
+};
+
+// Follows the EpochStartRecord of a recovery, and stands for an AbortRecord of every session.
+struct RecoveryRecord {
+  HistoryId history_id;
+  TransactionId next_transaction_id;
+};
+
+struct PreparedDescription {
+  std::string global_id;
+  TreeId owner_id;  // A role.
+  WallTime prepare_time;
+  std::string coordinator;  // Names whoever decides the outcome. Empty: any client may.
+};
+
+// Changes what the publication of the session's commit does. It publishes only the last write set,
+// and moves the others, the locks and the transaction id to `holder_id`.
+struct PrepareRecord {
+  SessionId session_id;
+  SessionId holder_id;
+  PreparedDescription description;
+};
+
+// Encoded LockRequests of a transaction that is being prepared. Replaces its earlier chunks from
+// `chunk_index` on.
+struct PreparedLocksRecord {
+  SessionId holder_id;
+  std::uint64_t chunk_index = 0;
+  std::string_view requests;
+};
+
+enum class Decision : std::uint8_t { kCommit, kRollback };
+
+// The publication of the session's commit also ends the prepared transaction of `holder_id`.
+struct DecisionRecord {
+  SessionId session_id;
+  SessionId holder_id;
+  Decision decision;
+};
+
+// Tells readers of the log what a write set's writes cannot, such as a row's old key. It shares the
+// outcome of that write set. Nodes ignore it, so a new `kind` needs no new format version.
+struct AnnotationRecord {
+  WriteId write_id;
+  std::uint32_t kind;
+  std::string_view bytes;
+};
+
+// Format version 1 ends with AppendRecord.
+using DataRecord =
+    std::variant<WriteSetRecord, WriteRecord, AllocateIdRecord, DropIdRecord, CounterRecord,
+                 RollbackRecord, CommitRecord, PublishRecord, PurgeRecord, EpochStartRecord,
+                 ExpireRecord, ReserveRecord, WriteFragmentRecord, AssembledWriteRecord,
+                 AppendRecord, TimestampRecord, TransactionIdRecord, AbortRecord, RecoveryRecord,
+                 PrepareRecord, PreparedLocksRecord, DecisionRecord, AnnotationRecord>;
 
 }  // namespace holdfast

@@ -113,10 +113,11 @@ void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const Loc
     if (group.owner.generation == 0) {
       do {
         last_generation_ = std::max(1U, last_generation_ + 1);
-      } while (
-          !savepoint_numbers_by_generation_.try_emplace(last_generation_, request.savepoint_number)
-               .second);
+      } while (!held_groups_
+                    .try_emplace(last_generation_, HeldGroup{session_id, request.savepoint_number})
+                    .second);
       group.owner = {session_id, last_generation_};
+      group.session_id = session_id;
     } else if (is_in_group(locks, group, request)) {
       return;
     }
@@ -157,7 +158,7 @@ void LockState::insert_group_lock(SessionLocks& locks, LockGroup& group,
     if (is_exclusive_table_request(request)) ++exclusive_table_request_count_;
     locks.table_locks.push_back(
         {table_id, request.mode, request.savepoint_number,
-         table_index_.insert_holder(table_id, request.mode, group.owner.session_id)});
+         table_index_.insert_holder(table_id, request.mode, group.session_id)});
     return;
   }
   if (request.target.kind == LockTarget::Kind::kKey) {
@@ -204,7 +205,7 @@ void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber f
   for (auto entry = groups.lower_bound(first_number); entry != groups.end();
        entry = groups.erase(entry)) {
     LockGroup& group = entry->second;
-    savepoint_numbers_by_generation_.erase(group.owner.generation);
+    held_groups_.erase(group.owner.generation);
     if (group.private_index) std::erase(large_groups_, &group);
     locks.transaction_memory_size -= get_memory_size(group);
     total_memory_size_ -= get_memory_size(group);
@@ -226,6 +227,27 @@ void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber f
   locks.table_locks.erase(released_tables.begin(), released_tables.end());
   lock_count_ -= released_count;
   if (released_count > 0 && groups.empty()) --transaction_count_;
+}
+
+void LockState::transfer_transaction_locks(SessionId session_id, SessionId holder_id) {
+  SessionLocks& source = *find_session(session_id);
+  if (source.transaction_locks.empty()) return;
+  SessionLocks& target = sessions_.get_or_create_value(holder_id);
+  HOLDFAST_CHECK(!target.holds_locks());
+  target.transaction_locks = std::exchange(source.transaction_locks, {});
+  target.table_locks = std::exchange(source.table_locks, {});
+  target.transaction_memory_size = std::exchange(source.transaction_memory_size, 0);
+  target.key_filter = source.key_filter;
+  target.range_space_filter = source.range_space_filter;
+  target.wake_ticket = source.wake_ticket;
+  for (auto& [savepoint_number, group] : target.transaction_locks) {
+    group.session_id = held_groups_.at(group.owner.generation).session_id = holder_id;
+  }
+  for (HeldTableLock& lock : target.table_locks) {
+    table_index_.erase_holder(lock.table_id, lock.mode, lock.holder_index);
+    lock.holder_index = table_index_.insert_holder(lock.table_id, lock.mode, holder_id);
+  }
+  if (!source.holds_locks() && !source.has_statement_state()) sessions_.erase_value(session_id);
 }
 
 void LockState::apply_session_release(SessionId session_id, SessionLocks& locks,
@@ -273,8 +295,8 @@ bool LockState::is_search_slow(SessionId session_id, const LockRequest& request)
   if (released_locks_.empty() || request.target.kind == LockTarget::Kind::kKey) return false;
   std::size_t skipped_count = 0;
   index_.find_conflicting_holders(request, [&](LockOwner owner) {
-    return is_released(owner) ? ++skipped_count > kMaxSkippedLockCount
-                              : owner.session_id != session_id;
+    const std::optional<SessionId> holder_id = find_holding_session(owner);
+    return holder_id ? holder_id != session_id : ++skipped_count > kMaxSkippedLockCount;
   });
   return skipped_count > kMaxSkippedLockCount;
 }
@@ -291,7 +313,7 @@ void LockState::clear_locks() {
   if (waiter_count_ > 0) drop_primary_state();
   table_index_ = {};
   large_groups_.clear();
-  savepoint_numbers_by_generation_.clear();
+  held_groups_.clear();
   freed_group_count_ += released_locks_.size();
   // Freeing millions of locks would be one long step.
   destroy_in_background(
@@ -338,10 +360,10 @@ bool LockState::is_held(SessionId session_id, const LockRequest& request) const 
   }
   return find_covering_locks(session_id, *locks, request,
                              kCoveringModeMasks[to_integer(request.mode)], [&](LockOwner owner) {
-                               const auto entry =
-                                   savepoint_numbers_by_generation_.find(owner.generation);
-                               return entry != savepoint_numbers_by_generation_.end() &&
-                                      entry->second <= request.savepoint_number;
+                               const auto entry = held_groups_.find(owner.generation);
+                               return entry != held_groups_.end() &&
+                                      entry->second.session_id == session_id &&
+                                      entry->second.savepoint_number <= request.savepoint_number;
                              });
 }
 
@@ -377,20 +399,23 @@ bool LockState::find_conflicting_holders(SessionId session_id, const LockRequest
         });
   }
   for (const LockGroup* group : large_groups_) {
-    if (group->owner.session_id != session_id &&
+    if (group->session_id != session_id &&
         group->private_index->find_conflicting_holders(request, [](LockOwner) { return true; }) &&
-        visit(group->owner.session_id)) {
+        visit(group->session_id)) {
       return true;
     }
   }
   return index_.find_conflicting_holders(request, [&](LockOwner owner) {
     ++visit_count_;
-    return owner.session_id != session_id && !is_released(owner) && visit(owner.session_id);
+    const std::optional<SessionId> holder_id = find_holding_session(owner);
+    return holder_id && holder_id != session_id && visit(*holder_id);
   });
 }
 
-bool LockState::is_released(LockOwner owner) const {
-  return owner.generation != 0 && !savepoint_numbers_by_generation_.contains(owner.generation);
+std::optional<SessionId> LockState::find_holding_session(LockOwner owner) const {
+  if (owner.generation == 0) return owner.session_id;
+  const auto group = held_groups_.find(owner.generation);
+  return group == held_groups_.end() ? std::nullopt : std::optional(group->second.session_id);
 }
 
 bool LockState::find_conflicting_waiters(SessionId session_id, const LockRequest& request,

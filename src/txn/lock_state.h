@@ -23,7 +23,8 @@ namespace holdfast {
 
 // The locks of one transaction that have the same savepoint number.
 struct LockGroup {
-  LockOwner owner{};
+  LockOwner owner{};       // Of its index entries, which name the session that requested them.
+  SessionId session_id{};  // Holds them now, after transfer_transaction_locks() too.
   RecordLog<LockRequest> requests;
   // This many of the first requests are in the shared index, and the rest in `private_index`.
   std::uint32_t shared_lock_count = 0;
@@ -88,6 +89,9 @@ class LockState {
   explicit LockState(Scheduler& scheduler);
 
   void apply_record(const LockRecord& record);
+  // Gives the session's transaction-scope locks to `holder_id`, which has none. It visits only the
+  // groups and the table locks.
+  void transfer_transaction_locks(SessionId session_id, SessionId holder_id);
   // Releases every lock and drops every waiter. Their memory is freed in the background.
   void clear_locks();
   // Resets the fields that are not mirrored, for a primary that becomes a follower.
@@ -151,7 +155,13 @@ class LockState {
   [[nodiscard]] std::size_t get_total_memory_size() const { return total_memory_size_; }
 
  private:
-  [[nodiscard]] bool is_released(LockOwner owner) const;
+  struct HeldGroup {
+    SessionId session_id;
+    SavepointNumber savepoint_number;
+  };
+
+  // Returns the session that holds the index entries of `owner`, or nothing if they are released.
+  [[nodiscard]] std::optional<SessionId> find_holding_session(LockOwner owner) const;
   // Like LockIndex::find_covering_locks(), for all indexes.
   bool find_covering_locks(SessionId session_id, const SessionLocks& locks,
                            const LockRequest& request, unsigned mode_mask,
@@ -174,8 +184,7 @@ class LockState {
   WaiterIndex waiter_index_;
   std::vector<const LockGroup*> large_groups_;  // Held, and with a private index.
   SessionMap<SessionLocks> sessions_;
-  // The generations of the groups that are held.
-  absl::flat_hash_map<std::uint32_t, SavepointNumber> savepoint_numbers_by_generation_;
+  absl::flat_hash_map<std::uint32_t, HeldGroup> held_groups_;  // By generation.
   std::deque<LockGroup> released_locks_;  // Still in the index, but without effect.
   std::uint64_t freed_group_count_ = 0;   // Of those that have left `released_locks_`.
   std::uint32_t last_generation_ = 0;

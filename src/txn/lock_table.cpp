@@ -349,15 +349,27 @@ void LockTable::emit_record(const LockRecord& record) {
 }
 
 void LockTable::emit_removal(const LockRecord& record) {
-  WaiterList& attached_waiters = state_.find_session(record.session_id)->dependents;
-  if (attached_waiters.empty()) {
-    emit_record(record);
-    return;
-  }
-  // The record may destroy the session's list.
+  apply_removal(record.session_id, [&] { emit_record(record); });
+}
+
+void LockTable::apply_removal(SessionId session_id, absl::FunctionRef<void()> remove) {
+  WaiterList& attached_waiters = state_.find_session(session_id)->dependents;
+  if (attached_waiters.empty()) return remove();
+  // The removal may destroy the session's list.
   WaiterList dependents = std::move(attached_waiters);
-  emit_record(record);
+  remove();
   reconsider_dependents(dependents);
+}
+
+void LockTable::transfer_locks(SessionId session_id, SessionId holder_id) {
+  if (state_.find_session(session_id) == nullptr) return;
+  apply_removal(session_id, [&] { state_.transfer_transaction_locks(session_id, holder_id); });
+}
+
+void LockTable::release_holder_locks(SessionId holder_id) {
+  if (state_.find_session(holder_id) == nullptr) return;
+  apply_removal(holder_id,
+                [&] { state_.apply_record({holder_id, ReleaseTransactionLocksRecord{}}); });
 }
 
 std::size_t LockTable::get_memory_size(SessionId session_id) const {

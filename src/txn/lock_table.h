@@ -66,6 +66,11 @@ class LockTable {
                                  absl::FunctionRef<bool(const LockRequest&)> should_release);
   void release_all_locks(SessionId session_id);
 
+  // These two append no record of their own: every node calls them when it publishes the commit
+  // that prepares a transaction, or that ends a prepared one.
+  void transfer_locks(SessionId session_id, SessionId holder_id);
+  void release_holder_locks(SessionId holder_id);
+
   // Ends, without a grant, the waits for the locks of `session_id` in `space`, which must be
   // kTransactionLockSpace.
   void wake_waiters(SessionId session_id, TreeId space);
@@ -93,6 +98,9 @@ class LockTable {
   void release_unrelated_turn(SessionId session_id);
   void emit_record(const LockRecord& record);
   void emit_removal(const LockRecord& record);
+  // Calls `remove`, which takes locks or a queue entry from the session, and reconsiders the
+  // waiters that are attached to it.
+  void apply_removal(SessionId session_id, absl::FunctionRef<void()> remove);
   // Grants the queued request, or attaches the waiter to a session that blocks it.
   [[nodiscard]] std::optional<SessionId> find_blocker(const Waiter& waiter) const;
   void reconsider_waiter(Waiter& waiter);

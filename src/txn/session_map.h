@@ -19,6 +19,15 @@ constexpr std::uint32_t get_slot_number(SessionId session_id) {
   return to_integer(session_id) % kSessionSlotCount;
 }
 
+// A *holder* is a session id without a client, which owns the writes and the locks of a prepared
+// transaction. Holders have the highest slot numbers.
+inline constexpr std::uint32_t kMaxPreparedCount = 1U << 16;
+inline constexpr SessionId kFirstHolderId{kSessionSlotCount - kMaxPreparedCount};
+
+constexpr bool is_prepared_holder(SessionId session_id) {
+  return session_id >= kFirstHolderId && to_integer(session_id) < kSessionSlotCount;
+}
+
 // A map from the ids of open sessions. A lookup has one cache miss, at an address that is known in
 // advance. Values never move, and iteration is in slot order.
 template <typename T>
@@ -66,6 +75,7 @@ class SessionMap {
   [[nodiscard]] std::optional<SessionId> find_next_id(std::uint32_t slot_number) const {
     for (; size_ > 0 && slot_number < pages_.size() * kPageSize; ++slot_number) {
       if (is_slot_used(slot_number)) return find_slot(slot_number)->session_id;
+      if (!pages_[slot_number / kPageSize]) slot_number |= kPageSize - 1;
     }
     return std::nullopt;
   }

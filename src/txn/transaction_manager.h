@@ -20,7 +20,11 @@ struct TransactionManager {
   TransactionManager(Scheduler& task_scheduler, PageStore& pages, std::string_view checkpoint)
       : scheduler(task_scheduler),
         versions(scheduler, pages, memory_budget, checkpoint),
-        locks(scheduler) {}
+        locks(scheduler) {
+    versions.set_holder_observer(
+        {.on_prepared = std::bind_front(&LockTable::transfer_locks, &locks),
+         .on_finished = std::bind_front(&LockTable::release_holder_locks, &locks)});
+  }
 
   // Makes this node the one that produces records.
   void set_record_writer(RecordWriter& writer) {
@@ -30,7 +34,7 @@ struct TransactionManager {
 
   // Precondition: the transaction has no commit record that is pending.
   void roll_back_transaction(SessionId session_id) {
-    versions.roll_back_writes(session_id, WriteId{});
+    versions.abort_transaction(session_id);
     locks.cancel_wait(session_id);
     locks.release_transaction_locks(session_id);
     forget_statement_state(session_id);
@@ -73,6 +77,7 @@ struct TransactionManager {
   // Brings the budget up to date with the undo and the locks.
   void charge_memory() const {
     memory_charge.set_size(versions.get_table().get_memory_size() +
+                           versions.get_prepared_transactions().get_lock_size() +
                            locks.get_state().get_total_memory_size());
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <mutex>
+#include <utility>
 
 #include "common/check.h"
 #include "common/prefetch.h"
@@ -126,6 +127,10 @@ void TransactionTable::restore_write_set(std::shared_ptr<WriteSet> write_set) {
     retained_size_ += write_set->get_memory_size();
     return;
   }
+  add_to_transaction(std::move(write_set));
+}
+
+void TransactionTable::add_to_transaction(std::shared_ptr<WriteSet> write_set) {
   Transaction& transaction = transactions_.get_or_create_value(write_set->session_id);
   if (!transaction.write_sets.empty()) {
     write_set->inherit_bulk_insert(*transaction.write_sets.back());
@@ -133,7 +138,7 @@ void TransactionTable::restore_write_set(std::shared_ptr<WriteSet> write_set) {
     transaction.id = write_set->transaction_id;
     transaction.state = write_set->state;
     if (transaction.is_committing()) {
-      const std::pair commit(write_set->commit_lsn, write_set->session_id);
+      const PendingCommit commit{write_set->commit_lsn, write_set->session_id};
       pending_commits_.insert(std::ranges::upper_bound(pending_commits_, commit), commit);
     }
   }
@@ -226,18 +231,44 @@ void TransactionTable::start_commit(SessionId session_id, Lsn commit_lsn) {
   Transaction& transaction = get_transaction(session_id);
   HOLDFAST_CHECK(!transaction.is_committing());
   set_state(transaction, WriteState::kCommitting, commit_lsn);
-  pending_commits_.emplace_back(commit_lsn, session_id);
+  pending_commits_.push_back({commit_lsn, session_id});
 }
 
-std::optional<SessionId> TransactionTable::publish_next_commit(Lsn lsn) {
-  if (pending_commits_.empty() || pending_commits_.front().first > lsn) return std::nullopt;
-  const auto [commit_lsn, session_id] = pending_commits_.front();
+std::optional<PendingCommit> TransactionTable::take_pending_commit(Lsn lsn) {
+  if (pending_commits_.empty() || pending_commits_.front().commit_lsn > lsn) return std::nullopt;
+  const PendingCommit commit = pending_commits_.front();
   pending_commits_.pop_front();
+  return commit;
+}
+
+void TransactionTable::publish_transaction(SessionId session_id, Lsn commit_lsn) {
   Transaction& transaction = get_transaction(session_id);
   set_state(transaction, WriteState::kPublished, commit_lsn);
   std::ranges::move(transaction.write_sets, std::back_inserter(published_write_sets_));
   erase_transaction(session_id);
-  return session_id;
+}
+
+void TransactionTable::set_session(WriteSet& write_set, SessionId session_id) {
+  capture_write_set(write_set);
+  const std::lock_guard lock(index_.get_latch(write_set.id));
+  write_set.session_id = session_id;
+}
+
+void TransactionTable::transfer_write_sets(SessionId session_id, SessionId holder_id) {
+  Transaction& transaction = get_transaction(session_id);
+  auto write_sets = std::exchange(transaction.write_sets, {transaction.write_sets.back()});
+  transaction.memory_size = write_sets.back()->get_memory_size();
+  write_sets.pop_back();
+  for (std::shared_ptr<WriteSet>& write_set : write_sets) {
+    set_state(*write_set, WriteState::kOpen);
+    set_session(*write_set, holder_id);
+    add_to_transaction(std::move(write_set));
+  }
+  if (auto reservation = reservations_.extract(session_id)) {
+    for (const auto& write_set : reservation.mapped().write_sets)
+      set_session(*write_set, holder_id);
+    reservations_[holder_id] = std::move(reservation.mapped());
+  }
 }
 
 void TransactionTable::void_pending_commits() {
@@ -433,7 +464,7 @@ void TransactionTable::mark_system_tree(WriteSet& write_set, TreeId tree_id) {
 
 std::optional<Lsn> TransactionTable::get_oldest_pending_commit() const {
   if (pending_commits_.empty()) return std::nullopt;
-  return pending_commits_.front().first;
+  return pending_commits_.front().commit_lsn;
 }
 
 WriteSetList TransactionTable::list_next_publication(Lsn lsn) const {

@@ -34,6 +34,13 @@ struct Transaction {
   [[nodiscard]] bool is_committing() const { return state == WriteState::kCommitting; }
 };
 
+struct PendingCommit {
+  Lsn commit_lsn;
+  SessionId session_id;
+
+  friend auto operator<=>(const PendingCommit&, const PendingCommit&) = default;
+};
+
 // A write set as it was when a capture started. Undo logs only grow, so a cursor and a record count
 // fix their content without a copy.
 struct CapturedWriteSet {
@@ -95,8 +102,12 @@ class TransactionTable {
   void reserve_write_sets(SessionId session_id, WriteId first_write_id);
   [[nodiscard]] WriteSetList roll_back_write_sets(SessionId session_id, WriteId first_write_id);
   void start_commit(SessionId session_id, Lsn commit_lsn);
-  // Publishes the oldest pending commit if its LSN is at most `lsn`, and returns its session.
-  std::optional<SessionId> publish_next_commit(Lsn lsn);
+  // Removes the oldest pending commit if its LSN is at most `lsn`. The caller must publish it.
+  std::optional<PendingCommit> take_pending_commit(Lsn lsn);
+  void publish_transaction(SessionId session_id, Lsn commit_lsn);
+  // Moves all write sets of the committing transaction but the last one to `holder_id`, where they
+  // are open again. Its reserved write sets move too.
+  void transfer_write_sets(SessionId session_id, SessionId holder_id);
   void void_pending_commits();
   // Returns at most `max_count` of the oldest write sets that were published up to `lsn`.
   [[nodiscard]] WriteSetList purge_write_sets(Lsn lsn, std::size_t max_count);
@@ -155,6 +166,9 @@ class TransactionTable {
     return catalog_writer_count_ == 0 ? std::optional(catalog_version_) : std::nullopt;
   }
 
+  [[nodiscard]] const std::deque<PendingCommit>& get_pending_commits() const {
+    return pending_commits_;
+  }
   [[nodiscard]] std::optional<Lsn> get_oldest_pending_commit() const;
   [[nodiscard]] std::optional<Lsn> get_oldest_published_commit() const;
   // Returns the write sets of the lowest published commit LSN above `lsn`, which must be that of an
@@ -184,6 +198,8 @@ class TransactionTable {
   void undo_open_write_sets(SessionId session_id, WriteId first_write_id, WriteState state);
   // Calls `shrink`, which removes undo of a reserved write set, and updates the totals.
   void shrink_undo(WriteSet& write_set, absl::FunctionRef<void()> shrink);
+  void add_to_transaction(std::shared_ptr<WriteSet> write_set);
+  void set_session(WriteSet& write_set, SessionId session_id);
   void add_to_reservation(std::shared_ptr<WriteSet> write_set);
   void set_state(Transaction& transaction, WriteState state, Lsn commit_lsn);
   void set_state(WriteSet& write_set, WriteState state, Lsn commit_lsn = {});
@@ -193,7 +209,7 @@ class TransactionTable {
   // For each bit of Transaction::key_change_mask, the number of transactions that have it.
   std::array<std::uint32_t, 64> key_changer_counts_{};
   absl::btree_map<SessionId, Reservation> reservations_;
-  std::deque<std::pair<Lsn, SessionId>> pending_commits_;       // In log order.
+  std::deque<PendingCommit> pending_commits_;                   // In log order.
   std::deque<std::shared_ptr<WriteSet>> published_write_sets_;  // In commit order.
   // The published write sets from a checkpoint or an image, which precede those above.
   absl::btree_multimap<Lsn, std::shared_ptr<WriteSet>> restored_write_sets_;

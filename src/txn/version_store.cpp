@@ -23,8 +23,10 @@ VersionStore::VersionStore(Scheduler& scheduler, PageStore& pages,
       }) {
   if (!checkpoint.empty()) restore_checkpoint(checkpoint);
   shared_state_.purged_lsn = state_.purged_lsn;
-  pages_.get_disk_space().set_undo_size_source(
-      [this] { return table_.get_checkpoint_size() + assembler_.count_received_bytes(); });
+  pages_.get_disk_space().set_undo_size_source([this] {
+    return table_.get_checkpoint_size() + assembler_.count_received_bytes() +
+           prepared_.get_lock_size();
+  });
 }
 
 VersionStore::~VersionStore() { pages_.get_disk_space().set_undo_size_source(nullptr); }
@@ -75,6 +77,26 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
             TreeSlot slot(pages_, expiry.tree_id, expiry.key, 0);
             if (slot.get_value()) slot.erase_entry();
           },
+          [&](const TimestampRecord& timestamp) {
+            last_timestamp_ = timestamp.time;
+            timestamp_lsn_ = lsn;
+          },
+          [&](const TransactionIdRecord& assignment) { transaction_ids_.assign_id(assignment); },
+          [&](const AbortRecord& abort) {
+            transaction_ids_.finish_transaction(abort.session_id, TransactionStatus::kAborted);
+            prepared_.cancel_action(abort.session_id);
+          },
+          [&](const RecoveryRecord& recovery) {
+            transaction_ids_.apply_recovery(recovery);
+            prepared_.cancel_all_actions();
+          },
+          [&](const PrepareRecord& prepare) {
+            prepared_.insert_transaction({prepare.holder_id, PreparedState::kPreparing,
+                                          prepare.session_id, prepare.description});
+          },
+          [&](const PreparedLocksRecord& locks) { prepared_.store_locks(locks); },
+          [&](const DecisionRecord& decision) { prepared_.claim_transaction(decision); },
+          [](const AnnotationRecord&) {},
       },
       record);
 }
@@ -172,9 +194,37 @@ void VersionStore::apply_rollback(const RollbackRecord& record) {
 
 void VersionStore::apply_publication(Lsn lsn) {
   state_.published_lsn = std::max(state_.published_lsn, lsn);
-  while (const std::optional<SessionId> session_id = table_.publish_next_commit(lsn)) {
-    if (on_published_) on_published_(*session_id);
+  while (const std::optional<PendingCommit> commit = table_.take_pending_commit(lsn)) {
+    const auto [commit_lsn, session_id] = *commit;
+    if (const PreparedTransaction* transaction = prepared_.find_by_session(session_id)) {
+      apply_prepared_action(*transaction, commit_lsn);
+      prepared_.finish_action(session_id);
+    }
+    table_.publish_transaction(session_id, commit_lsn);
+    transaction_ids_.finish_transaction(session_id, TransactionStatus::kCommitted);
+    if (on_published_) on_published_(session_id);
   }
+}
+
+void VersionStore::apply_prepared_action(const PreparedHeader& transaction, Lsn commit_lsn) {
+  const SessionId holder_id = transaction.holder_id;
+  if (transaction.state == PreparedState::kPreparing) {
+    table_.transfer_write_sets(transaction.session_id, holder_id);
+    transaction_ids_.transfer_id(transaction.session_id, holder_id);
+    holder_observer_.on_prepared(transaction.session_id, holder_id);
+    return;
+  }
+  const bool is_committed = transaction.state == PreparedState::kCommitting;
+  if (is_committed && table_.find_transaction(holder_id) != nullptr) {
+    table_.publish_transaction(holder_id, commit_lsn);
+  }
+  // After a commit, only reserved write sets can remain.
+  if (table_.find_transaction(holder_id) != nullptr || table_.has_reserved_writes(holder_id)) {
+    apply_rollback({holder_id, WriteId{}});
+  }
+  transaction_ids_.finish_transaction(
+      holder_id, is_committed ? TransactionStatus::kCommitted : TransactionStatus::kAborted);
+  holder_observer_.on_finished(holder_id);
 }
 
 void VersionStore::apply_purge(Lsn lsn) {
@@ -191,7 +241,7 @@ void VersionStore::apply_epoch_start(const EpochStartRecord& record, Lsn lsn) {
   table_.void_pending_commits();
   if (!record.is_recovery) return;
   for (const SessionId session_id : table_.list_writing_sessions()) {
-    apply_rollback({session_id, WriteId{}});
+    if (!is_prepared_holder(session_id)) apply_rollback({session_id, WriteId{}});
   }
 }
 
@@ -278,8 +328,25 @@ void VersionStore::roll_back_writes(SessionId session_id, WriteId first_write_id
   }
 }
 
+TransactionId VersionStore::assign_transaction_id(SessionId session_id) {
+  if (const auto transaction_id = transaction_ids_.find_id(session_id)) return *transaction_id;
+  const TransactionId transaction_id = transaction_ids_.get_next_id();
+  emit_record(TransactionIdRecord{session_id, transaction_id});
+  return transaction_id;
+}
+
+void VersionStore::abort_transaction(SessionId session_id) {
+  roll_back_writes(session_id, WriteId{});
+  if (needs_abort_record(session_id)) emit_record(AbortRecord{session_id});
+}
+
 void VersionStore::append_commit(SessionId session_id) {
-  emit_record(CommitRecord{session_id});
+  if (timestamp_lsn_ != writer_->get_lsn()) {
+    emit_record(TimestampRecord{std::max(scheduler_.get_loop().get_wall_time() - clock_lead_,
+                                         last_timestamp_ + std::chrono::microseconds(1))});
+  }
+  emit_record(
+      CommitRecord{session_id, {transaction_ids_.find_id(session_id).value_or(TransactionId{})}});
   writer_->require_sync();
 }
 
@@ -288,6 +355,11 @@ void VersionStore::publish_commits(Lsn lsn) { emit_record(PublishRecord{lsn}); }
 void VersionStore::start_epoch(const EpochStartRecord& record) {
   emit_record(record);
   writer_->require_sync();
+}
+
+void VersionStore::finish_recovery(HistoryId history_id, Random& random) {
+  const WallTime now = scheduler_.get_loop().get_wall_time();
+  emit_record(RecoveryRecord{history_id, transaction_ids_.choose_id_after_recovery(now, random)});
 }
 
 void VersionStore::finish_frame(SnapshotHorizon workers) {

@@ -14,13 +14,24 @@
 #include "stream/record_writer.h"
 #include "txn/data_records.h"
 #include "txn/entry_assembler.h"
+#include "txn/prepared_transaction_table.h"
 #include "txn/snapshot.h"
 #include "txn/snapshot_expiry.h"
 #include "txn/system_trees.h"
+#include "txn/transaction_id_table.h"
 #include "txn/transaction_table.h"
 #include "txn/undo_cleaner.h"
 
 namespace holdfast {
+
+class ChunkedDecoder;
+
+// Keeps the locks of prepared transactions in step with their writes, on every node. It is called
+// while a record is applied, and must not call the store.
+struct HolderObserver {
+  std::function<void(SessionId session_id, SessionId holder_id)> on_prepared;
+  std::function<void(SessionId holder_id)> on_finished;
+};
 
 // The durable state: trees, transactions and counters. It changes only by applying data records,
 // whether the node is executing statements, following a primary or replaying its WAL.
@@ -58,9 +69,22 @@ class VersionStore {
   // These two have no effect if there is nothing to undo. See their records.
   void reserve_writes(SessionId session_id, WriteId first_write_id);
   void roll_back_writes(SessionId session_id, WriteId first_write_id);
+  // Returns the id of the session's transaction, which gets one at the first call.
+  TransactionId assign_transaction_id(SessionId session_id);
+  // Rolls back all writes, ends the transaction id, and cancels a prepare or a decision.
+  void abort_transaction(SessionId session_id);
+  // txn/two_phase_commit.h checks the preconditions of these three.
+  void append_prepare(const PrepareRecord& record) { emit_record(record); }
+  void append_prepared_locks(const PreparedLocksRecord& record) { emit_record(record); }
+  void append_decision(const DecisionRecord& record) { emit_record(record); }
+  // Precondition: the transaction has a write set.
   void append_commit(SessionId session_id);
+  // Timestamps follow this node's wall clock, less `lead`.
+  void set_clock_lead(Duration lead) { clock_lead_ = lead; }
   void publish_commits(Lsn lsn);
   void start_epoch(const EpochStartRecord& record);
+  // Must directly follow the start of a recovery epoch.
+  void finish_recovery(HistoryId history_id, Random& random);
   // Appends changed counters and the purge horizon, which may expire snapshots.
   void finish_frame(SnapshotHorizon workers = {});
   void request_frame() { writer_->mark_pending(); }
@@ -72,6 +96,8 @@ class VersionStore {
   void set_publication_observer(std::function<void(SessionId)> observer) {
     on_published_ = std::move(observer);
   }
+
+  void set_holder_observer(HolderObserver observer) { holder_observer_ = std::move(observer); }
 
   [[nodiscard]] Snapshot take_snapshot() { return {snapshots_, state_.published_lsn}; }
   // Lsn{} stands for the oldest snapshot that has not expired.
@@ -90,6 +116,15 @@ class VersionStore {
   [[nodiscard]] bool has_written_system_tree(SessionId session_id, TreeId tree_id) const;
   [[nodiscard]] bool has_pending_rollbacks() const { return cleaner_.is_rolling_back(); }
   [[nodiscard]] const TransactionTable& get_table() const { return table_; }
+  [[nodiscard]] const TransactionIdTable& get_transaction_ids() const { return transaction_ids_; }
+  [[nodiscard]] const PreparedTransactionTable& get_prepared_transactions() const {
+    return prepared_;
+  }
+  // Returns whether the session's transaction has writes, an id or a decision that are not
+  // published.
+  [[nodiscard]] bool needs_commit_record(SessionId session_id) const {
+    return table_.find_transaction(session_id) != nullptr || needs_abort_record(session_id);
+  }
   void start_recording_inserts(TreeId tree_id, std::size_t max_transaction_size) {
     table_.start_recording_inserts(tree_id, max_transaction_size);
   }
@@ -113,13 +148,24 @@ class VersionStore {
     std::map<TreeId, std::int64_t> counters;
   };
 
+  // What format version 2 added to the checkpoint.
+  struct OutcomeState {
+    WallTime last_timestamp;
+    TransactionIdTable::State transaction_ids;
+    std::uint64_t prepared_count = 0;
+  };
+
   // A copy for other threads.
   struct alignas(kFalseSharingSize) SharedState {
     Lsn purged_lsn{};
   };
 
   void restore_checkpoint(std::string_view checkpoint);
+  void restore_outcome_state(ChunkedDecoder& decoder);
   void emit_record(const DataRecord& record);
+  [[nodiscard]] bool needs_abort_record(SessionId session_id) const {
+    return transaction_ids_.find_id(session_id) || prepared_.find_by_session(session_id) != nullptr;
+  }
   [[nodiscard]] Lsn choose_purge_horizon(SnapshotHorizon workers);
   void apply_write(TreeSlot& slot, const WriteRecord& record);
   void apply_write(TreeSlot& slot, const AssembledWriteRecord& record);
@@ -132,6 +178,7 @@ class VersionStore {
   void apply_counter(const CounterRecord& record);
   void apply_rollback(const RollbackRecord& record);
   void apply_publication(Lsn lsn);
+  void apply_prepared_action(const PreparedHeader& transaction, Lsn commit_lsn);
   void apply_purge(Lsn lsn);
   void apply_epoch_start(const EpochStartRecord& record, Lsn lsn);
   [[nodiscard]] WriteSet& edit_write_set(WriteId write_id);
@@ -140,7 +187,13 @@ class VersionStore {
   PageStore& pages_;
   RecordWriter* writer_ = nullptr;
   std::function<void(SessionId)> on_published_;
+  HolderObserver holder_observer_;
   ScalarState state_;
+  WallTime last_timestamp_;
+  Lsn timestamp_lsn_{};  // Of the last frame that has a TimestampRecord.
+  Duration clock_lead_{};
+  TransactionIdTable transaction_ids_;
+  PreparedTransactionTable prepared_;
   SharedState shared_state_;
   absl::btree_set<TreeId> changed_counters_;
   std::set<WriteId> skipped_ids_;

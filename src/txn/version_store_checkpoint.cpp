@@ -17,6 +17,9 @@ struct StoredFragment {
 
 using BytePrepender = std::function<void(std::string_view)>;
 
+// A restore copies the state without decoding it, so the state names its own version. That of
+// version 1 starts with a write id, which is never 0.
+constexpr std::string_view kVersion2Prefix("\0\2", 2);
 constexpr std::size_t kRecordGroupSize = std::size_t{64} << 10;
 
 // An undo log can be read only forward, so its records are passed in groups, last group first.
@@ -53,14 +56,39 @@ void prepend_write_set(Scheduler& scheduler, const CapturedWriteSet& write_set,
   prepend_bytes(encode_value(write_set.header));
 }
 
+void prepend_prepared_transaction(Scheduler& scheduler, const PreparedTransaction& transaction,
+                                  const BytePrepender& prepend_bytes) {
+  for (const auto& chunk : boost::adaptors::reverse(transaction.lock_chunks)) {
+    prepend_bytes(encode_value(*chunk));
+    scheduler.yield_if_due();
+  }
+  prepend_bytes(encode_value(transaction.lock_chunks.size()));
+  prepend_bytes(encode_value<PreparedHeader>(transaction));
+}
+
+// Removes kVersion2Prefix from `checkpoint`, and returns whether it had that prefix.
+bool remove_version_prefix(std::string_view& checkpoint) {
+  const bool has_prefix = checkpoint.starts_with(kVersion2Prefix);
+  if (has_prefix) checkpoint.remove_prefix(kVersion2Prefix.size());
+  return has_prefix;
+}
+
 }  // namespace
 
-// Format: ScalarState, then for each write set its header, its record count and its undo records.
-// Those of a published write set only name the keys that may have a tombstone. Any StoredFragments
-// follow.
+// Format:
+// 1. kVersion2Prefix, ScalarState and OutcomeState.
+// 2. For each prepared transaction its header, its chunk count and its lock chunks.
+// 3. For each write set its header, its record count and its undo records. Those of a published
+//    write set only name the keys that may have a tombstone.
+// 4. Any StoredFragments.
+//
+// Version 1 has only ScalarState, 3 and 4.
 MetadataSerializer VersionStore::capture_checkpoint() {
-  return [this, prefix = encode_value(state_), end_id = state_.next_write_id,
-          capture = table_.start_capture(),
+  std::vector<PreparedTransaction> prepared = prepared_.copy_transactions();
+  OutcomeState outcomes{last_timestamp_, transaction_ids_.get_state(), prepared.size()};
+  return [this, prefix = std::string(kVersion2Prefix) + encode_value(state_),
+          outcomes = std::move(outcomes), prepared = std::move(prepared),
+          end_id = state_.next_write_id, capture = table_.start_capture(),
           assembler = assembler_](const BytePrepender& prepend_bytes) {
     table_.visit_write_sets(end_id, [&](const std::shared_ptr<WriteSet>& write_set) {
       table_.capture_write_set(*write_set);
@@ -77,18 +105,41 @@ MetadataSerializer VersionStore::capture_checkpoint() {
       prepend_write_set(scheduler_, capture->back(), prepend_bytes);
       scheduler_.yield_if_due();
     }
+    for (const PreparedTransaction& transaction : boost::adaptors::reverse(prepared)) {
+      prepend_prepared_transaction(scheduler_, transaction, prepend_bytes);
+    }
+    prepend_bytes(encode_value(outcomes));
     prepend_bytes(prefix);
   };
 }
 
 Lsn VersionStore::read_published_lsn(std::string_view checkpoint) {
-  return checkpoint.empty() ? Lsn{} : Decoder(checkpoint).read_value<ScalarState>().published_lsn;
+  if (checkpoint.empty()) return {};
+  remove_version_prefix(checkpoint);
+  return Decoder(checkpoint).read_value<ScalarState>().published_lsn;
+}
+
+void VersionStore::restore_outcome_state(ChunkedDecoder& decoder) {
+  auto outcomes = decoder.read_value<OutcomeState>();
+  last_timestamp_ = outcomes.last_timestamp;
+  transaction_ids_ = TransactionIdTable(std::move(outcomes.transaction_ids));
+  for (std::uint64_t count = outcomes.prepared_count; count > 0; --count) {
+    const auto header = decoder.read_value<PreparedHeader>();
+    prepared_.insert_transaction(header);
+    const auto chunk_count = decoder.read_value<std::size_t>();
+    for (std::size_t index = 0; index < chunk_count; ++index) {
+      prepared_.store_locks({header.holder_id, index, decoder.read_value<std::string_view>()});
+      scheduler_.yield_if_due();
+    }
+  }
 }
 
 void VersionStore::restore_checkpoint(std::string_view checkpoint) {
+  const bool has_outcome_state = remove_version_prefix(checkpoint);
   ChunkedDecoder decoder(
       checkpoint, [this](std::size_t min_size) { return pages_.take_opened_metadata(min_size); });
   state_ = decoder.read_value<ScalarState>();
+  if (has_outcome_state) restore_outcome_state(decoder);
   restored_lsn_ = state_.published_lsn;
   WriteSetList write_sets;
   while (!decoder.is_at_end()) {
@@ -126,7 +177,11 @@ void VersionStore::restore_checkpoint(std::string_view checkpoint) {
 
 void VersionStore::add_to_digest(Digest& digest) {
   cleaner_.wait_until_idle();
-  digest.add_values(state_);
+  digest.add_values(state_, last_timestamp_, transaction_ids_.get_state());
+  for (const PreparedTransaction& transaction : prepared_.copy_transactions()) {
+    digest.add_values<PreparedHeader>(transaction);
+    digest.add_values(transaction.lock_chunks);
+  }
   table_.visit_write_sets(state_.next_write_id, [&](const std::shared_ptr<WriteSet>& write_set) {
     digest.add_values(write_set->id, write_set->transaction_id, write_set->session_id,
                       write_set->state, write_set->commit_lsn, write_set->allocated_ids,

@@ -156,6 +156,22 @@ def test_node_reports_disk_space_memory_and_the_oldest_transaction(cluster):
     wait_until(lambda: fetch_transaction_age() == 0)
 
 
+def test_node_reports_prepared_transactions(cluster):
+    def fetch_count_and_age():
+        metrics = fetch_metrics(cluster.find_node("primary").status_address)
+        age_s = metrics["holdfast_oldest_prepared_transaction_seconds"]
+        return metrics["holdfast_prepared_transactions"], age_s
+
+    connection = cluster.open_connection()
+    connection.execute("BEGIN; PREPARE TRANSACTION 'old'; SELECT pg_sleep(0.2)")
+    connection.execute("BEGIN; PREPARE TRANSACTION 'new'")
+    count, age_s = fetch_count_and_age()
+    assert count == 2 and 0.2 <= age_s < 60
+    for name in "old", "new":
+        connection.execute(f"COMMIT PREPARED '{name}'")
+    assert fetch_count_and_age() == (0, 0)
+
+
 def test_node_is_healthy_but_not_ready_without_a_standby(create_cluster):
     cluster = create_cluster(spares=0)
     address = cluster.find_node("primary").status_address

@@ -119,7 +119,7 @@ void FuzzedDatabase::check_reply(std::string_view payload) {
       ++error_count;
     } else if (type == BackendType::kCommandComplete) {
       const std::string_view tag = postgres::decode_command_complete(body);
-      has_ended_transaction |= tag == "COMMIT" || tag == "ROLLBACK";
+      has_ended_transaction |= tag == "COMMIT" || tag == "ROLLBACK" || tag == "PREPARE TRANSACTION";
     } else if (type == BackendType::kRowDescription) {
       postgres::decode_row_description(body);
     } else if (type == BackendType::kDataRow) {

@@ -47,6 +47,12 @@ void HistoryChecker::record_commit(std::int64_t entry_id, const Accounts& accoun
   }
 }
 
+void HistoryChecker::record_transaction_id(std::int64_t transaction_id) {
+  if (!transaction_ids_.insert(transaction_id).second) {
+    world_.report_violation(fmt::format("transaction id {} was reused", transaction_id));
+  }
+}
+
 void HistoryChecker::record_state(std::int64_t account_id, AccountState state) {
   known_versions_.at(account_id) = std::max(known_versions_.at(account_id), state.version);
   const auto entry =

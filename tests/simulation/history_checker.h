@@ -39,11 +39,17 @@ class HistoryChecker {
   // Records an acknowledged commit, which inserted `entry_id` and wrote `accounts`.
   void record_commit(std::int64_t entry_id, const Accounts& accounts);
 
+  // Records the id of a new transaction, which no other may have had.
+  void record_transaction_id(std::int64_t transaction_id);
+
   // Precondition: every transaction has ended.
   void check_final_state(const Accounts& accounts, const std::set<std::int64_t>& entry_ids);
 
   // Returns the entry of the commit that was acknowledged last, if any.
   [[nodiscard]] std::optional<std::int64_t> get_last_entry_id() const { return last_entry_id_; }
+  [[nodiscard]] bool has_committed(std::int64_t entry_id) const {
+    return committed_entry_ids_.contains(entry_id);
+  }
   [[nodiscard]] std::size_t get_commit_count() const { return committed_entry_ids_.size(); }
 
  private:
@@ -54,6 +60,7 @@ class HistoryChecker {
   std::vector<std::map<std::int64_t, std::int64_t>> balances_by_version_;
   std::vector<std::set<std::int64_t>> committed_versions_;
   std::set<std::int64_t> committed_entry_ids_;
+  std::set<std::int64_t> transaction_ids_;
   std::optional<std::int64_t> last_entry_id_;
 };
 

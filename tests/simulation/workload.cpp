@@ -42,6 +42,8 @@ class Workload::Agent {
   void run_transfer() {
     entry_id_ = ++workload_.last_entry_id_;
     locked_accounts_.clear();
+    transaction_id_.reset();
+    recovery_count_ = world_.recovery_count;
     try {
       run_transfer_statements();
     } catch (const TransactionAborted&) {
@@ -49,6 +51,7 @@ class Workload::Agent {
     }
     if (connection_.is_open() && is_in_transaction_) connection_.run_query("ROLLBACK");
     is_in_transaction_ = false;
+    if (transaction_id_) check_transaction_status();
   }
 
   void run_commit_probe() {
@@ -88,6 +91,10 @@ class Workload::Agent {
     const std::int64_t amount = random.generate_between(1, 1'000'000);
     is_in_transaction_ = true;
     run_statement("BEGIN");
+    if (random.generate_bool(0.3)) {
+      transaction_id_ = run_statement("SELECT txid_current()").rows.at(0).at(0);
+      checker_.record_transaction_id(*transaction_id_);
+    }
     lock_account(source_id);
     change_balance(source_id, -amount);
     const bool has_cursor = random.generate_bool(0.4);
@@ -122,9 +129,65 @@ class Workload::Agent {
     sleep_between(Duration(50), milliseconds(100));
     std::vector<SqlStatement> statements;
     if (is_commit_pipelined) statements.push_back(make_insert());
+    if (random.generate_bool(0.25)) return run_two_phase_commit(std::move(statements));
     statements.push_back({"COMMIT"});
     run_commit(statements, "COMMIT");
     is_in_transaction_ = false;
+  }
+
+  // Ends the transaction after `statements`, with a new session if the old one is lost.
+  void run_two_phase_commit(std::vector<SqlStatement> statements) {
+    // No row has a negative id, so only the logged lock can protect this range after a recovery.
+    const std::int64_t locked_id = -2 * entry_id_;
+    run_statement("SELECT id FROM ledger WHERE id BETWEEN $1 AND $2", {locked_id, locked_id + 1});
+    statements.push_back({fmt::format("PREPARE TRANSACTION '{}'", entry_id_)});
+    const bool is_prepared =
+        run_refusable(statements, "PREPARE TRANSACTION").command_tag == "PREPARE TRANSACTION";
+    is_in_transaction_ = false;
+    if (!is_prepared) return;
+    for (const auto& [account_id, state] : locked_accounts_) {
+      workload_.lock_holders_.at(account_id) = entry_id_;
+    }
+
+    const std::string command =
+        process_.random.generate_bool(0.8) ? "COMMIT PREPARED" : "ROLLBACK PREPARED";
+    for (QueryResult result; result.command_tag != command;) {
+      sleep_between(Duration(50), milliseconds(200));
+      check_prepared_locks(locked_id);
+      result = connection_.run_query(fmt::format("{} '{}'", command, entry_id_));
+      if (!check_result(result, command) && connection_.is_open()) return;
+    }
+    if (command == "COMMIT PREPARED") checker_.record_commit(entry_id_, locked_accounts_);
+  }
+
+  void check_prepared_locks(std::int64_t locked_id) {
+    const QueryResult result =
+        connection_.run_query("SELECT id FROM ledger WHERE id = $1 FOR UPDATE NOWAIT", {locked_id});
+    const bool holds_accounts = std::ranges::all_of(locked_accounts_, [&](const auto& entry) {
+      return workload_.lock_holders_.at(entry.first) == entry_id_;
+    });
+    if (!holds_accounts || (connection_.is_open() && result.sqlstate != "55P03")) {
+      world_.report_violation(fmt::format("prepared transaction {} has lost a lock", entry_id_));
+    }
+  }
+
+  void check_transaction_status() {
+    const std::string text = fmt::format(
+        "SELECT CASE txid_status({}) WHEN 'committed' THEN 1 WHEN 'aborted' THEN 0 ELSE -1 END",
+        *transaction_id_);
+    QueryResult result;
+    do {
+      result = connection_.run_query(text);
+    } while (!check_result(result, text) && !connection_.is_open());
+    const std::int64_t expected_status = checker_.has_committed(entry_id_) ? 1 : 0;
+    const std::int64_t status = result.rows.empty() ? -1 : result.rows.front().at(0);
+    // A recovery may follow a forced promotion, or start from an old disk.
+    const bool may_be_unknown = expected_status == 0 && world_.recovery_count != recovery_count_;
+    if (status != expected_status && (status != -1 || !may_be_unknown)) {
+      world_.report_violation(fmt::format("txid_status() of transaction {} is not \"{}\"",
+                                          entry_id_,
+                                          expected_status == 1 ? "committed" : "aborted"));
+    }
   }
 
   void lock_account(std::int64_t account_id) {
@@ -189,9 +252,18 @@ class Workload::Agent {
     return result;
   }
 
-  // The outcome is definite also if the session has ended: the reply then precedes the error.
   QueryResult run_commit(const std::vector<SqlStatement>& statements,
                          std::string_view expected_tag) {
+    QueryResult result = run_refusable(statements, expected_tag);
+    if (result.command_tag == expected_tag && result.sqlstate != "40000") {
+      checker_.record_commit(entry_id_, locked_accounts_);
+    }
+    return result;
+  }
+
+  // The outcome is definite also if the session has ended: the reply then precedes the error.
+  QueryResult run_refusable(const std::vector<SqlStatement>& statements,
+                            std::string_view expected_tag) {
     QueryResult result = connection_.run_pipeline(statements);
     if (result.sqlstate == "40000") {
       ++workload_.statistics.refusal_count;
@@ -201,10 +273,7 @@ class Workload::Agent {
       }
       return result;
     }
-    const bool is_successful = check_result(result, statements.back().text);
-    if (result.command_tag == expected_tag) {
-      checker_.record_commit(entry_id_, locked_accounts_);
-    } else if (is_successful) {
+    if (check_result(result, statements.back().text) && result.command_tag != expected_tag) {
       world_.report_violation(fmt::format("{}: commit {} completed with the tag \"{}\"", name_,
                                           entry_id_, result.command_tag));
     }
@@ -239,6 +308,8 @@ class Workload::Agent {
   SqlConnection connection_;
   bool is_in_transaction_ = false;
   std::int64_t entry_id_ = 0;
+  std::optional<std::int64_t> transaction_id_;
+  std::uint64_t recovery_count_ = 0;  // At the start of the transaction.
   std::int64_t next_seat_id_ = 0;
   Accounts locked_accounts_;  // With this transaction's writes.
 };
@@ -345,6 +416,9 @@ void Workload::check_tables() {
     entry_ids.insert(row.at(0));
   }
   checker_.check_final_state(accounts, entry_ids);
+  for (const auto& row : connection.run_query("SELECT gid::bigint FROM pg_prepared_xacts").rows) {
+    world_.report_violation(fmt::format("transaction {} is still prepared", row.at(0)));
+  }
 }
 
 std::vector<std::string> Workload::get_client_hosts() const {

@@ -20,7 +20,8 @@ struct WorkloadStatistics {
 
 // Clients that run SQL through the client library and check every answer:
 //
-//   transfer sessions   interactive transactions with lock waits, savepoints and cursors
+//   transfer sessions   interactive transactions with lock waits, savepoints and cursors, of
+//                       which some have an id or commit in two phases
 //   a commit probe      autocommit inserts, which measure the stall
 //   a visibility probe  reads of the commit that was acknowledged last
 //   read probes         one per node, connected to that node only, which expose a deposed primary

@@ -12,15 +12,15 @@
 namespace holdfast::sql {
 namespace {
 
-// A key is the session id, an EntryKind, and then the number of a check or the id of a constraint.
-// The mode of SET CONSTRAINTS ALL has the id kNoObject.
+// A key is the transaction's first write id, an EntryKind, and then the number of a check or the id
+// of a constraint. The mode of SET CONSTRAINTS ALL has the id kNoObject.
 enum class EntryKind : std::uint8_t { kCheck, kMode };
 
-std::string make_prefix(const DataAccess& access, EntryKind kind) {
-  return encode_value(std::pair(access.get_session_id(), kind));
+std::string make_prefix(DataAccess& access, EntryKind kind) {
+  return encode_value(std::pair(access.get_first_write_id(), kind));
 }
 
-std::string make_mode_key(const DataAccess& access, ObjectId constraint_id) {
+std::string make_mode_key(DataAccess& access, ObjectId constraint_id) {
   return make_prefix(access, EntryKind::kMode) + encode_value(constraint_id);
 }
 
@@ -109,6 +109,7 @@ void run_stored_checks(const std::set<ObjectId>& constraint_ids, ExecutionContex
 }
 
 bool has_stored_check(ObjectId constraint_id, DataAccess& access) {
+  if (!access.has_written_tree(kDeferredCheckTree)) return false;
   Scanner scanner(access, kDeferredCheckTree,
                   make_prefix_range(make_prefix(access, EntryKind::kCheck)),
                   ScanDirection::kForward, ReadMode::kLatest);

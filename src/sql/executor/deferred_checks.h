@@ -1,7 +1,7 @@
 #pragma once
 
 // A transaction's deferred foreign key checks and its SET CONSTRAINTS modes. Both are entries of
-// kDeferredCheckTree under the session's id, so they are mirrored and follow savepoints.
+// kDeferredCheckTree under the transaction's id, so they are mirrored and follow savepoints.
 
 #include <set>
 #include <string>

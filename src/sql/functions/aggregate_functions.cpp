@@ -233,7 +233,7 @@ void add_aggregate_functions(FunctionBuilder& builder) {
   }
   for (const TypeId type :
        {kInt2, kInt4, kInt8, kOid, kFloat4, kFloat8, kNumeric, kText, kBpchar, kDate, kTime,
-        kTimestamp, kTimestampTz, kInterval, kAnyArray, kAnyEnum}) {
+        kTimestamp, kTimestampTz, kInterval, kXid8, kAnyArray, kAnyEnum}) {
     builder.add_aggregate<ExtremeAccumulator<std::less<>>>("min", {type}, type);
     builder.add_aggregate<ExtremeAccumulator<std::greater<>>>("max", {type}, type);
   }

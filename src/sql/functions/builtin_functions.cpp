@@ -24,6 +24,7 @@ FunctionTable make_builtin_functions() {
   add_series_functions(builder);
   add_session_functions(builder);
   add_string_functions(builder);
+  add_transaction_functions(builder);
   return builder.take_table();
 }
 

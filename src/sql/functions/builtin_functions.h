@@ -25,6 +25,7 @@ void add_regex_functions(FunctionBuilder& builder);
 void add_series_functions(FunctionBuilder& builder);
 void add_session_functions(FunctionBuilder& builder);
 void add_string_functions(FunctionBuilder& builder);
+void add_transaction_functions(FunctionBuilder& builder);
 
 // The arguments are a pattern of SIMILAR TO and an optional escape character.
 Value convert_similar_to_regex(Arguments arguments, const CallContext& context);

@@ -35,7 +35,7 @@ void add_comparison(FunctionBuilder& builder, std::string_view name, ComparisonK
   add_pairs({kInt2, kInt4, kInt8}, compare_integers);
   add_pairs({kText, kName}, compare_strings);
   add_pairs({kFloat4, kFloat8}, compare_others);
-  for (const TypeId type : {kBool, kOid, kDate, kTime, kTimestamp, kTimestampTz}) {
+  for (const TypeId type : {kBool, kOid, kDate, kTime, kTimestamp, kTimestampTz, kXid8}) {
     add_pairs({type}, compare_integers);
   }
   for (const TypeId type : {kChar, kBytea, kUuid, kAnyEnum}) add_pairs({type}, compare_strings);

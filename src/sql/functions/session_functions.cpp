@@ -161,7 +161,8 @@ Value list_blocking_processes(std::int64_t process_id, const CallContext& contex
   std::vector<Value> process_ids;
   for (const SessionId id :
        context.execution->access.find_blockers(static_cast<SessionId>(process_id))) {
-    process_ids.push_back(Value::from_integer(static_cast<std::int32_t>(id)));
+    process_ids.push_back(
+        Value::from_integer(is_prepared_holder(id) ? 0 : static_cast<std::int32_t>(id)));
   }
   return Value::from_array(std::move(process_ids));
 }

@@ -27,13 +27,13 @@ constexpr auto kMissingNames = std::to_array<std::string_view>({
   "jsonb_path_query_first", "jsonb_populate_record", "jsonb_populate_recordset",
   "jsonb_set_lax", "jsonb_to_record", "jsonb_to_recordset", "justify_days", "justify_hours",
   "justify_interval", "lcm", "lgamma", "min_scale", "normalize", "num_nonnulls", "num_nulls",
-  "numrange", "overlaps", "parse_ident", "pg_column_size", "pg_current_xact_id",
+  "numrange", "overlaps", "parse_ident", "pg_column_size",
   "pg_database_size", "pg_has_role", "pg_input_is_valid", "pg_notify",
   "pg_postmaster_start_time", "pg_sleep_until", "phraseto_tsquery", "plainto_tsquery",
   "random_normal", "regr_avgx", "regr_avgy", "regr_count", "regr_intercept", "regr_r2",
   "regr_slope", "regr_sxx", "regr_sxy", "regr_syy", "set_bit", "set_byte", "setseed", "sind",
   "sinh", "string_to_table", "tand", "tanh", "timeofday", "to_ascii", "to_number", "to_tsquery",
-  "to_tsvector", "trim_array", "trim_scale", "tsrange", "tstzrange", "txid_current", "unistr",
+  "to_tsvector", "trim_array", "trim_scale", "tsrange", "tstzrange", "unistr",
   "uuid_extract_timestamp", "uuid_extract_version", "uuidv4", "uuidv7", "websearch_to_tsquery",
   "width_bucket"});
 // clang-format on

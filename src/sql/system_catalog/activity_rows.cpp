@@ -1,10 +1,11 @@
-// The virtual tables about sessions and locks. They read one session or lock at a time while other
-// statements run, so their rows are not of one instant.
+// The virtual tables about sessions, prepared transactions and locks. They read one session or lock
+// at a time while other statements run, so their rows are not of one instant.
 
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include <array>
+#include <map>
 
 #include "sql/catalog/authorizer.h"
 #include "sql/executor/row_format.h"
@@ -65,7 +66,8 @@ LockColumns describe_advisory_key(std::string_view key) {
 // Reads the catalog in advance, so that describing a lock never suspends.
 class LockDescriber {
  public:
-  explicit LockDescriber(VirtualScan& scan) : settings_(scan.context.format_settings) {
+  explicit LockDescriber(VirtualScan& scan)
+      : settings_(scan.context.format_settings), manager_(scan.context.access.get_manager()) {
     for (const TablePtr& table : scan.catalog.list_tables()) {
       if (table->kind != RelationKind::kTable) continue;
       // A key holds the values of a row.
@@ -87,13 +89,7 @@ class LockDescriber {
     if (request.space == kTableLockSpace) {
       return {.relation = Value::from_integer(to_integer(parse_table_lock_key(key)))};
     }
-    if (request.space == kTransactionLockSpace) {
-      std::int64_t transaction_id = 0;
-      for (const char byte : key) {
-        transaction_id = transaction_id << 8 | static_cast<std::uint8_t>(byte);
-      }
-      return {.transaction_id = Value::from_integer(transaction_id)};
-    }
+    if (request.space == kTransactionLockSpace) return {.transaction_id = describe_writer(request)};
     const auto entry = trees_.find(request.space);
     if (entry == trees_.end()) return {};
     const Tree& tree = entry->second;
@@ -111,6 +107,21 @@ class LockDescriber {
     std::vector<NamedKeyColumn> key_columns;  // Empty if keys are not shown.
   };
 
+  // Returns the id of the transaction that `request` names, or without one its first write id.
+  [[nodiscard]] Value describe_writer(LockRequest request) const {
+    std::uint64_t number = 0;
+    for (const char byte : request.target.begin) {
+      number = number << 8 | static_cast<std::uint8_t>(byte);
+    }
+    request.mode = LockMode::kShare;  // Conflicts only with the writer's own lock.
+    manager_.locks.get_state().find_conflicting_holders({}, request, [&](SessionId writer_id) {
+      const auto transaction_id = manager_.versions.get_transaction_ids().find_id(writer_id);
+      if (transaction_id) number = to_integer(*transaction_id);
+      return true;
+    });
+    return Value::from_integer(static_cast<std::int64_t>(number));
+  }
+
   static std::vector<NamedKeyColumn> list_key_columns(const TableDefinition& table,
                                                       const IndexDefinition& index) {
     std::vector<NamedKeyColumn> columns;
@@ -124,6 +135,7 @@ class LockDescriber {
   }
 
   const FormatSettings& settings_;
+  const TransactionManager& manager_;
   absl::flat_hash_map<TreeId, Tree> trees_;
 };
 
@@ -173,7 +185,7 @@ void generate_pg_lock_waits(VirtualScan& scan) {
     std::vector<Value> blocker_ids;
     if (shows_blockers) {
       for (const SessionId id : access.find_blockers(activity.session_id)) {
-        blocker_ids.push_back(Value::from_integer(to_integer(id)));
+        blocker_ids.push_back(Value::from_integer(is_prepared_holder(id) ? 0 : to_integer(id)));
       }
     }
     scan.emit_row({{"pid", activity.session_id},
@@ -187,11 +199,20 @@ void generate_pg_lock_waits(VirtualScan& scan) {
 }
 
 void generate_pg_locks(VirtualScan& scan) {
+  const VersionStore& versions = scan.context.access.get_manager().versions;
   const LockDescriber describer(scan);
   const LockState& locks = scan.context.access.get_lock_state();
   const auto emit_lock = [&](SessionId session_id, const LockRequest& request,
                              const Waiter* waiter) {
     const LockColumns columns = describer.describe_lock(request);
+    Value process_id;
+    Value virtual_transaction;
+    if (is_prepared_holder(session_id)) {
+      virtual_transaction = Value::from_string(
+          fmt::format("-1/{}", to_integer(*versions.get_transaction_ids().find_id(session_id))));
+    } else {
+      process_id = Value::from_integer(to_integer(session_id));
+    }
     scan.emit_row(
         {{"locktype", get_lock_type(request)},
          {"database",
@@ -201,14 +222,15 @@ void generate_pg_locks(VirtualScan& scan) {
          {"classid", columns.class_id},
          {"objid", columns.object_id},
          {"objsubid", columns.object_sub_id},
-         {"pid", session_id},
+         {"virtualtransaction", virtual_transaction},
+         {"pid", process_id},
          {"mode", kModeNames[to_integer(request.mode)]},
          {"granted", waiter == nullptr},
          {"waitstart", waiter == nullptr ? Value() : make_wait_start(*waiter, scan.context.loop)},
          {"key", columns.key}});
   };
-  scan.context.session.visit_sessions([&](const SessionActivity& activity) {
-    locks.produce_image(activity.session_id, [&](const LockRecord& record) {
+  const auto emit_locks = [&](SessionId session_id) {
+    locks.produce_image(session_id, [&](const LockRecord& record) {
       if (const auto* grant = std::get_if<GrantRecord>(&record.change)) {
         emit_lock(record.session_id, grant->request, nullptr);
       } else if (std::holds_alternative<EnqueueRecord>(record.change)) {
@@ -216,6 +238,29 @@ void generate_pg_locks(VirtualScan& scan) {
         emit_lock(record.session_id, waiter->request, waiter);
       }
     });
+  };
+  scan.context.session.visit_sessions(
+      [&](const SessionActivity& activity) { emit_locks(activity.session_id); });
+  versions.get_prepared_transactions().visit_prepared([&](const PreparedTransaction& transaction) {
+    emit_locks(transaction.holder_id);
+    scan.context.access.check_interrupts();
+  });
+}
+
+void generate_pg_prepared_xacts(VirtualScan& scan) {
+  std::map<RoleId, Value> role_names;  // A dropped role has the name NULL.
+  for (const RoleDefinition& role : scan.context.authorizer.list_roles(scan.catalog)) {
+    role_names[role.id] = Value::from_string(role.name);
+  }
+  const VersionStore& versions = scan.context.access.get_manager().versions;
+  versions.get_prepared_transactions().visit_prepared([&](const PreparedTransaction& transaction) {
+    const PreparedDescription& description = transaction.description;
+    scan.emit_row({{"transaction", *versions.get_transaction_ids().find_id(transaction.holder_id)},
+                   {"gid", description.global_id},
+                   {"prepared", make_timestamp(description.prepare_time)},
+                   {"owner", role_names[description.owner_id]},
+                   {"database", scan.context.database_name}});
+    scan.context.access.check_interrupts();
   });
 }
 
@@ -265,7 +310,9 @@ VirtualTableSources get_activity_sources() {
       {12006, "pg_locks", generate_pg_locks,
        "locktype:text database:oid? relation:oid? page:int4? tuple:int2? virtualxid:text? "
        "transactionid:int8? classid:oid? objid:oid? objsubid:int2? virtualtransaction:text? "
-       "pid:int4 mode:text granted:bool fastpath:bool waitstart:timestamptz? key:text?"},
+       "pid:int4? mode:text granted:bool fastpath:bool waitstart:timestamptz? key:text?"},
+      {12010, "pg_prepared_xacts", generate_pg_prepared_xacts,
+       "transaction:int8 gid:text prepared:timestamptz owner:name? database:name"},
       {12005, "pg_stat_activity", generate_pg_stat_activity,
        "datid:oid datname:name pid:int4 leader_pid:int4? usesysid:oid usename:name "
        "application_name:text client_addr:text? client_hostname:text? client_port:int4? "

@@ -132,6 +132,11 @@ class BinaryReader {
         return Value::from_integer(read_number<std::int32_t>());
       case kInt8:
         return Value::from_integer(read_number<std::int64_t>());
+      case kXid8: {
+        const auto number = read_number<std::int64_t>();
+        if (number < 0) throw_out_of_range(kXid8);
+        return Value::from_integer(number);
+      }
       case kFloat4:
         return Value::from_float(std::bit_cast<float>(read_number<std::uint32_t>()));
       case kFloat8:

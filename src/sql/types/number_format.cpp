@@ -52,7 +52,8 @@ std::int64_t parse_integer(std::string_view text, TypeId type) {
   if (type == TypeId::kInt2) return parse_padded_number<std::int16_t>(text, type);
   if (type == TypeId::kInt4) return parse_padded_number<std::int32_t>(text, type);
   const auto number = parse_padded_number<std::int64_t>(text, type);
-  if (type == TypeId::kInt8) return number;
+  if (type == TypeId::kXid8 && number < 0) throw_input_out_of_range(type, text);
+  if (type == TypeId::kInt8 || type == TypeId::kXid8) return number;
   // An OID may also be written as a negative int4.
   if (number < INT32_MIN || number > UINT32_MAX) throw_input_out_of_range(type, text);
   return static_cast<std::uint32_t>(number);

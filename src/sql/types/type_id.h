@@ -22,6 +22,7 @@ enum class TypeId : std::uint32_t {
   kJson = 114,
   kPgNodeTree = 194,
   kJsonArray = 199,
+  kXid8Array = 271,
   kFloat4 = 700,
   kFloat8 = 701,
   kUnknown = 705,  // An untyped literal or parameter.
@@ -74,6 +75,7 @@ enum class TypeId : std::uint32_t {
   kJsonbArray = 3807,
   kRegnamespace = 4089,
   kRegnamespaceArray = 4090,
+  kXid8 = 5069,  // Limited to the non-negative values of an int8.
   kAnyCompatible = 5077,
   kAnyCompatibleArray = 5078,
 };

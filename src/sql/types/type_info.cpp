@@ -66,6 +66,7 @@ constexpr auto kTypes = std::to_array<TypeInfo>({
   {kJsonb, "jsonb", "jsonb", -1, Category::kUserDefined, Family::kJsonb, false, kJsonbArray},
   {kRegnamespace, "regnamespace", "regnamespace", 4, Category::kNumeric, Family::kInteger, false,
    kRegnamespaceArray},
+  {kXid8, "xid8", "xid8", 8, Category::kUserDefined, Family::kInteger, false, kXid8Array},
   make_pseudo_info(kAny, "any", "\"any\""),
   make_pseudo_info(kAnyArray, "anyarray", "anyarray"),
   make_pseudo_info(kVoid, "void", "void"),
@@ -104,6 +105,7 @@ constexpr auto kTypes = std::to_array<TypeInfo>({
   make_array_info(kUuidArray, "_uuid", "uuid[]", kUuid),
   make_array_info(kJsonbArray, "_jsonb", "jsonb[]", kJsonb),
   make_array_info(kRegnamespaceArray, "_regnamespace", "regnamespace[]", kRegnamespace),
+  make_array_info(kXid8Array, "_xid8", "xid8[]", kXid8),
 });
 // clang-format on
 

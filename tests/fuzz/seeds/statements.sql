@@ -47,3 +47,7 @@ PREPARE p (int, text) AS SELECT * FROM events WHERE (id = $1) OR (name = $2); EX
 SAVEPOINT s; UPDATE seats SET sold = true; RELEASE s; SET LOCAL lock_timeout = '1s'; SET TIME ZONE -7; SHOW ALL; RESET statement_timeout
 SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; SELECT (E'\u00e9'), ($$a$$), (U&'\0061'), (1.5e3), (B'1') /* comment */
 COPY (SELECT * FROM events) TO STDOUT (FORMAT csv, HEADER, FORCE_QUOTE *, DELIMITER ';'); COPY seats (id, price) TO STDOUT (FORMAT binary)
+BEGIN; SELECT pg_advisory_xact_lock(1); PREPARE TRANSACTION 'sale'
+COMMIT PREPARED 'sale'
+ROLLBACK PREPARED 'sale'
+SELECT gid, txid_status(transaction), pg_xact_status(pg_current_xact_id()) FROM pg_prepared_xacts

@@ -19,7 +19,10 @@
 #include "storage/superblock.h"
 #include "stream/record_writer.h"
 #include "txn/data_records.h"
+#include "txn/prepared_transaction_table.h"
 #include "txn/system_trees.h"
+#include "txn/table_lock_key.h"
+#include "txn/transaction_id_table.h"
 
 namespace holdfast {
 namespace {
@@ -57,6 +60,8 @@ TEST(DurableFormatTest, PinsWalRecords) {
   constexpr WriteId kWriteId{300};
   constexpr SessionId kSessionId{7};
   constexpr TreeId kTreeId{16390};
+  constexpr TransactionId kTransactionId{5000};
+  constexpr WallTime kTime(std::chrono::seconds(1'800'000'000));
   const std::pair<std::string_view, DataRecord> records[] = {
       {"write_set",
        WriteSetRecord{
@@ -81,6 +86,26 @@ TEST(DurableFormatTest, PinsWalRecords) {
            .write_id = kWriteId, .tree_id = kTreeId, .entries = {{.key = "key", .value = "row"}}}},
       {"assembled_write",
        AssembledWriteRecord{.write_id = kWriteId, .tree_id = kTreeId, .key = "key"}},
+      {"commit_with_id",
+       CommitRecord{.session_id = kSessionId, .transaction_id = {kTransactionId}}},
+      {"timestamp", TimestampRecord{.time = kTime}},
+      {"transaction_id",
+       TransactionIdRecord{.session_id = kSessionId, .transaction_id = kTransactionId}},
+      {"abort", AbortRecord{.session_id = kSessionId}},
+      {"recovery",
+       RecoveryRecord{.history_id = HistoryId{77}, .next_transaction_id = kTransactionId}},
+      {"prepare", PrepareRecord{.session_id = kSessionId,
+                                .holder_id = kFirstHolderId,
+                                .description = {.global_id = "gid",
+                                                .owner_id = kTreeId,
+                                                .prepare_time = kTime,
+                                                .coordinator = "pair"}}},
+      {"prepared_locks",
+       PreparedLocksRecord{.holder_id = kFirstHolderId, .chunk_index = 2, .requests = "locks"}},
+      {"decision",
+       DecisionRecord{
+           .session_id = kSessionId, .holder_id = kFirstHolderId, .decision = Decision::kRollback}},
+      {"annotation", AnnotationRecord{.write_id = kWriteId, .kind = 3, .bytes = "old key"}},
   };
   for (const auto& [name, record] : records) {
     expect_golden_encoding(fmt::format("wal/{}", name), record);
@@ -89,6 +114,45 @@ TEST(DurableFormatTest, PinsWalRecords) {
   expect_golden_encoding("wal/system_trees",
                          std::array{kCatalogTree, kDeferredCheckTree, kCommitOutcomeTree,
                                     kMovedRowTree, kFirstUserTree});
+}
+
+TEST(DurableFormatTest, PinsPreparedTransactions) {
+  using enum LockMode;
+  using enum LockTarget::Kind;
+  using enum PreparedState;
+  expect_golden_encoding("prepared/header", PreparedHeader{.holder_id = kFirstHolderId,
+                                                           .state = kCommitting,
+                                                           .session_id = SessionId{7},
+                                                           .description = {.global_id = "gid"}});
+  expect_golden_encoding("prepared/states",
+                         std::array{kPreparing, kPrepared, kCommitting, kRollingBack});
+  expect_golden_encoding("prepared/lock",
+                         LockRequest{.space = TreeId{20},
+                                     .mode = kShare,
+                                     .scope = LockScope::kTransaction,
+                                     .target = {.kind = kBoundedRange, .begin = "a", .end = "z"},
+                                     .savepoint_number = SavepointNumber{3}});
+  expect_golden_encoding("prepared/lock_modes",
+                         std::array{kAccessShare, kRowShare, kRowExclusive, kShareUpdateExclusive,
+                                    kShare, kShareRowExclusive, kExclusive, kAccessExclusive});
+  expect_golden_encoding("prepared/lock_targets", std::array{kKey, kBoundedRange, kUnboundedRange});
+  expect_golden_encoding("prepared/lock_spaces",
+                         std::array{kTableLockSpace, kAdvisoryLockSpace, kTransactionLockSpace});
+  expect_golden_encoding("prepared/table_lock_key", make_table_lock_key(kFirstUserTree));
+}
+
+TEST(DurableFormatTest, PinsTransactionIds) {
+  using enum TransactionStatus;
+  expect_golden_encoding("transaction_ids/state",
+                         TransactionIdTable::State{.history_id = HistoryId{77},
+                                                   .next_id = TransactionId{50},
+                                                   .open_ids = {{SessionId{7}, TransactionId{49}}},
+                                                   .finished_count = 9,
+                                                   .first_lost_ids = {TransactionId{20}}});
+  expect_golden_encoding("transaction_ids/statuses", std::array{kUnknown, kCommitted, kAborted});
+  const std::string page =
+      encode_value(TransactionIdTable::StatusPage{.change_number = 5, .status_bits = {6}});
+  EXPECT_EQ(page, "\5\6" + std::string(1023, '\0'));
 }
 
 TEST(DurableFormatTest, PinsCheckpointMetadata) {

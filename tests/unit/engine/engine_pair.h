@@ -49,6 +49,7 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   bool is_standby_awaited = true;  // False: it receives frames as a spare does.
   bool is_publication_enabled = true;
   bool is_every_request_blamed = false;  // For a crash of an earlier primary.
+  HistoryId history_id{1};               // Changing it makes the next recovery a forced promotion.
   std::size_t takeover_count = 0;
   std::vector<SessionEndNotice> end_notices;
   std::vector<EngineMessage> call_answers;  // Other than OpenReply.
@@ -79,6 +80,8 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   [[nodiscard]] bool has_crashed_peer(const TaskLabel&) const override {
     return is_every_request_blamed;
   }
+
+  [[nodiscard]] HistoryId get_history_id() const override { return history_id; }
 
   void seal_frame();
   void deliver_message(EngineMessage message);

@@ -110,7 +110,6 @@ TEST(ParserTest, NamesUnsupportedFeatures) {
       {"SELECT a COLLATE \"en_US\"", "en_US"},
       {"DELETE FROM t WHERE CURRENT OF c", "CURRENT OF"},
       {"DECLARE c SCROLL CURSOR FOR SELECT 1", "SCROLL"},
-      {"PREPARE TRANSACTION 'x'", "two-phase commit"},
       {"COPY t FROM 'rows.csv'", "server-side file"},
   };
   for (const auto& [text, feature] : test_cases) {

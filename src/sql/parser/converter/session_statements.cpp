@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "common/check.h"
 #include "sql/parser/converter/converter.h"
 #include "sql/parser/sql_text.h"
 #include "sql/types/interval.h"
@@ -44,9 +45,13 @@ SessionCommand convert_transaction_statement(const TransactionStmt& statement) {
       return SavepointCommand{Action::kRelease, statement.savepoint_name};
     case TRANS_STMT_ROLLBACK_TO:
       return SavepointCommand{Action::kRollback, statement.savepoint_name};
-    default:
-      throw_unsupported("two-phase commit");
+    case TRANS_STMT_PREPARE:
+      return PrepareTransactionCommand{statement.gid};
+    case TRANS_STMT_COMMIT_PREPARED:
+    case TRANS_STMT_ROLLBACK_PREPARED:
+      return FinishPreparedCommand{statement.gid, statement.kind == TRANS_STMT_COMMIT_PREPARED};
   }
+  HOLDFAST_UNREACHABLE();
 }
 
 // Applies the fields or the precision of the cast, which give a bare number its unit.

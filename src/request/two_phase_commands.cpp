@@ -1,0 +1,55 @@
+#include "request/two_phase_commands.h"
+
+#include <algorithm>
+
+#include "request/statement_scope.h"
+#include "request/transaction_block.h"
+#include "sql/catalog/authorizer.h"
+#include "txn/two_phase_commit.h"
+
+namespace holdfast {
+namespace {
+
+void reject_new_held_cursors(const Session& session) {
+  const auto is_held = [&](const auto& entry) {
+    return session.portals.find(entry.first)->is_held;
+  };
+  if (std::ranges::any_of(session.transaction_portals, is_held)) {
+    throw_sql_error(sqlstate::kFeatureNotSupported,
+                    "cannot PREPARE a transaction that has created a cursor WITH HOLD");
+  }
+}
+
+}  // namespace
+
+void request_prepare(SessionEnvironment& environment, Session& session,
+                     const sql::PrepareTransactionCommand& command) try {
+  reject_new_held_cursors(session);
+  const PreparedDescription description{
+      .global_id = command.global_id,
+      .owner_id = session.identity->role_id,
+      .prepare_time = environment.scheduler.get_loop().get_wall_time()};
+  TransactionHandle& handle = *session.handle;
+  handle.call_write_thread([&](Interrupts&) {
+    start_prepare(handle.get_link().get_manager(), handle.get_session_id(), description);
+  });
+} catch (const SqlException&) {
+  TransactionBlock(environment, session).roll_back(/*is_chained=*/false);
+  throw;
+}
+
+void request_decision(SessionEnvironment& environment, Session& session,
+                      const sql::FinishPreparedCommand& command) {
+  StatementScope scope(environment, session, StatementScope::Purpose::kDescription);
+  const sql::ExecutionContext& context = scope.get_context();
+  const bool is_administrator = sql::is_administrator(context);
+  DataAccess& access = context.access;
+  access.run_on_write_thread([&] {
+    start_decision(
+        access.get_manager(), access.get_session_id(), command.global_id,
+        command.is_commit ? Decision::kCommit : Decision::kRollback,
+        [&](sql::RoleId owner_id) { return is_administrator || owner_id == context.role_id; });
+  });
+}
+
+}  // namespace holdfast

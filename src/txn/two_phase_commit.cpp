@@ -1,0 +1,117 @@
+#include "txn/two_phase_commit.h"
+
+#include <fmt/core.h>
+
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kMaxGlobalIdSize = 199;  // As in PostgreSQL.
+constexpr std::size_t kLockChunkSize = std::size_t{32} << 10;
+
+}  // namespace
+
+void start_prepare(TransactionManager& manager, SessionId session_id,
+                   PreparedDescription description) {
+  const PreparedTransactionTable& table = manager.versions.get_prepared_transactions();
+  if (table.find_by_session(session_id) != nullptr) return;
+  if (description.global_id.size() > kMaxGlobalIdSize) {
+    throw_sql_error(
+        sqlstate::kInvalidParameterValue,
+        fmt::format("transaction identifier \"{}\" is too long", description.global_id));
+  }
+  if (table.find_by_global_id(description.global_id) != nullptr) {
+    throw_sql_error(
+        sqlstate::kDuplicateObject,
+        fmt::format("transaction identifier \"{}\" is already in use", description.global_id));
+  }
+  const std::optional<SessionId> holder_id = table.find_free_holder_id();
+  if (!holder_id) {
+    throw SqlException({.sqlstate = sqlstate::kOutOfMemory,
+                        .message = "maximum number of prepared transactions reached",
+                        .detail = fmt::format("A pair holds at most {}.", kMaxPreparedCount),
+                        .hint = "Commit or roll back those in pg_prepared_xacts."});
+  }
+  manager.versions.assign_transaction_id(session_id);
+  manager.versions.append_prepare({session_id, *holder_id, std::move(description)});
+}
+
+// Other sessions may meanwhile make the locks of written entries explicit. The write sets imply
+// those.
+void log_prepared_locks(TransactionManager& manager, SessionId session_id, Interrupts& interrupts) {
+  const PreparedTransaction* transaction =
+      manager.versions.get_prepared_transactions().find_by_session(session_id);
+  if (transaction == nullptr || transaction->state != PreparedState::kPreparing) return;
+
+  PreparedLocksRecord record{.holder_id = transaction->holder_id};
+  std::string chunk;
+  const auto append_chunk = [&] {
+    record.requests = chunk;
+    manager.versions.append_prepared_locks(record);
+    ++record.chunk_index;
+    chunk.clear();
+  };
+  std::set<std::string, std::less<>> session_keys;  // The cursor reads session scope first.
+  HeldLockCursor cursor;
+  while (const auto request = manager.locks.get_state().read_next_lock(session_id, cursor)) {
+    if (request->scope == LockScope::kSession) {
+      if (request->space == kAdvisoryLockSpace) session_keys.emplace(request->target.begin);
+    } else if (request->space == kAdvisoryLockSpace &&
+               session_keys.contains(request->target.begin)) {
+      throw_sql_error(sqlstate::kFeatureNotSupported,
+                      "cannot PREPARE while holding both session-level and transaction-level locks "
+                      "on the same object");
+    } else {
+      append_encoded(chunk, *request);
+    }
+    if (chunk.size() >= kLockChunkSize) {
+      append_chunk();
+      manager.charge_memory();
+      manager.memory_budget.check_growth("transaction", record.chunk_index * kLockChunkSize);
+      manager.wait_for_stream_capacity();
+      interrupts.throw_if_raised();
+    }
+    manager.scheduler.yield_if_due();
+  }
+  if (!chunk.empty()) append_chunk();
+}
+
+void start_decision(TransactionManager& manager, SessionId session_id, std::string_view global_id,
+                    Decision decision, absl::FunctionRef<bool(TreeId owner_id)> is_permitted) {
+  const PreparedTransactionTable& table = manager.versions.get_prepared_transactions();
+  if (table.find_by_session(session_id) != nullptr) return;
+  const PreparedTransaction* transaction = table.find_by_global_id(global_id);
+  if (transaction == nullptr || transaction->state == PreparedState::kPreparing) {
+    throw_sql_error(
+        sqlstate::kUndefinedObject,
+        fmt::format("prepared transaction with identifier \"{}\" does not exist", global_id));
+  }
+  if (transaction->state != PreparedState::kPrepared) {
+    throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
+                    fmt::format("prepared transaction with identifier \"{}\" is busy", global_id));
+  }
+  if (!is_permitted(transaction->description.owner_id)) {
+    throw SqlException({.sqlstate = sqlstate::kInsufficientPrivilege,
+                        .message = "permission denied to finish prepared transaction",
+                        .hint = "Must be superuser or the user that prepared the transaction."});
+  }
+  manager.versions.append_decision({session_id, transaction->holder_id, decision});
+}
+
+void restore_prepared_locks(TransactionManager& manager) {
+  const PreparedTransactionTable& table = manager.versions.get_prepared_transactions();
+  table.visit_prepared([&](const PreparedTransaction& transaction) {
+    for (const auto& chunk : transaction.lock_chunks) {
+      for (Decoder decoder(*chunk); !decoder.is_at_end();) {
+        manager.locks.get_state().apply_record(
+            {transaction.holder_id, GrantRecord{decoder.read_value<LockRequest>()}});
+      }
+    }
+  });
+}
+
+}  // namespace holdfast
