@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "storage/storage_error.h"
+#include "txn/committed_log_reader.h"
 
 namespace holdfast {
 namespace {
@@ -15,10 +16,12 @@ constexpr Duration kReaderTimeout = std::chrono::seconds(60);
 
 }  // namespace
 
-BackupSource::BackupSource(NodeContext& context, LocalData& data, Lsn min_published_lsn)
+BackupSource::BackupSource(NodeContext& context, LocalData& data, Lsn min_published_lsn,
+                           std::uint64_t max_wal_size)
     : context_(context),
       data_(data),
-      needed_lsn_(data.get_log().get_description().checkpoint_lsn),
+      wal_slot_(data.get_log().get_retention(), data.get_log().get_description().checkpoint_lsn,
+                max_wal_size),
       request_time_(context.loop.get_time()),
       piece_taken_(context.scheduler),
       task_(context.scheduler.start_task([this, min_published_lsn] {
@@ -46,10 +49,9 @@ BackupPiece BackupSource::take_piece(std::uint64_t offset) {
   taken_size_ += piece.bytes.size();
   piece.is_last = is_complete_ && ready_bytes_.empty();
   piece.estimated_total_size =
-      piece.is_last
-          ? taken_size_
-          : std::max(taken_size_,
-                     checkpoint_size_ + data_.get_log().get_wal().get_size_after(needed_lsn_));
+      piece.is_last ? taken_size_
+                    : std::max(taken_size_, checkpoint_size_) +
+                          data_.get_log().get_wal().get_size_after(wal_slot_.get_lsn());
   piece_taken_.notify_all();
   return piece;
 }
@@ -64,7 +66,7 @@ void BackupSource::handle_tick() {
       "write the backup faster, or enlarge the file system";
   context_.logger.warn("abandoning a backup, because {}", *failure_);
   task_ = {};
-  needed_lsn_ = Lsn{std::numeric_limits<std::uint64_t>::max()};
+  wal_slot_.advance_to(Lsn{std::numeric_limits<std::uint64_t>::max()});
 }
 
 bool BackupSource::is_active() const {
@@ -80,22 +82,29 @@ void BackupSource::write_checkpoint() {
   }
 }
 
-// No later epoch truncates a published commit, or anything before it. The first entries may precede
-// the checkpoint, whose position is not known here.
+// The first entries may precede the checkpoint, whose position is not known here.
 void BackupSource::write_wal(Lsn min_published_lsn) {
   const ReplicatedState& state = *data_.get_state();
   while (state.get_published_lsn() < min_published_lsn) {
     context_.scheduler.sleep_for(get_tick_interval(context_.options));
   }
   const BackupTrailer trailer{state.get_published_lsn(), context_.loop.get_wall_time()};
-  WalReader reader(data_.get_log().get_wal(), needed_lsn_);
-  std::optional<WalEntry> entry = reader.read_entry();
-  for (; entry && entry->position.lsn <= trailer.published_lsn; entry = reader.read_entry()) {
-    write_record(*entry);
-  }
-  if (!entry && reader.is_overtaken()) {
-    failure_ = "it has recycled WAL that the backup needs; raise wal_retention_size";
-    return;
+  CommittedLogReader reader(context_.scheduler, data_.get_log().get_wal(),
+                            {wal_slot_.get_lsn(), wal_slot_.get_lsn()});
+  while (true) {
+    const std::optional<SettledEntry> settled = reader.read_entry();
+    if (settled && settled->entry.position.lsn <= trailer.published_lsn) {
+      write_record(settled->entry);
+      wal_slot_.advance_to(settled->entry.position.lsn);
+    } else if (!settled && reader.is_overtaken()) {
+      failure_ = "it has recycled WAL that the backup needs; raise wal_retention_size";
+      return;
+    } else if (reader.get_settled_lsn() >= trailer.published_lsn) {
+      break;
+    } else {
+      // A primary has yet to seal the frame with the PublishRecord.
+      context_.scheduler.sleep_for(get_tick_interval(context_.options));
+    }
   }
   writer_.append_record(ready_bytes_, trailer);
   is_complete_ = true;

@@ -29,8 +29,9 @@ struct BackupPiece {
 // the WAL up to the commit that is the last published one when the checkpoint has been read.
 class BackupSource {
  public:
-  // Precondition: the state is loaded.
-  BackupSource(NodeContext& context, LocalData& data, Lsn min_published_lsn);
+  // The backup keeps up to `max_wal_size` bytes of WAL. Precondition: the state is loaded.
+  BackupSource(NodeContext& context, LocalData& data, Lsn min_published_lsn,
+               std::uint64_t max_wal_size);
 
   // Returns the bytes that are ready. Throws std::runtime_error if the backup has failed.
   BackupPiece take_piece(std::uint64_t offset);
@@ -38,8 +39,6 @@ class BackupSource {
   // Fails the backup if the disk needs the blocks of its checkpoint.
   void handle_tick();
 
-  // Returns the LSN after which the backup needs the WAL.
-  [[nodiscard]] Lsn get_needed_lsn() const { return needed_lsn_; }
   // Returns false once the last piece has been taken, or the reader has stopped asking.
   [[nodiscard]] bool is_active() const;
 
@@ -50,7 +49,7 @@ class BackupSource {
 
   NodeContext& context_;
   LocalData& data_;
-  Lsn needed_lsn_;
+  WalRetentionSlot wal_slot_;
   BackupWriter writer_;
   std::string ready_bytes_;
   std::uint64_t taken_size_ = 0;

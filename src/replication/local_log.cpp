@@ -189,18 +189,8 @@ void LocalLog::update_durable_lsn() {
       std::max(description_.durable_lsn, is_synced ? get_end_lsn() : durable_position.lsn);
 }
 
-void LocalLog::trim_entries(Lsn needed_lsn, std::uint64_t max_size) {
-  std::uint64_t high = to_integer(description_.checkpoint_lsn);
-  std::uint64_t low = std::min(to_integer(needed_lsn), high);
-  while (low < high) {
-    const std::uint64_t middle = low + (high - low) / 2;
-    if (wal_->get_size_after(Lsn{middle}) > max_size) {
-      low = middle + 1;
-    } else {
-      high = middle;
-    }
-  }
-  wal_->trim_through(Lsn{low});
+void LocalLog::trim_entries(std::uint64_t max_size) {
+  wal_->trim_through(wal_retention_.find_trim_lsn(*wal_, description_.checkpoint_lsn, max_size));
   description_.base_lsn = std::max(description_.base_lsn, wal_->get_base_position().lsn);
 }
 

@@ -8,6 +8,7 @@
 #include "replication/frame_buffer.h"
 #include "replication/log_description.h"
 #include "replication/node_context.h"
+#include "storage/wal_retention.h"
 #include "storage/write_ahead_log.h"
 
 namespace holdfast {
@@ -45,9 +46,9 @@ class LocalLog {
   void expire_retentions();
   // Returns the lowest LSN after which frames are retained, or else the end of the log.
   [[nodiscard]] Lsn get_retained_lsn() const;
-  // Recycles the WAL up to `needed_lsn`, and further while more than `max_size` bytes remain, but
-  // never past the checkpoint.
-  void trim_entries(Lsn needed_lsn, std::uint64_t max_size);
+  // Recycles the WAL up to the checkpoint, except what a slot of get_retention() keeps. No slot
+  // keeps more than `max_size` bytes.
+  void trim_entries(std::uint64_t max_size);
   // Stops offering the WAL up to the checkpoint to followers, because part of it is unreadable.
   void withdraw_old_entries();
   void set_checkpoint_lsn(Lsn lsn) { description_.checkpoint_lsn = lsn; }
@@ -63,6 +64,7 @@ class LocalLog {
   [[nodiscard]] Lsn get_flush_marker() const { return flush_marker_; }
   [[nodiscard]] const FrameBuffer& get_frames() const { return frames_; }
   [[nodiscard]] WriteAheadLog& get_wal() const { return *wal_; }
+  [[nodiscard]] WalRetention& get_retention() { return wal_retention_; }
   // Returns whether the WAL has buffered so much that the stream must slow down.
   [[nodiscard]] bool is_congested() const;
 
@@ -89,6 +91,7 @@ class LocalLog {
   Duration max_sync_time_{};
   std::function<void()> observer_;
   std::unique_ptr<WriteAheadLog> wal_;
+  WalRetention wal_retention_;
 };
 
 }  // namespace holdfast

@@ -1,6 +1,7 @@
 #include "replication/stream_source.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace holdfast {
 namespace {
@@ -45,7 +46,8 @@ BackupPiece StreamSource::take_backup_piece(const BackupRequest& request) {
     }
     if (data_.get_state() == nullptr) throw std::runtime_error("it has not replayed its WAL yet");
     context_.logger.info("sending a backup");
-    backups_.try_emplace(request.backup_id, context_, data_, request.min_published_lsn);
+    backups_.try_emplace(request.backup_id, context_, data_, request.min_published_lsn,
+                         context_.options.wal_retention_size * kTransferRetentionFactor);
   }
   return backups_.at(request.backup_id).take_piece(request.offset);
 }
@@ -107,21 +109,19 @@ void StreamSource::handle_acknowledgement(FollowerFeed& feed) {
 }
 
 void StreamSource::trim_log(Lsn needed_lsn) {
-  for (const auto& [backup_id, backup] : backups_) {
-    needed_lsn = std::min(needed_lsn, backup.get_needed_lsn());
-  }
   const bool is_transferring =
       last_transfer_time_ &&
       context_.loop.get_time() - *last_transfer_time_ < kTransferRetentionTime;
-  std::uint64_t retention_size =
-      context_.options.wal_retention_size * (is_transferring ? kTransferRetentionFactor : 1);
+  const WalRetentionSlot peer_slot(
+      data_.get_log().get_retention(), needed_lsn,
+      context_.options.wal_retention_size * (is_transferring ? kTransferRetentionFactor : 1));
+  std::uint64_t max_size = std::numeric_limits<std::uint64_t>::max();
   if (data_.get_space_level() >= SpaceLevel::kLow) {
     const std::uint64_t transfer_size =
         is_transferring ? data_.get_store().get_disk_space().get_reserve_size() / 4 : 0;
-    retention_size =
-        std::min(retention_size, std::max(context_.options.checkpoint_wal_size, transfer_size));
+    max_size = std::max(context_.options.checkpoint_wal_size, transfer_size);
   }
-  data_.get_log().trim_entries(needed_lsn, retention_size);
+  data_.get_log().trim_entries(max_size);
 }
 
 void StreamSource::handle_tick() {

@@ -4,6 +4,7 @@
 // its id names that transaction. The order of DataRecord and of each record's fields is the format
 // of the WAL; docs/development/data-format.md describes its versions.
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -84,6 +85,12 @@ struct PurgeRecord {
 struct EpochStartRecord {
   Lsn published_lsn;
   bool is_recovery;  // Also rolls back every open transaction that is not prepared.
+
+  // A flush marker may name a frame that a crash lost. Its LSN is then reused, and the result must
+  // not cover commits that are yet to come.
+  [[nodiscard]] Lsn get_published_lsn(Lsn frame_lsn) const {
+    return std::min(published_lsn, get_predecessor(frame_lsn));
+  }
 };
 
 // Removes an entry outside any transaction.

@@ -235,9 +235,7 @@ void VersionStore::apply_purge(Lsn lsn) {
 }
 
 void VersionStore::apply_epoch_start(const EpochStartRecord& record, Lsn lsn) {
-  // A flush marker may name a frame that a crash lost. Its LSN is now reused, and a snapshot must
-  // not cover commits that are yet to come.
-  apply_publication(std::min(record.published_lsn, Lsn{to_integer(lsn) - 1}));
+  apply_publication(record.get_published_lsn(lsn));
   table_.void_pending_commits();
   if (!record.is_recovery) return;
   for (const SessionId session_id : table_.list_writing_sessions()) {

@@ -21,6 +21,12 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   static constexpr ClientId kClientId{1};
   static constexpr std::string_view kSalt = "salt";  // Of every password, with one iteration.
 
+  struct SealedFrame {
+    FrameHeader header;
+    std::string records;
+    std::optional<TimePoint> receive_time;
+  };
+
   explicit EnginePair(std::uint64_t seed = 1, EngineOptions options = {});
   ~EnginePair() override;
 
@@ -42,6 +48,7 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   void set_commits_enabled(bool is_enabled);
   // Waits for the standby, and returns whether both nodes have the same digest.
   bool are_digests_equal();
+  [[nodiscard]] std::vector<SealedFrame> copy_wal() const { return wal_; }
 
   std::string user_name = "agent";  // For open_session().
   double takeover_probability = 0;
@@ -66,11 +73,6 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
     SimulatedWorkerThreads workers;
     ReplicatedStateFactory create_state;
     std::unique_ptr<ReplicatedState> state;
-  };
-  struct SealedFrame {
-    FrameHeader header;
-    std::string records;
-    std::optional<TimePoint> receive_time;
   };
 
   RecordWriter& get_record_writer() override { return writer_; }
