@@ -31,7 +31,7 @@ start_servers() {
       --gateways 3 --buffer-pool 4GB)
   else
     PG_BIN=$program "$workload/postgres-pair" start "$directory/data" "$port" "$cores" "$cores" \
-      max_connections=$max_connections >/dev/null
+      max_connections=$max_connections max_prepared_transactions=$max_connections >/dev/null
     uri=postgresql://postgres@127.0.0.1:$port/postgres
   fi
 }
