@@ -10,6 +10,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Where a reply waits for the standby](reply-release.md)
 - [Mirroring read replies, or regenerating them](reply-regeneration.md)
 - [The session protocol and the gateway](session-protocol.md)
+- [What a client learns about a lost session](lost-sessions.md)
 - [Mirroring usage counts](warm-cache.md)
 
 ## Failover and recovery

@@ -73,6 +73,7 @@ inline constexpr SqlState kInvalidSchemaName{"3F000"};
 inline constexpr SqlState kTransactionRollback{"40000"};
 inline constexpr SqlState kSerializationFailure{"40001"};
 inline constexpr SqlState kDeadlockDetected{"40P01"};
+inline constexpr SqlState kSessionLost{"40P02"};  // Not in PostgreSQL.
 inline constexpr SqlState kInsufficientPrivilege{"42501"};
 inline constexpr SqlState kSyntaxError{"42601"};
 inline constexpr SqlState kInvalidName{"42602"};
@@ -125,7 +126,6 @@ inline constexpr SqlState kCantChangeRuntimeParam{"55P02"};
 inline constexpr SqlState kLockNotAvailable{"55P03"};
 inline constexpr SqlState kQueryCanceled{"57014"};
 inline constexpr SqlState kAdminShutdown{"57P01"};
-inline constexpr SqlState kCrashShutdown{"57P02"};
 inline constexpr SqlState kCannotConnectNow{"57P03"};
 inline constexpr SqlState kIdleSessionTimeout{"57P05"};
 inline constexpr SqlState kSnapshotTooOld{"72000"};

@@ -103,8 +103,8 @@ class StatusServer::Implementation : public std::enable_shared_from_this<Impleme
   void fill_response(Response& response, std::string_view path, nlohmann::json status) const {
     status.update({{"pid", getpid()},
                    {"release", HOLDFAST_VERSION},
-                   {"protocol_version", kProtocolVersions.written},
-                   {"replication_version", kReplicationVersions.written},
+                   {"protocol_version", kProtocolVersion},
+                   {"replication_version", kReplicationVersion},
                    {"format_version", kFormatVersions.written}});
     if (path == kStatusPath) {
       response.set(http::field::content_type, "application/json");

@@ -24,7 +24,7 @@ EndedSessions::EndedSessions(PrimaryHost& host, const EngineOptions& options,
     : host_(host),
       transactions_(transactions),
       sessions_(sessions),
-      retention_(options.commit_outcome_retention),
+      retention_(transactions),
       request_queued_(transactions.scheduler),
       request_task_(transactions.scheduler.start_task([this] { answer_requests(); })),
       expiry_task_(transactions.scheduler.start_task(
@@ -56,8 +56,9 @@ void EndedSessions::answer_requests() {
     const bool has_committed = outcome && outcome->sequence_number == request.sequence_number;
     if (has_committed) reply.payload = std::move(outcome->reply);
     // A session's later commit replaces the outcome of an earlier one.
-    const bool is_outcome_known = outcome ? outcome->sequence_number <= request.sequence_number
-                                          : retention_.covers_request(token_hash, request.age);
+    const bool is_outcome_known =
+        outcome ? outcome->sequence_number <= request.sequence_number
+                : retention_.covers_request(token_hash, request.known_commit_lsn);
     reply.payload += make_fatal_payload(request.is_terminated ? make_termination_error()
                                         : has_committed    ? make_lost_session_after_commit_error()
                                         : is_outcome_known ? make_lost_session_error()
@@ -78,7 +79,7 @@ void EndedSessions::expire_outcomes(Duration period) {
       retention_.retain_session(session->identity->token_hash);
       transactions_.scheduler.yield_if_due();
     }
-    retention_.expire_outcomes(transactions_);
+    retention_.expire_outcomes();
   }
 }
 

@@ -13,7 +13,7 @@ struct OrphanRequest {
   ClientId client_id;
   SessionToken token;
   SequenceNumber sequence_number;
-  Duration age;
+  Lsn known_commit_lsn;
   bool is_terminated = false;  // By pg_terminate_backend().
 };
 

@@ -125,7 +125,7 @@ void SessionServer::route_request(ClientId client_id, Request request) {
   const SessionRoute* route = sessions_.find_by_token(request.token);
   if (route == nullptr) {
     return ended_sessions_.answer_request(
-        {client_id, request.token, request.sequence_number, request.age});
+        {client_id, request.token, request.sequence_number, request.known_commit_lsn});
   }
   const SessionWorker::Admission admission{
       .is_throttled = !host_.has_stream_capacity(),

@@ -102,7 +102,8 @@ std::optional<RequestBatch> RequestSplitter::take_copy_data(std::string_view& in
 
 std::optional<RequestBatch> RequestSplitter::take_batch(std::string_view& input) {
   const auto cut_input = [&](std::size_t size, bool is_last) {
-    const RequestBatch batch{input.substr(0, size), is_last};
+    const RequestBatch batch{
+        .payload = input.substr(0, size), .is_last = is_last, .last_type = last_type_};
     input.remove_prefix(is_last ? input.size() : size);
     checked_size_ = 0;
     return batch;

@@ -12,6 +12,7 @@ struct RequestBatch {
   std::string_view payload;   // Whole frontend messages. Empty only if `is_last`.
   bool is_last = false;       // Terminate followed the payload.
   bool is_copy_data = false;  // The payload is instead a part of the body of one CopyData.
+  postgres::FrontendType last_type = postgres::FrontendType::kCopyData;
 };
 
 // Splits an application's input into requests. A request ends after the first Sync, Flush, Query,

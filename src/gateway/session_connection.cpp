@@ -21,6 +21,10 @@ constexpr std::size_t kBlockedReadAheadSize = kMaxPostgresMessageSize;
 constexpr Duration kOrphanedRequestTimeout = std::chrono::seconds(1);
 // An empty request restarts idle_in_transaction_session_timeout.
 constexpr Duration kActivityReportInterval = std::chrono::milliseconds(100);
+// How long the connection of a lost session stays open without input, before and after the
+// application can read the error.
+constexpr Duration kUnreportedRollbackTimeout = std::chrono::seconds(60);
+constexpr Duration kReportedRollbackTimeout = std::chrono::seconds(1);
 // No other message that can end a complete reply ends with these bytes.
 constexpr std::string_view kIdleReadyForQuery("Z\0\0\0\5I", postgres::kHeaderSize + 1);
 
@@ -29,11 +33,15 @@ bool ends_with_ready_for_query(std::string_view payload) {
                                  .ends_with(kIdleReadyForQuery.substr(0, postgres::kHeaderSize));
 }
 
+bool is_durable_command(std::string_view tag) {
+  return tag == "COMMIT" || tag == "PREPARE TRANSACTION" || tag.ends_with(" PREPARED");
+}
+
 bool starts_with_lost_session_error(std::string_view payload) {
   if (payload.empty()) return false;
   const postgres::BackendMessage message = postgres::take_backend_message(payload);
   return message.type == postgres::BackendType::kErrorResponse &&
-         postgres::decode_error(message.body).sqlstate == sqlstate::kCrashShutdown.code;
+         postgres::decode_error(message.body).sqlstate == sqlstate::kSessionLost.code;
 }
 
 }  // namespace
@@ -46,6 +54,7 @@ SessionConnection::SessionConnection(ConnectionSet& owner, std::unique_ptr<TcpSo
 }
 
 void SessionConnection::process_input(std::string_view& input) {
+  if (rollback_report_) return continue_rollback_report(input);
   const bool is_output_blocked = get_unsent_size() > (has_partial_reply_ ? 0 : kChunkSize);
   if (!session_.has_request() && !is_output_blocked) send_next_request(input);
   const std::size_t awaited_size = splitter_.get_awaited_size();
@@ -84,6 +93,8 @@ void SessionConnection::send_next_request(std::string_view& input) {
     finish_phase();
   } else if (const std::optional<RequestBatch> batch = splitter_.take_batch(input)) {
     has_reached_terminate_ = batch->is_last;
+    last_sent_type_ = batch->last_type;
+    is_in_query_ |= last_sent_type_ == postgres::FrontendType::kQuery;
     if (batch->payload.empty()) {
       finish_phase();
     } else if (batch->is_copy_data) {
@@ -98,6 +109,28 @@ void SessionConnection::send_next_request(std::string_view& input) {
   }
 }
 
+void SessionConnection::start_rollback_report() {
+  rollback_report_.emplace(is_in_query_);
+  if (!is_reporting_activity_) send_bytes(rollback_report_->answer_request(last_sent_type_));
+  finish_request(ReplyStatus::kComplete);
+}
+
+void SessionConnection::continue_rollback_report(std::string_view& input) {
+  while (!has_reached_terminate_ && !rollback_report_->is_finished()) {
+    const std::optional<RequestBatch> batch = splitter_.take_batch(input);
+    if (!batch) {
+      // A drain waits for the end of a transaction, and so for this report.
+      is_in_transaction_ = rollback_report_->is_input_expected() || get_unsent_size() > 0;
+      set_reading_paused(false);
+      return start_timeout(is_in_transaction_ ? kUnreportedRollbackTimeout
+                                              : kReportedRollbackTimeout);
+    }
+    has_reached_terminate_ = batch->is_last;
+    if (!batch->payload.empty()) send_bytes(rollback_report_->answer_request(batch->last_type));
+  }
+  finish_phase();
+}
+
 bool SessionConnection::outlives_socket(std::string_view input) {
   input.remove_prefix(std::min(input.size(), splitter_.get_copy_data_size()));
   if (!has_reached_terminate_ && !reaches_terminate(input)) return false;
@@ -108,7 +141,8 @@ bool SessionConnection::outlives_socket(std::string_view input) {
 void SessionConnection::handle_open_reply(const OpenReply& /*reply*/) { HOLDFAST_UNREACHABLE(); }
 
 void SessionConnection::handle_reply(ReplyStatus status, std::string_view payload) {
-  if (has_commit_in_batch_ && starts_with_lost_session_error(payload)) {
+  if (status == ReplyStatus::kSessionEnded && starts_with_lost_session_error(payload)) {
+    if (!has_commit_in_batch_) return start_rollback_report();
     std::string error;
     postgres::append_error(error, make_lost_session_after_commit_error(),
                            postgres::Severity::kFatal);
@@ -142,7 +176,7 @@ void SessionConnection::track_commits(ReplyStatus status, std::string_view paylo
     const postgres::BackendMessage message = postgres::take_backend_message(payload);
     if (message.type == postgres::BackendType::kReadyForQuery) has_commit_in_batch_ = false;
     if (message.type == postgres::BackendType::kCommandComplete &&
-        postgres::decode_command_complete(message.body) == "COMMIT") {
+        is_durable_command(postgres::decode_command_complete(message.body))) {
       has_commit_in_batch_ = true;
     }
   }

@@ -3,6 +3,7 @@
 #include "client/client_session.h"
 #include "gateway/application_connection.h"
 #include "gateway/request_splitter.h"
+#include "gateway/rollback_report.h"
 
 namespace holdfast {
 
@@ -40,10 +41,15 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   [[nodiscard]] bool has_unseen_activity() const;
   void watch_activity();
   void send_next_request(std::string_view& input);
+  void start_rollback_report();
+  void continue_rollback_report(std::string_view& input);
 
   ClientSession session_;
   RequestSplitter splitter_;
   std::unique_ptr<Timer> activity_timer_;
+  std::optional<RollbackReport> rollback_report_;  // Replaces a lost session.
+  postgres::FrontendType last_sent_type_{};
+  bool is_in_query_ = false;            // A Query has no ReadyForQuery yet, as during its COPY.
   bool is_reporting_activity_ = false;  // The unanswered request is an empty one.
   bool has_partial_reply_ = false;
   bool is_in_transaction_ = false;  // Also an implicit one, before its Sync.

@@ -39,22 +39,20 @@ std::string_view get_purpose_name(ConnectionPurpose purpose) {
 }
 
 std::optional<HandshakeFailure> check_version(Decoder& decoder, std::string_view kind,
-                                              const VersionSupport& support) {
+                                              std::uint32_t own_version) {
   const auto version = decoder.read_value<std::uint32_t>();
-  if (support.can_read(version)) return std::nullopt;
+  if (version == own_version) return std::nullopt;
   return HandshakeFailure{
       HandshakeError::kVersionMismatch,
-      fmt::format("peer writes {} version {}, but this process reads only versions {} to {}; "
-                  "upgrade {}",
-                  kind, version, support.min_readable, support.max_readable,
-                  version < support.min_readable ? "the peer" : "this process")};
+      fmt::format("peer has {} version {}, expected {}; upgrade {}", kind, version, own_version,
+                  version < own_version ? "the peer" : "this process")};
 }
 
 std::optional<HandshakeFailure> check_greeting(std::string_view message,
                                                const HandshakeOptions& options) try {
   Decoder decoder(message);
   if (decoder.read_bytes(kMagic.size()) != kMagic) throw DecodeError("wrong magic");
-  if (auto failure = check_version(decoder, "protocol", options.protocol_versions)) return failure;
+  if (auto failure = check_version(decoder, "protocol", options.protocol_version)) return failure;
   const auto greeting = decoder.read_value<Greeting>();
   if (greeting.purpose != options.purpose) {
     return HandshakeFailure{
@@ -68,7 +66,7 @@ std::optional<HandshakeFailure> check_greeting(std::string_view message,
                                         absl::CEscape(greeting.pair_name), options.pair_name)};
   }
   if (options.purpose == ConnectionPurpose::kReplication) {
-    if (auto failure = check_version(decoder, "replication", options.replication_versions)) {
+    if (auto failure = check_version(decoder, "replication", options.replication_version)) {
       return failure;
     }
   }
@@ -92,10 +90,10 @@ class AuthenticatedConnection final : public Connection {
       : transport_(std::move(transport)),
         handshake_(std::make_unique<Handshake>(*this, loop, role, options, std::move(handlers))) {
     handshake_->greeting = kMagic;
-    append_encoded(handshake_->greeting, options.protocol_versions.written);
+    append_encoded(handshake_->greeting, options.protocol_version);
     append_encoded(handshake_->greeting, Greeting{options.purpose, options.pair_name, nonce});
     if (options.purpose == ConnectionPurpose::kReplication) {
-      append_encoded(handshake_->greeting, options.replication_versions.written);
+      append_encoded(handshake_->greeting, options.replication_version);
     }
     if (options.pair_id != PairId{}) append_encoded(handshake_->greeting, options.pair_id);
     transport_->set_handlers({

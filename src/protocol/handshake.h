@@ -30,9 +30,9 @@ struct HandshakeOptions {
   ConnectionPurpose purpose = ConnectionPurpose::kSession;
   // Counted from the call to authenticate_connection(), so it includes connecting.
   Duration timeout = std::chrono::seconds(2);
-  VersionSupport protocol_versions = kProtocolVersions;
-  VersionSupport replication_versions = kReplicationVersions;  // Checked only for kReplication.
-  PairId pair_id{};                                            // 0 matches any pair.
+  std::uint32_t protocol_version = kProtocolVersion;
+  std::uint32_t replication_version = kReplicationVersion;  // Checked only for kReplication.
+  PairId pair_id{};                                         // 0 matches any pair.
 };
 
 enum class HandshakeError : std::uint8_t {

@@ -97,6 +97,7 @@ struct RequestView {
   SequenceNumber sequence_number;
   SequenceNumber acknowledged_number;
   Duration age;
+  Lsn known_commit_lsn;
   std::string_view payload;
 };
 

@@ -4,14 +4,14 @@
 
 namespace holdfast {
 
-// Its SQLSTATE is outside class 08, which drivers give to any closed socket.
+// No driver makes up a code of class 40 for a closed socket, as they do in the classes 08 and 57.
 inline SqlError make_lost_session_error() {
-  return {.sqlstate = sqlstate::kCrashShutdown,
+  return {.sqlstate = sqlstate::kSessionLost,
           .message = "session does not exist",
           .detail =
               "It was closed, or both nodes of the pair lost their memory. Its open "
               "transaction was rolled back.",
-          .hint = "Connect again."};
+          .hint = "Reconnect, and repeat the transaction."};
 }
 
 // Replaces that error if the request has committed, because a driver reports the error for the

@@ -63,6 +63,9 @@ struct Request {
   SequenceNumber acknowledged_number;
   // Time since the client first sent this request.
   Duration age;
+  // An LSN that was published before the client first sent this request, and so precedes each
+  // commit of the request.
+  Lsn known_commit_lsn;
   // Whole PostgreSQL frontend messages. Empty after a reply with the status kPartial.
   std::string payload;
 };

@@ -24,28 +24,40 @@ std::optional<CommitOutcome> find_commit_outcome(TransactionManager& transaction
   Interrupts interrupts(transactions.scheduler);
   DataAccess access(transactions, SessionId{}, interrupts);
   const std::string key = encode_value(token_hash);
-  const std::optional<Entry> entry = access.read_entry(kCommitOutcomeTree, key, ReadMode::kLatest);
+  const std::optional<Entry> entry =
+      access.read_entry(kCommitOutcomeTree, key, ReadMode::kLatest);
   if (!entry) return std::nullopt;
   return decode_value<CommitOutcome>(entry->value);
 }
 
-void OutcomeRetention::start_period() {
-  previous_hashes_ = std::exchange(current_hashes_, {});
-  is_first_period_ = false;
+OutcomeRetention::OutcomeRetention(TransactionManager& transactions)
+    : transactions_(transactions), current_start_lsn_(transactions.versions.get_published_lsn()) {
+  // Releases before 0.3.0 erased outcomes without storing an LSN.
+  if (!transactions.versions.get_counter(kCommitOutcomeTree)) store_erased_lsn(current_start_lsn_);
 }
 
-// This primary does not know the sessions that ended before it started. It has erased nothing in
-// its first period, and an earlier primary nothing that is younger than a period.
-bool OutcomeRetention::covers_request(const SessionToken& token_hash, Duration request_age) const {
-  return is_retained(token_hash) || (is_first_period_ && request_age < period_);
+void OutcomeRetention::start_period() {
+  previous_hashes_ = std::exchange(current_hashes_, {});
+  previous_start_lsn_ =
+      std::exchange(current_start_lsn_, transactions_.versions.get_published_lsn());
+}
+
+bool OutcomeRetention::covers_request(const SessionToken& token_hash, Lsn known_commit_lsn) const {
+  const auto erased_lsn =
+      static_cast<Lsn>(transactions_.versions.get_counter(kCommitOutcomeTree).value());
+  return is_retained(token_hash) || known_commit_lsn >= erased_lsn;
+}
+
+void OutcomeRetention::store_erased_lsn(Lsn lsn) {
+  transactions_.versions.set_counter(kCommitOutcomeTree, static_cast<std::int64_t>(lsn));
 }
 
 bool OutcomeRetention::is_retained(const SessionToken& token_hash) const {
   return current_hashes_.contains(token_hash) || previous_hashes_.contains(token_hash);
 }
 
-void OutcomeRetention::expire_outcomes(TransactionManager& transactions) const {
-  VersionStore& versions = transactions.versions;
+void OutcomeRetention::expire_outcomes() {
+  VersionStore& versions = transactions_.versions;
   const auto is_purged = [&](std::string_view entry) {
     return versions.get_table().find_write_set(decode_version(entry).write_id) == nullptr;
   };
@@ -55,10 +67,12 @@ void OutcomeRetention::expire_outcomes(TransactionManager& transactions) const {
       const std::string key(cursor.get_key());
       TreeSlot slot(versions.get_pages(), kCommitOutcomeTree, key, 0);
       if (slot.get_value() && is_purged(*slot.get_value())) {
+        // The session ended before the previous period. Both records share a frame.
+        store_erased_lsn(previous_start_lsn_);
         versions.expire_entry(slot, {kCommitOutcomeTree, key});
       }
     }
-    transactions.scheduler.yield_if_due();
+    transactions_.scheduler.yield_if_due();
   }
 }
 

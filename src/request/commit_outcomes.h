@@ -30,27 +30,33 @@ std::optional<CommitOutcome> find_commit_outcome(TransactionManager& transaction
 
 // Decides how long a primary keeps outcomes, and so what the absence of one proves. An outcome is
 // kept while its session is open, and for one to two periods afterwards.
+//
+// No clock takes part in the proof. The counter of kCommitOutcomeTree holds the *erased LSN*: no
+// commit after it has lost its outcome.
 class OutcomeRetention {
  public:
-  explicit OutcomeRetention(Duration period) : period_(period) {}
+  // Precondition: the primary has started its epoch.
+  explicit OutcomeRetention(TransactionManager& transactions);
 
   // Called when a session opens or ends, and for every open session after start_period().
   void retain_session(const SessionToken& token_hash) { current_hashes_.insert(token_hash); }
-  // Precondition: a whole period has passed since the construction or the previous call.
   void start_period();
   // Erases the outcomes of all other sessions. May suspend.
-  void expire_outcomes(TransactionManager& transactions) const;
+  void expire_outcomes();
 
-  // Returns whether a commit of this session's request would still have its outcome.
-  [[nodiscard]] bool covers_request(const SessionToken& token_hash, Duration request_age) const;
+  // Returns whether a commit of this session after `known_commit_lsn` would still have its outcome.
+  [[nodiscard]] bool covers_request(const SessionToken& token_hash, Lsn known_commit_lsn) const;
 
  private:
   [[nodiscard]] bool is_retained(const SessionToken& token_hash) const;
+  void store_erased_lsn(Lsn lsn);
 
-  Duration period_;
+  TransactionManager& transactions_;
   absl::btree_set<SessionToken> current_hashes_;
   absl::btree_set<SessionToken> previous_hashes_;
-  bool is_first_period_ = true;
+  // The published LSNs at the start of the two periods.
+  Lsn current_start_lsn_;
+  Lsn previous_start_lsn_{};
 };
 
 }  // namespace holdfast

@@ -212,10 +212,15 @@ def create_failing_session(workload, error):
     return session
 
 
+class LostSessionError(psycopg.OperationalError):
+    sqlstate = "40P02"
+
+
 @pytest.mark.parametrize(
     "error_type, expected_outcome",
     [
-        (psycopg.errors.CrashShutdown, ABORTED),
+        (LostSessionError, ABORTED),
+        (psycopg.errors.CrashShutdown, UNKNOWN),
         (psycopg.errors.TransactionResolutionUnknown, UNKNOWN),
         (psycopg.errors.AdminShutdown, UNKNOWN),
         (psycopg.OperationalError, UNKNOWN),

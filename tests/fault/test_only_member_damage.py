@@ -36,7 +36,7 @@ def read_damaged_page(cluster, node):
 def check_session_ended(connection):
     result = connection.pgconn.get_result()
     assert result.status == psycopg.pq.ExecStatus.FATAL_ERROR
-    assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"57P02"
+    assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"40P02"
 
 
 def test_repair_from_a_node_that_is_too_far_behind_to_follow(create_cluster):

@@ -120,10 +120,10 @@ def test_old_number_gap_and_unknown_token_run_nothing(connection, client):
     assert query_value(connection, READ_TOTAL) == 2
 
 
-def test_request_older_than_the_stored_outcomes_gets_an_unknown_outcome(client):
-    for age_s, expected_field in [(1, b"C57P02"), (20 * 60, b"C08007")]:
+def test_age_of_a_request_does_not_decide_its_outcome(client):
+    for age_s in [1, 20 * 60]:
         client.send_query(bytes(16), 1, INCREMENT, age_us=age_s * 1_000_000)
-        assert expected_field in client.read_reply().payload
+        assert b"C40P02" in client.read_reply().payload
 
 
 @pytest.mark.parametrize("has_takeover", [False, True])

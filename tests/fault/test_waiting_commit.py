@@ -6,7 +6,7 @@ import time
 
 import psycopg
 import pytest
-from history import LOST_SESSION_SQLSTATE, REFUSAL_SQLSTATE
+from history import CONNECTION_FAILURE_SQLSTATE, LOST_SESSION_SQLSTATE, REFUSAL_SQLSTATE
 from holdfast_tools.cluster import wait_until
 from network_namespaces import list_two_way_links
 from networked_cluster import ETCD_MEMBERS, GATEWAYS
@@ -39,8 +39,7 @@ class WaitingCommits:
             assert self.connections[name].execute("COMMIT").statusmessage == "COMMIT"
             return COMMITTED
         except psycopg.Error as error:
-            # psycopg drops a FATAL message that arrives together with the end of the stream.
-            return error.sqlstate or LOST_SESSION_SQLSTATE
+            return error.sqlstate or CONNECTION_FAILURE_SQLSTATE
 
     def start_and_disturb_commits(self):
         self.commits = {name: start_call(self.run_commit, name) for name in DISTURBANCES}

@@ -238,7 +238,7 @@ void run_handshake(std::string_view input) {
 }
 
 Strings make_handshake_seeds() {
-  const std::string greeting = "HOLDFAST" + encode_value(kProtocolVersions.written) +
+  const std::string greeting = "HOLDFAST" + encode_value(kProtocolVersion) +
                                encode_value(ConnectionPurpose::kSession) +
                                encode_value(std::string("main")) + std::string(32, 'n');
   const std::string messages = join_parts({greeting, std::string(32, 'p'), "message"});

@@ -133,7 +133,7 @@ def store_refused_commit(example: Example) -> None:
 
 @register_mutation("check_aborted_writes")
 def store_commit_of_session_reported_as_rolled_back(example: Example) -> None:
-    example.get_request("booking", 2).sqlstate = "57P02"
+    example.get_request("booking", 2).sqlstate = "40P02"
 
 
 @register_mutation("check_aborted_writes")
@@ -361,5 +361,5 @@ def test_every_check_has_a_doctored_history() -> None:
 def test_request_encoding_matches_the_documented_example() -> None:
     message = wire.encode_request(bytes(range(16)), 1, 0, wire.encode_query("BEGIN"))
     assert wire.encode_frame(message) == bytes.fromhex(
-        "00000021 0000 000102030405060708090a0b0c0d0e0f 010000 0b 51 0000000a 424547494e00"
+        "00000022 0000 000102030405060708090a0b0c0d0e0f 01000000 0b 51 0000000a 424547494e00"
     )

@@ -5,7 +5,7 @@ from enum import Enum, auto
 
 DEADLOCK_SQLSTATE = "40P01"
 REFUSAL_SQLSTATE = "40000"
-LOST_SESSION_SQLSTATE = "57P02"
+LOST_SESSION_SQLSTATE = "40P02"
 # Recorded for a connection failure that the driver reports without a SQLSTATE.
 CONNECTION_FAILURE_SQLSTATE = "08006"
 

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from history import (
     DEADLOCK_SQLSTATE,
     LIST,
+    LOST_SESSION_SQLSTATE,
     REFUSAL_SQLSTATE,
     Outcome,
     Read,
@@ -216,7 +217,7 @@ def find_time_bound_violations(history, allowances):
 
 def is_session_loss(sqlstate):
     """Class 08 is a connection exception, and 57P0x a shutdown."""
-    return sqlstate.startswith(("08", "57P0"))
+    return sqlstate.startswith(("08", "57P0", LOST_SESSION_SQLSTATE))
 
 
 def find_error_violations(history, allowances):

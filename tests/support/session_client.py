@@ -22,7 +22,7 @@ from psycopg.conninfo import conninfo_to_dict
 
 from postgres_messages import encode_message
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 TIMEOUT_S = 20
 HEARTBEAT_INTERVAL_S = 0.1
 TLS_CLOSURE_ERRORS = ssl.SSLEOFError, ssl.SSLZeroReturnError
@@ -211,8 +211,10 @@ class SessionClient:
 
     def send_query(self, token, sequence_number, statement, age_us=0):
         payload = encode_message(b"Q", statement)
-        acknowledged_number, zigzag_age = sequence_number - 1, 2 * age_us
-        numbers = map(encode_uint, [sequence_number, acknowledged_number, zigzag_age])
+        acknowledged_number, zigzag_age, known_commit_lsn = sequence_number - 1, 2 * age_us, 0
+        numbers = map(
+            encode_uint, [sequence_number, acknowledged_number, zigzag_age, known_commit_lsn]
+        )
         self.send_message(REQUEST, token, *numbers, encode_bytes(payload))
 
     def read_reply(self, timeout_s=TIMEOUT_S):

@@ -60,7 +60,7 @@ class GatewaySession(Session):
                 request.rows = [list(map(str, row)) for row in await cursor.fetchall()]
         except psycopg.Error as error:
             request.sqlstate, request.error_message = error.sqlstate or NO_ANSWER, str(error)
-            if error.sqlstate is None or error.diag.severity == "FATAL":
+            if error.sqlstate in (None, "40P02") or error.diag.severity == "FATAL":
                 await self.close_session()
 
     async def repeat_last_request(self) -> None:

@@ -24,11 +24,12 @@ def encode_frame(message: bytes) -> bytes:
 
 
 def encode_greeting(pair_name: str, nonce: bytes) -> bytes:
-    return b"HOLDFAST\x01\x00" + encode_bytes(pair_name.encode()) + nonce
+    return b"HOLDFAST\x02\x00" + encode_bytes(pair_name.encode()) + nonce
 
 
 def encode_request(token: bytes, sequence_number: int, age: float, payload: bytes) -> bytes:
-    numbers = (sequence_number, sequence_number - 1, int(age * 1e6) << 1)
+    known_commit_lsn = 0
+    numbers = (sequence_number, sequence_number - 1, int(age * 1e6) << 1, known_commit_lsn)
     return b"\x00\x00" + token + b"".join(map(encode_uint, numbers)) + encode_bytes(payload)
 
 

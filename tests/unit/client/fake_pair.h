@@ -35,6 +35,7 @@ class FakePair {
     std::optional<Reply> reply;  // Absent while a request waits.
     int remaining_chunk_count = 0;
     Duration last_age{};
+    Lsn last_known_commit_lsn{};
     std::optional<TimePoint> cancel_time;
   };
 
@@ -45,7 +46,7 @@ class FakePair {
   }
 
   static std::string get_host(int index) { return "host" + std::to_string(index); }
-  static ClientOptions make_client_options() { return {"main", "secret", {"host0:1", "host1:1"}}; }
+  static ClientOptions make_client_options() { return {.pair_name = "main", .cluster_secret = "secret", .node_addresses = {"host0:1", "host1:1"}}; }
 
   void start_node(int index) {
     networks_.at(index) = fabric_.attach_process(get_host(index), loop_);
@@ -130,6 +131,7 @@ class FakePair {
     Session& session = entry->second;
     session.client_id = client_id;
     session.last_age = request.age;
+    session.last_known_commit_lsn = request.known_commit_lsn;
     if (to_integer(request.sequence_number) == session.executed_payloads.size() + 1) {
       execute_request(session, request);
       if (!session.reply && session.cancel_time > loop_.get_time() - request.age) {

@@ -125,6 +125,26 @@ TEST_F(PairClientTest, ResendsToTheNewPrimaryWithTheAge) {
   EXPECT_GE(pair.get_only_session().last_age, 300ms);
 }
 
+TEST_F(PairClientTest, RepeatsARequestWithTheCommitLsnOfItsFirstTransmission) {
+  const auto announce_commit = [&](int node_index, Lsn lsn) {
+    pair.nodes.at(node_index)->set_last_commit({.position = {pair.epoch, lsn}});
+    loop.run_for(200ms);
+  };
+  announce_commit(0, Lsn{7});
+  session.send_request("wait");
+  announce_commit(0, Lsn{8});
+  pair.promote_node(1);
+  announce_commit(1, Lsn{9});
+  EXPECT_GE(pair.get_only_session().last_age, 200ms);
+  EXPECT_EQ(pair.get_only_session().last_known_commit_lsn, Lsn{7});
+
+  session.resume_session(session.detach_session());
+  session.send_request("wait");
+  loop.run_for(1ms);
+  EXPECT_EQ(pair.get_only_session().last_age, 0ms);
+  EXPECT_EQ(pair.get_only_session().last_known_commit_lsn, Lsn{7});
+}
+
 TEST_F(PairClientTest, IgnoresASupersededPrimary) {
   session.send_request("wait");
   pair.promote_node(1);

@@ -150,7 +150,7 @@ TEST_F(ReplyMirroringTest, AnswersARepeatedRequestWhoseSessionEndsDuringTheRegen
   pair.take_over();
   reader.send_repetition();
   reader.send_close();
-  EXPECT_EQ(reader.wait_for_result(), "E:57P02");
+  EXPECT_EQ(reader.wait_for_result(), "E:40P02");
 }
 
 TEST_F(ReplyMirroringTest, RegeneratesTheRowsOfASnapshotAfterOtherCommits) {
@@ -230,7 +230,7 @@ TEST_F(ReplyMirroringTest, EndsTheSessionIfTheNewPrimaryReadsOtherRows) {
   open_cursor(kSerializable, kScan);
   reader.run_query("FETCH 15 FROM page");
   pair.take_over();
-  EXPECT_EQ(reader.repeat_request(), "E:57P02");
+  EXPECT_EQ(reader.repeat_request(), "E:40P02");
   EXPECT_EQ(pair.get_primary().get_statistics().lock_count, 0U);
 }
 

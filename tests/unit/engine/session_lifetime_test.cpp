@@ -39,7 +39,7 @@ TEST_F(SessionLifetimeTest, NeverReportsARollbackForARequestThatCommitted) {
     closed_session.run_query(query);
     closed_session.send_close();
     EXPECT_EQ(closed_session.repeat_request(), expected_reply);
-    EXPECT_EQ(closed_session.run_query("COMMIT"), "E:57P02");
+    EXPECT_EQ(closed_session.run_query("COMMIT"), "E:40P02");
   }
 }
 
@@ -48,15 +48,32 @@ TEST_F(SessionLifetimeTest, ReportsARollbackForAnOldSessionThatNeverCommitted) {
   pair.loop.run_for(39min);
   session.send_close();
   pair.loop.run_for(10min);
-  EXPECT_EQ(session.run_query("COMMIT"), "E:57P02");
+  EXPECT_EQ(session.run_query("COMMIT"), "E:40P02");
 }
 
-TEST_F(SessionLifetimeTest, NewPrimaryDoesNotKnowTheOutcomeOfAnOldRequest) {
-  session.send_close();
+// The age of the repetition is 0, as if the client's clock had stopped.
+TEST_F(SessionLifetimeTest, NewPrimaryReportsNoRollbackForACommitWhoseOutcomeWasErased) {
+  for (const EpochKind kind : {EpochKind::kContinuation, EpochKind::kRecovery}) {
+    TestSession closed_session(pair);
+    closed_session.run_query("INSERT INTO seats VALUES (1)");
+    closed_session.send_close();
+    pair.loop.run_for(21min);
+    for (int count = 0; count < 3; ++count) {
+      pair.take_over(kind);
+      EXPECT_EQ(closed_session.repeat_request(), "E:08007");
+    }
+  }
+}
+
+TEST_F(SessionLifetimeTest, NewPrimaryReportsARollbackForARequestAfterEveryErasedCommit) {
+  TestSession closed_session(pair);
+  closed_session.run_query("INSERT INTO seats VALUES (1)");
+  closed_session.send_close();
+  session.run_query("BEGIN; INSERT INTO seats VALUES (2)");
   pair.loop.run_for(21min);
-  pair.take_over();
-  session.send_query("COMMIT", 21min);
-  EXPECT_EQ(session.wait_for_result(), "E:08007");
+  pair.take_over(EpochKind::kRecovery);
+  session.send_query("COMMIT", 1h);
+  EXPECT_EQ(session.wait_for_result(), "E:40P02");
 }
 
 TEST_F(SessionLifetimeTest, DoesNotKnowAnOutcomeThatALaterCommitReplaced) {

@@ -340,7 +340,7 @@ TEST_F(TakeoverTest, EndsAClosedSessionOnceItsCommitIsDecided) {
   pair.loop.run_for(1s);
   EXPECT_EQ(pair.get_primary().get_statistics().session_count, 4U);
   pair.take_over();
-  EXPECT_EQ(first.wait_for_result(), "E:57P02");
+  EXPECT_EQ(first.wait_for_result(), "E:40P02");
   EXPECT_EQ(pair.get_primary().get_statistics().session_count, 3U);
   EXPECT_EQ(read_owner(), make_owner_result(""));
 }
@@ -370,7 +370,7 @@ TEST_F(TakeoverTest, TellsARetriedCommitItsOutcomeAfterRecovery) {
   second.run_query("BEGIN;" + make_update("b"));
   pair.take_over(EpochKind::kRecovery);
   EXPECT_EQ(first.repeat_request(), "C:UPDATE 1|Z:I|E:08007");
-  EXPECT_EQ(second.run_query("COMMIT"), "E:57P02");
+  EXPECT_EQ(second.run_query("COMMIT"), "E:40P02");
   EXPECT_EQ(TestSession(pair).run_query("SELECT owner FROM seats WHERE id = 1"),
             make_owner_result("a"));
   pair.loop.run_for(21min);

@@ -88,6 +88,7 @@ void TestSession::send_query(std::string_view text, Duration age) {
 
 void TestSession::send_messages(std::string payload, Duration age) {
   request_.age = age;
+  request_.known_commit_lsn = pair_.get_primary().get_published_lsn();
   request_.acknowledged_number = request_.sequence_number;
   request_.sequence_number = get_successor(request_.sequence_number);
   request_.payload = std::move(payload);

@@ -115,53 +115,30 @@ TEST_F(HandshakeTest, RejectsSilenceGarbageAndOtherVersions) {
   EXPECT_EQ(acceptor.error, HandshakeError::kTimeout);
   send_raw_messages({"GET / HTTP/1.1"});
   EXPECT_EQ(acceptor.error, HandshakeError::kMalformedMessage);
-  send_raw_messages({"HOLDFAST\x02"});
+  send_raw_messages({"HOLDFAST\x01"});
   EXPECT_EQ(acceptor.error, HandshakeError::kVersionMismatch);
-}
-
-TEST_F(HandshakeTest, OnlyAdjacentStepsOfARollingUpgradeConnect) {
-  const VersionSupport steps[] = {{1, 1, 1}, {1, 1, 2}, {2, 1, 2}, {2, 2, 2}};
-  acceptor_options.purpose = ConnectionPurpose::kReplication;
-  for (const auto kind :
-       {&HandshakeOptions::protocol_versions, &HandshakeOptions::replication_versions}) {
-    HandshakeOptions initiator_options = acceptor_options;
-    for (int first = 0; first < 4; ++first) {
-      for (int second = 0; second < 4; ++second) {
-        acceptor_options.*kind = steps[first];
-        initiator_options.*kind = steps[second];
-        connect_with(initiator_options);
-        EXPECT_EQ(initiator.is_authenticated && acceptor.is_authenticated,
-                  std::abs(first - second) <= 1)
-            << "steps " << first << " and " << second;
-      }
-    }
-  }
 }
 
 TEST_F(HandshakeTest, VersionMismatchSaysWhichProcessToUpgrade) {
-  acceptor_options.purpose = ConnectionPurpose::kReplication;
-  acceptor_options.replication_versions = {1, 1, 1};
-  HandshakeOptions initiator_options = acceptor_options;
-  initiator_options.replication_versions = {3, 2, 3};
-  connect_with(initiator_options);
-  EXPECT_EQ(acceptor.error_message,
-            "peer writes replication version 3, but this process reads only versions 1 to 1; "
-            "upgrade this process");
-  EXPECT_EQ(initiator.error_message,
-            "peer writes replication version 1, but this process reads only versions 2 to 3; "
-            "upgrade the peer");
+  for (const auto& [kind, version] :
+       {std::pair("protocol", &HandshakeOptions::protocol_version),
+        std::pair("replication", &HandshakeOptions::replication_version)}) {
+    acceptor_options.purpose = ConnectionPurpose::kReplication;
+    acceptor_options.*version = 1;
+    HandshakeOptions initiator_options = acceptor_options;
+    initiator_options.*version = 3;
+    connect_with(initiator_options);
+    const std::string prefix = std::string("peer has ") + kind;
+    EXPECT_EQ(acceptor.error_message, prefix + " version 3, expected 1; upgrade this process");
+    EXPECT_EQ(initiator.error_message, prefix + " version 1, expected 3; upgrade the peer");
+  }
 }
 
-TEST_F(HandshakeTest, AcceptsClientsButNotNodesOfTheFirstRelease) {
-  HandshakeOptions release_options = acceptor_options;
-  release_options.protocol_versions = release_options.replication_versions = {1, 1, 1};
-  connect_with(release_options);
+TEST_F(HandshakeTest, IgnoresTheReplicationVersionOfAClient) {
+  HandshakeOptions client_options = acceptor_options;
+  client_options.replication_version = kReplicationVersion + 1;
+  connect_with(client_options);
   EXPECT_TRUE(initiator.is_authenticated && acceptor.is_authenticated);
-
-  release_options.purpose = acceptor_options.purpose = ConnectionPurpose::kReplication;
-  connect_with(release_options);
-  EXPECT_EQ(initiator.error, HandshakeError::kVersionMismatch);
-  EXPECT_EQ(acceptor.error, HandshakeError::kVersionMismatch);
 }
 
 TEST_F(HandshakeTest, PassesOnARefusal) {
@@ -172,14 +149,14 @@ TEST_F(HandshakeTest, PassesOnARefusal) {
 
 // The example of docs/session-protocol.md. The proofs were computed with Python's hmac.
 TEST_F(HandshakeTest, MatchesTheDocumentedBytes) {
-  const std::string prefix = absl::HexStringToBytes("484f4c44464153540100046d61696e");
+  const std::string prefix = absl::HexStringToBytes("484f4c44464153540200046d61696e");
   send_raw_messages(
       {prefix + std::string(32, '\x11'),
-       absl::HexStringToBytes("b19cf775c4c7a222e6d8966cf2b8b9a8656c1f7e65485ce169dc62daa0435a70")});
+       absl::HexStringToBytes("07508055d084769a02624f4e2f6d7ad101a66f2d29f841156d61ce7feb18b130")});
   EXPECT_THAT(initiator.messages,
               ElementsAre(prefix + std::string(32, '\x22'),
                           absl::HexStringToBytes(
-                              "b397c6c43e575a89795e0ca17df950483a0ef9f48133877c22da74e698e230a8"),
+                              "efe9d10a5f7b1559a41c9fd06f7ecaf627a45aec8be2bdcd0d4898101b07cf5a"),
                           large_message));
 }
 

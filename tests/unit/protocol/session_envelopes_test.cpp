@@ -22,8 +22,8 @@ void expect_encoding(const std::string& bytes, const std::string& hex) {
 
 TEST(SessionEnvelopesTest, ClientMessagesHaveTheDocumentedEncoding) {
   const std::pair<ClientMessageView, std::string> test_cases[] = {
-      {RequestView{kToken, SequenceNumber{300}, SequenceNumber{299}, Duration{1000}, "ab"},
-       "00 00 T ac02 ab02 d00f 026162"},
+      {RequestView{kToken, SequenceNumber{300}, SequenceNumber{299}, Duration{1000}, Lsn{7}, "ab"},
+       "00 00 T ac02 ab02 d00f 07 026162"},
       {SaltRequest{kCallId, "u"}, "00 01 05 0175"},
       {OpenRequest{kCallId, "u", "m", "p", {{"k", "v"}}}, "00 02 05 0175 016d 0170 01 016b 0176"},
       {CancelRequest{kCallId, SessionId{6}, 128, std::nullopt}, "00 03 05 06 8001 00"},

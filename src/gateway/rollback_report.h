@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+
+#include "protocol/postgres_messages.h"
+
+namespace holdfast {
+
+// Answers an application whose session was lost without a commit of its current request.
+//
+// Some drivers discard an error that the end of the stream follows, so the request fails as on a
+// live session: with an ERROR, and then ReadyForQuery. The next request fails in the same way,
+// because drivers send ROLLBACK or a reset at once, and let its error replace the first one.
+class RollbackReport {
+ public:
+  // `is_in_query`: a Query has no ReadyForQuery yet.
+  explicit RollbackReport(bool is_in_query) : is_in_query_(is_in_query) {}
+
+  // Returns the answer to a request whose last message has `last_type`.
+  [[nodiscard]] std::string answer_request(postgres::FrontendType last_type);
+
+  // Returns whether the application may have to send more before it reads the error.
+  [[nodiscard]] bool is_input_expected() const { return is_input_expected_; }
+  // Returns whether the connection is to be closed now.
+  [[nodiscard]] bool is_finished() const { return ready_for_query_count_ == 2; }
+
+ private:
+  bool is_in_query_;
+  bool is_skipping_to_sync_ = false;
+  bool is_input_expected_ = true;
+  int ready_for_query_count_ = 0;
+};
+
+}  // namespace holdfast
