@@ -31,4 +31,5 @@ error that the end of the stream follows.
 | **40P02** | Chosen. |
 | Close right after ReadyForQuery | Drivers send ROLLBACK when a statement fails, and its connection error replaces the first one. |
 | Answer every further request with the error | A loop that retries class 40 would use up its attempts without reconnecting. |
-| **Answer one further request, or close after 1 s** | Chosen. |
+| Answer one further request | Nine of ten clients showed 40P02. asyncpg's pool showed the 08003 of its reset. |
+| **Answer two further requests, or close after 1 s** | Chosen. |

@@ -112,6 +112,11 @@ void ImageRound::append_lock_image(SessionId session_id) {
         resources_.writer.append_record(RecordClass::kLock, record);
         resources_.pause_round(kTypicalLockRecordSize);
       });
+  resources_.transactions.attempts.produce_image(session_id, [&](const AttemptRecord& record) {
+    resources_.writer.append_record(RecordClass::kAttempt, record);
+    const auto* log = std::get_if<AttemptLogRecord>(&record.change);
+    resources_.pause_round(log != nullptr ? log->bytes.size() : kTypicalLockRecordSize);
+  });
   resources_.pause_round(0);
 }
 

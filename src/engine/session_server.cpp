@@ -63,13 +63,13 @@ SessionServer::SessionServer(const Resources& resources)
 
 // No request may overtake this, so it does not yield.
 void SessionServer::inherit_locks() {
+  transactions_.attempts.set_snapshot_pins([&](auto snapshot) {
+    return std::optional(transactions_.versions.restore_snapshot(snapshot));
+  });
   for (const Session* session : sessions_.list_sessions()) {
-    const SessionLocks* locks = transactions_.locks.get_state().find_session(session->id);
-    if (locks == nullptr) continue;
-    if (const std::optional<Lsn> lsn = locks->statement_snapshot_lsn) {
-      transactions_.inherited_snapshots.emplace(session->id,
-                                                transactions_.versions.restore_snapshot(*lsn));
-    } else if (is_commit_finished(*session, transactions_)) {
+    if (transactions_.locks.get_state().find_session(session->id) != nullptr &&
+        transactions_.attempts.find_attempt(session->id) == nullptr &&
+        is_commit_finished(*session, transactions_)) {
       // The former primary may have sent the reply before it mirrored the release.
       transactions_.roll_back_transaction(session->id);
     }
@@ -86,7 +86,7 @@ void SessionServer::stop_serving() {
   // The remaining messages may release locks, and the signals of the waiters are destroyed.
   transactions_.locks.get_state().drop_primary_state();
   for (SessionWorker& worker : workers_.get_workers()) worker.get_link().run_remaining_messages();
-  transactions_.inherited_snapshots.clear();
+  transactions_.attempts.set_snapshot_pins([](auto) { return std::optional<Snapshot>(); });
 }
 
 SnapshotHorizon SessionServer::finish_frame() {

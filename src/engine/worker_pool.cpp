@@ -1,9 +1,6 @@
 #include "engine/worker_pool.h"
 
-#include <fmt/core.h>
-
 #include "engine/cancellation.h"
-#include "session/sent_signals.h"
 #include "session/session_activity.h"
 
 namespace holdfast {
@@ -62,31 +59,21 @@ void WorkerPool::run_on_owner(SessionId session_id, absl::FunctionRef<void()> fu
   link.wait_for_barrier(link.post_barrier());
 }
 
-// The sender's record precedes the delivery, and a repeated step delivers the same message again.
-bool WorkerPool::signal_session(Session& sender, bool is_administrator, SessionId session_id,
-                                sql::SessionSignal signal) {
-  std::optional<SignalMessage> message = take_repeated_signal(sender, session_id, signal);
-  if (!message) {
-    const Session* session = sessions_.find_by_id(session_id);
-    if (session == nullptr) return false;
-    if (!is_administrator && session->identity->role_id != sender.identity->role_id) {
-      throw_sql_error(sqlstate::kInsufficientPrivilege,
-                      fmt::format("process {} belongs to another user", to_integer(session_id)));
-    }
-    check_signals_repeated(sender);
-    // No request has the number 0.
-    run_on_owner(session_id, [&] {
-      message = {session_id, find_active_number(*session).value_or(SequenceNumber{}), signal};
-    });
-    run_on_owner(sender.id, [&] {
-      record_sent_signal(sender, *message);
-      get_owner(sender.id).get_encoder().mark_changed(sender);
-    });
-  }
-  if (Session* session = sessions_.find_by_id(session_id)) {
-    run_on_owner(session_id, [&] { get_owner(session_id).deliver_signal(*session, *message); });
-  }
-  return true;
+std::optional<sql::RoleId> WorkerPool::find_session_role(SessionId session_id) const {
+  const Session* session = sessions_.find_by_id(session_id);
+  return session == nullptr ? std::nullopt : std::optional(session->identity->role_id);
+}
+
+SequenceNumber WorkerPool::fetch_active_number(SessionId session_id) {
+  std::optional<SequenceNumber> number;
+  if (const Session* session = sessions_.find_by_id(session_id))
+    run_on_owner(session_id, [&] { number = find_active_number(*session); });
+  return number.value_or(SequenceNumber{});
+}
+
+void WorkerPool::deliver_signal(const SignalMessage& message) {
+  if (Session* session = sessions_.find_by_id(message.session_id))
+    run_on_owner(session->id, [&] { get_owner(session->id).deliver_signal(*session, message); });
 }
 
 void WorkerPool::visit_activities(const std::function<void(const sql::SessionActivity&)>& visit) {

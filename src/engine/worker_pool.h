@@ -34,8 +34,9 @@ class WorkerPool final : public SessionDirectory {
   [[nodiscard]] RequestStatistics sum_statistics() const;
 
   void run_on_owner(SessionId session_id, absl::FunctionRef<void()> function) override;
-  bool signal_session(Session& sender, bool is_administrator, SessionId session_id,
-                      sql::SessionSignal signal) override;
+  std::optional<sql::RoleId> find_session_role(SessionId session_id) const override;
+  SequenceNumber fetch_active_number(SessionId session_id) override;
+  void deliver_signal(const SignalMessage& message) override;
   void visit_activities(const std::function<void(const sql::SessionActivity&)>& visit) override;
 
  private:

@@ -9,8 +9,8 @@ namespace holdfast {
 // Answers an application whose session was lost without a commit of its current request.
 //
 // Some drivers discard an error that the end of the stream follows, so the request fails as on a
-// live session: with an ERROR, and then ReadyForQuery. The next request fails in the same way,
-// because drivers send ROLLBACK or a reset at once, and let its error replace the first one.
+// live session: with an ERROR, and then ReadyForQuery. The next two requests fail in the same way,
+// because drivers send ROLLBACK and a reset at once, and let their errors replace the first one.
 class RollbackReport {
  public:
   // `is_in_query`: a Query has no ReadyForQuery yet.
@@ -22,7 +22,7 @@ class RollbackReport {
   // Returns whether the application may have to send more before it reads the error.
   [[nodiscard]] bool is_input_expected() const { return is_input_expected_; }
   // Returns whether the connection is to be closed now.
-  [[nodiscard]] bool is_finished() const { return ready_for_query_count_ == 2; }
+  [[nodiscard]] bool is_finished() const { return ready_for_query_count_ == 3; }
 
  private:
   bool is_in_query_;

@@ -169,7 +169,7 @@ void SessionConnection::track_transaction(ReplyStatus status, std::string_view p
 
 void SessionConnection::track_commits(ReplyStatus status, std::string_view payload) {
   if (status == ReplyStatus::kComplete && ends_with_ready_for_query(payload)) {
-    has_commit_in_batch_ = false;
+    has_commit_in_batch_ = is_in_query_ = false;
     return;
   }
   while (!payload.empty()) {

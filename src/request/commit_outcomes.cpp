@@ -16,7 +16,7 @@ SessionToken hash_session_token(const SessionToken& token) {
 
 void store_commit_outcome(DataAccess& access, const SessionToken& token_hash,
                           std::string_view encoded_outcome) {
-  access.put_entry(kCommitOutcomeTree, encode_value(token_hash), encoded_outcome);
+  access.get_writer().put_entry(kCommitOutcomeTree, encode_value(token_hash), encoded_outcome);
 }
 
 std::optional<CommitOutcome> find_commit_outcome(TransactionManager& transactions,
@@ -25,7 +25,7 @@ std::optional<CommitOutcome> find_commit_outcome(TransactionManager& transaction
   DataAccess access(transactions, SessionId{}, interrupts);
   const std::string key = encode_value(token_hash);
   const std::optional<Entry> entry =
-      access.read_entry(kCommitOutcomeTree, key, ReadMode::kLatest);
+      access.get_reader().read_entry(kCommitOutcomeTree, key, ReadMode::kLatest);
   if (!entry) return std::nullopt;
   return decode_value<CommitOutcome>(entry->value);
 }

@@ -6,7 +6,6 @@
 
 #include "request/statement_log.h"
 #include "request/string_staging.h"
-#include "session/sent_signals.h"
 #include "session/session_activity.h"
 #include "session/stall_limit.h"
 #include "sql/types/utf8.h"
@@ -74,63 +73,18 @@ void RequestRunner::start_request(Request request) {
       session_.request_start_time = loop_.get_time();
       progress.arrival_time = loop_.get_wall_time();
     }
-    if (request.age > Duration::zero()) {
-      progress.delay_end_offset = loop_.get_time() - session_.request_start_time +
-                                  std::min<Duration>(request.age, std::chrono::hours(1));
-    }
+    if (request.age > Duration::zero()) session_.attempt.account_for_resend(request.age);
   }
   session_.reply.start_reply(request.sequence_number);
   finish_step();
 }
 
 void RequestRunner::inherit_request() {
-  bool is_waiting = false;
-  bool is_prepared = false;
-  std::size_t restarted_write_size = 0;
-  auto released_locks = session_.advisory_lock_counts.get_sorted_keys();
-  session_.handle->call_write_thread([&](Interrupts&) {
-    TransactionManager& manager = session_.handle->get_link().get_manager();
-    is_waiting = manager.locks.get_state().find_waiter(session_.id) != nullptr;
-    if (const SessionLocks* locks = manager.locks.get_state().find_session(session_.id))
-      session_.call_log.start_replay(locks->statement_calls);
-    std::erase_if(released_locks, [&](const AdvisoryLock& lock) {
-      return !session_.has_released_advisory_lock(lock);
-    });
-    is_prepared = commits_.is_prepared(session_.id);
-    if (is_prepared) return;
-    const WriteId first_write_id = session_.progress->first_write_id;
-    manager.versions.reserve_writes(session_.id, first_write_id);
-    restarted_write_size =
-        manager.versions.get_table().sum_reserved_size(session_.id, first_write_id);
-  });
-  session_.progress.edit().restarted_write_size = restarted_write_size;
-  if (!is_prepared) account_for_takeover(is_waiting);
-  session_.released_advisory_locks = {released_locks.begin(), released_locks.end()};
+  session_.attempt.resume_attempt([this] { return commits_.is_prepared(session_.id); });
   session_.reply.discard_output();
   session_.discard_unfinished_chunks();
   session_.staged_strings.expire_strings();
-  session_.has_unsettled_advisory_locks = true;
-  start_repeating_signals(session_);
   environment_.mark_changed(session_);
-}
-
-void RequestRunner::account_for_takeover(bool is_waiting) {
-  // The session's latest record may be much older than the takeover.
-  constexpr Duration kMaxTakeoverTime = std::chrono::milliseconds(500);
-  RequestProgress& progress = session_.progress.edit();
-  const TimePoint now = loop_.get_time();
-  const Duration offset = now - session_.request_start_time;
-  // A commit that is still in its deferred checks has not begun to wait for a standby.
-  // Until its held cursors are materialized, the offset is that of statement_timeout.
-  if (progress.phase == Phase::kCommit && session_.find_unmaterialized_cursor({}) == nullptr) {
-    progress.timeout_start_offset = offset;
-  }
-  if (is_waiting) {
-    progress.delay_end_offset = {};
-  } else {
-    const Duration delay = std::min(now - session_.last_record_time, kMaxTakeoverTime);
-    progress.delay_end_offset = std::max(progress.delay_end_offset + delay, offset) + delay;
-  }
 }
 
 void RequestRunner::run_request() {
@@ -196,18 +150,8 @@ void RequestRunner::run_step() {
 }
 
 void RequestRunner::finish_step() {
-  session_.settle_advisory_locks();
-  session_.handle->finish_step(session_.transaction->keeps_every_lock());
-  forget_sent_signals(session_);
-  session_.setval_calls.erase_from({});
-  session_.call_log.clear();
-  RequestProgress& progress = session_.progress.edit();
-  progress.message_offset += std::exchange(command_size_, 0);
-  progress.first_write_id = session_.handle->get_next_write_id();
-  progress.stall_count = 0;
-  const std::uint64_t restarted_write_size = std::exchange(progress.restarted_write_size, 0);
-  if (restarted_write_size > 0 && session_.transaction->keeps_every_lock())
-    session_.transaction.edit().restarted_write_size += restarted_write_size;
+  session_.attempt.finish_attempt();
+  session_.progress.edit().message_offset += std::exchange(command_size_, 0);
 
   command_type_.reset();
   running_portal_name_.reset();
@@ -326,8 +270,8 @@ void RequestRunner::convert_error_position(SqlError& error) const {
 
 void RequestRunner::restart_timeout() {
   statement_timer_.cancel();
-  if (session_.get_settings().statement_timeout == Duration::zero()) return;
-  session_.progress.edit().timeout_start_offset = loop_.get_time() - session_.request_start_time;
+  if (session_.get_settings().statement_timeout != Duration::zero())
+    session_.attempt.start_timeout();
 }
 
 void RequestRunner::admit_work() {
@@ -336,8 +280,7 @@ void RequestRunner::admit_work() {
   }
   const Duration timeout = session_.get_settings().statement_timeout;
   if (timeout == Duration::zero()) return;
-  const TimePoint deadline =
-      session_.request_start_time + session_.progress->timeout_start_offset + timeout;
+  const TimePoint deadline = session_.attempt.get_timeout_start_time() + timeout;
   if (loop_.get_time() >= deadline) throw SqlException(make_timeout_error());
   statement_timer_.start_at(deadline);
 }

@@ -48,7 +48,6 @@ class RequestRunner {
   void stage_request(Request& request);
   void run_step();
   void wait_for_stream_capacity();
-  void account_for_takeover(bool is_waiting);
   void finish_step();
   void finish_reply(ReplyStatus status);
   void handle_error(SqlError error);

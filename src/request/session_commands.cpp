@@ -157,7 +157,7 @@ class CommandVisitor {
     deallocate_named_statements();
     block_.edit_settings().restore_values({});
     session_.advisory_lock_counts.erase_from({});
-    session_.has_unsettled_advisory_locks = true;
+    session_.attempt.release_uncounted_advisory_locks();
     return {"DISCARD ALL"};
   }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <memory>
 #include <optional>
 
 #include "session/session.h"
@@ -23,7 +23,7 @@ class StatementScope final : private sql::SessionServices {
   // Continues the query of a portal.
   StatementScope(SessionEnvironment& environment, Session& session, const Portal& portal,
                  const ReadView& view);
-  // Like PostgreSQL, keeps session-level advisory locks and sequence values even after an error.
+  // Like PostgreSQL, keeps sequence values even after an error.
   ~StatementScope() override;
 
   [[nodiscard]] sql::ExecutionContext& get_context() { return context_; }
@@ -60,8 +60,11 @@ class StatementScope final : private sql::SessionServices {
   void set_sequence_value(TreeId sequence_id, std::int64_t value, bool is_nextval) override;
   sql::SequencePosition record_sequence_read(
       TreeId counter_id, bool is_nextval, absl::FunctionRef<sql::SequencePosition()> read) override;
-  void record_setval(TreeId counter_id, sql::SequencePosition current_position,
-                     sql::SequencePosition position, const sql::SequenceSetter& set) override;
+  void record_setval(TreeId counter_id, sql::SequencePosition position,
+                     absl::FunctionRef<sql::SequencePosition()> read,
+                     sql::SequenceSetter set) override;
+  void restore_snapshot(absl::FunctionRef<bool()> is_usable) override;
+  void mirror_snapshot() override;
   bool acquire_advisory_lock(std::string_view key, LockMode mode, WaitPolicy policy) override;
   bool release_advisory_lock(std::string_view key, LockMode mode) override;
   void release_all_advisory_locks() override;
@@ -69,10 +72,10 @@ class StatementScope final : private sql::SessionServices {
   void visit_sessions(const std::function<void(const sql::SessionActivity&)>& visit) override;
   void send_notice(std::string_view severity, const SqlError& notice) override;
 
-  std::uint64_t& edit_advisory_lock_count(const AdvisoryLock& lock);
-  // For a lock whose count has become zero.
-  void give_up_advisory_lock(const AdvisoryLock& lock);
-  void log_call(const LoggedCall& call, const CallResult& result = {});
+  // Returns `function(effects)`, which runs on the write thread.
+  template <typename Function>
+  auto use_effects(const Function& function);
+  void check_snapshot_restored() const;
 
   SessionEnvironment& environment_;
   Session& session_;
@@ -83,8 +86,6 @@ class StatementScope final : private sql::SessionServices {
   sql::ExecutionContext context_;
   std::unique_ptr<Settings> changed_settings_;
   std::optional<SequenceValues> changed_sequences_;
-  std::map<AdvisoryLock, std::uint64_t> changed_lock_counts_;
-  std::map<TreeId, std::uint64_t> setval_counts_;  // Of this attempt, by counter.
 };
 
 }  // namespace holdfast

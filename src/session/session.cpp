@@ -99,26 +99,6 @@ std::string_view Session::get_query_text() const {
   return postgres::decode_query(postgres::take_frontend_message(input).body);
 }
 
-void Session::settle_advisory_locks() {
-  if (!std::exchange(has_unsettled_advisory_locks, false)) return;
-  for (const auto& lock : std::exchange(released_advisory_locks, {}))
-    advisory_lock_counts.erase(lock);
-  handle->post_effect([held_locks = advisory_lock_counts.get_sorted_keys()](
-                          TransactionManager& manager, SessionId session_id) {
-    manager.locks.release_advisory_locks_if(session_id, [&](const LockRequest& lock) {
-      return !std::ranges::binary_search(held_locks,
-                                         std::pair(std::string(lock.target.begin), lock.mode));
-    });
-  });
-}
-
-bool Session::has_released_advisory_lock(const AdvisoryLock& lock) const {
-  return call_log.has_pending_release(lock) ||
-         !handle->get_link().get_manager().locks.get_state().is_held(
-             id, {kAdvisoryLockSpace, lock.second, LockScope::kSession,
-                  LockTarget::make_key(lock.first)});
-}
-
 void Session::update_measurements() {
   memory_charge.set_size(get_memory_size());
   const bool is_idle = transaction->block_state == BlockState::kIdle;
@@ -136,12 +116,9 @@ void Session::drop_primary_state() {
 
   latest_statement.reset();
   latest_text.clear();
-  has_unsettled_advisory_locks = false;
-  released_advisory_locks.clear();
-  call_log.clear();
+  attempt.discard_attempt();
   queued_request.reset();
   early_cancel.reset();
-  unrepeated_signal_count = 0;
   is_regenerating_reply = false;
   is_terminated = false;
 }

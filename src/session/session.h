@@ -7,19 +7,23 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "common/random.h"
-#include "session/call_log.h"
 #include "session/request_statistics.h"
 #include "session/session_state.h"
+#include "session/statement_attempt.h"
 #include "txn/transaction_handle.h"
 
 namespace holdfast {
 
-struct Session;
+// What pg_cancel_backend() or pg_terminate_backend() sends to a session.
+struct SignalMessage {
+  SessionId session_id;
+  SequenceNumber sequence_number;  // Of the request to cancel.
+  sql::SessionSignal signal;
+};
 
 // Reaches the sessions of all workers from a call on the write thread. Each function may suspend.
 class SessionDirectory {
@@ -28,9 +32,13 @@ class SessionDirectory {
 
   // Runs `function`, which neither suspends nor throws, on the worker of the session.
   virtual void run_on_owner(SessionId session_id, absl::FunctionRef<void()> function) = 0;
-  // See SessionServices::signal_session(). An administrator may signal the sessions of any role.
-  virtual bool signal_session(Session& sender, bool is_administrator, SessionId session_id,
-                              sql::SessionSignal signal) = 0;
+  // Returns nothing if there is no such session. Never suspends.
+  [[nodiscard]] virtual std::optional<sql::RoleId> find_session_role(
+      SessionId session_id) const = 0;
+  // Returns the number of the session's request, or 0 if it has none.
+  virtual SequenceNumber fetch_active_number(SessionId session_id) = 0;
+  // Delivering a message twice has one effect.
+  virtual void deliver_signal(const SignalMessage& message) = 0;
   virtual void visit_activities(const std::function<void(const sql::SessionActivity&)>& visit) = 0;
 };
 
@@ -90,12 +98,6 @@ struct Session : SessionState {
   [[nodiscard]] const std::string* find_unmaterialized_cursor(std::string_view first_name) const;
   // Resets the state of the transaction, whose remaining portals become those of the session.
   void forget_transaction();
-  // Releases the advisory locks whose count is zero, including any that an unfinished step
-  // took on an earlier primary, and forgets those that it released there.
-  void settle_advisory_locks();
-  // For the write thread, and a `lock` that this attempt of the step counts as held. Returns
-  // whether an earlier attempt has released it at a later point.
-  [[nodiscard]] bool has_released_advisory_lock(const AdvisoryLock& lock) const;
   // Throws 54000 if `count` of `description`, such as "savepoints", leaves no room for another.
   static void check_object_count(std::size_t count, std::string_view description);
   // Also throws 53200 if the node's memory budget has no room.
@@ -136,19 +138,15 @@ struct Session : SessionState {
   std::size_t unpaced_record_size =
       0;  // Mirrored since the request began or waited for the stream.
   bool is_marked_changed = false;
-  bool has_unsettled_advisory_locks = false;
-  // Those that an earlier attempt of the step has released, and this one still counts as held.
-  std::set<AdvisoryLock> released_advisory_locks;
-  CallLog call_log;
 
   // Primary only.
+  StatementAttempt attempt{*this};
   std::optional<Request> queued_request;
   bool is_queued_request_throttled = false;
   bool is_queued_request_refused = false;
   bool has_ended = false;  // The write thread will remove the session.
   std::unique_ptr<EarlyCancel> early_cancel;
-  std::size_t unrepeated_signal_count = 0;  // A suffix of `sent_signals`.
-  bool is_regenerating_reply = false;       // The task will answer a repeated request.
+  bool is_regenerating_reply = false;  // The task will answer a repeated request.
   bool is_terminated = false;  // By pg_terminate_backend(). It only selects the final error.
   std::unique_ptr<Timer> idle_timer;
   // Linked while `task` has not started.

@@ -42,13 +42,6 @@ struct IdleStatement {
   std::string text;
 };
 
-// What pg_cancel_backend() or pg_terminate_backend() sends to a session.
-struct SignalMessage {
-  SessionId session_id;
-  SequenceNumber sequence_number;  // Of the request to cancel.
-  sql::SessionSignal signal;
-};
-
 struct Attachment {
   ClientId client_id;       // Sent the latest request, and gets the replies.
   bool is_closing = false;  // The session ends as soon as no commit record is pending.
@@ -165,12 +158,6 @@ struct SequenceValues {
   TreeId last_sequence_id{};
 };
 
-// The setval calls of the unfinished step for one counter.
-struct SetvalCalls {
-  std::uint64_t call_count = 0;
-  sql::SequencePosition last_position{};
-};
-
 // The step that runs next.
 enum class Phase : std::uint8_t {
   kNextCommand,  // Or the next statement of a simple Query, or the next data of a COPY.
@@ -252,8 +239,8 @@ struct SessionState {
     visit(state.statements), visit(state.query_text), visit(state.counters);
     visit(state.row_chunks), visit(state.savepoints), visit(state.settings), visit(state.copy_in);
     visit(state.advisory_lock_counts), visit(state.attachment), visit(state.identity);
-    visit(state.sent_signals), visit(state.idle_statement), visit(state.copy_loader_state);
-    visit(state.setval_calls), visit(state.staged_strings);
+    visit(state.idle_statement), visit(state.copy_loader_state);
+    visit(state.staged_strings);
   }
 
   // An estimate for the parts that can be large. The maps count as they were last mirrored.
@@ -283,8 +270,6 @@ struct SessionState {
   MirroredMap<std::uint64_t, Savepoint> savepoints;  // By serial, from 1.
   Mirrored<SequenceValues> sequences;
   MirroredMap<std::pair<std::string, LockMode>, std::uint64_t> advisory_lock_counts;
-  MirroredMap<std::uint64_t, SignalMessage> sent_signals;  // In order, from 0; see sent_signals.h.
-  MirroredMap<TreeId, SetvalCalls> setval_calls;           // By counter.
   Mirrored<IdleStatement> idle_statement;
 
   Mirrored<std::string> request;     // The payload of the request in progress.

@@ -55,8 +55,8 @@ struct SequencePosition {
   friend bool operator==(const SequencePosition&, const SequencePosition&) = default;
 };
 
-// Performs a setval call. Never suspends, and may outlive the statement.
-using SequenceSetter = std::function<void(bool may_move_back)>;
+// Performs a setval call. Never suspends.
+using SequenceSetter = absl::FunctionRef<void(bool may_move_back)>;
 
 // Session state that SQL functions read and change. Changes take effect in the session, and are
 // mirrored, only if the statement completes.
@@ -90,12 +90,16 @@ class SessionServices {
                                                 absl::FunctionRef<SequencePosition()> read) {
     return read();
   }
-  // For the write thread. Records that the statement sets the counter from `current_position` to
-  // `position`, and runs `set` in the same frame, unless an earlier attempt has had that effect.
-  virtual void record_setval(TreeId /*counter_id*/, SequencePosition /*current_position*/,
-                             SequencePosition /*position*/, const SequenceSetter& set) {
+  // Runs `set`, which takes the counter from `read()` to `position`, unless an earlier attempt has
+  // had that effect.
+  virtual void record_setval(TreeId /*counter_id*/, SequencePosition /*position*/,
+                             absl::FunctionRef<SequencePosition()> /*read*/, SequenceSetter set) {
     set(/*may_move_back=*/true);
   }
+
+  // See StatementAttempt for these two. The second is for the write thread.
+  virtual void restore_snapshot(absl::FunctionRef<bool()> /*is_usable*/) {}
+  virtual void mirror_snapshot() {}
 
   // Session-level advisory locks, which count repeated acquisitions.
   virtual bool acquire_advisory_lock(std::string_view key, LockMode mode, WaitPolicy policy) = 0;

@@ -19,6 +19,7 @@ enum class RecordClass : std::uint8_t {
   kSession = 2,
   kResidency = 3,
   kUndoImage = 4,
+  kAttempt = 5,
 };
 
 constexpr bool is_durable(RecordClass record_class) { return record_class == RecordClass::kData; }

@@ -19,11 +19,11 @@ ChangeFeed::ChangeFeed(DataAccess& access, TreeId tree_id, std::function<void()>
       on_progress_(std::move(on_progress)),
       snapshot_(take_snapshot()),
       counted_lsn_(snapshot_->get_snapshot_lsn()) {
-  access_.manager_.versions.start_recording_inserts(
-      tree_id_, access_.manager_.transaction_memory_limit / kRecordingMemoryDivisor);
+  access_.get_manager().versions.start_recording_inserts(
+      tree_id_, access_.get_manager().transaction_memory_limit / kRecordingMemoryDivisor);
 }
 
-ChangeFeed::~ChangeFeed() { access_.manager_.versions.stop_recording_inserts(tree_id_); }
+ChangeFeed::~ChangeFeed() { access_.get_manager().versions.stop_recording_inserts(tree_id_); }
 
 std::size_t ChangeFeed::advance_snapshot(Visitor visit_old, Visitor visit_new,
                                          StepCounter count_steps) {
@@ -48,8 +48,8 @@ std::size_t ChangeFeed::count_new_steps() {
 }
 
 std::unique_ptr<DataAccess> ChangeFeed::take_snapshot() const {
-  HOLDFAST_CHECK(access_.is_on_write_thread());
-  return std::make_unique<DataAccess>(access_.manager_, access_.session_id_,
+  access_.assert_write_thread();
+  return std::make_unique<DataAccess>(access_.get_manager(), access_.get_session_id(),
                                       access_.get_interrupts());
 }
 
@@ -66,7 +66,8 @@ ChangeFeed::RangeEndsByBegin ChangeFeed::find_changed_ranges(Lsn last_lsn,
 }
 
 void ChangeFeed::visit_changes(Lsn previous_lsn, Lsn last_lsn, ChangeVisitor visit) {
-  const TransactionTable& table = access_.manager_.versions.get_table();
+  access_.assert_write_thread();
+  const TransactionTable& table = access_.get_manager().versions.get_table();
   for (Lsn lsn = previous_lsn;;) {
     check_interrupts_and_snapshot();
     const WriteSetList write_sets = table.list_next_publication(lsn);
@@ -121,7 +122,7 @@ std::size_t ChangeFeed::visit_range(DataAccess& snapshot, KeyRange range, Visito
 void ChangeFeed::check_interrupts_and_snapshot() {
   on_progress_();
   access_.check_interrupts();
-  snapshot_->check_snapshot(tree_id_, ReadMode::kSnapshot);
+  snapshot_->get_reader().check_snapshot();
 }
 
 }  // namespace holdfast

@@ -4,13 +4,14 @@
 #include <cstdint>
 #include <memory>
 #include <string_view>
+#include <utility>
 
 #include "common/short_copy.h"
 #include "storage/page.h"
 
 namespace holdfast {
 
-// The key and the value are valid until the next call to the DataAccess or any of its scanners.
+// The key and the value are valid until the next call to the statement's DataAccess or scanners.
 struct Entry {
   std::string_view key;
   std::string_view value;

@@ -34,24 +34,10 @@ struct ReleaseSessionLockRecord {
   LockRequest request;
 };
 
-// The snapshot of a running statement that locks rows or has released an advisory lock. With
-// another one, its restart could request a row out of order, or see the writes of that lock's next
-// holder.
-struct StatementSnapshotRecord {
-  std::optional<Lsn> snapshot_lsn;  // Absent when the statement has ended.
-};
-
-// Replaces the CallLog of a running statement from `offset` on. It has no effect on a shorter log,
-// as on a follower that has yet to get its image. Both are empty when the statement has ended.
-struct StatementCallsRecord {
-  std::uint64_t offset;
-  std::string_view bytes;
-};
-
 struct LockRecord {
   SessionId session_id;
   std::variant<GrantRecord, EnqueueRecord, DequeueRecord, ReleaseTransactionLocksRecord,
-               ReleaseSessionLockRecord, StatementSnapshotRecord, StatementCallsRecord>
+               ReleaseSessionLockRecord>
       change;
 };
 

@@ -92,13 +92,9 @@ void LockState::apply_record(const LockRecord& record) {
                  [&](const ReleaseSessionLockRecord& release) {
                    apply_session_release(session_id, locks, release.request);
                  },
-                 [&](const StatementSnapshotRecord& snapshot) {
-                   locks.statement_snapshot_lsn = snapshot.snapshot_lsn;
-                 },
-                 [&](const StatementCallsRecord& calls) { apply_statement_calls(locks, calls); },
              },
              record.change);
-  if (!locks.holds_locks() && !locks.has_statement_state()) sessions_.erase_value(session_id);
+  if (!locks.holds_locks() && !locks.waiter) sessions_.erase_value(session_id);
 }
 
 void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const LockRequest& request) {
@@ -247,7 +243,7 @@ void LockState::transfer_transaction_locks(SessionId session_id, SessionId holde
     table_index_.erase_holder(lock.table_id, lock.mode, lock.holder_index);
     lock.holder_index = table_index_.insert_holder(lock.table_id, lock.mode, holder_id);
   }
-  if (!source.holds_locks() && !source.has_statement_state()) sessions_.erase_value(session_id);
+  if (!source.holds_locks() && !source.waiter) sessions_.erase_value(session_id);
 }
 
 void LockState::apply_session_release(SessionId session_id, SessionLocks& locks,
@@ -258,15 +254,6 @@ void LockState::apply_session_release(SessionId session_id, SessionLocks& locks,
   if (locks.turn_request == *bytes) locks.turn_request.reset();
   locks.session_requests.erase(bytes);
   --lock_count_;
-}
-
-void LockState::apply_statement_calls(SessionLocks& locks, const StatementCallsRecord& record) {
-  std::string& calls = locks.statement_calls;
-  if (record.offset > calls.size()) return;
-  total_memory_size_ -= calls.size();
-  calls.replace(record.offset, calls.size(), record.bytes);
-  if (calls.empty()) calls.shrink_to_fit();
-  total_memory_size_ += calls.size();
 }
 
 void LockState::erase_from_index(const LockGroup& group, absl::FunctionRef<void()> after_each) {
@@ -464,14 +451,6 @@ void LockState::produce_image(SessionId session_id,
   HeldLockCursor cursor;
   while (const std::optional<LockRequest> lock = read_next_lock(session_id, cursor)) {
     consume({session_id, GrantRecord{*lock}});
-  }
-  if (const SessionLocks* locks = find_session(session_id);
-      locks != nullptr && locks->statement_snapshot_lsn) {
-    consume({session_id, StatementSnapshotRecord{locks->statement_snapshot_lsn}});
-  }
-  if (const SessionLocks* locks = find_session(session_id);
-      locks != nullptr && !locks->statement_calls.empty()) {
-    consume({session_id, StatementCallsRecord{0, locks->statement_calls}});
   }
 }
 

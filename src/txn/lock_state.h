@@ -50,8 +50,6 @@ struct SessionLocks {
   std::set<std::string> session_requests;   // Encoded LockRequests.
   std::optional<std::string> turn_request;  // The one of those that is a turn; see LockTable.
   std::unique_ptr<Waiter> waiter;
-  std::optional<Lsn> statement_snapshot_lsn;  // See StatementSnapshotRecord.
-  std::string statement_calls;                // See StatementCallsRecord.
   // Waiters to reconsider when this session releases a lock or leaves a queue. Not mirrored.
   WaiterList dependents;
   // Earlier requests no longer wait for this session's lock in kTransactionLockSpace. Not mirrored.
@@ -59,9 +57,6 @@ struct SessionLocks {
 
   [[nodiscard]] bool holds_locks() const {
     return !transaction_locks.empty() || !session_requests.empty();
-  }
-  [[nodiscard]] bool has_statement_state() const {
-    return waiter || statement_snapshot_lsn || !statement_calls.empty();
   }
 };
 
@@ -174,7 +169,6 @@ class LockState {
   void apply_dequeue(SessionLocks& locks);
   void apply_transaction_release(SessionLocks& locks, SavepointNumber first_number);
   void apply_session_release(SessionId session_id, SessionLocks& locks, const LockRequest& request);
-  void apply_statement_calls(SessionLocks& locks, const StatementCallsRecord& record);
   void erase_from_index(const LockGroup& group, absl::FunctionRef<void()> after_each);
   void free_released_locks();
 

@@ -270,18 +270,6 @@ void LockTable::release_turn(SessionId session_id) {
   emit_removal({session_id, ReleaseSessionLockRecord{decode_value<LockRequest>(bytes)}});
 }
 
-void LockTable::set_statement_snapshot(SessionId session_id, std::optional<Lsn> snapshot_lsn) {
-  const SessionLocks* locks = state_.find_session(session_id);
-  if (locks != nullptr && locks->statement_snapshot_lsn != snapshot_lsn)
-    emit_record({session_id, StatementSnapshotRecord{snapshot_lsn}});
-}
-
-void LockTable::set_statement_calls(SessionId session_id, const StatementCallsRecord& record) {
-  const SessionLocks* locks = state_.find_session(session_id);
-  if (!record.bytes.empty() || (locks != nullptr && !locks->statement_calls.empty()))
-    emit_record({session_id, record});
-}
-
 void LockTable::release_transaction_locks(SessionId session_id, SavepointNumber first_number) {
   const SessionLocks* locks = state_.find_session(session_id);
   if (locks != nullptr && !locks->transaction_locks.empty() &&

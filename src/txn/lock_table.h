@@ -55,9 +55,6 @@ class LockTable {
 
   // These have no effect if there is nothing to remove, and grant what becomes available.
   void cancel_wait(SessionId session_id);
-  // See StatementSnapshotRecord. Has no effect on a session without locks.
-  void set_statement_snapshot(SessionId session_id, std::optional<Lsn> snapshot_lsn);
-  void set_statement_calls(SessionId session_id, const StatementCallsRecord& record);
   void release_turn(SessionId session_id);
   void release_transaction_locks(SessionId session_id, SavepointNumber first_number = {});
   // These two apply to the advisory locks in session scope.

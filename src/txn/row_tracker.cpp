@@ -24,14 +24,14 @@ RowTracker::Change RowTracker::follow_markers() {
 // A move is a version that holds the new key, below a tombstone of the same command. A tombstone
 // without such a version is a reuse of the key.
 RowTracker::Change RowTracker::follow_next_marker() {
-  HOLDFAST_CHECK(access_.is_on_write_thread());
-  const VersionStore& versions = access_.manager_.versions;
+  access_.assert_write_thread();
+  const VersionStore& versions = access_.get_manager().versions;
   const std::string marker_key = make_marker_key(tree_id_, key_);
   access_.check_interrupts();
   TreeLookup lookup;
   std::string_view entry =
       lookup.find_value(versions.get_pages(), kMovedRowTree, marker_key).value_or("");
-  access_.check_snapshot(kMovedRowTree, ReadMode::kSnapshot);
+  access_.get_reader().check_snapshot();
 
   std::optional<Version> oldest_version;
   Position tombstone_position;
@@ -57,15 +57,17 @@ RowTracker::Change RowTracker::follow_next_marker() {
 void RowTracker::mark_move(DataAccess& access, TreeId tree_id, std::string_view old_key,
                            std::string_view new_key) {
   const std::string marker_key = make_marker_key(tree_id, old_key);
-  access.put_entry(kMovedRowTree, marker_key, new_key);
-  access.write_entry(DataAccess::WriteKind::kEraseKeepingVersion, kMovedRowTree, marker_key, {});
+  access.get_writer().put_entry(kMovedRowTree, marker_key, new_key);
+  access.get_writer().erase_keeping_version(kMovedRowTree, marker_key);
 }
 
 void RowTracker::mark_key_reuse(DataAccess& access, TreeId tree_id, std::string_view key) {
   const std::string marker_key = make_marker_key(tree_id, key);
   // A move from the key in this command precedes the reuse, and its marker must stay on top.
-  if (access.has_written_key(kMovedRowTree, marker_key, access.get_current_write_id())) return;
-  access.write_entry(DataAccess::WriteKind::kPutTombstone, kMovedRowTree, marker_key, {});
+  if (access.get_reader().has_written_key(kMovedRowTree, marker_key,
+                                          access.get_writer().open_write_set()))
+    return;
+  access.get_writer().put_tombstone(kMovedRowTree, marker_key);
 }
 
 }  // namespace holdfast

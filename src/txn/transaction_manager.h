@@ -1,13 +1,12 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <functional>
 #include <optional>
 
 #include "common/memory_budget.h"
 #include "common/scheduler.h"
 #include "common/sql_error.h"
+#include "txn/attempt_table.h"
 #include "txn/lock_table.h"
 #include "txn/system_trees.h"
 #include "txn/version_store.h"
@@ -30,6 +29,7 @@ struct TransactionManager {
   void set_record_writer(RecordWriter& writer) {
     versions.set_record_writer(writer);
     locks.set_record_writer(writer);
+    attempts.set_record_writer(writer);
   }
 
   // Precondition: the transaction has no commit record that is pending.
@@ -37,20 +37,14 @@ struct TransactionManager {
     versions.abort_transaction(session_id);
     locks.cancel_wait(session_id);
     locks.release_transaction_locks(session_id);
-    forget_statement_state(session_id);
+    attempts.end_attempt(session_id);
   }
 
   // A queue entry remains after an error, or if a repeated step no longer needed its lock.
   void finish_step(SessionId session_id) {
     locks.cancel_wait(session_id);
     locks.release_turn(session_id);
-    forget_statement_state(session_id);
-  }
-
-  void forget_statement_state(SessionId session_id) {
-    locks.set_statement_snapshot(session_id, std::nullopt);
-    locks.set_statement_calls(session_id, {});
-    inherited_snapshots.erase(session_id);
+    attempts.end_attempt(session_id);
   }
 
   // Undoes the writes from `first_write_id` on, and releases the locks from `number` on.
@@ -78,7 +72,8 @@ struct TransactionManager {
   void charge_memory() const {
     memory_charge.set_size(versions.get_table().get_memory_size() +
                            versions.get_prepared_transactions().get_lock_size() +
-                           locks.get_state().get_total_memory_size());
+                           locks.get_state().get_total_memory_size() +
+                           attempts.get_total_memory_size());
   }
 
   Scheduler& scheduler;
@@ -86,8 +81,7 @@ struct TransactionManager {
   mutable MemoryCharge memory_charge{memory_budget};
   VersionStore versions;
   LockTable locks;
-  // On a primary: the StatementSnapshotRecords of the statements that it has to restart.
-  absl::btree_map<SessionId, Snapshot> inherited_snapshots;
+  AttemptTable attempts;
   // Bytes of undo and locks that one transaction may hold; beyond it, 53200.
   std::size_t transaction_memory_limit = std::size_t{4} << 30;
   // Suspends a statement that produces records faster than the stream accepts them.

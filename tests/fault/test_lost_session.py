@@ -64,7 +64,7 @@ def test_rollback_is_an_error_with_ready_for_query_before_the_closure(create_clu
         (insert, query, report),
         (insert, parse + sync, report),
         (insert, parse + flush + parse + flush + sync, report),
-        (insert, 3 * query, 2 * report),
+        (insert, 4 * query, 3 * report),
         (insert, query + encode_message(b"X"), report),
         (copy, copy_done, report),
         (copy, 3 * copy_data + copy_done + query, 2 * report),

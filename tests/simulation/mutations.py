@@ -275,7 +275,7 @@ MUTATIONS = {
     "an unknown number is rejected": [(WORKER, "== get_successor(last_number)", "!= last_number")],
     "an unfinished statement is undone": [
         (
-            "request/request_runner.cpp",
+            "session/statement_attempt.cpp",
             "reserve_writes(session_.id, first_write_id)",
             "reserve_writes(session_.id, WriteId{~0ULL})",
         )

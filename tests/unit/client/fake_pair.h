@@ -46,7 +46,10 @@ class FakePair {
   }
 
   static std::string get_host(int index) { return "host" + std::to_string(index); }
-  static ClientOptions make_client_options() { return {.pair_name = "main", .cluster_secret = "secret", .node_addresses = {"host0:1", "host1:1"}}; }
+  static ClientOptions make_client_options() {
+    return {
+        .pair_name = "main", .cluster_secret = "secret", .node_addresses = {"host0:1", "host1:1"}};
+  }
 
   void start_node(int index) {
     networks_.at(index) = fabric_.attach_process(get_host(index), loop_);

@@ -128,6 +128,7 @@ TEST_F(PairClientTest, ResendsToTheNewPrimaryWithTheAge) {
 TEST_F(PairClientTest, RepeatsARequestWithTheCommitLsnOfItsFirstTransmission) {
   const auto announce_commit = [&](int node_index, Lsn lsn) {
     pair.nodes.at(node_index)->set_last_commit({.position = {pair.epoch, lsn}});
+    client.request_salt("user", nullptr);
     loop.run_for(200ms);
   };
   announce_commit(0, Lsn{7});

@@ -138,7 +138,7 @@ TEST_F(RestartedStatementTest, MakesNoNewSequenceCallUnderALockThatItHasReleased
   expect_next_ticket(1);
 }
 
-TEST_F(RestartedStatementTest, RepeatsCallsThatExceedTheLog) {
+TEST_F(RestartedStatementTest, ReplaysALongLoop) {
   holder.run_query("SELECT pg_advisory_lock(2)");
   waiter.send_query(
       "SELECT count(*) FILTER (WHERE pg_try_advisory_lock(1) AND nextval('tickets') > 0 AND "
@@ -148,7 +148,50 @@ TEST_F(RestartedStatementTest, RepeatsCallsThatExceedTheLog) {
   EXPECT_TRUE(pair.are_digests_equal());
   holder.run_query("SELECT pg_advisory_unlock(2)");
   EXPECT_TRUE(waiter.wait_for_result().ends_with("D:20000,|C:SELECT 1|Z:I"));
-  expect_next_ticket(40001);
+  expect_next_ticket(20001);
+}
+
+// No two calls are equal, so the image of the log needs several fragments.
+TEST_F(RestartedStatementTest, ReplaysALargeLog) {
+  holder.run_query("SELECT pg_advisory_lock(0)");
+  waiter.send_query(
+      "SELECT sum(CASE WHEN pg_try_advisory_lock(n) AND pg_advisory_unlock(n) THEN "
+      "nextval('tickets') END), pg_advisory_lock(0) FROM generate_series(1, 20000) n");
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
+    pair.take_over();
+    EXPECT_TRUE(pair.are_digests_equal());
+  }
+  holder.run_query("SELECT pg_advisory_unlock(0)");
+  EXPECT_TRUE(waiter.wait_for_result().ends_with("D:200010000,|C:SELECT 1|Z:I"));
+  expect_next_ticket(20001);
+}
+
+TEST_F(RestartedStatementTest, IsChargedForItsLog) {
+  const std::size_t initial_size = pair.get_primary().get_statistics().used_memory_size;
+  const std::string rows = " FROM generate_series(1, 300000) n";
+  EXPECT_EQ(waiter.run_query("SELECT max(nextval('tickets'))" + rows),
+            "T:max|D:300000|C:SELECT 1|Z:I");
+  EXPECT_TRUE(waiter.run_query("SELECT max(setval('tickets', n))" + rows).ends_with("E:53200|Z:I"));
+  EXPECT_LT(pair.get_primary().get_statistics().used_memory_size, initial_size + 500'000);
+}
+
+TEST_F(RestartedStatementTest, RemembersASignalThatFollowsADivergence) {
+  holder.run_query("SELECT pg_advisory_lock(1), pg_advisory_lock(2)");
+  EXPECT_EQ(other.run_query("SELECT pg_sleep(1000)"), "(waiting)");
+  waiter.send_query(fmt::format(
+      "SELECT CASE WHEN NOT {} THEN nextval('tickets') + length(pg_advisory_lock(2)::text) END,"
+      "pg_cancel_backend({}), pg_advisory_lock(1)",
+      kIsFirst, other.get_process_id()));
+  EXPECT_TRUE(other.wait_for_result().ends_with("E:57014|Z:I"));
+  other.send_query("SELECT pg_sleep(1000)");
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
+    pair.take_over();
+  }
+  holder.run_query("SELECT pg_advisory_unlock_all()");
+  EXPECT_TRUE(waiter.wait_for_result().ends_with("D:1,t,|C:SELECT 1|Z:I"));
+  EXPECT_EQ(other.wait_for_result(), "(waiting)");
 }
 
 TEST_F(RestartedStatementTest, KeepsALockThatItTookAfterReleasingAll) {

@@ -1,13 +1,14 @@
-// The part of DataAccess and Scanner that runs on a worker thread.
+// The part of SnapshotReader and Scanner that runs on a worker thread.
 //
 // A worker resolves each version while it holds the latch of its leaf, and copies the result. The
 // write set of a rolled-back version is forgotten only after its entries were restored, which needs
 // that latch. So a missing write set means "visible" here too. Whatever needs a wait, a very large
 // value or a long version chain is read by the write thread instead.
 
-#include <absl/cleanup/cleanup.h>
+#include <algorithm>
+#include <string>
 
-#include "txn/data_access.h"
+#include "txn/scanner.h"
 #include "txn/transaction_handle.h"
 
 namespace holdfast {
@@ -26,94 +27,12 @@ constexpr std::size_t kMaxPrefetchSize = 256;  // Of one cell.
 
 }  // namespace
 
-DataAccess::DataAccess(TransactionHandle& handle, const AccessOptions& options)
-    : DataAccess(handle.get_link().get_manager(),
-                 handle.get_link().has_thread() ? &handle : nullptr, handle.get_session_id(),
-                 handle.get_interrupts(), options) {
-  handle.wait_for_effects();
-}
-
-DataAccess::DataAccess(TransactionManager& manager, TransactionHandle* handle, SessionId session_id,
-                       Interrupts& interrupts, const AccessOptions& options)
-    : manager_(manager),
-      thread_{handle, handle != nullptr ? &handle->get_link().get_scheduler() : &manager.scheduler,
-              &interrupts, &snapshot_},
-      session_id_(session_id),
-      snapshot_lsn_(options.snapshot_lsn.value_or(get_published_lsn())),
-      snapshot_(pin_snapshot()),
-      owns_snapshot_(!options.snapshot_lsn),
-      write_id_limit_(options.write_id_limit.value_or(get_next_write_id())),
-      lock_timeout_(options.lock_timeout),
-      savepoint_number_(options.savepoint_number),
-      restarted_write_size_(options.restarted_write_size) {}
-
-const WriteThreadView& DataAccess::get_view() const {
-  return thread_.handle->get_link().get_view();
-}
-
-Lsn DataAccess::get_published_lsn() const {
-  return is_on_write_thread() ? manager_.versions.get_published_lsn() : get_view().published_lsn;
-}
-
-WriteId DataAccess::get_next_write_id() const {
-  return is_on_write_thread() ? manager_.versions.get_next_write_id()
-                              : thread_.handle->get_next_write_id();
-}
-
-Snapshot DataAccess::pin_snapshot() const {
-  return is_on_write_thread() ? manager_.versions.restore_snapshot(snapshot_lsn_)
-                              : thread_.handle->get_link().pin_snapshot(snapshot_lsn_);
-}
-
-void DataAccess::prefetch_entries(std::span<const TreeKey> keys) const {
-  is_on_write_thread() ? manager_.versions.get_pages().prefetch_entries(keys)
-                       : thread_.handle->get_link().get_reader().prefetch_entries(keys);
-}
-
-std::uint64_t DataAccess::estimate_entry_count(TreeId tree_id) const {
-  return is_on_write_thread()
-             ? manager_.versions.get_pages().get_entry_count(tree_id)
-             : thread_.handle->get_link().get_reader().estimate_entry_count(tree_id);
-}
-
-std::optional<std::uint64_t> DataAccess::get_stable_catalog_version() const {
-  if (manager_.versions.is_snapshot_expired(snapshot_lsn_)) return std::nullopt;
-  return is_on_write_thread() ? manager_.versions.get_table().get_stable_catalog_version()
-                              : get_view().stable_catalog_version;
-}
-
-bool DataAccess::has_exclusive_table_request() const {
-  return is_on_write_thread() ? manager_.locks.get_state().has_exclusive_table_request()
-                              : get_view().has_exclusive_table_request;
-}
-
-void DataAccess::call_write_thread(absl::FunctionRef<void()> function) {
-  thread_.handle->call_write_thread([&](Interrupts& interrupts) {
-    // The worker's pin is at most as new as any snapshot that the call takes.
-    std::optional<Snapshot> snapshot;
-    const ThreadState worker =
-        std::exchange(thread_, {nullptr, &manager_.scheduler, &interrupts, &snapshot});
-    const absl::Cleanup restore_thread = [&] {
-      thread_ = worker;
-      point_lookup_ = {};
-    };
-    function();
-  });
-}
-
-bool DataAccess::request_lock(const LockRequest& request, absl::FunctionRef<bool()> take_lock) {
-  if (thread_.handle->is_lock_remembered(request)) return true;
-  if (!run_on_write_thread(take_lock)) return false;
-  thread_.handle->remember_lock(request);
-  return true;
-}
-
-bool DataAccess::may_have_written_key(TreeId tree_id, std::string_view key,
-                                      WriteId first_write_id) const {
-  const TransactionSummary summary = thread_.handle->get_summary();
+bool SnapshotReader::may_have_written_key(TransactionHandle& handle, TreeId tree_id,
+                                          std::string_view key, WriteId first_write_id) {
+  const TransactionSummary summary = handle.get_summary();
   if (!summary.has_writes || summary.next_write_id <= first_write_id) return false;
   bool is_older = false;
-  thread_.handle->get_link().get_reader().visit_leaf(
+  handle.get_link().get_reader().visit_leaf(
       tree_id, {key, SeekMode::kExact}, [&](const storage::TreeNode& leaf, std::uint32_t index) {
         const storage::NodeEntry stored = leaf.get_entry(index);
         is_older = !stored.is_overflow && decode_version(stored.value).write_id < first_write_id;
@@ -121,31 +40,32 @@ bool DataAccess::may_have_written_key(TreeId tree_id, std::string_view key,
   return !is_older;
 }
 
-[[gnu::always_inline]] inline bool DataAccess::copy_visible_version(
-    TreeId tree_id, const storage::NodeEntry& stored, ReadMode mode, const WriteThreadView& view,
+[[gnu::always_inline]] inline bool SnapshotReader::copy_visible_version(
+    WorkerLink& link, TreeId tree_id, const storage::NodeEntry& stored, ReadMode mode,
     EntryBuffer& buffer) const {
   if (stored.is_overflow) [[unlikely]] {
-    const auto value = thread_.handle->get_link().get_reader().read_overflow_value(stored);
-    return value && copy_recent_version(tree_id, {stored.key, *value}, mode, buffer);
+    const auto value = link.get_reader().read_overflow_value(stored);
+    return value && copy_recent_version(link, tree_id, {stored.key, *value}, mode, buffer);
   }
   const Version version = decode_version(stored.value);
-  if (version.write_id >= view.settled_write_id)
-    return copy_recent_version(tree_id, stored, mode, buffer);
+  if (version.write_id >= link.get_view().settled_write_id)
+    return copy_recent_version(link, tree_id, stored, mode, buffer);
   if (!version.is_tombstone) buffer.append_entry({stored.key, version.payload});
   return true;
 }
 
-bool DataAccess::copy_recent_version(TreeId tree_id, const storage::NodeEntry& stored,
-                                     ReadMode mode, EntryBuffer& buffer) const {
+bool SnapshotReader::copy_recent_version(WorkerLink& link, TreeId tree_id,
+                                         const storage::NodeEntry& stored, ReadMode mode,
+                                         EntryBuffer& buffer) const {
   Entry entry{.key = stored.key};
   std::string previous_entry;
   std::string_view stored_entry = stored.value;
   for (std::size_t version_count = 0; !stored_entry.empty(); ++version_count) {
     const Version version = decode_version(stored_entry);
-    const Visibility visibility = manager_.versions.get_table().visit_latched_write_set(
-        version.write_id, [&](const WriteSet* write_set) {
+    const Visibility visibility =
+        task_.visit_latched_write_set(version.write_id, [&](const WriteSet* write_set) {
           const Visibility result =
-              get_visibility(write_set, mode, get_view().published_lsn, entry);
+              resolver_.get_visibility(write_set, mode, link.get_view().published_lsn, entry);
           if (result == Visibility::kHidden)
             previous_entry = write_set->find_previous_entry(tree_id, entry.key);
           return result;
@@ -162,22 +82,23 @@ bool DataAccess::copy_recent_version(TreeId tree_id, const storage::NodeEntry& s
   return true;
 }
 
-std::optional<Entry> DataAccess::copy_entry(TreeId tree_id, std::string_view key, ReadMode mode) {
-  check_interrupts();
+std::optional<Entry> SnapshotReader::copy_entry(WorkerLink& link, TreeId tree_id,
+                                                std::string_view key, ReadMode mode) {
+  task_.check_interrupts();
   point_buffer_.clear();
   bool is_copied = false;
   const TreeReader::Result result =
       key.size() > kMaxKeySize
           ? TreeReader::Result::kAbsent
-          : thread_.handle->get_link().get_reader().visit_leaf(
-                tree_id, {key, SeekMode::kExact},
-                [&](const storage::TreeNode& leaf, std::uint32_t index) {
-                  is_copied = copy_visible_version(tree_id, leaf.get_entry(index), mode, get_view(),
-                                                   point_buffer_);
-                });
-  check_snapshot(tree_id, mode);
+          : link.get_reader().visit_leaf(tree_id, {key, SeekMode::kExact},
+                                         [&](const storage::TreeNode& leaf, std::uint32_t index) {
+                                           is_copied = copy_visible_version(link, tree_id,
+                                                                            leaf.get_entry(index),
+                                                                            mode, point_buffer_);
+                                         });
+  resolver_.check_snapshot(tree_id, mode);
   if (result != TreeReader::Result::kAbsent && !is_copied) {
-    call_write_thread([&] {
+    task_.run_on_write_thread([&] {
       if (const std::optional<Entry> entry = read_entry(tree_id, key, mode))
         point_buffer_.append_entry(*entry);
     });
@@ -190,13 +111,14 @@ std::optional<Entry> DataAccess::copy_entry(TreeId tree_id, std::string_view key
 
 void Scanner::fill_buffer() {
   buffer_.clear();
-  if (access_.is_on_write_thread() || !copy_from_leaf()) {
-    if (buffer_.get_size() == 0) access_.run_on_write_thread([this] { copy_on_write_thread(); });
+  WorkerLink* link = task_.find_worker_link();
+  if (link == nullptr || !copy_from_leaf(*link)) {
+    if (buffer_.get_size() == 0) task_.run_on_write_thread([this] { copy_on_write_thread(); });
   }
   batch_entry_count_ = std::min(8 * batch_entry_count_, kMaxBatchEntryCount);
 }
 
-bool Scanner::copy_from_leaf() {
+bool Scanner::copy_from_leaf(WorkerLink& link) {
   const bool is_forward = direction_ == ScanDirection::kForward;
   storage::SeekRequest request{.mode = SeekMode::kLast,
                                .is_sequential = ++copied_leaf_count_ > kShortScanLeafCount};
@@ -208,17 +130,19 @@ bool Scanner::copy_from_leaf() {
     request.mode = SeekMode::kBefore;
   }
   bool is_complete = true;
-  const TreeReader::Result result = access_.thread_.handle->get_link().get_reader().visit_leaf(
+  const TreeReader::Result result = link.get_reader().visit_leaf(
       tree_id_, request, [&](const storage::TreeNode& leaf, std::uint32_t index) {
-        is_complete = is_forward ? copy_entries<1>(leaf, index) : copy_entries<-1>(leaf, index);
+        is_complete =
+            is_forward ? copy_entries<1>(link, leaf, index) : copy_entries<-1>(link, leaf, index);
       });
-  access_.check_snapshot(tree_id_, mode_);
+  reader_.resolver_.check_snapshot(tree_id_, mode_);
   is_finished_ |= result == TreeReader::Result::kAbsent;
   return is_complete && result != TreeReader::Result::kNotResident;
 }
 
 template <int kStep>
-bool Scanner::copy_entries(const storage::TreeNode& leaf, std::uint32_t first_index) {
+bool Scanner::copy_entries(WorkerLink& link, const storage::TreeNode& leaf,
+                           std::uint32_t first_index) {
   // The entries of the range are those from `first_index` on, before `end_index`.
   const std::int64_t leaf_end_index = kStep > 0 ? std::int64_t{leaf.get_entry_count()} : -1;
   std::int64_t end_index = leaf_end_index;
@@ -238,10 +162,9 @@ bool Scanner::copy_entries(const storage::TreeNode& leaf, std::uint32_t first_in
     leaf.prefetch_cell(first_index + offset, prefetch_size);
   }
   if (kStep > 0 && end_index == leaf_end_index) {
-    access_.thread_.handle->get_link().get_reader().prefetch_next_leaf(leaf.get_entry_count());
+    link.get_reader().prefetch_next_leaf(leaf.get_entry_count());
   }
 
-  const WriteThreadView& view = access_.get_view();
   bool is_complete = true;
   std::int64_t index = first_index;
   for (std::size_t count = 0; index != end_index && count < batch_entry_count_; index += kStep) {
@@ -251,7 +174,7 @@ bool Scanner::copy_entries(const storage::TreeNode& leaf, std::uint32_t first_in
     if (!suffix.empty() && (key.empty() || key.back() != suffix.back() || !key.ends_with(suffix)))
       continue;
     const storage::NodeEntry stored = leaf.get_entry(index);
-    is_complete = access_.copy_visible_version(tree_id_, stored, mode_, view, buffer_);
+    is_complete = reader_.copy_visible_version(link, tree_id_, stored, mode_, buffer_);
     if (!is_complete) break;
     // An overflow value ends the batch, which bounds its size and the time under the latch.
     count += stored.is_overflow ? batch_entry_count_ : 1;
@@ -262,7 +185,7 @@ bool Scanner::copy_entries(const storage::TreeNode& leaf, std::uint32_t first_in
 }
 
 void Scanner::copy_on_write_thread() {
-  Scanner scanner(access_, tree_id_, range_, direction_, mode_);
+  Scanner scanner(reader_, tree_id_, range_, direction_, mode_);
   scanner.set_key_suffix_hint(key_suffix_hint_);
   std::string last_key;
   for (std::size_t count = 0; count < batch_entry_count_ && buffer_.get_size() < kMaxBatchSize;

@@ -1,8 +1,8 @@
-// The lock request of DataAccess that leaves the queue instead of blocking later requests for long.
+// The lock request of LockClient that leaves the queue instead of blocking later requests for long.
 
 #include <algorithm>
 
-#include "txn/data_access.h"
+#include "txn/lock_client.h"
 
 namespace holdfast {
 namespace {
@@ -26,32 +26,33 @@ std::set<Holder> list_conflicting_holders(const TransactionManager& manager, Ses
 
 }  // namespace
 
-bool DataAccess::try_lock_key_with_backoff(TreeId space, std::string_view key, LockMode mode,
+bool LockClient::try_lock_key_with_backoff(TreeId space, std::string_view key, LockMode mode,
                                            LockBackoff& backoff) {
-  HOLDFAST_CHECK(is_on_write_thread());
+  task_.assert_write_thread();
   const LockRequest request{space, mode, LockScope::kTransaction, LockTarget::make_key(key),
                             kProvisionalNumber};
   // While a known blocker remains, an attempt only looks for a deadlock.
-  const bool has_known_blocker =
-      std::ranges::any_of(list_conflicting_holders(manager_, session_id_, request),
-                          [&](const Holder& holder) { return backoff.blockers.contains(holder); });
-  const LockResult result = manager_.locks.acquire_lock(session_id_, request, WaitPolicy::kWait,
-                                                        thread_.interrupts->get_signal());
+  const bool has_known_blocker = std::ranges::any_of(
+      list_conflicting_holders(task_.get_manager(), task_.get_session_id(), request),
+      [&](const Holder& holder) { return backoff.blockers.contains(holder); });
+  const LockResult result = task_.get_manager().locks.acquire_lock(
+      task_.get_session_id(), request, WaitPolicy::kWait, task_.get_interrupts().get_signal());
   if (result == LockResult::kGranted ||
       wait_for_grant(has_known_blocker ? Duration::zero() : backoff.timeout)) {
     backoff.blockers.clear();
     return true;
   }
-  manager_.locks.cancel_wait(session_id_);
+  task_.get_manager().locks.cancel_wait(task_.get_session_id());
   if (!has_known_blocker) {
-    backoff.blockers = list_conflicting_holders(manager_, session_id_, request);
+    backoff.blockers =
+        list_conflicting_holders(task_.get_manager(), task_.get_session_id(), request);
     backoff.wait_time += backoff.timeout;
     backoff.timeout += backoff.timeout / 2;
   }
   return false;
 }
 
-void DataAccess::lock_key_with_backoff(TreeId space, std::string_view key, LockMode mode,
+void LockClient::lock_key_with_backoff(TreeId space, std::string_view key, LockMode mode,
                                        absl::FunctionRef<void()> prepare_attempt) {
   for (LockBackoff backoff;; backoff.wait_time += kAttemptInterval) {
     prepare_attempt();
@@ -60,18 +61,18 @@ void DataAccess::lock_key_with_backoff(TreeId space, std::string_view key, LockM
       throw_lock_timeout();
     // Followers must know that the session waits. This inactive waiter delays only requests that
     // also conflict with the caller's lock.
-    manager_.locks.reserve_queue_position(session_id_,
-                                          {space, LockMode::kAccessShare, LockScope::kTransaction,
-                                           LockTarget::make_key(key), kProvisionalNumber});
-    sleep_for(kAttemptInterval);
-    manager_.locks.cancel_wait(session_id_);
+    task_.get_manager().locks.reserve_queue_position(
+        task_.get_session_id(), {space, LockMode::kAccessShare, LockScope::kTransaction,
+                                 LockTarget::make_key(key), kProvisionalNumber});
+    task_.sleep_for(kAttemptInterval);
+    task_.get_manager().locks.cancel_wait(task_.get_session_id());
   }
 }
 
-void DataAccess::release_provisional_lock() {
-  HOLDFAST_CHECK(is_on_write_thread());
-  manager_.locks.cancel_wait(session_id_);
-  manager_.locks.release_transaction_locks(session_id_, kProvisionalNumber);
+void LockClient::release_provisional_lock() {
+  task_.assert_write_thread();
+  task_.get_manager().locks.cancel_wait(task_.get_session_id());
+  task_.get_manager().locks.release_transaction_locks(task_.get_session_id(), kProvisionalNumber);
 }
 
 }  // namespace holdfast

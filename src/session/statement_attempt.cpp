@@ -1,0 +1,131 @@
+#include "session/statement_attempt.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "session/session.h"
+
+namespace holdfast {
+
+void StatementAttempt::resume_attempt(absl::FunctionRef<bool()> has_stored_outcome) {
+  bool is_waiting = false;
+  bool is_committing = false;
+  std::size_t restarted_write_size = 0;
+  std::string effect_log;
+  session_.handle->call_write_thread([&](Interrupts&) {
+    TransactionManager& manager = session_.handle->get_link().get_manager();
+    is_waiting = manager.locks.get_state().find_waiter(session_.id) != nullptr;
+    if (const MirroredAttempt* attempt = manager.attempts.find_attempt(session_.id)) {
+      inherited_snapshot_lsn_ = attempt->snapshot_lsn;
+      effect_log = attempt->effect_log;
+    }
+    is_committing = has_stored_outcome();
+    if (is_committing) return;
+    const WriteId first_write_id = session_.progress->first_write_id;
+    manager.versions.reserve_writes(session_.id, first_write_id);
+    restarted_write_size =
+        manager.versions.get_table().sum_reserved_size(session_.id, first_write_id);
+  });
+  is_resumed_ = true;
+  session_.progress.edit().restarted_write_size = restarted_write_size;
+  if (!is_committing) account_for_takeover(is_waiting);
+  get_effects().start_replay(std::move(effect_log));
+}
+
+void StatementAttempt::finish_attempt() {
+  if (effects_) effects_->store_lock_counts();
+  // An earlier attempt may have taken locks that this one has not.
+  if (is_resumed_) release_uncounted_advisory_locks();
+  const bool keeps_reservations = session_.transaction->keeps_every_lock();
+  session_.handle->finish_step(keeps_reservations);
+  discard_attempt();
+
+  RequestProgress& progress = session_.progress.edit();
+  progress.first_write_id = session_.handle->get_next_write_id();
+  progress.stall_count = 0;
+  const std::uint64_t restarted_write_size = std::exchange(progress.restarted_write_size, 0);
+  if (restarted_write_size > 0 && keeps_reservations)
+    session_.transaction.edit().restarted_write_size += restarted_write_size;
+}
+
+void StatementAttempt::discard_attempt() {
+  is_resumed_ = false;
+  inherited_snapshot_lsn_.reset();
+  effects_.reset();
+}
+
+void StatementAttempt::release_uncounted_advisory_locks() {
+  session_.handle->post_effect([held_locks = session_.advisory_lock_counts.get_sorted_keys()](
+                                   TransactionManager& manager, SessionId session_id) {
+    manager.locks.release_advisory_locks_if(session_id, [&](const LockRequest& lock) {
+      return !std::ranges::binary_search(held_locks, AdvisoryLock(lock.target.begin, lock.mode));
+    });
+  });
+}
+
+AttemptEffects& StatementAttempt::get_effects() {
+  if (!effects_) effects_ = std::make_unique<AttemptEffects>(session_);
+  return *effects_;
+}
+
+void StatementAttempt::mirror_snapshot(DataAccess& access) {
+  // The first attempt's snapshot stays mirrored, so that each restart knows if it has another one.
+  if (!inherited_snapshot_lsn_ && access.get_reader().has_own_snapshot())
+    access.get_manager().attempts.set_snapshot(session_.id, access.get_reader().get_snapshot_lsn());
+}
+
+void StatementAttempt::check_snapshot_restored(const SnapshotReader& reader) const {
+  if (!inherited_snapshot_lsn_ || inherited_snapshot_lsn_ == reader.get_snapshot_lsn()) return;
+  throw SqlException({.sqlstate = sqlstate::kSerializationFailure,
+                      .message = "could not restart a statement that releases advisory locks",
+                      .detail = "Its snapshot from before a takeover has expired, or predates a "
+                                "schema change. Locks that it has released stay released."});
+}
+
+std::size_t StatementAttempt::get_restarted_write_size() const {
+  return session_.transaction->restarted_write_size + session_.progress->restarted_write_size;
+}
+
+TimePoint StatementAttempt::get_time() const {
+  return session_.handle->get_link().get_scheduler().get_loop().get_time();
+}
+
+void StatementAttempt::start_timeout() {
+  session_.progress.edit().timeout_start_offset = get_time() - session_.request_start_time;
+}
+
+TimePoint StatementAttempt::get_timeout_start_time() const {
+  return session_.request_start_time + session_.progress->timeout_start_offset;
+}
+
+void StatementAttempt::account_for_resend(Duration age) {
+  session_.progress.edit().delay_end_offset =
+      get_time() - session_.request_start_time + std::min<Duration>(age, std::chrono::hours(1));
+}
+
+void StatementAttempt::account_for_takeover(bool is_waiting) {
+  // The session's latest record may be much older than the takeover.
+  constexpr Duration kMaxTakeoverTime = std::chrono::milliseconds(500);
+  RequestProgress& progress = session_.progress.edit();
+  // A commit that is still in its deferred checks has not begun to wait for a standby.
+  // Until its held cursors are materialized, the offset is that of statement_timeout.
+  if (progress.phase == Phase::kCommit && session_.find_unmaterialized_cursor({}) == nullptr)
+    start_timeout();
+  if (is_waiting) {
+    progress.delay_end_offset = {};
+  } else {
+    const TimePoint now = get_time();
+    const Duration delay = std::min(now - session_.last_record_time, kMaxTakeoverTime);
+    progress.delay_end_offset =
+        std::max(progress.delay_end_offset + delay, now - session_.request_start_time) + delay;
+  }
+}
+
+TimePoint StatementAttempt::get_commit_wait_start_time() const {
+  const RequestProgress& progress = *session_.progress;
+  return get_timeout_start_time() -
+         std::max<Duration>(progress.delay_end_offset - progress.timeout_start_offset, {});
+}
+
+}  // namespace holdfast

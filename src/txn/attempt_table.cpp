@@ -1,0 +1,72 @@
+#include "txn/attempt_table.h"
+
+#include <algorithm>
+
+#include "common/large_strings.h"
+#include "common/overloaded.h"
+
+namespace holdfast {
+
+void AttemptTable::apply_record(const AttemptRecord& record) {
+  const auto entry = attempts_.try_emplace(record.session_id).first;
+  std::string& log = entry->second.effect_log;
+  std::visit(Overloaded{
+                 [&](const AttemptSnapshotRecord& change) {
+                   entry->second.snapshot_lsn = change.snapshot_lsn;
+                 },
+                 [&](const AttemptLogRecord& change) {
+                   if (change.offset > log.size()) return;
+                   total_log_size_ -= log.size();
+                   log.replace(change.offset, change.bytes.size(), change.bytes);
+                   log.resize(std::min<std::size_t>(log.size(), change.log_size));
+                   total_log_size_ += log.size();
+                 },
+                 [&](const AttemptEndRecord&) {
+                   total_log_size_ -= log.size();
+                   attempts_.erase(entry);
+                 },
+             },
+             record.change);
+}
+
+void AttemptTable::clear_attempts() {
+  attempts_.clear();
+  total_log_size_ = 0;
+}
+
+void AttemptTable::emit_record(const AttemptRecord& record) {
+  writer_->append_record(RecordClass::kAttempt, record);
+  apply_record(record);
+}
+
+void AttemptTable::set_snapshot(SessionId session_id, Lsn snapshot_lsn) {
+  const MirroredAttempt* attempt = find_attempt(session_id);
+  if (attempt == nullptr || attempt->snapshot_lsn != snapshot_lsn)
+    emit_record({session_id, AttemptSnapshotRecord{snapshot_lsn}});
+}
+
+void AttemptTable::set_snapshot_pins(absl::FunctionRef<std::optional<Snapshot>(Lsn)> make_pin) {
+  for (auto& [session_id, attempt] : attempts_) {
+    if (attempt.snapshot_lsn) attempt.snapshot_pin = make_pin(*attempt.snapshot_lsn);
+  }
+}
+
+void AttemptTable::produce_image(SessionId session_id,
+                                 absl::FunctionRef<void(const AttemptRecord&)> consume) const {
+  const MirroredAttempt* attempt = find_attempt(session_id);
+  if (attempt != nullptr && attempt->snapshot_lsn)
+    consume({session_id, AttemptSnapshotRecord{*attempt->snapshot_lsn}});
+  for (std::size_t offset = 0;; offset += kFragmentSize) {
+    attempt = find_attempt(session_id);
+    if (attempt == nullptr || offset >= attempt->effect_log.size()) return;
+    const std::string_view log = attempt->effect_log;
+    consume({session_id, AttemptLogRecord{log.size(), offset, log.substr(offset, kFragmentSize)}});
+  }
+}
+
+void AttemptTable::add_to_digest(SessionId session_id, Digest& digest) const {
+  if (const MirroredAttempt* attempt = find_attempt(session_id))
+    digest.add_values(attempt->snapshot_lsn, attempt->effect_log);
+}
+
+}  // namespace holdfast

@@ -1,0 +1,148 @@
+#include "txn/lock_client.h"
+
+#include "txn/transaction_handle.h"
+
+namespace holdfast {
+
+template <typename Function>
+bool LockClient::request_lock(const LockRequest& request, const Function& take_lock) {
+  TransactionHandle* handle = task_.find_worker_handle();
+  if (handle != nullptr && handle->is_lock_remembered(request)) return true;
+  if (!task_.run_on_write_thread(take_lock)) return false;
+  if (handle != nullptr) handle->remember_lock(request);
+  return true;
+}
+
+bool LockClient::lock_key(TreeId space, std::string_view key, LockMode mode, WaitPolicy policy,
+                          LockScope scope) {
+  const LockRequest request{space, mode, scope, LockTarget::make_key(truncate_bound(key)),
+                            scope == LockScope::kSession ? SavepointNumber{} : savepoint_number_};
+  return request_lock(request,
+                      [&]() HOLDFAST_ON_WRITE_THREAD { return take_key_lock(request, policy); });
+}
+
+bool LockClient::lock_entry(TreeId tree_id, std::string_view key, LockMode mode,
+                            WaitPolicy policy) {
+  const LockRequest request{tree_id, mode, LockScope::kTransaction,
+                            LockTarget::make_key(truncate_bound(key)), savepoint_number_};
+  return request_lock(request, [&]() HOLDFAST_ON_WRITE_THREAD {
+    if (key.size() <= kMaxKeySize && can_meet_implicit_locks(request, policy)) {
+      TreeCursor cursor(task_.get_manager().versions.get_pages(), tree_id);
+      std::set<SessionId> writer_ids;
+      if (cursor.seek_exact(key)) make_lock_explicit(tree_id, cursor, writer_ids);
+    }
+    return take_key_lock(request, policy);
+  });
+}
+
+bool LockClient::lock_range(TreeId space, const KeyRange& range, LockMode mode, WaitPolicy policy) {
+  LockTarget target = LockTarget::make_range(range);
+  target.begin = truncate_bound(target.begin);
+  target.end = truncate_bound(target.end);
+  if (!target.extends_to(target.begin)) return true;
+  const LockRequest request{space, mode, LockScope::kTransaction, target, savepoint_number_};
+  return request_lock(request,
+                      [&]() HOLDFAST_ON_WRITE_THREAD { return take_range_lock(request, policy); });
+}
+
+bool LockClient::take_key_lock(const LockRequest& request, WaitPolicy policy) {
+  const std::string_view key = request.target.begin;
+  quota_.account_for_record(key.size());
+  // Whoever has locked a key that this transaction inserted is waiting for the transaction.
+  if (task_.get_manager().locks.get_state().get_waiter_count() > 0 &&
+      task_.get_manager().locks.is_contended(task_.get_session_id(), request) &&
+      !task_.get_manager().locks.get_state().is_held(task_.get_session_id(), request) &&
+      has_inserted_key(request.space, key)) {
+    return true;
+  }
+  return acquire_lock(request, policy);
+}
+
+bool LockClient::take_range_lock(const LockRequest& request, WaitPolicy policy) {
+  const LockTarget& target = request.target;
+  quota_.account_for_record(target.begin.size() + target.end.size());
+  const LockState& locks = task_.get_manager().locks.get_state();
+  if (locks.is_search_slow(task_.get_session_id(), request)) {
+    locks.wait_for_cleanup([this](Duration duration) { task_.sleep_for(duration); });
+  }
+  if (can_meet_implicit_locks(request, policy)) {
+    // The search suspends, so writes behind it must queue, which gives them explicit locks.
+    task_.get_manager().locks.reserve_queue_position(task_.get_session_id(), request);
+    TreeCursor cursor(task_.get_manager().versions.get_pages(), request.space);
+    std::set<SessionId> writer_ids;
+    for (bool has_entry = cursor.seek_at_or_after(target.begin);
+         has_entry && target.extends_to(cursor.get_key()); has_entry = cursor.move_next()) {
+      make_lock_explicit(request.space, cursor, writer_ids);
+      task_.check_interrupts();
+    }
+  }
+  return acquire_lock(request, policy);
+}
+
+bool LockClient::has_exclusive_table_request() const {
+  if (const WorkerLink* link = task_.find_worker_link())
+    return link->get_view().has_exclusive_table_request;
+  return get_lock_state().has_exclusive_table_request();
+}
+
+bool LockClient::is_key_contended(TreeId space, std::string_view key, LockMode mode) {
+  const LockRequest request{space, mode, LockScope::kTransaction, LockTarget::make_key(key)};
+  return task_.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
+    return task_.get_manager().locks.is_contended(task_.get_session_id(), request);
+  });
+}
+
+// Returns whether the transaction has written the key, and no other can have read a version of it.
+bool LockClient::has_inserted_key(TreeId tree_id, std::string_view key) {
+  TreeCursor cursor(task_.get_manager().versions.get_pages(), tree_id);
+  if (tree_id < kFirstUserTree || key.size() > kMaxKeySize || !cursor.seek_exact(key)) return false;
+  const TransactionTable& table = task_.get_manager().versions.get_table();
+  bool is_written = false;
+  for (std::string_view entry = cursor.get_value(); !entry.empty();) {
+    const Version version = decode_version(entry);
+    const WriteSet* write_set = table.find_write_set(version.write_id);
+    if (write_set == nullptr || write_set->state == WriteState::kPublished) {
+      return is_written && version.is_tombstone;
+    }
+    is_written |= write_set->session_id == task_.get_session_id() &&
+                  write_set->state != WriteState::kRolledBack;
+    entry = table.skip_versions_in_same_state(*write_set, tree_id, key);
+  }
+  return is_written;
+}
+
+bool LockClient::acquire_lock(const LockRequest& request, WaitPolicy policy,
+                              std::optional<Ticket> earlier_ticket) {
+  const LockResult result = task_.get_manager().locks.acquire_lock(
+      task_.get_session_id(), request, policy, task_.get_interrupts().get_signal(), earlier_ticket);
+  if (result == LockResult::kQueued) ++lock_wait_count_;
+  if (result == LockResult::kQueued &&
+      !wait_for_grant(lock_timeout_ == Duration::zero() ? std::nullopt
+                                                        : std::optional(lock_timeout_))) {
+    throw_lock_timeout();
+  }
+  return result != LockResult::kUnavailable;
+}
+
+// After an error or the timeout, the queue entry remains until the session ends the statement.
+bool LockClient::wait_for_grant(std::optional<Duration> timeout) {
+  while (const Waiter* waiter =
+             task_.get_manager().locks.get_state().find_waiter(task_.get_session_id())) {
+    task_.get_interrupts().throw_if_raised();
+    task_.check_long_wait();
+    if (!timeout) {
+      task_.get_interrupts().get_signal().wait_for_notification();
+      continue;
+    }
+    const TimePoint deadline = waiter->enqueue_time + *timeout;
+    if (task_.get_manager().scheduler.get_loop().get_time() >= deadline) return false;
+    task_.get_interrupts().get_signal().wait_until_deadline(deadline);
+  }
+  return true;
+}
+
+void LockClient::throw_lock_timeout() {
+  throw_sql_error(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout");
+}
+
+}  // namespace holdfast

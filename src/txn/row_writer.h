@@ -1,0 +1,100 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "txn/lock_client.h"
+
+namespace holdfast {
+
+enum class InsertResult : std::uint8_t {
+  kDuplicate,
+  kNewKey,
+  kReusedKey,  // It has replaced a tombstone, so a snapshot may still see an earlier entry.
+  // Like kReusedKey, and another transaction published the tombstone after the snapshot.
+  kReusedKeyAfterSnapshot,
+};
+
+// Everything that one statement changes in the store. The caller never undoes anything.
+//
+// A write first waits for other writers of the key and for locks that conflict with the stated
+// mode, and may throw as LockClient does. Afterwards the entry is locked implicitly. It throws
+// 54000 for an oversized key or value. Arguments must not point into an Entry.
+class RowWriter {
+ public:
+  RowWriter(StatementTask& task, VersionResolver& resolver, TransactionQuota& quota,
+            LockClient& locks)
+      : task_(task), resolver_(resolver), quota_(quota), locks_(locks) {}
+
+  // Returns false, and writes nothing, if a kCurrent read would find the key. Mode kForUpdate.
+  [[nodiscard]] bool insert_entry(TreeId tree_id, std::string_view key,
+                                  std::string_view value) HOLDFAST_ON_WRITE_THREAD {
+    return try_insert_entry(tree_id, key, value) != InsertResult::kDuplicate;
+  }
+  [[nodiscard]] InsertResult try_insert_entry(
+      TreeId tree_id, std::string_view key, std::string_view value,
+      ConflictUse use = ConflictUse::kLock) HOLDFAST_ON_WRITE_THREAD;
+  // Like insert_entry() for some of the leading `entries`, if they ascend from the end of the user
+  // tree, but several times faster. Returns their number, which may be 0.
+  std::size_t append_entries(TreeId tree_id,
+                             std::span<const KeyValue> entries) HOLDFAST_ON_WRITE_THREAD;
+  // Inserts or overwrites. Mode kForNoKeyUpdate.
+  void put_entry(TreeId tree_id, std::string_view key,
+                 std::string_view value) HOLDFAST_ON_WRITE_THREAD;
+  // Mode kForUpdate. Has no effect if the key is absent.
+  void erase_entry(TreeId tree_id, std::string_view key) HOLDFAST_ON_WRITE_THREAD;
+  // These two are for RowTracker. The first writes a tombstone even if the key is absent. The
+  // second uses a further write set, whose undo keeps the version that the command has put.
+  void put_tombstone(TreeId tree_id, std::string_view key) HOLDFAST_ON_WRITE_THREAD {
+    write_entry(WriteKind::kPutTombstone, tree_id, key, {});
+  }
+  void erase_keeping_version(TreeId tree_id, std::string_view key) HOLDFAST_ON_WRITE_THREAD {
+    write_entry(WriteKind::kEraseKeepingVersion, tree_id, key, {});
+  }
+
+  // Returns a new id for a tree, a counter or a catalog object. A rollback drops its data.
+  TreeId allocate_id() HOLDFAST_ON_WRITE_THREAD;
+  // Drops the tree and the counter of `id` once the transaction is published and no snapshot can
+  // read them.
+  void drop_id(TreeId id) HOLDFAST_ON_WRITE_THREAD;
+
+  // Counters ignore transactions, but the commit makes the change durable. Never suspends.
+  void set_counter(TreeId id, std::optional<std::int64_t> value) HOLDFAST_ON_WRITE_THREAD;
+
+  // Returns the command's write set, and opens it if needed, which gives the transaction a commit
+  // record.
+  WriteId open_write_set() HOLDFAST_ON_WRITE_THREAD;
+  // Unique among the transactions that have writes. The session id is not: a prepared transaction
+  // outlasts its use of the session. Opens a write set if there is none.
+  [[nodiscard]] WriteId get_first_write_id() HOLDFAST_ON_WRITE_THREAD;
+  // Returns whether the transaction has written to the system tree `tree_id`.
+  [[nodiscard]] bool has_written_tree(TreeId tree_id) const HOLDFAST_ON_WRITE_THREAD;
+  // Starts a new command, so that reads see the statement's writes so far.
+  void advance_command();
+
+ private:
+  enum class WriteKind : std::uint8_t {
+    kInsert,
+    kPut,
+    kErase,
+    kEraseKeepingVersion,
+    kPutTombstone
+  };
+
+  // The result is meaningful for kInsert.
+  InsertResult write_entry(WriteKind kind, TreeId tree_id, std::string_view key,
+                           std::string_view value,
+                           ConflictUse use = ConflictUse::kLock) HOLDFAST_ON_WRITE_THREAD;
+  WriteId open_second_write_set() HOLDFAST_ON_WRITE_THREAD;
+
+  StatementTask& task_;
+  VersionResolver& resolver_;
+  TransactionQuota& quota_;
+  LockClient& locks_;
+  std::optional<WriteId> current_write_id_;
+  std::optional<WriteId> second_write_id_;  // Of erase_keeping_version().
+};
+
+}  // namespace holdfast

@@ -1,0 +1,144 @@
+#include "txn/snapshot_reader.h"
+
+#include <memory>
+
+#include "txn/transaction_handle.h"
+
+namespace holdfast {
+
+std::optional<Entry> SnapshotReader::read_entry(TreeId tree_id, std::string_view key,
+                                                ReadMode mode) {
+  if (WorkerLink* link = task_.find_worker_link()) return copy_entry(*link, tree_id, key, mode);
+  task_.assert_write_thread();
+  Entry entry{.key = key};
+  return find_entry(task_.get_point_lookup(), tree_id, mode, entry) ? std::optional(entry)
+                                                                    : std::nullopt;
+}
+
+std::optional<Entry> SnapshotReader::read_conflict(TreeId tree_id, std::string_view key,
+                                                   ConflictUse use) {
+  task_.assert_write_thread();
+  Entry entry{.key = key};
+  return find_entry(task_.get_point_lookup(), tree_id, ReadMode::kCurrent, entry, use)
+             ? std::optional(entry)
+             : std::nullopt;
+}
+
+// Completes `entry`, whose key is set, and returns whether it is visible.
+bool SnapshotReader::find_entry(TreeLookup& lookup, TreeId tree_id, ReadMode mode, Entry& entry,
+                                ConflictUse use) {
+  const std::string_view key = entry.key;
+  std::unique_ptr<ChainPosition> position;
+  while (true) {
+    task_.check_interrupts();
+    const auto stored_entry =
+        lookup.find_value(task_.get_manager().versions.get_pages(), tree_id, key);
+    resolver_.check_snapshot(tree_id, mode);
+    if (!stored_entry) return false;
+    const VersionResolution resolution =
+        resolver_.resolve_version(tree_id, *stored_entry, mode, entry, position);
+    if (resolution.kind == VersionResolution::Kind::kVisible) return true;
+    if (resolution.kind == VersionResolution::Kind::kAbsent) return false;
+    if (resolution.kind == VersionResolution::Kind::kPaused) continue;
+    if (mode == ReadMode::kCurrent) {
+      if (locks_.find_committed_duplicate(tree_id, *stored_entry, *resolution.blocking_write_set,
+                                          use, entry))
+        return true;
+      locks_.wait_for_writer(tree_id, key, *stored_entry, *resolution.blocking_write_set, use);
+    } else {
+      locks_.wait_for_transaction(resolution.blocking_write_set->transaction_id, mode);
+    }
+  }
+}
+
+bool SnapshotReader::lock_key_if_present(TreeId tree_id, std::string_view key) {
+  task_.assert_write_thread();
+  const auto is_present = [&] { return read_entry(tree_id, key, ReadMode::kCurrent).has_value(); };
+  if (!is_present()) return false;
+  if (!locks_.holds_key_lock(tree_id, key) &&
+      locks_.is_key_contended(tree_id, key, LockMode::kForKeyShare)) {
+    locks_.wait_for_turn(tree_id, key);
+    if (!is_present()) return false;
+  }
+  locks_.lock_key(tree_id, key, LockMode::kForKeyShare);
+  return is_present();
+}
+
+bool SnapshotReader::has_changed_since_snapshot(TreeId tree_id, std::string_view key) {
+  task_.assert_write_thread();
+  TreeLookup lookup;
+  Entry entry{.key = key};
+  find_entry(lookup, tree_id, ReadMode::kLatest, entry);
+  resolver_.check_snapshot(tree_id, ReadMode::kSnapshot);
+  return entry.is_newer_than_snapshot;
+}
+
+bool SnapshotReader::has_written_key(TreeId tree_id, std::string_view key, WriteId first_write_id) {
+  TransactionHandle* handle = task_.find_worker_handle();
+  if (handle != nullptr && !may_have_written_key(*handle, tree_id, key, first_write_id))
+    return false;
+  return task_.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
+    const TransactionTable& table = task_.get_manager().versions.get_table();
+    if (!table.has_open_writes(task_.get_session_id(), first_write_id)) return false;
+    TreeCursor cursor(task_.get_manager().versions.get_pages(), tree_id);
+    if (key.size() > kMaxKeySize || !cursor.seek_exact(key)) return false;
+    const std::string_view entry =
+        table.skip_rolled_back_versions(tree_id, key, cursor.get_value());
+    const WriteSet* write_set =
+        entry.empty() ? nullptr : table.find_write_set(decode_version(entry).write_id);
+    return write_set != nullptr && write_set->state != WriteState::kPublished &&
+           write_set->session_id == task_.get_session_id() && write_set->id >= first_write_id;
+  });
+}
+
+std::optional<std::int64_t> SnapshotReader::get_counter(TreeId id) {
+  return task_.run_on_write_thread(
+      [&]() HOLDFAST_ON_WRITE_THREAD { return task_.get_manager().versions.get_counter(id); });
+}
+
+void SnapshotReader::prefetch_entries(std::span<const TreeKey> keys) const {
+  if (WorkerLink* link = task_.find_worker_link()) return link->get_reader().prefetch_entries(keys);
+  task_.assert_write_thread();
+  task_.get_manager().versions.get_pages().prefetch_entries(keys);
+}
+
+std::uint64_t SnapshotReader::estimate_entry_count(TreeId tree_id) const {
+  if (WorkerLink* link = task_.find_worker_link())
+    return link->get_reader().estimate_entry_count(tree_id);
+  task_.assert_write_thread();
+  return task_.get_manager().versions.get_pages().get_entry_count(tree_id);
+}
+
+std::optional<std::uint64_t> SnapshotReader::get_stable_catalog_version() const {
+  if (task_.is_snapshot_expired(resolver_.get_snapshot_lsn())) return std::nullopt;
+  if (const WorkerLink* link = task_.find_worker_link())
+    return link->get_view().stable_catalog_version;
+  task_.assert_write_thread();
+  return task_.get_manager().versions.get_table().get_stable_catalog_version();
+}
+
+void SnapshotReader::refresh_snapshot() {
+  if (!owns_snapshot_ || (!has_snapshot() && !keeps_snapshot_)) return;
+  resolver_.set_snapshot_lsn(task_.get_published_lsn());
+  task_.pin_snapshot(resolver_.get_snapshot_lsn());
+}
+
+void SnapshotReader::release_snapshot() {
+  if (keeps_snapshot_ || !owns_snapshot_) return;
+  task_.unpin_snapshot();
+  resolver_.set_snapshot_lsn(kNoSnapshotLsn);
+}
+
+void SnapshotReader::keep_snapshot() {
+  keeps_snapshot_ = true;
+  if (!has_snapshot()) refresh_snapshot();
+}
+
+void SnapshotReader::restore_snapshot(Lsn lsn, absl::FunctionRef<bool()> is_usable) {
+  if (!owns_snapshot_ || task_.is_snapshot_expired(lsn)) return;
+  const Lsn current_lsn = resolver_.get_snapshot_lsn();
+  resolver_.set_snapshot_lsn(lsn);
+  if (!is_usable()) resolver_.set_snapshot_lsn(current_lsn);
+}
+
+}  // namespace holdfast

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <type_traits>
+#include <utility>
+
+#include "common/check.h"
+#include "common/heap_limit.h"
+#include "storage/tree_access.h"
+#include "txn/transaction_manager.h"
+#include "txn/write_thread_role.h"
+
+namespace holdfast {
+
+class TransactionHandle;
+class WorkerLink;
+
+// The task that runs one statement. That is a task of its session's worker, except inside
+// run_on_write_thread(). It hands out only the state that the current thread owns.
+class StatementTask {
+ public:
+  // For a task of the write thread.
+  StatementTask(TransactionManager& manager, SessionId session_id, Interrupts& interrupts)
+      : manager_(manager),
+        session_id_(session_id),
+        thread_{nullptr, &manager.scheduler, &interrupts, &snapshot_pin_} {}
+  // For a task of the handle's worker.
+  explicit StatementTask(TransactionHandle& handle);
+  StatementTask(const StatementTask&) = delete;
+  StatementTask& operator=(const StatementTask&) = delete;
+
+  [[nodiscard]] bool is_on_write_thread() const { return thread_.handle == nullptr; }
+  void assert_write_thread() const HOLDFAST_ASSERTS_WRITE_THREAD {
+    HOLDFAST_CHECK(is_on_write_thread());
+  }
+  // Returns `function()`. See WorkerLink::Call for what the function may use.
+  template <typename Function>
+  auto run_on_write_thread(const Function& function) -> decltype(function()) {
+    const auto run_function = [&] {
+      assert_write_thread();
+      return function();
+    };
+    if (is_on_write_thread()) return run_function();
+    if constexpr (std::is_void_v<decltype(function())>) {
+      call_write_thread(run_function);
+    } else {
+      std::optional<decltype(function())> result;
+      call_write_thread([&] { result.emplace(run_function()); });
+      return std::move(*result);
+    }
+  }
+
+  [[nodiscard]] TransactionManager& get_manager() const HOLDFAST_ON_WRITE_THREAD {
+    return manager_;
+  }
+  // Pins the page of the last point read, at most until run_on_write_thread() returns to a worker.
+  [[nodiscard]] TreeLookup& get_point_lookup() HOLDFAST_ON_WRITE_THREAD { return point_lookup_; }
+  // These two return null on the write thread.
+  [[nodiscard]] TransactionHandle* find_worker_handle() const { return thread_.handle; }
+  [[nodiscard]] WorkerLink* find_worker_link() const;
+
+  // The remaining functions are for either thread.
+
+  [[nodiscard]] SessionId get_session_id() const { return session_id_; }
+  [[nodiscard]] Scheduler& get_scheduler() const { return *thread_.scheduler; }
+  [[nodiscard]] Interrupts& get_interrupts() const { return *thread_.interrupts; }
+  [[nodiscard]] MemoryBudget& get_memory_budget() const { return manager_.memory_budget; }
+  [[nodiscard]] Lsn get_published_lsn() const;
+  // Above the ids of the transaction's write sets, and at most those of its later ones.
+  [[nodiscard]] WriteId get_next_write_id() const;
+  template <typename Visitor>
+  auto visit_latched_write_set(WriteId write_id, const Visitor& visit) const {
+    return manager_.versions.get_table().visit_latched_write_set(write_id, visit);
+  }
+
+  // Retains the versions of `lsn` instead of the previous ones. A pin that run_on_write_thread()
+  // has made ends with that call, and leaves the worker's pin alone.
+  void pin_snapshot(Lsn lsn);
+  void unpin_snapshot() { thread_.snapshot_pin->reset(); }
+  [[nodiscard]] bool is_snapshot_expired(Lsn lsn) const {
+    return manager_.versions.is_snapshot_expired(lsn);
+  }
+
+  // Yields if the time slice is used, and throws on a cancel or a timeout. Reads and writes call
+  // it; a loop that does neither calls it in each iteration.
+  void check_interrupts() {
+    thread_.scheduler->yield_if_due();
+    thread_.interrupts->throw_if_raised();
+    // The engine's own reads run in tasks that live long, and cannot fail.
+    if (is_near_heap_bound() && session_id_ != SessionId{}) [[unlikely]]
+      thread_.scheduler->check_task_heap();
+  }
+  // Throws 53200 if the node cannot keep the statement during a wait that a client controls.
+  void check_long_wait() const;
+  void sleep_for(Duration duration);
+  // Suspends while the stream is too far behind.
+  void wait_for_stream_capacity() {
+    run_on_write_thread([&] { manager_.wait_for_stream_capacity(); });
+  }
+
+ private:
+  // What differs between the worker's task and that of a call to the write thread.
+  struct ThreadResources {
+    TransactionHandle* handle;
+    Scheduler* scheduler;
+    Interrupts* interrupts;
+    std::optional<Snapshot>* snapshot_pin;
+  };
+
+  void call_write_thread(absl::FunctionRef<void()> function);
+
+  TransactionManager& manager_;
+  SessionId session_id_;
+  std::optional<Snapshot> snapshot_pin_;
+  ThreadResources thread_;
+  TreeLookup point_lookup_;
+};
+
+}  // namespace holdfast
