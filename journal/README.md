@@ -63,6 +63,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [The search path and cached plans](search-path.md)
 - [Migration tools](migration-tools.md)
 - [Regular expressions](regular-expressions.md)
+- [Dates and zone abbreviations in input](time-input.md)
 - [COPY input that does not fit its table](copy-input.md)
 
 ## Operations
@@ -111,6 +112,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 
 - [After a rename and a forced promotion, the replaced primary renewed its lease from an absent record](bugs/absent-record-renews-lease.md)
 - [A role with the name of the initial administrator was listed twice](bugs/administrator-listed-twice.md)
+- [Health checks, protocol 3.2 and some Unicode passwords failed at login](bugs/login-differences.md)
 - [`status` advised emptying the second copy of the data](bugs/advice-to-empty-the-second-copy.md)
 - [A rolled-back ALTER SEQUENCE left the sequence behind values that it had issued](bugs/alter-sequence-rollback.md)
 - [ALTER TABLE ran each action to its end, in written order](bugs/alter-table-action-order.md)
