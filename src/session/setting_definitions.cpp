@@ -167,7 +167,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"max_index_keys", "32", nullptr},
     {"max_prepared_transactions", "65536", nullptr},  // kMaxPreparedCount.
     {"role", kNone, require_value<kNone>},
-    {"search_path", "\"$user\", public", normalize_search_path},
+    {"search_path", "\"$user\", public", normalize_search_path, true},
     {"server_encoding", "UTF8", nullptr, true},
     {"server_version", "15.0 (Holdfast)", nullptr, true},
     {"server_version_num", "150000", nullptr},

@@ -39,6 +39,15 @@ def test_login_to_an_unknown_database_names_it(login_uri):
         psycopg.connect(login_uri, dbname="missing")
 
 
+def test_search_path_is_reported(login_uri):
+    with psycopg.connect(login_uri, options="-c search_path=north") as connection:
+        reported_values = [connection.info.parameter_status("search_path")]
+        for statement in ("SET search_path = south", "ROLLBACK"):
+            connection.execute(statement)
+            reported_values.append(connection.info.parameter_status("search_path"))
+    assert reported_values == ["north", "south", "north"]
+
+
 def test_libpq_logs_in_with_any_unicode_password(login_uri):
     generator = random.Random(0)
     passwords = [*PASSWORD_CHARACTERS, "\u05d0\u2122\u05d1"]
