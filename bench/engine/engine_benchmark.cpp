@@ -111,7 +111,7 @@ class EngineBenchmark final : private PrimaryHost {
   static Request make_request(BenchmarkSession& session, std::string_view payload) {
     const SequenceNumber previous_number =
         std::exchange(session.sequence_number, get_successor(session.sequence_number));
-    return {session.token, session.sequence_number, previous_number, {}, std::string(payload)};
+    return {session.token, session.sequence_number, previous_number, {}, {}, std::string(payload)};
   }
 
   void run_request(BenchmarkSession& session, std::string_view payload) {
