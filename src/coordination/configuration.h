@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -12,8 +13,38 @@
 
 namespace holdfast {
 
-// A pair's record in the configuration store. Every change of members raises the epoch.
+// Includes the nodes that are being added or replaced.
+inline constexpr std::size_t kMaxVoterCount = 16;
+
+// A node that stores the pair's record and takes part in choosing the next one.
+struct Voter {
+  // A voter that was just added, or fenced by a forced promotion, counts toward no quorum until a
+  // record names its continuity id.
+  [[nodiscard]] bool has_vote() const { return continuity_id != ContinuityId{}; }
+
+  std::string node_name;
+  std::string peer_address;
+  bool is_arbiter = false;  // Otherwise it is a data node: the primary, the standby or a spare.
+  ContinuityId continuity_id{};  // Set by the protocol.
+
+  friend bool operator==(const Voter&, const Voter&) = default;
+};
+
+// Orders the records of one pair.
+struct RecordId {
+  Epoch forced_epoch{};
+  std::uint64_t version = 0;
+
+  friend auto operator<=>(const RecordId&, const RecordId&) = default;
+};
+
+// A pair's record. The voters that it names choose its successor (failover/README.md).
+//
+// The first record of a new pair sets only the fields up to `voters`. That of a migrated pair also
+// has the roles of its record in etcd. Neither names a continuity id.
 struct Configuration {
+  [[nodiscard]] RecordId get_id() const { return {forced_epoch, version}; }
+
   [[nodiscard]] bool has_member(std::string_view node_name) const {
     return primary.node_name == node_name || (get_mirror() && get_mirror()->node_name == node_name);
   }
@@ -25,9 +56,28 @@ struct Configuration {
 
   [[nodiscard]] Position get_published_position() const { return {published_epoch, published_lsn}; }
 
-  // Adds `node_name` to node_names, which drops its oldest entry when it is full.
-  void add_node_name(const std::string& node_name);
+  // Returns null if `node_name` is not among `voters`.
+  [[nodiscard]] const Voter* find_voter(std::string_view node_name) const;
 
+  [[nodiscard]] bool has_data_node(std::string_view node_name) const {
+    const Voter* voter = find_voter(node_name);
+    return voter != nullptr && !voter->is_arbiter;
+  }
+
+  PairId pair_id{};
+  std::string name;
+  NameVersion name_version{};
+  std::uint32_t spare_count = 0;  // How many spares the fleet should maintain.
+  std::vector<Voter> voters;
+  bool is_deleted = false;           // No node serves, and the record has no successor.
+  std::uint32_t stream_version = 0;  // The replication protocol version of the last primary.
+
+  // The lineage id: the epoch of the last forced promotion, or 0. A record of a later lineage
+  // supersedes every record of an earlier one, and an older log that diverges is kept aside.
+  Epoch forced_epoch{};
+  std::uint64_t version = 0;  // One more than that of the preceding record.
+
+  // The roles. Every change of members raises the epoch, which is 0 until the pair has a primary.
   Epoch epoch{};
   DataId data_id{};
   Member primary;  // It clears its resources when it exits, so that any successor may recover.
@@ -35,39 +85,30 @@ struct Configuration {
   // Only without a standby: the follower that is being admitted. It has received every frame on
   // which a reply depends, but may not have synced them.
   std::optional<Member> candidate;
-  // Durable on the primary and the standby before the record was written. A pair recovers only from
-  // a log that has it; without a standby, a log that has the published position suffices.
-  // While there is a standby, it also advances within the epoch (failover/progress_recorder.h).
+  // Durable on the primary and the standby before the record was proposed. A pair recovers only
+  // from a log that has it; without a standby, a log that has the published position suffices.
+  // A primary that exits advances it to the last commit.
   Position start_position;
   // Without a standby: the commit records up to this LSN are published, and later ones are void.
   Lsn published_lsn{};
   Epoch published_epoch{};  // That of the frame at published_lsn, or 0 if it is unknown.
-  // The epoch of the last forced promotion, or 0. An older log that diverges is kept aside.
-  Epoch forced_epoch{};
   // The last epoch whose record an only member recovered from without its start position, or 0. The
   // pair's history may lack epochs up to this one, whose commit records are then void.
   Epoch voided_epoch{};
   WallTime write_time;  // In whole seconds. Only for operators and their commands.
-  // The nodes that have been in the pair, and so may have been promoted by force. Empty in the
-  // records of earlier releases.
-  std::vector<std::string> node_names;
-  // A secret of the nodes; see replication/notice_signature.h. The first write by a node sets it.
-  std::string notice_key;
-  // The node that `promote --force` is about to promote, or empty. It renews no lease. A serving
-  // primary clears the name, and any write of the record makes that promotion fail.
-  std::string promotion_node_name;
 
   friend bool operator==(const Configuration&, const Configuration&) = default;
 };
 
-struct VersionedConfiguration {
-  Configuration configuration;
-  std::int64_t revision = 0;
-};
+// Returns why no voter may store `record`: no pair id, an invalid list of voters, a member that is
+// not a data node, or a name or an address that is too long.
+std::optional<std::string> find_record_error(const Configuration& record);
 
-// The stored form is JSON, so that an operator can read it with etcdctl.
+// The stored form is JSON, of format version 2.
 std::string format_configuration(const Configuration& configuration);
-// Throws std::runtime_error if `text` is not a record of this format version.
+
+// Ignores unknown keys. Also reads format version 1, which earlier releases kept in etcd: the result
+// then has only the roles and forced_epoch. Throws std::runtime_error for any other `text`.
 Configuration parse_configuration(std::string_view text);
 
 }  // namespace holdfast

@@ -1,7 +1,6 @@
 #pragma once
 
-// Administrative requests to a node, on its peer address, and their replies. A connection carries
-// one request. The index of an alternative is part of the protocol, so new ones go at the end.
+// The replies to the requests of replication/admin_requests.h.
 
 #include <optional>
 #include <string>
@@ -10,23 +9,9 @@
 #include "common/ids.h"
 #include "failover/forced_promotion.h"
 #include "failover/replica_status.h"
-#include "replication/backup_source.h"
+#include "replication/admin_requests.h"
 
 namespace holdfast {
-
-// Answered with ReplicaStatus.
-struct StatusRequest {};
-
-// Asks a primary to hand over to its standby. Answered with SwitchoverReply once commits have
-// resumed, or have waited for as long as they may.
-struct SwitchoverRequest {};
-
-// Answered with NodeInspection.
-struct InspectionRequest {};
-
-// A BackupRequest is answered with BackupPiece.
-using AdminRequest =
-    std::variant<StatusRequest, SwitchoverRequest, InspectionRequest, BackupRequest>;
 
 // The node refused the request or could not complete it. A client also reports a connection
 // failure or a timeout in this form.
@@ -41,7 +26,11 @@ struct SwitchoverReply {
   Duration duration{};  // From the request until the node learned of that epoch.
 };
 
+struct RecordReply {
+  Configuration record;  // The newest that the node knows.
+};
+
 using AdminReply =
-    std::variant<AdminError, ReplicaStatus, SwitchoverReply, NodeInspection, BackupPiece>;
+    std::variant<AdminError, ReplicaStatus, SwitchoverReply, NodeInspection, BackupPiece, RecordReply>;
 
 }  // namespace holdfast

@@ -38,11 +38,8 @@ struct AdmissionBackoff {
 // What a node tells the other nodes of its pair, periodically and after each change of role.
 struct PeerStatus {
   Member member;
-  std::optional<VersionedConfiguration> configuration;  // The newest that it knows.
+  Configuration configuration;  // The newest that it knows.
   Epoch forced_epoch{};           // Of the last forced promotion that it has heard of.
-  Duration remaining_lease{};     // See PromotionFence.
-  bool may_be_promoted = false;   // See PromotionFence::record_inspection().
-  bool is_lease_expired = false;  // The node is a primary that holds all replies.
   bool is_primary = false;
   std::uint32_t heard_client_count = 0;     // Within failure_timeout.
   std::vector<ClientId> lossy_client_ids;   // See ClientServer::list_lossy_clients().

@@ -9,10 +9,10 @@
 #include "common/network.h"
 #include "common/random.h"
 #include "common/scheduler.h"
-#include "coordination/configuration_store.h"
 #include "engine/replicated_state.h"
 #include "failover/forced_promotion.h"
 #include "failover/replica_status.h"
+#include "failover/voter_host.h"
 #include "replication/replica_options.h"
 
 namespace holdfast {
@@ -24,7 +24,7 @@ struct ReplicaEnvironment {
   Network& network;
   Disk& disk;
   Random& random;
-  ConfigurationStore& configuration_store;
+  VoterHost& voter_host;  // It must have a record of ReplicaOptions::pair_id.
   ReplicatedStateFactory create_state;
   // Called at most once, when the node cannot continue: a failed or stalled disk, a data directory
   // of another pair, or an unreadable format. The replica has already closed its connections. The
@@ -37,7 +37,7 @@ struct ReplicaEnvironment {
 // process: an orderly shutdown only shortens the stall.
 class Replica {
  public:
-  // Binds both listen addresses, or throws std::runtime_error. All other work runs in tasks.
+  // Binds the client address, or throws std::runtime_error. All other work runs in tasks.
   Replica(ReplicaEnvironment environment, ReplicaOptions options);
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
@@ -46,12 +46,15 @@ class Replica {
   // Corrupt data is replaced by a peer's copy; any other failure is fatal.
   void handle_task_failure(const std::exception_ptr& failure);
 
-  // Replaces ReplicaOptions::peers. The list decides only whom the node talks to, and never a role.
-  void set_peers(std::vector<PeerAddress> peers);
-  // In a pair without a spare, the member that reaches one of these addresses has precedence.
-  void set_pool_addresses(std::vector<std::string> addresses);
-  // Reports a commit that a node other than the peers has seen.
+  // Reports a commit that a witness other than the voters has seen, such as etcd.
   void add_witnessed_commit(const WitnessedCommit& commit);
+
+  // Reports a forced promotion that such a witness has seen. The node does not serve until it has a
+  // record of that lineage.
+  void add_witnessed_promotion(DataId data_id, Epoch forced_epoch);
+
+  // While set, a recovery waits for such a witness, for at most 4 failure timeouts from the start.
+  void set_witness_pending(bool is_pending);
 
   [[nodiscard]] ReplicaStatus get_status() const;
   [[nodiscard]] PeerActivity get_peer_activity() const;
@@ -71,8 +74,8 @@ class Replica {
   // timeouts.
   void start_resignation(std::vector<std::string> successor_names = {});
 
-  // Stops serving without a change of roles, and records the last commit in the configuration
-  // store. `on_finished` is called as for start_shutdown(), which ends with this step.
+  // Stops serving without a change of roles, and proposes a record with the last
+  // commit. `on_finished` is called as for start_shutdown(), which ends with this step.
   void start_exit(std::function<void()> on_finished);
 
   // Returns the state machine, or null while the data is closed. For diagnostics and tests.

@@ -37,15 +37,31 @@ struct FollowerStatus {
 };
 
 struct PeerActivity {
-  // A stalled disk and a loop of restarts count as silence.
+  // Of every other voter. A stalled disk and a loop of restarts count as silence.
   std::map<std::string, Duration> silences_by_peer;
-  bool has_unknown_peer = false;  // A node that is not among the peers has just connected.
+};
+
+// A voter of the record, as a data node sees it.
+struct VoterStatus {
+  std::string node_name;
+  bool is_arbiter = false;
+  bool is_reachable = false;  // It answers, and its disk works.
+  bool has_record = false;    // It has reported the newest record.
+  bool is_continuous = false;  // It has reported the continuity id that this record names.
+};
+
+// The command that ends a wait which may not end by itself.
+enum class OperatorAction : std::uint8_t {
+  kNone,
+  kConfirmRecovery,  // RecoveryConfirmation.
+  kPromote,          // A forced promotion.
+  kRepairNode,       // No command: the node lacks disk space, or its source has damaged data.
 };
 
 struct ReplicaStatus {
   Role role = Role::kSpare;
   std::string activity;         // What the node is doing or waiting for, as a short phrase.
-  bool needs_operator = false;  // The wait in `activity` may not end by itself.
+  OperatorAction operator_action = OperatorAction::kNone;  // For the wait in `activity`.
   Epoch epoch{};                // Of the newest configuration that the node knows; 0 if none.
   // Primary: commits are enabled and the standby answers. Standby: the primary answers.
   // False while the node's disk is stalled.
@@ -55,13 +71,16 @@ struct ReplicaStatus {
   bool is_cache_warm = false;  // See CacheWarmer::is_warm().
   // The node is a member in sync or a spare that could become one, is warm, and is not stopping.
   bool is_ready = false;
-  bool is_store_writable = true;  // Otherwise no role can change, and the node is not ready.
+  // Otherwise no role can change, and the node is not ready. Nor is it ready while a reachable
+  // voter is not continuous.
+  bool has_quorum = false;
+  std::vector<VoterStatus> voters;
   std::uint64_t role_change_count = 0;
   std::optional<std::string> primary_name;
   std::optional<std::string> standby_name;
 
   LogDescription log;
-  std::optional<Configuration> stored_record;  // See failover/record_file.h.
+  std::optional<Configuration> record;  // The newest that the node knows.
   Position end_position;                       // Last frame sealed or received.
   Lsn applied_lsn{};
   Lsn durable_lsn{};  // Every durable record up to this LSN is synced.

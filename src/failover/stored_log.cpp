@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "failover/record_file.h"
 #include "replication/local_log.h"
 #include "storage/page_file.h"
 
@@ -27,7 +26,7 @@ StoredLog read_stored_log(Scheduler& scheduler, Network& network, Disk& disk, Ra
   const CheckpointMetadata checkpoint = decode_checkpoint_metadata(metadata);
   NodeContext context = make_node_context(scheduler, network, disk, random, options);
   const LocalLog log(context, checkpoint);
-  return {checkpoint.pair_name, log.get_description(), read_record_file(disk)};
+  return {checkpoint.pair_name, log.get_description()};
 } catch (const std::runtime_error& error) {
   options.logger->warn("cannot read the data directory: {}", error.what());
   return {.log = {.condition = DataCondition::kCorrupt}};

@@ -3,7 +3,6 @@
 #include <optional>
 #include <string>
 
-#include "coordination/configuration.h"
 #include "replication/log_description.h"
 #include "replication/node_context.h"
 
@@ -13,7 +12,6 @@ namespace holdfast {
 struct StoredLog {
   std::string pair_name;  // Empty unless the data is intact.
   LogDescription log;
-  std::optional<Configuration> record;  // See failover/record_file.h.
 };
 
 // Suspends. Data that cannot be read for any reason counts as corrupt. No replica may use `disk`.

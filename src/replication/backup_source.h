@@ -5,25 +5,10 @@
 #include <string>
 
 #include "replication/backup_format.h"
+#include "replication/backup_request.h"
 #include "replication/local_data.h"
 
 namespace holdfast {
-
-enum class BackupId : std::uint64_t {};
-
-// Asks for the bytes of a backup from `offset` on. Offset 0 starts one; every other request
-// continues where the previous piece ended.
-struct BackupRequest {
-  BackupId backup_id{};  // Random.
-  std::uint64_t offset = 0;
-  Lsn min_published_lsn{};  // The backup must hold the commits up to here.
-};
-
-struct BackupPiece {
-  std::string bytes;  // May be empty, if the node is still waiting for something.
-  std::uint64_t estimated_total_size = 0;
-  bool is_last = false;
-};
 
 // Produces one backup of a running node, a few pieces ahead of its reader: the last checkpoint, and
 // the WAL up to the commit that is the last published one when the checkpoint has been read.

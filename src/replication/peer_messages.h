@@ -12,6 +12,7 @@
 #include "common/event_loop.h"
 #include "common/ids.h"
 #include "coordination/member.h"
+#include "replication/admin_requests.h"
 #include "storage/disk_space.h"
 
 namespace holdfast {
@@ -19,9 +20,6 @@ namespace holdfast {
 // Subscribes to a node's status (failover/peer_monitor.h).
 struct WatchRequest {
   std::string node_name;
-  // The last forced promotion that the subscriber has heard of.
-  DataId data_id{};
-  Epoch forced_epoch{};
 };
 
 // Subscribes to the frames after `end_position`. The source then sends SourceMessage, and the
@@ -39,13 +37,18 @@ struct CopyRequest {
   Incarnation source_incarnation{};
 };
 
-// Comes from a command instead of a node, and is answered with one AdminReply. The request is
-// decoded separately, so that an unknown one gets an answer too (failover/admin_messages.h).
-struct AdminEnvelope {
-  std::string encoded_request;
+// Opens a connection to a voter (failover/voter_messages.h).
+struct VoterSubscription {
+  std::string node_name;
+  ContinuityId continuity_id{};
 };
 
-using PeerRequest = std::variant<WatchRequest, StreamRequest, CopyRequest, AdminEnvelope>;
+struct PeerRequest {
+  using Body = std::variant<WatchRequest, StreamRequest, CopyRequest, AdminRequest, VoterSubscription>;
+
+  PairId pair_id{};
+  Body body;
+};
 
 // A heartbeat if it has no frames.
 struct FrameBatch {

@@ -18,31 +18,23 @@ namespace holdfast {
 
 enum class CoverageMark : std::uint8_t;
 
-struct PeerAddress {
-  std::string node_name;
-  std::string address;  // That node's peer_address.
-
-  friend bool operator==(const PeerAddress&, const PeerAddress&) = default;
-};
 
 struct ReplicaOptions {
+  PairId pair_id{};
   std::string pair_name;
   std::string node_name;
   std::string client_address;      // Listen address for gateways and other clients.
   std::string peer_address;        // Listen address for the other nodes of the pair.
-  std::vector<PeerAddress> peers;  // The other nodes; see Replica::set_peers().
-  // The peer addresses of nodes that could join the pair; see Replica::set_pool_addresses().
-  std::vector<std::string> pool_addresses;
   std::string cluster_secret;
+  // The same on all nodes, and unknown to gateways; see replication/notice_signature.h.
+  std::string node_secret;
   ExclusiveResources resources;
 
   // A member that is silent for this long is replaced.
   Duration failure_timeout = std::chrono::milliseconds(250);
   // A member is replaced if a disk operation takes this long while the other member's disk works.
   Duration disk_timeout = std::chrono::seconds(2);
-  // Limit for one request to the configuration store.
-  Duration store_timeout = std::chrono::milliseconds(250);
-  // How often the primary records the last published commit in the configuration store.
+  // How often an arbiter syncs the last published commit that it has been told of.
   Duration progress_interval = std::chrono::seconds(1);
   // A member that is asked to stop waits at most this long for another node to take its role.
   Duration shutdown_timeout = std::chrono::seconds(10);
