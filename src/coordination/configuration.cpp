@@ -11,16 +11,25 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr int kConfigurationFormatVersion = 1;
-// The copy of the record in a data directory must fit into one block.
-constexpr std::size_t kMaxNodeNameCount = 32;
+constexpr int kEtcdFormatVersion = 1;
+constexpr int kFormatVersion = 2;
+// Of a name or an address, as a JSON string. Two records must fit into a slot of a voter's file.
+constexpr std::size_t kMaxStringSize = 300;
+
+bool is_valid_string(const std::string& text) try {
+  return !text.empty() && Json(text).dump().size() <= kMaxStringSize;
+} catch (const Json::exception&) {
+  return false;
+}
 
 Json format_member(const Member& member) {
   return {{"node_name", member.node_name},
           {"incarnation", member.incarnation},
           {"directory_id", member.resources.directory_id},
           {"socket_id", member.resources.socket_id},
-          {"address_id", member.resources.address_id}};
+          {"address_id", member.resources.address_id},
+{"hardware_id", member.resources.hardware_id},
+{"continuity_id", member.continuity_id}};
 }
 
 // Here and below, a field with a default value is absent from the records of earlier releases.
@@ -28,19 +37,77 @@ Member parse_member(const Json& json) {
   return {json.at("node_name"),
           json.at("incarnation"),
           {json.value("directory_id", std::uint64_t{}), json.value("socket_id", std::uint64_t{}),
-           json.value("address_id", std::uint64_t{})}};
+           json.value("address_id", std::uint64_t{}), json.value("hardware_id", std::uint64_t{})},
+json.value("continuity_id", ContinuityId{})};
+}
+
+Configuration parse_roles(const Json& json) {
+  const Json& standby = json.at("standby");
+  return {.forced_epoch = json.at("forced_epoch"),
+          .epoch = json.at("epoch"),
+          .data_id = json.at("data_id"),
+          .primary = parse_member(json.at("primary")),
+          .standby = standby.is_null() ? std::nullopt : std::optional(parse_member(standby)),
+          .candidate = json.contains("candidate") ? std::optional(parse_member(json["candidate"]))
+                                                  : std::nullopt,
+          .start_position = {json.at("start_epoch"), json.at("start_lsn")},
+          .published_lsn = json.at("published_lsn"),
+          .published_epoch = json.value("published_epoch", Epoch{}),
+          .voided_epoch = json.value("voided_epoch", Epoch{}),
+          .write_time = WallTime(std::chrono::seconds(json.at("write_time").get<std::uint32_t>()))};
 }
 
 }  // namespace
 
-void Configuration::add_node_name(const std::string& node_name) {
-  if (std::ranges::count(node_names, node_name) > 0) return;
-  if (node_names.size() >= kMaxNodeNameCount) node_names.erase(node_names.begin());
-  node_names.push_back(node_name);
+const Voter* Configuration::find_voter(std::string_view node_name) const {
+  const auto voter = std::ranges::find(voters, node_name, &Voter::node_name);
+  return voter != voters.end() ? &*voter : nullptr;
+}
+
+std::size_t Configuration::count_data_nodes() const {
+  return std::ranges::count(voters, false, &Voter::is_arbiter);
+}
+
+std::optional<std::string> find_record_error(const Configuration& record) {
+  if (record.pair_id == PairId{}) return "the record has no pair id";
+  if (record.voters.empty() || record.voters.size() > kMaxVoterCount) {
+    return fmt::format("the record has {} voters, expected 1 to {}", record.voters.size(),
+                       kMaxVoterCount);
+  }
+  for (const Voter& voter : record.voters) {
+    if (!is_valid_string(record.name) || !is_valid_string(voter.node_name) ||
+        !is_valid_string(voter.peer_address)) {
+      return fmt::format("a name or an address is empty, is not UTF-8, or exceeds {} bytes",
+                         kMaxStringSize);
+    }
+    if (record.find_voter(voter.node_name) != &voter)
+      return fmt::format("node {} is listed twice as a voter", voter.node_name);
+  }
+  if (record.epoch == Epoch{}) return std::nullopt;
+  for (const Member& member : {record.primary, record.get_mirror().value_or(record.primary)}) {
+    if (!record.has_data_node(member.node_name))
+      return fmt::format("node {} is a member, and so must be a data node", member.node_name);
+  }
+  return std::nullopt;
 }
 
 std::string format_configuration(const Configuration& configuration) {
-  Json json{{"format_version", kConfigurationFormatVersion},
+  Json voters = Json::array();
+  for (const Voter& voter : configuration.voters) {
+    voters.push_back({{"node_name", voter.node_name},
+                      {"peer_address", voter.peer_address},
+                      {"is_arbiter", voter.is_arbiter},
+                      {"continuity_id", voter.continuity_id}});
+  }
+  Json json{{"format_version", kFormatVersion},
+{"pair_id", configuration.pair_id},
+{"name", configuration.name},
+{"name_version", configuration.name_version},
+{"spare_count", configuration.spare_count},
+{"voters", std::move(voters)},
+{"is_deleted", configuration.is_deleted},
+{"stream_version", configuration.stream_version},
+{"version", configuration.version},
             {"epoch", configuration.epoch},
             {"data_id", configuration.data_id},
             {"primary", format_member(configuration.primary)},
@@ -53,41 +120,34 @@ std::string format_configuration(const Configuration& configuration) {
             {"write_time", configuration.write_time.time_since_epoch() / std::chrono::seconds(1)}};
   if (configuration.voided_epoch != Epoch{}) json["voided_epoch"] = configuration.voided_epoch;
   if (configuration.candidate) json["candidate"] = format_member(*configuration.candidate);
-  if (!configuration.node_names.empty()) json["node_names"] = configuration.node_names;
-  if (!configuration.notice_key.empty()) json["notice_key"] = configuration.notice_key;
-  if (!configuration.promotion_node_name.empty())
-    json["promotion_node_name"] = configuration.promotion_node_name;
   return json.dump();
 }
 
-Configuration parse_configuration(std::string_view text) {
-  try {
-    const Json json = Json::parse(text);
-    if (const int version = json.at("format_version"); version != kConfigurationFormatVersion) {
-      throw std::runtime_error(
-          fmt::format("the pair's configuration record has format version {}, expected {}", version,
-                      kConfigurationFormatVersion));
-    }
-    const Json& standby = json.at("standby");
-    return {.epoch = json.at("epoch"),
-            .data_id = json.at("data_id"),
-            .primary = parse_member(json.at("primary")),
-            .standby = standby.is_null() ? std::nullopt : std::optional(parse_member(standby)),
-            .candidate = json.contains("candidate") ? std::optional(parse_member(json["candidate"]))
-                                                    : std::nullopt,
-            .start_position = {json.at("start_epoch"), json.at("start_lsn")},
-            .published_lsn = json.at("published_lsn"),
-            .published_epoch = json.value("published_epoch", Epoch{}),
-            .forced_epoch = json.at("forced_epoch"),
-            .voided_epoch = json.value("voided_epoch", Epoch{}),
-            .write_time = WallTime(std::chrono::seconds(json.at("write_time").get<std::int64_t>())),
-            .node_names = json.value("node_names", std::vector<std::string>{}),
-            .notice_key = json.value("notice_key", ""),
-            .promotion_node_name = json.value("promotion_node_name", "")};
-  } catch (const Json::exception& error) {
+Configuration parse_configuration(std::string_view text) try {
+  const Json json = Json::parse(text);
+  const int format_version = json.at("format_version");
+  if (format_version != kEtcdFormatVersion && format_version != kFormatVersion) {
     throw std::runtime_error(
-        fmt::format("the pair's configuration record is invalid: {}", error.what()));
+        fmt::format("the pair's configuration record has format version {}, expected {} or {}",
+                    format_version, kEtcdFormatVersion, kFormatVersion));
   }
+  Configuration record = parse_roles(json);
+  if (format_version == kEtcdFormatVersion) return record;
+  record.pair_id = json.at("pair_id");
+  record.name = json.at("name");
+  record.name_version = json.at("name_version");
+  record.spare_count = json.at("spare_count");
+  for (const Json& voter : json.at("voters")) {
+    record.voters.push_back({voter.at("node_name"), voter.at("peer_address"),
+                             voter.at("is_arbiter"), voter.at("continuity_id")});
+  }
+  record.is_deleted = json.at("is_deleted");
+  record.stream_version = json.at("stream_version");
+  record.version = json.at("version");
+  return record;
+} catch (const Json::exception& error) {
+  throw std::runtime_error(
+      fmt::format("the pair's configuration record is invalid: {}", error.what()));
 }
 
 }  // namespace holdfast

@@ -64,6 +64,9 @@ struct Configuration {
     return voter != nullptr && !voter->is_arbiter;
   }
 
+  [[nodiscard]] std::size_t count_data_nodes() const;
+[[nodiscard]] bool has_spare() const { return count_data_nodes() > 2; }
+
   PairId pair_id{};
   std::string name;
   NameVersion name_version{};

@@ -10,12 +10,11 @@ constexpr Duration kMaxFinishedCallAge = std::chrono::seconds(10);
 
 }  // namespace
 
-void AdminServer::accept_request(const AdminEnvelope& envelope,
-                                 std::unique_ptr<PeerChannel> channel) {
+void AdminServer::start_call(std::unique_ptr<PeerChannel> channel, RequestHandler handle_request) {
   channel->set_handlers({.on_message = [](std::string_view) {}});
   Call& call = calls_.emplace_back(std::move(channel));
-  call.task = context_.scheduler.start_task([this, &call, request = envelope.encoded_request] {
-    call.channel->send_message(encode_value(run_request(request)));
+  call.task = context_.scheduler.start_task([&call, handle_request = std::move(handle_request)] {
+    call.channel->send_message(encode_value(handle_request()));
   });
 }
 
@@ -26,15 +25,5 @@ void AdminServer::handle_tick() {
   });
 }
 
-AdminReply AdminServer::run_request(std::string_view encoded_request) {
-  AdminRequest request;
-  try {
-    request = decode_value<AdminRequest>(encoded_request);
-  } catch (const DecodeError& error) {
-    return AdminError{fmt::format("node {} does not support this request ({}); upgrade it first",
-                                  context_.options.node_name, error.what())};
-  }
-  return handle_request_(request);
-}
 
 }  // namespace holdfast

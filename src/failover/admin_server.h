@@ -14,12 +14,11 @@ class AdminServer {
  public:
   // May suspend. The task is cancelled if the client disconnects, so a handler asks the role
   // controller for any change and only waits for the result.
-  using RequestHandler = std::function<AdminReply(const AdminRequest&)>;
+  using RequestHandler = std::function<AdminReply()>;
 
-  AdminServer(NodeContext& context, RequestHandler handle_request)
-      : context_(context), handle_request_(std::move(handle_request)) {}
+  explicit AdminServer(NodeContext& context) : context_(context) {}
 
-  void accept_request(const AdminEnvelope& envelope, std::unique_ptr<PeerChannel> channel);
+  void start_call(std::unique_ptr<PeerChannel> channel, RequestHandler handle_request);
   void handle_tick();
 
  private:
@@ -28,10 +27,8 @@ class AdminServer {
     Task task;
   };
 
-  AdminReply run_request(std::string_view encoded_request);
 
   NodeContext& context_;
-  RequestHandler handle_request_;
   std::list<Call> calls_;
 };
 

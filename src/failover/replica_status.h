@@ -50,6 +50,14 @@ struct VoterStatus {
   bool is_continuous = false;  // It has reported the continuity id that this record names.
 };
 
+// Whether the voters that a node reaches could choose a record that it proposes.
+enum class QuorumState : std::uint8_t {
+  kReachable,
+  kUnconfirmedMajority,  // Only after a RecoveryConfirmation, because some have rebooted.
+  kUnreachable,
+  kRejected,  // A voter hears the node of which this one is a clone.
+};
+
 // The command that ends a wait which may not end by itself.
 enum class OperatorAction : std::uint8_t {
   kNone,

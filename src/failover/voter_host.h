@@ -18,6 +18,7 @@ namespace holdfast {
 
 class PairRegister;
 class PeerChannel;
+struct NodeContext;
 struct PeerRequest;
 
 // Everything that a VoterHost uses from its process. The referenced objects must outlive it.
@@ -41,11 +42,7 @@ struct VoterEnvironment {
 // that was removed keeps its last record, so that it can redirect a node with an older one.
 class VoterHost {
  public:
-  // How the Replica of this process receives the requests for its pair.
-  struct ReplicaHandlers {
-    PairId pair_id{};
-    std::function<void(const PeerRequest&, std::unique_ptr<PeerChannel>)> on_request;
-  };
+  using RequestHandler = std::function<void(const PeerRequest&, std::unique_ptr<PeerChannel>)>;
 
   // Binds the peer address, or throws std::runtime_error. Ignores the pair and the client address
   // in `options`.
@@ -74,8 +71,9 @@ class VoterHost {
 
   // The remaining functions are for Replica.
 
-  // Precondition: list_records() has a record of `handlers.pair_id`, and no replica is attached.
-  PairRegister& attach_replica(ReplicaHandlers handlers);
+  // Passes on the requests for the pair of `replica` that no voter answers, and gives its incarnation
+  // the continuity id. Precondition: the pair has a record, and no replica is attached.
+  PairRegister& attach_replica(NodeContext& replica, RequestHandler on_request);
   void detach_replica();
 
  private:

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "failover/forced_promotion.h"
+#include "failover/voter_messages.h"
+#include "failover/voter_store.h"
+#include "replication/peer_channel.h"
+
+namespace holdfast {
+
+// This node as a voter of one pair: it applies requests to the stored state, and answers them.
+//
+// Invariant: a Vote leaves only with a state that is synced.
+class LocalVoter {
+ public:
+  struct Handlers {
+    std::function<void()> on_record_changed;
+    std::function<void(const VoterReply&)> on_own_reply;  // To handle_own_request().
+  };
+
+  LocalVoter(NodeContext& context, ContinuityMemory& memory, PairId pair_id, Handlers handlers);
+
+  [[nodiscard]] VoterStore& get_store() { return store_; }
+  [[nodiscard]] const VoterState& get_state() const { return store_.get_current().state; }
+  [[nodiscard]] Position get_last_commit() const { return store_.get_current().last_commit; }
+  [[nodiscard]] bool is_disk_working() const { return store_.is_disk_working(); }
+  [[nodiscard]] bool has_record() const { return get_state().record.pair_id != PairId{}; }
+
+  // Adds the stored state to `inspection`. Precondition: has_record().
+  void complete_inspection(NodeInspection& inspection) const;
+
+  // See apply_record(). Throws DecodeError if `record` is invalid or of another pair.
+  void adopt_record(const Configuration& record);
+  // Suspends until the current state is on disk.
+  void sync_state();
+
+  void accept_subscription(const VoterSubscription& subscription,
+                           std::unique_ptr<PeerChannel> channel);
+  // For the proposer in this process. The reply may arrive during the call.
+  void handle_own_request(const VoterRequest& request) { handle_request(own_sender_, request); }
+  void handle_tick();
+
+ private:
+  struct Sender {
+    VoterSubscription identity;
+    std::unique_ptr<PeerChannel> channel;  // Null for this process.
+    std::optional<RecordId> record_id;     // From its last request, as are the next two.
+    TimePoint request_time;
+    TimePoint delay_time;
+    // A vote is due when the state with this sequence number is synced.
+    std::optional<std::uint64_t> vote_sequence_number;
+  };
+
+  void handle_request(Sender& sender, const VoterRequest& request);
+  [[nodiscard]] bool is_clone(const Sender& sender) const;
+  [[nodiscard]] VoterReply make_reply(const Sender& sender) const;
+  void send_reply(const Sender& sender, const VoterReply& reply) const;
+  void send_vote_if_due(Sender& sender);
+  void handle_sync();
+
+  NodeContext& context_;
+  PairId pair_id_;
+  Handlers handlers_;
+  Sender own_sender_;
+  std::list<Sender> senders_;
+  TimePoint next_progress_time_;
+  Signal synced_{context_.scheduler};
+  VoterStore store_;
+};
+
+}  // namespace holdfast

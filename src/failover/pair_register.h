@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "failover/local_voter.h"
+#include "failover/replica_status.h"
+#include "failover/voter_link.h"
+
+namespace holdfast {
+
+using AddressHints = std::map<std::string, std::string>;  // See VoterHost::set_address_hints().
+
+// One pair's record as this process sees and changes it: runs failover/membership_protocol.h on the
+// network. The record may be stale, which is harmless, because a node gains a role only when the
+// voters choose its proposal. Timers only repeat requests and start ballots.
+//
+// The other voters are polled while a replica is attached, and around a proposal.
+class PairRegister {
+ public:
+  // Returns the successor to propose for `current`, or nothing if no change is needed any more. The
+  // register sets its version and its continuity ids.
+  using SuccessorFunction = std::function<std::optional<Configuration>(const Configuration& current)>;
+
+  PairRegister(NodeContext& context, ContinuityMemory& memory, PairId pair_id,
+               const AddressHints& address_hints, std::function<void()> on_record_changed);
+
+  [[nodiscard]] LocalVoter& get_voter() { return voter_; }
+  [[nodiscard]] const LocalVoter& get_voter() const { return voter_; }
+  void handle_tick();
+
+  // Precondition of all other functions: the voter has a record.
+
+  // The register notifies `replica.role_event` of a new record, and maintains its peer_addresses.
+  void attach_replica(NodeContext& replica);
+  void detach_replica();
+
+  // The reference is valid until the caller suspends.
+  [[nodiscard]] const Configuration& get_record() const { return voter_.get_state().record; }
+  [[nodiscard]] Epoch get_epoch() const { return get_record().epoch; }
+  [[nodiscard]] const std::map<std::string, VoterLink>& get_links() const { return links_; }
+  [[nodiscard]] std::vector<VoterStatus> list_voters() const;
+  [[nodiscard]] QuorumState get_quorum_state() const;
+
+  // Returns whether a quorum has answered within `max_age`, or else answers a new request in time.
+  // A node checks that before it gives up anything for a change. May suspend.
+  bool check_quorum(Duration max_age);
+
+  // Sends every voter a request that fills several packets, as does its reply.
+  void request_padded_replies();
+
+  // Proposes until `make_successor` returns nothing, and then returns true. Returns false at
+  // `deadline`; a proposal may then still be chosen later. Suspends.
+  bool propose_records(const SuccessorFunction& make_successor, TimePoint deadline = TimePoint::max());
+
+  // See RecoveryConfirmation. It lapses with the first record under which there is a quorum.
+  void confirm_disks() { rule_ = QuorumRule::kConfirmedDisks; }
+  [[nodiscard]] bool are_disks_confirmed() const { return rule_ == QuorumRule::kConfirmedDisks; }
+
+ private:
+  [[nodiscard]] VoterConditions list_reachable_voters(Duration max_age) const;
+  [[nodiscard]] bool has_quorum(Duration max_age) const;
+  [[nodiscard]] Configuration complete_successor(Configuration successor) const;
+  void run_ballot(Configuration successor, TimePoint deadline);
+  [[nodiscard]] VoterRequest make_request() const;
+  void send_requests(const VoterRequest& request);
+  void handle_reply(const VoterReply& reply);
+  void handle_record_change();
+  void update_links();
+  void update_replica_addresses();
+
+  NodeContext& context_;
+  const AddressHints& address_hints_;
+  std::function<void()> on_record_changed_;
+  NodeContext* replica_ = nullptr;
+  Proposer proposer_;
+  QuorumRule rule_ = QuorumRule::kStandard;
+  bool is_ballot_running_ = false;
+  TimePoint polling_end_time_ = TimePoint::min();  // Applies without a replica.
+  TimePoint request_time_;
+  Signal changed_{context_.scheduler};  // On every reply, record and tick.
+  Timer request_timer_;
+  LocalVoter voter_;
+  std::map<std::string, VoterLink> links_;  // By node name.
+};
+
+}  // namespace holdfast

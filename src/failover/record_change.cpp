@@ -1,0 +1,93 @@
+#include "failover/record_change.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <stdexcept>
+#include <utility>
+
+#include "common/overloaded.h"
+
+namespace holdfast {
+namespace {
+
+void add_voter(Configuration& record, const Voter& added) {
+  auto voter = std::ranges::find(record.voters, added.node_name, &Voter::node_name);
+  if (voter == record.voters.end()) voter = record.voters.insert(voter, Voter{added.node_name});
+  voter->peer_address = added.peer_address;
+  voter->is_arbiter = added.is_arbiter;
+}
+
+void change_voters(Configuration& record, const VoterChange& change) {
+  std::erase_if(record.voters, [&](const Voter& voter) {
+    return std::ranges::count(change.removed_node_names, voter.node_name) > 0;
+  });
+  for (const Voter& voter : change.added_voters) add_voter(record, voter);
+  record.spare_count = change.spare_count.value_or(record.spare_count);
+}
+
+std::optional<std::string> find_change_error(const Configuration& record, const Configuration& next) {
+  if (record.is_deleted) return "it is deleted";
+  // rebase_role_change() may need one more.
+  if (next.voters.size() >= kMaxVoterCount && next.voters != record.voters)
+    return fmt::format("it would have more than {} voters", kMaxVoterCount - 1);
+  if (next.voters != record.voters && std::ranges::none_of(next.voters, &Voter::has_vote))
+    return "none of its voters would have a vote";
+  return find_record_error(next);
+}
+
+}  // namespace
+
+Configuration apply_record_change(const Configuration& record, const RecordChange& change) {
+  Configuration next = record;
+  std::visit(Overloaded{[&](const PairRename& rename) {
+                          if (rename.name_version <= record.name_version) return;
+                          next.name = rename.name;
+                          next.name_version = rename.name_version;
+                        },
+                        [&](const PairDeletion&) { next.is_deleted = true; },
+                        [&](const VoterChange& voters) { change_voters(next, voters); }},
+             change);
+  if (next == record) return next;
+  if (const std::optional<std::string> error = find_change_error(record, next))
+    throw std::runtime_error(fmt::format("cannot change pair {}: {}", record.name, *error));
+  return next;
+}
+
+// Frames after the start position are volatile, and a recovery may reuse their LSNs. An unclamped
+// published_lsn would then cover commit records that did not exist when it was chosen.
+Configuration make_solo_configuration(const Configuration& current, const Member& primary,
+                                      Position start_position, Lsn published_lsn) {
+  Configuration next = current;
+  next.epoch = get_successor(current.epoch);
+  next.primary = primary;
+  next.standby.reset();
+  next.candidate.reset();
+  next.start_position = start_position;
+  next.published_lsn = std::min(published_lsn, start_position.lsn);
+  next.published_epoch = {};
+  return next;
+}
+
+Configuration make_pair_configuration(const Configuration& current, const Member& standby,
+                                      Position barrier) {
+  Configuration next = current;
+  next.epoch = get_successor(current.epoch);
+  next.standby = standby;
+  next.candidate.reset();
+  next.start_position = barrier;
+  return next;
+}
+
+Configuration rebase_role_change(Configuration next, const Configuration& current) {
+  next.name = current.name;
+  next.name_version = current.name_version;
+  next.spare_count = current.spare_count;
+  for (const Voter& voter : std::exchange(next.voters, current.voters)) {
+    if (next.has_member(voter.node_name) && !next.has_data_node(voter.node_name))
+      add_voter(next, voter);
+  }
+  return next;
+}
+
+}  // namespace holdfast

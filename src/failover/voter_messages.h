@@ -1,0 +1,41 @@
+// The messages on a connection that a VoterSubscription has opened. The voter sends a first reply
+// without a request. Both messages describe a state, so repeating or dropping one is harmless.
+
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "common/event_loop.h"
+#include "failover/membership_protocol.h"
+
+namespace holdfast {
+
+// Answered at once. With `vote_request`, a second reply follows when the voter has synced.
+struct VoterRequest {
+  RecordId record_id;                   // Of the sender's newest record.
+  std::optional<Configuration> record;  // That record, unless the voter has reported it.
+  std::optional<VoteRequest> vote_request;
+  Position last_commit;
+  TimePoint send_time;
+  Duration time_since_delay{};  // On this link; see PeerLatency.
+  std::string padding;          // Returned in the reply; see StatusMessage::padding.
+};
+
+struct VoterReply {
+  std::string node_name;
+  VoterCondition condition;
+  bool is_disk_working = true;
+  // The voter hears the process that the record names for the sender's node, and that is another.
+  bool is_sender_rejected = false;
+  std::optional<RecordId> record_id;    // Absent if the voter has no record.
+  std::optional<Configuration> record;  // If it is later than the sender's.
+  std::optional<Vote> vote;
+  Position last_commit;
+  std::optional<TimePoint> request_time;  // VoterRequest::send_time, in the immediate reply.
+  std::map<std::string, Duration> times_since_delay;  // For the link of each sender, by node name.
+  std::string padding;
+};
+
+}  // namespace holdfast
