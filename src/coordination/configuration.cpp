@@ -28,8 +28,8 @@ Json format_member(const Member& member) {
           {"directory_id", member.resources.directory_id},
           {"socket_id", member.resources.socket_id},
           {"address_id", member.resources.address_id},
-{"hardware_id", member.resources.hardware_id},
-{"continuity_id", member.continuity_id}};
+          {"hardware_id", member.resources.hardware_id},
+          {"continuity_id", member.continuity_id}};
 }
 
 // Here and below, a field with a default value is absent from the records of earlier releases.
@@ -38,7 +38,7 @@ Member parse_member(const Json& json) {
           json.at("incarnation"),
           {json.value("directory_id", std::uint64_t{}), json.value("socket_id", std::uint64_t{}),
            json.value("address_id", std::uint64_t{}), json.value("hardware_id", std::uint64_t{})},
-json.value("continuity_id", ContinuityId{})};
+          json.value("continuity_id", ContinuityId{})};
 }
 
 Configuration parse_roles(const Json& json) {
@@ -100,14 +100,14 @@ std::string format_configuration(const Configuration& configuration) {
                       {"continuity_id", voter.continuity_id}});
   }
   Json json{{"format_version", kFormatVersion},
-{"pair_id", configuration.pair_id},
-{"name", configuration.name},
-{"name_version", configuration.name_version},
-{"spare_count", configuration.spare_count},
-{"voters", std::move(voters)},
-{"is_deleted", configuration.is_deleted},
-{"stream_version", configuration.stream_version},
-{"version", configuration.version},
+            {"pair_id", configuration.pair_id},
+            {"name", configuration.name},
+            {"name_version", configuration.name_version},
+            {"spare_count", configuration.spare_count},
+            {"voters", std::move(voters)},
+            {"is_deleted", configuration.is_deleted},
+            {"stream_version", configuration.stream_version},
+            {"version", configuration.version},
             {"epoch", configuration.epoch},
             {"data_id", configuration.data_id},
             {"primary", format_member(configuration.primary)},

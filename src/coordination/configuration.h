@@ -9,6 +9,7 @@
 
 #include "common/event_loop.h"
 #include "common/ids.h"
+#include "common/pair_id.h"
 #include "coordination/member.h"
 
 namespace holdfast {
@@ -65,7 +66,7 @@ struct Configuration {
   }
 
   [[nodiscard]] std::size_t count_data_nodes() const;
-[[nodiscard]] bool has_spare() const { return count_data_nodes() > 2; }
+  [[nodiscard]] bool has_spare() const { return count_data_nodes() > 2; }
 
   PairId pair_id{};
   std::string name;
@@ -103,6 +104,11 @@ struct Configuration {
   friend bool operator==(const Configuration&, const Configuration&) = default;
 };
 
+struct VersionedConfiguration {
+  Configuration configuration;
+  std::int64_t revision = 0;
+};
+
 // Returns why no voter may store `record`: no pair id, an invalid list of voters, a member that is
 // not a data node, or a name or an address that is too long.
 std::optional<std::string> find_record_error(const Configuration& record);
@@ -110,8 +116,8 @@ std::optional<std::string> find_record_error(const Configuration& record);
 // The stored form is JSON, of format version 2.
 std::string format_configuration(const Configuration& configuration);
 
-// Ignores unknown keys. Also reads format version 1, which earlier releases kept in etcd: the result
-// then has only the roles and forced_epoch. Throws std::runtime_error for any other `text`.
+// Ignores unknown keys. Also reads format version 1, which earlier releases kept in etcd: the
+// result then has only the roles and forced_epoch. Throws std::runtime_error for any other `text`.
 Configuration parse_configuration(std::string_view text);
 
 }  // namespace holdfast

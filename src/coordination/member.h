@@ -17,6 +17,10 @@ enum class ContinuityId : std::uint64_t {};
 // Hashes of two resources that only one process at a time can hold. A node that holds one of a
 // member's therefore knows that the member's process has ended. Zero means unknown.
 struct ExclusiveResources {
+  [[nodiscard]] bool has_other_hardware(const ExclusiveResources& other) const {
+    return hardware_id != 0 && other.hardware_id != 0 && hardware_id != other.hardware_id;
+  }
+
   std::uint64_t directory_id = 0;  // The locked data directory. A copy of it has another id.
   std::uint64_t socket_id = 0;     // The bound peer address. A reboot changes the id.
   // The configured peer address. A block-level clone has the directory_id of the original, so that

@@ -30,7 +30,7 @@ struct RecordReply {
   Configuration record;  // The newest that the node knows.
 };
 
-using AdminReply =
-    std::variant<AdminError, ReplicaStatus, SwitchoverReply, NodeInspection, BackupPiece, RecordReply>;
+using AdminReply = std::variant<AdminError, ReplicaStatus, SwitchoverReply, NodeInspection,
+                                BackupPiece, RecordReply>;
 
 }  // namespace holdfast

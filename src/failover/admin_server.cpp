@@ -25,5 +25,4 @@ void AdminServer::handle_tick() {
   });
 }
 
-
 }  // namespace holdfast

@@ -27,7 +27,6 @@ class AdminServer {
     Task task;
   };
 
-
   NodeContext& context_;
   std::list<Call> calls_;
 };

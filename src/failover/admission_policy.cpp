@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "failover/transitions.h"
+#include "failover/role_policy.h"
 
 namespace holdfast {
 namespace {
@@ -54,7 +54,7 @@ bool AdmissionPolicy::may_admit(const Member& member,
   if (now < preference_end_time_ && preferred != nullptr && !preferred->is_stopping) {
     return member == preferred_candidate_;
   }
-  return is_suitable(*status) || now - vacancy_time_ >= get_tick_interval(context_.options) ||
+  return is_suitable(*status) || now - vacancy_time_ >= context_.timeouts.tick ||
          std::ranges::none_of(live_peers,
                               [&](const PeerStatus& peer) { return is_suitable(peer); });
 }

@@ -38,7 +38,7 @@ std::optional<Mirror> CandidateSearch::find_candidate(const Filter& is_eligible)
     // A follower that cannot apply its backlog would throttle the primary. Nor is its report of the
     // volatile state final, because the start of an epoch may discard that.
     if (feed->is_live() && progress.has_volatile_state && progress.applied_lsn >= required_lsn &&
-        is_responsive(*feed) && progress.disk_wait_time < context_.options.disk_timeout / 2 &&
+        is_responsive(*feed) && progress.disk_wait_time < context_.timeouts.candidate_disk &&
         is_eligible(feed->get_follower())) {
       return Mirror{feed->get_follower(), progress};
     }
@@ -54,7 +54,7 @@ Lsn CandidateSearch::get_required_lsn() const {
 bool CandidateSearch::is_responsive(const FollowerFeed& feed) const {
   return feed.is_open() && !feed.is_mirror() &&
          context_.loop.get_time() - feed.get_progress().echoed_send_time <
-             context_.options.failure_timeout / 2;
+             context_.timeouts.late_message;
 }
 
 }  // namespace holdfast

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "failover/replica_resources.h"
-#include "failover/transitions.h"
+#include "failover/role_policy.h"
 
 namespace holdfast {
 

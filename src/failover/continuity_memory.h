@@ -13,8 +13,8 @@ class ContinuityMemory {
  public:
   virtual ~ContinuityMemory() = default;
 
-  // Returns the region `name`, which is valid until this object is destroyed. A new region is filled
-  // with zeros. Does not suspend. Throws std::runtime_error if it cannot be allocated.
+  // Returns the region `name`, which is valid until this object is destroyed. A new region is
+  // filled with zeros. Does not suspend. Throws std::runtime_error if it cannot be allocated.
   virtual std::span<std::byte> map_region(const std::string& name, std::size_t size) = 0;
 };
 

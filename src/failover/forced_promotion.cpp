@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 #include <stdexcept>
 
+#include "failover/membership_protocol.h"
+#include "failover/record_change.h"
 #include "failover/recovery.h"
 
 namespace holdfast {
@@ -15,33 +18,50 @@ using Inspections = std::vector<NodeInspection>;
 
 // No record proves that it is current, so an absent node may have seen any number of epochs that
 // the others have not. Logs and clients order primaries by epoch, so the new one must exceed those.
+// Up to as many more are skipped at random, so that unrelated promotions start different lineages.
 constexpr std::uint64_t kUnseenEpochAllowance = 1'000'000'000'000;
 
-void check_node(const std::optional<Configuration>& record, const NodeInspection& inspection) {
-  const PeerStatus& node = inspection.status;
-  const auto refuse = [&](std::string_view cause) {
-    throw std::runtime_error(
-        fmt::format("cannot promote: node {} {}", node.member.node_name, cause));
-  };
-  // Such a node may be repeating a write, and rejects answers from an etcd with a lower Raft term.
-  if (node.configuration && (!record || node.configuration->configuration.epoch > record->epoch)) {
-    refuse("still uses a record that etcd has lost; restart every node of the pair first");
+// Returns the known records of the pair, the newest first.
+std::vector<Configuration> list_records(const PromotionInput& input) {
+  std::vector records{input.known_record};
+  for (const NodeInspection& inspection : input.inspections) {
+    const Configuration& record = inspection.status.configuration;
+    if (record.pair_id == input.known_record.pair_id) records.push_back(record);
   }
-  if (node.is_primary) refuse("is a running primary");
-  if (inspection.hears_primary) refuse("hears from a running primary");
-  if (record && record->get_mirror() == node.member)
-    refuse("is the standby, and takes over by itself");
-  if (node.log.condition == DataCondition::kClosed) refuse("is still opening its data; retry");
+  std::ranges::stable_sort(records, std::greater(), &Configuration::get_id);
+  if (records.front().is_deleted) throw std::runtime_error("cannot promote: the pair is deleted");
+  return records;
 }
 
-// Returns the nodes with intact data, the longest log first.
-std::vector<PeerStatus> list_intact_nodes(const std::optional<Configuration>& record,
-                                          const Inspections& inspections) {
-  std::vector<PeerStatus> nodes;
+void check_nodes(const Configuration& record, const Inspections& inspections) {
+  const bool has_inspected_primary =
+      std::ranges::any_of(inspections, &PeerStatus::is_primary, &NodeInspection::status);
   for (const NodeInspection& inspection : inspections) {
-    if (inspection.status.log.condition != DataCondition::kIntact) continue;
-    const PeerStatus& node = nodes.emplace_back(inspection.status);
-    const DataId expected_id = record ? record->data_id : nodes.front().log.data_id;
+    const PeerStatus& node = inspection.status;
+    const auto refuse = [&](std::string_view cause) {
+      throw std::runtime_error(
+          fmt::format("cannot promote: node {} {}", node.member.node_name, cause));
+    };
+    if (inspection.is_working_member)
+      refuse(node.is_primary ? "is a running primary" : "is the standby, and takes over by itself");
+    if (inspection.hears_primary && !has_inspected_primary) refuse("hears from a running primary");
+    if (node.log.condition == DataCondition::kClosed && record.has_data_node(node.member.node_name))
+      refuse("is still opening its data; retry");
+  }
+}
+
+// Returns the nodes with intact data of the pair, the longest log first.
+std::vector<PeerStatus> list_intact_nodes(const Configuration& record,
+                                          const PromotionInput& input) {
+  std::vector<PeerStatus> nodes;
+  for (const NodeInspection& inspection : input.inspections) {
+    const PeerStatus& node = inspection.status;
+    const bool is_of_pair = record.has_data_node(node.member.node_name) ||
+                            node.log.data_id == record.data_id ||
+                            node.member.node_name == input.node_name;
+    if (node.log.condition != DataCondition::kIntact || !is_of_pair) continue;
+    nodes.push_back(node);
+    const DataId expected_id = record.epoch != Epoch{} ? record.data_id : nodes.front().log.data_id;
     if (node.log.data_id != expected_id) {
       throw std::runtime_error(fmt::format(
           "cannot promote: node {} has data id {}, but the pair's is {}; stop that node",
@@ -57,23 +77,10 @@ std::vector<PeerStatus> list_intact_nodes(const std::optional<Configuration>& re
   return nodes;
 }
 
-// Returns the records of the data `data_id` in etcd and in data directories, the newest first.
-std::vector<Configuration> list_records(const std::optional<Configuration>& record,
-                                        const Inspections& inspections, DataId data_id) {
-  std::vector<Configuration> records;
-  if (record) records.push_back(*record);
-  for (const NodeInspection& inspection : inspections) {
-    const std::optional<Configuration>& stored = inspection.stored_record;
-    if (stored && stored->data_id == data_id) records.push_back(*stored);
-  }
-  std::ranges::stable_sort(records, std::greater(), &Configuration::epoch);
-  return records;
-}
-
 std::vector<WitnessedCommit> list_witnessed_commits(const Configuration& record,
-                                                    const Inspections& inspections) {
-  std::vector<WitnessedCommit> commits;
-  for (const NodeInspection& inspection : inspections) {
+                                                    const PromotionInput& input) {
+  std::vector<WitnessedCommit> commits = input.witnessed_commits;
+  for (const NodeInspection& inspection : input.inspections) {
     commits.push_back(get_last_commit(inspection.status.log, inspection.status.member.node_name));
     std::ranges::copy(inspection.witnessed_commits, std::back_inserter(commits));
   }
@@ -112,19 +119,11 @@ const PeerStatus* find_complete_log(const std::vector<PeerStatus>& nodes,
 
 // What the nodes that answer show.
 struct Evidence {
-  std::vector<PeerStatus> nodes;       // From list_intact_nodes().
-  std::vector<Configuration> records;  // From list_records().
-  const PeerStatus* complete_node = nullptr;
-  bool is_etcd_current = false;  // Its record is the latest, so its directory lists every node.
-  bool has_every_answer = false;
-  bool has_every_log = false;  // Each node that answers has intact data.
-};
-
-struct Settlement {
-  // Commit records up to here become published, in addition to those known to be.
-  Lsn published_lsn{};
-  LossRisk loss_risk = LossRisk::kUnknown;
-  bool may_publish_refused_commits = false;
+  std::vector<Configuration> records;    // From list_records().
+  std::vector<PeerStatus> nodes;         // From list_intact_nodes().
+  std::vector<WitnessedCommit> commits;  // From list_witnessed_commits().
+  bool is_record_plausible = false;      // No log and no witness contradicts the newest record.
+  bool is_record_current = false;        // Moreover, a quorum shows that no later epoch was chosen.
 };
 
 // Returns the epoch in which the members of `record` write their logs.
@@ -150,173 +149,223 @@ bool covers_member_log(const std::vector<PeerStatus>& nodes, const LogDescriptio
   });
 }
 
-// Precondition: no epoch after that of `record` has voided a commit of `log`.
-Settlement settle_by_record(const Configuration& record, const std::vector<PeerStatus>& nodes,
-                            const LogDescription& log) {
-  if (!record.standby && covers_published_commits(log, record)) {
-    return {record.published_lsn, LossRisk::kNone};
-  }
-  if (log.end_position.epoch < record.start_position.epoch) {
-    const bool is_in_published_history =
-        log.end_position.epoch == record.published_epoch || has_published_position(log, record);
-    return {is_in_published_history ? record.published_lsn : Lsn{}, LossRisk::kBeforeRecord};
-  }
-  if (!record.standby) return {record.published_lsn, LossRisk::kBeforeRecord};
-  if (log.end_position < record.start_position)
-    return {log.end_position.lsn, LossRisk::kBeforeRecord};
-  if (covers_member_log(nodes, log, record)) {
-    return {log.end_position.lsn, LossRisk::kOnlyIfDiskIsOld};
-  }
-  // A spare's log may lack commits anyway, so nothing is gained by trusting the record further.
-  return {record.start_position.lsn, LossRisk::kAfterRecord};
-}
-
-// For a log whose end no record settles. Its last commits were acknowledged or undecided, unless a
-// later epoch has refused them.
-Settlement settle_by_members(const Evidence& evidence, const LogDescription& log, Lsn last_lsn) {
-  if (evidence.complete_node == nullptr) return {};
-  const Position complete_position = evidence.complete_node->log.end_position;
-  if (log.end_position.epoch != complete_position.epoch) return {};
-  const bool is_longest = log.end_position == complete_position;
-  const auto record = std::ranges::find(evidence.records, log.end_position.epoch, get_log_epoch);
-  const bool has_record = record != evidence.records.end();
-  if (has_record && !has_all_members(evidence.nodes, *record)) return {};
-  if (has_record && record->standby) {
-    const bool is_complete = log.end_position >= record->start_position &&
-                             (is_longest || covers_member_log(evidence.nodes, log, *record));
-    return {log.end_position.lsn, is_complete ? LossRisk::kOnlyIfDiskIsOld : LossRisk::kUnknown};
-  }
-  if (!evidence.has_every_answer) return {};
-  if (is_longest && evidence.has_every_log &&
-      (evidence.is_etcd_current || (has_record && last_lsn <= record->published_lsn))) {
-    return {log.end_position.lsn, LossRisk::kOnlyIfDiskIsOld};
-  }
-  // The last members are unknown, as for files that were copied without their record.
-  if (!evidence.has_every_log && !evidence.records.empty()) return {};
-  return {log.end_position.lsn, LossRisk::kUnknown, true};
-}
-
-// Returns whether a member shows that `log` has no commit record after `lsn`. A member of `record`
-// that answers has opened its log since it last served.
-bool has_no_commit_after(Lsn lsn, const LogDescription& log, const std::vector<PeerStatus>& nodes,
-                         const Configuration& record) {
-  return std::ranges::any_of(nodes, [&](const PeerStatus& node) {
-    return record.has_member(node.member.node_name) && node.log.end_position == log.end_position &&
-           std::max(node.log.last_commit_lsn, node.log.checkpoint_lsn) <= lsn;
+const NodeInspection* find_inspection(const Inspections& inspections,
+                                      const std::string& node_name) {
+  const auto inspection = std::ranges::find_if(inspections, [&](const NodeInspection& other) {
+    return other.status.member.node_name == node_name;
   });
+  return inspection != inspections.end() ? &*inspection : nullptr;
 }
 
-// See PromotionPlan::unexamined_node_names.
-std::optional<std::vector<std::string>> list_unexamined_nodes(const std::vector<PeerStatus>& nodes,
-                                                              std::vector<std::string> node_names) {
-  if (node_names.empty()) return node_names;
-  std::erase_if(node_names, [&](const auto& name) { return find_node(nodes, name) != nullptr; });
-  return node_names.empty() ? std::nullopt : std::optional(node_names);
+bool is_record_plausible(const Evidence& evidence) {
+  const Configuration& record = evidence.records.front();
+  const auto is_later = [&](const WitnessedCommit& commit) {
+    const bool is_in_current_epoch =
+        record.standby && commit.position.epoch == get_log_epoch(record);
+    return commit.position.epoch > record.epoch ||
+           (!is_in_current_epoch && commit.position.lsn > record.published_lsn);
+  };
+  return record.epoch != Epoch{} && std::ranges::none_of(evidence.commits, is_later) &&
+         std::ranges::none_of(evidence.nodes, [&](const PeerStatus& node) {
+           return is_record_outdated(record, node.log);
+         });
+}
+
+bool has_quorum_without_later_epoch(const Configuration& record, const Inspections& inspections) {
+  VoterConditions answers;
+  for (const NodeInspection& inspection : inspections) {
+    if (inspection.accepted_record && inspection.status.configuration.get_id() == record.get_id() &&
+        inspection.accepted_record->epoch > record.epoch) {
+      return false;
+    }
+    const Member& node = inspection.status.member;
+    answers[node.node_name] = {node.continuity_id, inspection.is_empty_voter};
+  }
+  // A chosen successor in the same epoch may name other voters, which could choose a later epoch.
+  return is_quorum(record, answers) &&
+         std::ranges::all_of(inspections, [&](const NodeInspection& inspection) {
+           return !inspection.accepted_record || is_quorum(*inspection.accepted_record, answers);
+         });
+}
+
+Evidence collect_evidence(const PromotionInput& input) {
+  Evidence evidence{.records = list_records(input)};
+  Configuration& record = evidence.records.front();
+  check_nodes(record, input.inspections);
+  evidence.nodes = list_intact_nodes(record, input);
+  record.data_id = evidence.nodes.front().log.data_id;
+  evidence.commits = list_witnessed_commits(record, input);
+  evidence.is_record_plausible = is_record_plausible(evidence);
+  evidence.is_record_current =
+      evidence.is_record_plausible && has_quorum_without_later_epoch(record, input.inspections);
+  return evidence;
+}
+
+const PeerStatus& select_node(const Evidence& evidence,
+                              const std::optional<std::string>& node_name) {
+  const PeerStatus* node =
+      node_name ? find_node(evidence.nodes, *node_name)
+                : find_complete_log(evidence.nodes, evidence.commits, evidence.records.front());
+  if (node != nullptr) return *node;
+  throw std::runtime_error(
+      node_name
+          ? fmt::format("cannot promote: no running node named {} has intact data of the pair",
+                        *node_name)
+          : "cannot promote: the logs have diverged, and each lacks acknowledged commits of "
+            "another; choose one with --node");
+}
+
+LossRisk assess_loss_risk(const Evidence& evidence, const LogDescription& log) {
+  if (!evidence.is_record_plausible) return LossRisk::kUnknown;
+  const Configuration& record = evidence.records.front();
+  if (record.standby ? log.end_position < record.start_position
+                     : !covers_published_commits(log, record))
+    return LossRisk::kBeforeRecord;
+  if (!evidence.is_record_current && !has_all_members(evidence.nodes, record))
+    return LossRisk::kAfterRecord;
+  if (!record.standby)
+    return evidence.is_record_current ? LossRisk::kNone : LossRisk::kOnlyIfDiskIsOld;
+  return covers_member_log(evidence.nodes, log, record) ? LossRisk::kOnlyIfDiskIsOld
+                                                        : LossRisk::kAfterRecord;
+}
+
+std::optional<WitnessedCommit> find_lost_commit(const Evidence& evidence,
+                                                const LogDescription& log) {
+  if (const PeerStatus* other = find_node_ahead(evidence.nodes, log, evidence.records.front()))
+    return get_last_commit(other->log, other->member.node_name);
+  for (const WitnessedCommit& commit : evidence.commits | std::views::reverse) {
+    if (log.lacks_position(commit.position)) return commit;
+  }
+  return std::nullopt;
+}
+
+// Returns the LSN up to which `log` itself, a record or a witness shows its commits as published.
+Lsn find_confirmed_lsn(const Evidence& evidence, const LogDescription& log) {
+  Lsn confirmed_lsn =
+      std::max(log.published_lsn, log.restore_point.value_or(RestorePoint{}).published_lsn);
+  const auto confirm_position = [&](Position position) {
+    if (position.epoch != Epoch{} &&
+        (log.contains_position(position) || log.end_position.epoch == position.epoch))
+      confirmed_lsn = std::max(confirmed_lsn, position.lsn);
+  };
+  for (const Configuration& record : evidence.records) {
+    if (record.data_id != log.data_id) continue;
+    confirm_position(record.get_published_position());
+    if (record.standby) confirm_position(record.start_position);
+  }
+  for (const WitnessedCommit& commit : evidence.commits) {
+    if (!commit.is_publication_unknown) confirm_position(commit.position);
+  }
+  return confirmed_lsn;
+}
+
+// Returns the outcome of the commit records of `log` after `confirmed_lsn`, if the records prove
+// it.
+std::optional<InDoubtChoice> settle_last_commits(const Evidence& evidence,
+                                                 const LogDescription& log, Lsn confirmed_lsn) {
+  const auto has_voided_them = [&](const Configuration& record) {
+    return record.data_id == log.data_id && get_log_epoch(record) > log.end_position.epoch &&
+           has_published_position(log, record) && confirmed_lsn == record.published_lsn;
+  };
+  if (log.is_newly_restored() ||
+      (evidence.is_record_plausible && std::ranges::any_of(evidence.records, has_voided_them)))
+    return InDoubtChoice::kDiscard;
+  // Only a later epoch refuses a commit.
+  const Configuration& record = evidence.records.front();
+  if (evidence.is_record_current && record.standby &&
+      log.end_position.epoch == get_log_epoch(record))
+    return InDoubtChoice::kKeep;
+  return std::nullopt;
+}
+
+std::vector<Position> list_commits_after(Lsn confirmed_lsn, const NodeInspection& inspection) {
+  const LogDescription& log = inspection.status.log;
+  // A node without a replica has not read its checkpoint, which may hold commit records.
+  const std::vector upper_bound{std::max(log.last_commit_lsn, log.checkpoint_lsn)};
+  std::vector<Position> positions;
+  for (const Lsn lsn : inspection.pending_commit_lsns.value_or(upper_bound)) {
+    if (lsn > confirmed_lsn) positions.push_back(log.history.get_position(lsn));
+  }
+  return positions;
+}
+
+std::vector<std::string> list_unfenced_nodes(const Configuration& record,
+                                             const PromotionInput& input) {
+  std::set<std::string> node_names;
+  const auto add_silent_nodes = [&](const Configuration& source) {
+    for (const Voter& voter : source.voters) {
+      if (!voter.is_arbiter && find_inspection(input.inspections, voter.node_name) == nullptr &&
+          std::ranges::count(input.fenced_node_names, voter.node_name) == 0) {
+        node_names.insert(voter.node_name);
+      }
+    }
+  };
+  add_silent_nodes(record);
+  for (const NodeInspection& inspection : input.inspections) {
+    const std::optional<Configuration>& accepted = inspection.accepted_record;
+    if (accepted && accepted->get_id() > record.get_id()) add_silent_nodes(*accepted);
+  }
+  return {node_names.begin(), node_names.end()};
+}
+
+// Only the nodes that answer get a vote, because the others may never return.
+std::vector<Voter> list_new_voters(const Configuration& record, const Inspections& inspections,
+                                   const std::string& promoted_name) {
+  std::vector<Voter> voters = record.voters;
+  if (record.find_voter(promoted_name) == nullptr) voters.push_back({.node_name = promoted_name});
+  for (Voter& voter : voters) {
+    const NodeInspection* inspection = find_inspection(inspections, voter.node_name);
+    voter.continuity_id =
+        inspection != nullptr ? inspection->status.member.continuity_id : ContinuityId{};
+    if (inspection != nullptr) voter.peer_address = inspection->peer_address;
+    if (voter.node_name == promoted_name) voter.is_arbiter = false;
+  }
+  return voters;
+}
+
+Epoch choose_forced_epoch(const Evidence& evidence, const Inspections& inspections,
+                          Random& random) {
+  Epoch last_epoch =
+      std::max(evidence.records.front().epoch, evidence.nodes.front().log.end_position.epoch);
+  if (!evidence.commits.empty())
+    last_epoch = std::max(last_epoch, evidence.commits.back().position.epoch);
+  // A node serves only under a record that includes every promotion that it has heard of.
+  for (const NodeInspection& inspection : inspections)
+    last_epoch = std::max(last_epoch, inspection.status.forced_epoch);
+  return Epoch{to_integer(last_epoch) + kUnseenEpochAllowance +
+               random.generate_value<std::uint64_t>() % kUnseenEpochAllowance};
 }
 
 }  // namespace
 
-PromotionPlan plan_forced_promotion(const std::optional<Configuration>& record,
-                                    const Inspections& inspections, std::size_t absent_node_count,
-                                    const std::optional<std::string>& node_name,
-                                    RecordRecency recency) {
-  for (const NodeInspection& inspection : inspections) check_node(record, inspection);
-  Evidence evidence{.nodes = list_intact_nodes(record, inspections),
-                    .has_every_answer = absent_node_count == 0};
-  const std::vector<PeerStatus>& nodes = evidence.nodes;
-  const DataId data_id = nodes.front().log.data_id;
-  evidence.records = list_records(record, inspections, data_id);
-  evidence.has_every_log = nodes.size() == inspections.size();
-  const Configuration latest =
-      evidence.records.empty() ? Configuration{.data_id = data_id} : evidence.records.front();
-  const std::vector<WitnessedCommit> commits = list_witnessed_commits(latest, inspections);
-  evidence.complete_node = find_complete_log(nodes, commits, latest);
-  const PeerStatus* node = node_name ? find_node(nodes, *node_name) : evidence.complete_node;
-  if (node == nullptr) {
-    throw std::runtime_error(
-        node_name
-            ? fmt::format("cannot promote: no running node named {} has intact data of the pair",
-                          *node_name)
-            : "cannot promote: the logs have diverged, and each lacks acknowledged commits of "
-              "another; choose one with --node");
-  }
-  const LogDescription& log = node->log;
-
-  const Position last_commit = commits.empty() ? Position{} : commits.back().position;
-  Configuration previous{
-      .epoch = std::max({latest.epoch, nodes.front().log.end_position.epoch, last_commit.epoch}),
-      .data_id = data_id};
-  for (const Configuration& other : evidence.records | std::views::reverse) {
-    for (const std::string& name : other.node_names) previous.add_node_name(name);
-    if (!other.notice_key.empty()) previous.notice_key = other.notice_key;
-  }
-  // A node serves only under a record that includes every promotion that it has heard of.
-  for (const NodeInspection& inspection : inspections) {
-    previous.epoch = std::max(previous.epoch, inspection.status.forced_epoch);
-  }
-  // The latest record then belongs to epochs that began without some of this log's commits.
-  const bool was_bypassed =
-      evidence.complete_node != nullptr && evidence.complete_node != &nodes.front() &&
-      log.end_position.epoch == evidence.complete_node->log.end_position.epoch;
-  const bool is_latest_plausible = !evidence.records.empty() && latest.epoch == previous.epoch &&
-                                   !was_bypassed &&
-                                   (latest.standby || last_commit.lsn <= latest.published_lsn);
-  evidence.is_etcd_current =
-      record && record->epoch == previous.epoch && recency != RecordRecency::kRestored;
-  const bool trusts_record = is_latest_plausible && evidence.is_etcd_current;
-  Settlement settlement;
-  if (trusts_record || (is_latest_plausible && log.end_position.epoch < get_log_epoch(latest))) {
-    settlement = settle_by_record(latest, nodes, log);
-    if (!trusts_record && settlement.loss_risk == LossRisk::kNone) {
-      settlement.loss_risk =
-          has_all_members(nodes, latest) ? LossRisk::kOnlyIfDiskIsOld : LossRisk::kUnknown;
-    }
-  } else if (!log.is_newly_restored()) {
-    settlement = settle_by_members(evidence, log, last_commit.lsn);
-  }
-
-  PromotionPlan plan{.loss_risk = settlement.loss_risk,
+PromotionPlan plan_forced_promotion(const PromotionInput& input, Random& random) {
+  const Evidence evidence = collect_evidence(input);
+  const Configuration& latest = evidence.records.front();
+  const PeerStatus& node = select_node(evidence, input.node_name);
+  const LogDescription& log = node.log;
+  PromotionPlan plan{.loss_risk = assess_loss_risk(evidence, log),
+                     .lost_commit = find_lost_commit(evidence, log),
                      .latest_record = latest,
-                     .assumes_current_record = trusts_record && !has_all_members(nodes, latest),
-                     .assumes_no_later_promotion =
-                         !evidence.is_etcd_current || recency == RecordRecency::kUnknown};
-  if (plan.assumes_no_later_promotion) {
-    plan.unexamined_node_names = list_unexamined_nodes(nodes, previous.node_names);
+                     .unfenced_node_names = list_unfenced_nodes(latest, input)};
+
+  const Lsn confirmed_lsn = find_confirmed_lsn(evidence, log);
+  std::optional<InDoubtChoice> outcome = settle_last_commits(evidence, log, confirmed_lsn);
+  if (!outcome) {
+    plan.commits_in_doubt = list_commits_after(
+        confirmed_lsn, *find_inspection(input.inspections, node.member.node_name));
+    plan.needs_choice = !plan.commits_in_doubt.empty() && !input.in_doubt_choice;
+    outcome = input.in_doubt_choice;
   }
-  Lsn published_lsn = log.published_lsn;
-  if (log.restore_point) published_lsn = std::max(published_lsn, log.restore_point->published_lsn);
-  for (const Configuration& other : evidence.records) {
-    if (other.standby && log.contains_position(other.start_position)) {
-      published_lsn = std::max(published_lsn, other.start_position.lsn);
-    }
-  }
-  for (const WitnessedCommit& commit : commits) {
-    if (log.lacks_position(commit.position)) {
-      plan.lost_commit = commit;
-    } else if (!commit.is_publication_unknown) {
-      published_lsn = std::max(published_lsn, commit.position.lsn);
-    }
-  }
-  if (const PeerStatus* other = find_node_ahead(nodes, log, latest)) {
-    plan.lost_commit = get_last_commit(other->log, other->member.node_name);
-  }
-  if (settlement.may_publish_refused_commits && settlement.published_lsn > published_lsn) {
-    plan.unconfirmed_position = log.history.get_position(published_lsn);
-  }
-  if (plan.assumes_current_record && recency == RecordRecency::kUnknown && latest.standby &&
-      log.end_position > latest.start_position && settlement.published_lsn > published_lsn) {
-    if (!has_no_commit_after(published_lsn, log, nodes, latest)) {
-      plan.undecided_position = log.history.get_position(published_lsn);
-    }
-    settlement.published_lsn = published_lsn;
-  }
-  previous.epoch = Epoch{to_integer(previous.epoch) + kUnseenEpochAllowance};
+
   // No incarnation is named, so the node acts as a restarted member.
   plan.record = make_solo_configuration(
-      previous, {node->member.node_name, Incarnation{}, node->member.resources}, log.end_position,
-      std::max(published_lsn, settlement.published_lsn));
+      latest, {node.member.node_name, Incarnation{}, node.member.resources}, log.end_position,
+      outcome == InDoubtChoice::kKeep ? log.end_position.lsn : confirmed_lsn);
+  plan.record.voters = list_new_voters(latest, input.inspections, node.member.node_name);
+  plan.record.epoch = choose_forced_epoch(evidence, input.inspections, random);
   plan.record.forced_epoch = plan.record.epoch;
-  set_published_epoch(plan.record, previous, log);
+  plan.record.version = latest.version + 1;
+  plan.record.published_epoch = log.history.get_position(plan.record.published_lsn).epoch;
   return plan;
 }
 

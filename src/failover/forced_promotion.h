@@ -1,15 +1,15 @@
-// A forced promotion starts a new lineage, whose first record names the node with the longest log as
-// the only member. No quorum chooses that record, so nothing but the operator can fence the nodes
-// that do not answer. The command:
+#pragma once
+
+// A forced promotion starts a new lineage, whose first record names the node with the longest log
+// as the only member. No quorum chooses that record, so nothing but the operator can fence the
+// nodes that do not answer. The command:
 //
 //   1. inspects every node and calls plan_forced_promotion();
 //   2. inspects them again with InspectionRequest::forced_epoch of that plan, and plans again;
 //   3. installs the record of the second plan on every node that answered.
 //
-// A log does not show whether its last commits were acknowledged, or refused by a later epoch. Those
-// that no record and no witness settles are in doubt, and the operator chooses their outcome.
-
-#pragma once
+// A log does not show whether its last commits were acknowledged, or refused by a later epoch.
+// Those that no record and no witness settles are in doubt, and the operator chooses their outcome.
 
 #include <cstdint>
 #include <optional>
@@ -27,11 +27,15 @@ struct NodeInspection {
   // the node has no record of the pair.
   PeerStatus status;
   std::string peer_address;
-  bool is_empty_voter = true;  // See VoterState::is_empty.
+  bool is_empty_voter = true;                    // See VoterState::is_empty.
   std::optional<Configuration> accepted_record;  // A successor that may have been chosen.
   bool hears_primary = false;
+  // The record names this incarnation, which is in sync or reaches a quorum of the voters.
+  bool is_working_member = false;
   std::optional<WallTime> last_frame_time;  // When it last received a frame, since it started.
   std::vector<WitnessedCommit> witnessed_commits;
+  // The frames whose commit records the log neither publishes nor voids, if the state is loaded.
+  std::optional<std::vector<Lsn>> pending_commit_lsns;
 };
 
 enum class InDoubtChoice : std::uint8_t { kKeep, kDiscard };
@@ -53,7 +57,7 @@ enum class LossRisk : std::uint8_t {
   kOnlyIfDiskIsOld,  // It covers the log of a last member.
   kAfterRecord,      // Those acknowledged after the record was written.
   kBeforeRecord,     // Also earlier ones: the log does not reach the record's position.
-  kUnknown,          // Absent nodes may have chosen a later record.
+  kUnknown,          // No record matches the logs.
 };
 
 struct PromotionPlan {

@@ -50,7 +50,7 @@ void LocalVoter::accept_subscription(const VoterSubscription& subscription,
 void LocalVoter::handle_tick() {
   senders_.remove_if([&](const Sender& sender) {
     return !sender.channel->is_open() ||
-           sender.channel->get_silence() > context_.timeouts.voter_connection;
+           sender.channel->get_silence() > context_.timeouts.voter_silence;
   });
   if (!has_record()) return;
   // The log of a data node shows its commits.
@@ -94,16 +94,19 @@ bool LocalVoter::is_clone(const Sender& sender) const {
 }
 
 VoterReply LocalVoter::make_reply(const Sender& sender) const {
-  VoterReply reply{.node_name = context_.self.node_name,
-                   .condition = {context_.self.continuity_id, !has_record() || get_state().is_empty()},
-                   .is_disk_working = store_.is_disk_working(),
-                   .is_sender_rejected = is_clone(sender),
-                   .last_commit = get_last_commit()};
+  VoterReply reply{
+      .node_name = context_.self.node_name,
+      .condition = {context_.self.continuity_id, !has_record() || get_state().is_empty()},
+      .is_disk_working = store_.is_disk_working(),
+      .is_sender_rejected = is_clone(sender),
+      .last_commit = get_last_commit()};
   if (has_record()) reply.record_id = get_state().record.get_id();
   if (reply.record_id > sender.record_id) reply.record = get_state().record;
+  const std::optional<Proposal>& accepted = get_state().accepted_proposal;
+  reply.is_sender_proposed = accepted && accepted->successor.has_member(sender.identity.node_name);
   for (const Sender& other : senders_) {
-    const bool is_overdue = !other.record_id ||
-        context_.clock.get_time_since(other.request_time) >= context_.timeouts.overdue_echo;
+    const bool is_overdue = !other.record_id || context_.clock.get_time_since(other.request_time) >=
+                                                    context_.timeouts.overdue_echo;
     reply.times_since_delay[other.identity.node_name] =
         is_overdue ? Duration{} : context_.loop.get_time() - other.delay_time;
   }

@@ -22,7 +22,7 @@ std::optional<std::string> find_role_change_error(const Configuration& previous,
                                                   const Configuration& next) {
   const bool is_same_node = next.primary.node_name == previous.primary.node_name;
   // No other node is known to have every frame on which a reply depends.
-  if (!is_same_node && next.primary != previous.get_mirror())
+  if (!previous.has_member(next.primary.node_name))
     return "the primary is neither the previous one nor its standby or candidate";
   if (next.standby && (previous.standby || next.primary != previous.primary))
     return "a standby is admitted without an epoch that settles the pending commits";
@@ -61,12 +61,14 @@ bool is_quorum(const Configuration& record, const VoterConditions& answers, Quor
   // Under a pair's first record, every voter is empty and none is continuous.
   if (vote_count == 0) {
     const std::size_t voter_count = record.voters.size();
-    return answer_count >= (is_confirmed ? get_majority(voter_count) : get_extended_majority(voter_count));
+    return answer_count >=
+           (is_confirmed ? get_majority(voter_count) : get_extended_majority(voter_count));
   }
   if ((is_confirmed ? nonempty_count : continuous_count) >= get_majority(vote_count)) return true;
   // After a forced promotion, only the voters without a vote may know of a later record.
   if (vote_count == 1) return nonempty_count == 1 && answer_count == record.voters.size();
-  return nonempty_count + std::min<std::size_t>(empty_count, 1) >= get_extended_majority(vote_count);
+  return nonempty_count + std::min<std::size_t>(empty_count, 1) >=
+         get_extended_majority(vote_count);
 }
 
 std::optional<std::string> find_successor_error(const Configuration& previous,
@@ -87,7 +89,8 @@ std::optional<std::string> find_successor_error(const Configuration& previous,
   if (next.data_id != previous.data_id) return "the data id changes";
   if (next.epoch > previous.epoch) return find_role_change_error(previous, next);
   if (std::tie(next.primary, next.standby, next.candidate, next.published_lsn) !=
-          std::tie(previous.primary, previous.standby, previous.candidate, previous.published_lsn) ||
+          std::tie(previous.primary, previous.standby, previous.candidate,
+                   previous.published_lsn) ||
       next.start_position < previous.start_position) {
     return "the roles change without a higher epoch";
   }
@@ -120,7 +123,8 @@ bool apply_record(VoterState& state, const Configuration& record, const std::str
 bool apply_vote_request(VoterState& state, const VoteRequest& request) {
   if (request.record_id != state.record.get_id() || request.ballot < state.promised_ballot)
     return false;
-  const bool is_new_promise = std::exchange(state.promised_ballot, request.ballot) != request.ballot;
+  const bool is_new_promise =
+      std::exchange(state.promised_ballot, request.ballot) != request.ballot;
   if (!request.successor || find_successor_error(state.record, *request.successor) ||
       (state.accepted_proposal && state.accepted_proposal->ballot == request.ballot)) {
     return is_new_promise;

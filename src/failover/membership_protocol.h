@@ -1,10 +1,10 @@
+#pragma once
+
 // How the voters of a pair choose its next record, without I/O and without time: one instance of
 // Paxos for each record, whose acceptors are the voters that this record names.
 //
 // Invariant: at most one successor of a record is ever chosen, even if any voters reboot and one of
 // them returns with an old or an empty disk. tests/unit/failover/membership_model.h explores this.
-
-#pragma once
 
 #include <compare>
 #include <cstdint>
@@ -86,8 +86,8 @@ bool apply_record(VoterState& state, const Configuration& record, const std::str
                   ContinuityId continuity_id);
 bool apply_vote_request(VoterState& state, const VoteRequest& request);
 
-// Runs one ballot at a time. The caller sends get_request() to every voter, again whenever the phase
-// changes, and may repeat it or start another ballot at any time.
+// Runs one ballot at a time. The caller sends get_request() to every voter, again whenever the
+// phase changes, and may repeat it or start another ballot at any time.
 class Proposer {
  public:
   enum class Phase : std::uint8_t { kIdle, kPreparing, kAccepting, kChosen };
@@ -96,8 +96,8 @@ class Proposer {
   explicit Proposer(std::uint64_t proposer_id) : proposer_id_(proposer_id) {}
 
   // Proposes `successor`, unless the ballot finds another that may have been chosen. `self` is the
-  // incarnation that the process runs, if any: the primary of `record` owns round 0, which no ballot
-  // precedes, and so starts its first ballot in kAccepting.
+  // incarnation that the process runs, if any: the primary of `record` owns round 0, which no
+  // ballot precedes, and so starts its first ballot in kAccepting.
   void start_ballot(const Configuration& record, Configuration successor,
                     const std::optional<Member>& self, QuorumRule rule);
 

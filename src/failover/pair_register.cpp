@@ -10,15 +10,17 @@
 namespace holdfast {
 
 PairRegister::PairRegister(NodeContext& context, ContinuityMemory& memory, PairId pair_id,
-                           const AddressHints& address_hints, std::function<void()> on_record_changed)
+                           const AddressHints& address_hints,
+                           std::function<void()> on_record_changed)
     : context_(context),
       address_hints_(address_hints),
       on_record_changed_(std::move(on_record_changed)),
       proposer_(context.random.generate_value<std::uint64_t>() | 1),
-      request_timer_(context.loop, [this] {
-        update_links();
-        send_requests(make_request());
-      }),
+      request_timer_(context.loop,
+                     [this] {
+                       update_links();
+                       send_requests(make_request());
+                     }),
       voter_(context, memory, pair_id,
              {.on_record_changed = [this] { handle_record_change(); },
               .on_own_reply = [this](const VoterReply& reply) { handle_reply(reply); }}) {}
@@ -29,7 +31,7 @@ void PairRegister::attach_replica(NodeContext& replica) {
 }
 
 void PairRegister::detach_replica() {
-  replica_ = nullptr;
+  detached_member_ = std::exchange(replica_, nullptr)->self;
   polling_end_time_ = context_.loop.get_time() + context_.timeouts.record_delivery;
 }
 
@@ -57,10 +59,13 @@ void PairRegister::update_links() {
   });
   for (const Voter& voter : record.voters) {
     if (voter.node_name == context_.self.node_name) continue;
-    VoterLink& link = links_.try_emplace(voter.node_name, context_, record.pair_id, voter,
-                           [this](const VoterReply& reply) { handle_reply(reply); }).first->second;
+    VoterLink& link = links_
+                          .try_emplace(voter.node_name, context_, record.pair_id, voter,
+                                       [this](const VoterReply& reply) { handle_reply(reply); })
+                          .first->second;
     const auto hint = address_hints_.find(voter.node_name);
-    link.set_addresses(voter.peer_address, hint != address_hints_.end() ? hint->second : voter.peer_address);
+    link.set_addresses(voter.peer_address,
+                       hint != address_hints_.end() ? hint->second : voter.peer_address);
   }
   update_replica_addresses();
 }
@@ -77,7 +82,8 @@ void PairRegister::update_replica_addresses() {
 VoterConditions PairRegister::list_reachable_voters(Duration max_age) const {
   VoterConditions conditions;
   if (voter_.is_disk_working())
-    conditions[context_.self.node_name] = {context_.self.continuity_id, voter_.get_state().is_empty()};
+    conditions[context_.self.node_name] = {context_.self.continuity_id,
+                                           voter_.get_state().is_empty()};
   for (const auto& [node_name, link] : links_) {
     if (link.is_reachable(max_age)) conditions[node_name] = link.get_last_reply()->condition;
   }
@@ -118,6 +124,21 @@ std::vector<VoterStatus> PairRegister::list_voters() const {
     }
   }
   return statuses;
+}
+
+bool PairRegister::has_discontinuous_voter() const {
+  return std::ranges::any_of(list_voters(), [](const VoterStatus& voter) {
+    return voter.is_reachable && !voter.is_continuous;
+  });
+}
+
+bool PairRegister::is_proposed_as_member() const {
+  const std::optional<Proposal>& accepted = voter_.get_state().accepted_proposal;
+  return (accepted && accepted->successor.has_member(context_.self.node_name)) ||
+         std::ranges::any_of(links_, [&](const auto& entry) {
+           const std::optional<VoterReply>& reply = entry.second.get_last_reply();
+           return reply && reply->is_sender_proposed && reply->record_id == get_record().get_id();
+         });
 }
 
 bool PairRegister::check_quorum(Duration max_age) {
@@ -162,7 +183,8 @@ Configuration PairRegister::complete_successor(Configuration successor) const {
   return successor;
 }
 
-// Returns when the record has changed, at `deadline`, or some time after a preemption.
+// Returns when the record has changed, at `deadline`, without a quorum, or some time after a
+// preemption.
 void PairRegister::run_ballot(Configuration successor, TimePoint deadline) {
   const RecordId record_id = get_record().get_id();
   const TimePoint start_time = context_.loop.get_time();
@@ -178,14 +200,21 @@ void PairRegister::run_ballot(Configuration successor, TimePoint deadline) {
   const auto is_decided = [&] { return get_record().get_id() != record_id; };
   changed_.wait_until([&] {
     polling_end_time_ = context_.loop.get_time() + context_.timeouts.record_delivery;
-    return is_decided() || proposer_.is_preempted() || context_.loop.get_time() >= deadline;
+    return is_decided() || proposer_.is_preempted() || context_.loop.get_time() >= deadline ||
+           !has_quorum(context_.timeouts.voter_silence);
   });
+  if (proposer_.get_phase() == Proposer::Phase::kChosen)
+    ballot_duration_ =
+        std::min(context_.clock.get_time_since(start_time), context_.timeouts.voter_silence);
   if (is_decided() || !proposer_.is_preempted()) return;
   context_.record_mark(CoverageMark::kBallotPreempted);
   // The other ballot gets about as much time to finish as this one has taken.
-  const Duration delay = std::clamp(context_.loop.get_time() - start_time,
-                                    context_.timeouts.min_ballot_backoff, context_.timeouts.failure);
-  const TimePoint retry_time = context_.loop.get_time() + delay + Duration(context_.random.generate_below(2 * delay.count() + 1));
+  const Duration delay =
+      std::clamp(context_.loop.get_time() - start_time, context_.timeouts.min_ballot_backoff,
+                 context_.timeouts.failure);
+  const TimePoint retry_time =
+      context_.loop.get_time() + delay +
+      Duration(context_.random.generate_value<std::uint64_t>() % (2 * delay.count() + 1));
   while (!is_decided() && changed_.wait_until_deadline(std::min(retry_time, deadline))) {
   }
 }
@@ -195,7 +224,8 @@ VoterRequest PairRegister::make_request() const {
                        .last_commit = voter_.get_last_commit(),
                        .send_time = context_.loop.get_time()};
   if (is_ballot_running_) {
-    if (VoteRequest vote_request = proposer_.get_request(); vote_request.record_id == request.record_id)
+    if (VoteRequest vote_request = proposer_.get_request();
+        vote_request.record_id == request.record_id)
       request.vote_request = std::move(vote_request);
   }
   return request;
@@ -211,6 +241,7 @@ void PairRegister::send_requests(const VoterRequest& request) {
 void PairRegister::handle_reply(const VoterReply& reply) {
   changed_.notify_all();
   if (reply.record) voter_.adopt_record(*reply.record);
+  if (!reply.padding.empty() && replica_ != nullptr) replica_->role_event.notify_all();
   if (!reply.vote) {
     // The voter has just connected.
     if (!reply.request_time) request_timer_.start_soon();

@@ -23,7 +23,8 @@ class PairRegister {
  public:
   // Returns the successor to propose for `current`, or nothing if no change is needed any more. The
   // register sets its version and its continuity ids.
-  using SuccessorFunction = std::function<std::optional<Configuration>(const Configuration& current)>;
+  using SuccessorFunction =
+      std::function<std::optional<Configuration>(const Configuration& current)>;
 
   PairRegister(NodeContext& context, ContinuityMemory& memory, PairId pair_id,
                const AddressHints& address_hints, std::function<void()> on_record_changed);
@@ -37,6 +38,10 @@ class PairRegister {
   // The register notifies `replica.role_event` of a new record, and maintains its peer_addresses.
   void attach_replica(NodeContext& replica);
   void detach_replica();
+  // Returns the last incarnation of the previous replica in this process.
+  [[nodiscard]] const std::optional<Member>& get_detached_member() const {
+    return detached_member_;
+  }
 
   // The reference is valid until the caller suspends.
   [[nodiscard]] const Configuration& get_record() const { return voter_.get_state().record; }
@@ -44,6 +49,12 @@ class PairRegister {
   [[nodiscard]] const std::map<std::string, VoterLink>& get_links() const { return links_; }
   [[nodiscard]] std::vector<VoterStatus> list_voters() const;
   [[nodiscard]] QuorumState get_quorum_state() const;
+  // Returns whether a reachable voter lacks the continuity id that the record names for it.
+  [[nodiscard]] bool has_discontinuous_voter() const;
+  // Returns whether a voter has accepted a successor that names this node as a member.
+  [[nodiscard]] bool is_proposed_as_member() const;
+  // Returns how long the last successful ballot of this node took, up to a bound.
+  [[nodiscard]] Duration get_ballot_duration() const { return ballot_duration_; }
 
   // Returns whether a quorum has answered within `max_age`, or else answers a new request in time.
   // A node checks that before it gives up anything for a change. May suspend.
@@ -54,7 +65,8 @@ class PairRegister {
 
   // Proposes until `make_successor` returns nothing, and then returns true. Returns false at
   // `deadline`; a proposal may then still be chosen later. Suspends.
-  bool propose_records(const SuccessorFunction& make_successor, TimePoint deadline = TimePoint::max());
+  bool propose_records(const SuccessorFunction& make_successor,
+                       TimePoint deadline = TimePoint::max());
 
   // See RecoveryConfirmation. It lapses with the first record under which there is a quorum.
   void confirm_disks() { rule_ = QuorumRule::kConfirmedDisks; }
@@ -76,11 +88,13 @@ class PairRegister {
   const AddressHints& address_hints_;
   std::function<void()> on_record_changed_;
   NodeContext* replica_ = nullptr;
+  std::optional<Member> detached_member_;
   Proposer proposer_;
   QuorumRule rule_ = QuorumRule::kStandard;
   bool is_ballot_running_ = false;
   TimePoint polling_end_time_ = TimePoint::min();  // Applies without a replica.
   TimePoint request_time_;
+  Duration ballot_duration_{};
   Signal changed_{context_.scheduler};  // On every reply, record and tick.
   Timer request_timer_;
   LocalVoter voter_;

@@ -12,46 +12,34 @@ namespace {
 
 constexpr std::size_t kMaxEndedIncarnationCount = 8;
 constexpr std::size_t kMaxCrashLabelCount = 16;
-// A busy node sends a notice every tick.
-constexpr int kTicksPerBusyNotice = 4;
-// A status is sent every second tick, so the echo of a working peer can be this old.
-constexpr int kMaxEchoAgeTickCount = 4;
-constexpr int kOverdueEchoTickCount = kMaxEchoAgeTickCount + 2;
-
-// More than a jumbo frame.
-constexpr std::size_t kEchoPaddingSize = std::size_t{16} << 10;
 
 using WatchMessage = NoticeOrMessage<StatusMessage>;
 
-Duration get_echo_timeout(const ReplicaOptions& options) {
-  return options.failure_timeout + kMaxEchoAgeTickCount * get_tick_interval(options);
-}
-
 }  // namespace
 
-PeerMonitor::PeerMonitor(NodeContext& context, ConfigurationTracker& tracker,
+PeerMonitor::PeerMonitor(NodeContext& context, PairRegister& pair_register,
                          std::function<PeerStatus()> make_status,
                          std::function<void(const PeerStatus&)> on_status)
     : context_(context),
-      tracker_(tracker),
+      register_(pair_register),
       make_status_(std::move(make_status)),
       on_status_(std::move(on_status)) {
   update_peers();
 }
 
 void PeerMonitor::update_peers() {
-  const std::vector<PeerAddress>& addresses = context_.options.peers;
+  const Configuration& record = register_.get_record();
   std::erase_if(peers_, [&](const auto& entry) {
-    const PeerAddress address{entry.first, context_.peer_addresses.at(entry.first)};
-    return std::ranges::count(addresses, address) == 0;
+    return !record.has_data_node(entry.first) ||
+           entry.second.address != context_.peer_addresses.at(entry.first);
   });
-  for (const PeerAddress& address : addresses) {
-    context_.peer_addresses[address.node_name] = address.address;
-    if (const auto [entry, is_new] = peers_.try_emplace(address.node_name); is_new) {
+  for (const Voter& voter : record.voters) {
+    if (voter.is_arbiter || voter.node_name == context_.self.node_name) continue;
+    if (const auto [entry, is_new] = peers_.try_emplace(voter.node_name); is_new) {
+      entry->second.address = context_.peer_addresses.at(voter.node_name);
       subscribe_to_peer(entry->first, entry->second);
     }
   }
-  context_.role_event.notify_all();
 }
 
 void PeerMonitor::subscribe_to_peer(const std::string& name, Peer& peer) {
@@ -71,9 +59,8 @@ void PeerMonitor::subscribe_to_peer(const std::string& name, Peer& peer) {
       context_, name,
       PeerSubscription::Handlers{.make_request =
                                      [this] {
-                                       return WatchRequest{context_.self.node_name,
-                                                           tracker_.get_data_id(),
-                                                           tracker_.get_forced_epoch()};
+                                       return PeerRequest{context_.options.pair_id,
+                                                          WatchRequest{context_.self.node_name}};
                                      },
                                  .on_message = handle_message,
                                  .on_closed = handle_closure});
@@ -81,18 +68,10 @@ void PeerMonitor::subscribe_to_peer(const std::string& name, Peer& peer) {
 
 void PeerMonitor::accept_watcher(const WatchRequest& request,
                                  std::unique_ptr<PeerChannel> channel) {
-  tracker_.learn_promotion(request.data_id, request.forced_epoch);
   channel->set_handlers({.on_message = [](std::string_view) {}});
   const auto entry = peers_.find(request.node_name);
   if (entry == peers_.end()) {
     context_.logger.debug("node \"{}\" connected, but is not a known peer", request.node_name);
-    unknown_peer_time_ = context_.loop.get_time();
-    // It may be a replaced primary that the directory no longer lists.
-    if (request.data_id == tracker_.get_data_id() &&
-        request.forced_epoch < tracker_.get_forced_epoch()) {
-      channel->send_message(encode_value(WatchMessage(make_message())));
-      superseded_watcher_ = std::move(channel);
-    }
     return;
   }
   channel->send_message(encode_value(WatchMessage(make_message())));
@@ -104,7 +83,7 @@ void PeerMonitor::accept_watcher(const WatchRequest& request,
 StatusMessage PeerMonitor::make_message() const {
   StatusMessage message{.status = make_status_(), .send_time = context_.loop.get_time()};
   // A status is due after two ticks. A longer hold is a pause, which the round trip must show.
-  const Duration max_hold_time = get_tick_interval(context_.options) * 9 / 4;
+  const Duration max_hold_time = context_.timeouts.tick * 9 / 4;
   for (const auto& [node_name, peer] : peers_) {
     if (!peer.status) continue;
     message.echoes.push_back(
@@ -139,12 +118,13 @@ void PeerMonitor::broadcast_message(const StatusMessage& status_message) {
 }
 
 void PeerMonitor::handle_tick() {
+  update_peers();
   for (auto& [node_name, peer] : peers_) {
     peer.subscription->handle_tick();
     if (is_echo_overdue(node_name)) peer.delay_time = context_.loop.get_time();
-    peer.round_trips.advance_time(context_.loop.get_time(), get_latency_interval(context_.options));
+    peer.round_trips.advance_time(context_.loop.get_time(), context_.timeouts.latency_interval);
   }
-  if (context_.loop.get_time() - broadcast_time_ > get_tick_interval(context_.options) * 3 / 2) {
+  if (context_.loop.get_time() - broadcast_time_ > context_.timeouts.status_interval) {
     broadcast_status();
   }
 }
@@ -162,12 +142,11 @@ void PeerMonitor::handle_status_message(const std::string& node_name, Peer& peer
     if (std::exchange(peer.echo_time, echo->send_time) != echo->send_time) {
       peer.echo_change_time = context_.loop.get_time();
     }
-    tracker_.learn_echo(message.status.member, echo->send_time);
     if (echo->first_send_time) {
       const Duration round_trip =
           context_.clock.get_time_since(*echo->first_send_time) - echo->hold_time;
       peer.round_trips.add_sample(round_trip);
-      if (round_trip >= get_tick_interval(context_.options)) {
+      if (round_trip >= context_.timeouts.tick) {
         peer.delay_time = context_.loop.get_time();
       }
     }
@@ -186,10 +165,7 @@ void PeerMonitor::handle_status(const std::string& node_name, Peer& peer, PeerSt
       peer.ended_incarnations.pop_front();
     }
   }
-  if (status.configuration) {
-    tracker_.learn_from_peer(*status.configuration);
-    tracker_.learn_promotion(status.configuration->configuration.data_id, status.forced_epoch);
-  }
+  register_.get_voter().adopt_record(status.configuration);
   on_status_(status);
   peer.status = std::move(status);
   peer.has_refused = false;
@@ -198,8 +174,8 @@ void PeerMonitor::handle_status(const std::string& node_name, Peer& peer, PeerSt
 
 // A busy spare must not delay the detection of a member's failure.
 void PeerMonitor::handle_busy_notice(const std::string& node_name) {
-  if (tracker_.get_latest() && tracker_.get_latest()->configuration.has_member(node_name)) {
-    context_.clock.suspend_for(kTicksPerBusyNotice * get_tick_interval(context_.options));
+  if (register_.get_record().has_member(node_name)) {
+    context_.clock.suspend_for(context_.timeouts.busy_notice_extension);
   }
 }
 
@@ -214,7 +190,7 @@ std::vector<PeerStatus> PeerMonitor::get_live_statuses() const {
   std::vector<PeerStatus> statuses;
   for (const auto& [node_name, peer] : peers_) {
     if (peer.status && !peer.has_refused &&
-        peer.subscription->get_silence() < context_.options.failure_timeout) {
+        peer.subscription->get_silence() < context_.timeouts.failure) {
       statuses.push_back(*peer.status);
     }
   }
@@ -238,9 +214,11 @@ std::vector<PeerLatency> PeerMonitor::list_latencies() const {
 }
 
 PeerActivity PeerMonitor::get_activity() const {
-  PeerActivity activity{.has_unknown_peer =
-                            unknown_peer_time_ && context_.loop.get_time() - *unknown_peer_time_ <
-                                                      4 * context_.options.failure_timeout};
+  PeerActivity activity;
+  for (const auto& [node_name, link] : register_.get_links()) {
+    if (register_.get_record().find_voter(node_name) != nullptr)
+      activity.silences_by_peer[node_name] = link.get_silence();
+  }
   for (const auto& [node_name, peer] : peers_) {
     activity.silences_by_peer[node_name] = peer.subscription->get_silence();
   }
@@ -248,14 +226,22 @@ PeerActivity PeerMonitor::get_activity() const {
 }
 
 bool PeerMonitor::is_known_dead(const Member& member) const {
-  const auto entry = peers_.find(member.node_name);
-  return entry != peers_.end() && (entry->second.has_refused || has_restarted(member));
+  const PeerMeasurements measurements = measure_peer(member);
+  return measurements.has_refused_connection || measurements.has_restarted;
 }
 
-bool PeerMonitor::has_restarted(const Member& member) const {
+PeerMeasurements PeerMonitor::measure_peer(const Member& member) const {
   const auto entry = peers_.find(member.node_name);
-  return entry != peers_.end() &&
-         std::ranges::count(entry->second.ended_incarnations, member.incarnation) > 0;
+  if (entry == peers_.end()) return {};
+  const Peer& peer = entry->second;
+  PeerMeasurements measurements{
+      .has_refused_connection = peer.has_refused,
+      .has_restarted = std::ranges::count(peer.ended_incarnations, member.incarnation) > 0};
+  if (peer.echo_time) {
+    measurements.echo_age = context_.clock.get_time_since(*peer.echo_time);
+    measurements.time_since_new_echo = context_.clock.get_time_since(peer.echo_change_time);
+  }
+  return measurements;
 }
 
 std::optional<TimePoint> PeerMonitor::get_echo_time(const std::string& node_name) const {
@@ -263,23 +249,13 @@ std::optional<TimePoint> PeerMonitor::get_echo_time(const std::string& node_name
   return entry != peers_.end() ? entry->second.echo_time : std::nullopt;
 }
 
-bool PeerMonitor::is_unreachable(const std::string& node_name, Duration grace_period) const {
-  const std::optional<TimePoint> echo_time = get_echo_time(node_name);
-  return echo_time && context_.clock.get_time_since(*echo_time) >=
-                          get_echo_timeout(context_.options) + grace_period;
+bool PeerMonitor::is_unreachable(const std::string& node_name) const {
+  return measure_peer({.node_name = node_name}).echo_age >= context_.timeouts.echo;
 }
 
 bool PeerMonitor::is_echo_overdue(const std::string& node_name) const {
   const std::optional<TimePoint> echo_time = get_echo_time(node_name);
-  return !echo_time || context_.clock.get_time_since(*echo_time) >=
-                           kOverdueEchoTickCount * get_tick_interval(context_.options);
-}
-
-bool PeerMonitor::have_echoes_stopped(const std::string& node_name) const {
-  const auto entry = peers_.find(node_name);
-  return entry != peers_.end() && entry->second.echo_time &&
-         context_.clock.get_time_since(entry->second.echo_change_time) >=
-             get_echo_timeout(context_.options);
+  return !echo_time || context_.clock.get_time_since(*echo_time) >= context_.timeouts.overdue_echo;
 }
 
 Lsn PeerMonitor::get_needed_lsn() const {

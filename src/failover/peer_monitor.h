@@ -6,22 +6,22 @@
 #include <memory>
 #include <vector>
 
-#include "failover/configuration_tracker.h"
+#include "failover/pair_register.h"
+#include "failover/peer_health.h"
 #include "failover/peer_status.h"
 #include "failover/replica_status.h"
 #include "replication/peer_channel.h"
 
 namespace holdfast {
 
-// Exchanges statuses with the other nodes of the pair, and notices which incarnations have ended.
+// Exchanges statuses with the other data nodes of the record, and notices which incarnations have
+// ended.
 class PeerMonitor {
  public:
-  PeerMonitor(NodeContext& context, ConfigurationTracker& tracker,
+  PeerMonitor(NodeContext& context, PairRegister& pair_register,
               std::function<PeerStatus()> make_status,
               std::function<void(const PeerStatus&)> on_status);
 
-  // Follows a change of ReplicaOptions::peers.
-  void update_peers();
   void accept_watcher(const WatchRequest& request, std::unique_ptr<PeerChannel> channel);
   void broadcast_status();
   // Like broadcast_status(), but each peer answers at once.
@@ -36,22 +36,20 @@ class PeerMonitor {
   [[nodiscard]] PeerActivity get_activity() const;
   // Returns whether the node refused a connection or reported a later incarnation.
   [[nodiscard]] bool is_known_dead(const Member& member) const;
-  // Returns whether the node reported a later incarnation.
-  [[nodiscard]] bool has_restarted(const Member& member) const;
+  // Returns the measurements that do not depend on the stream.
+  [[nodiscard]] PeerMeasurements measure_peer(const Member& member) const;
   // Returns when this node sent the last status that the peer is known to have received.
   [[nodiscard]] std::optional<TimePoint> get_echo_time(const std::string& node_name) const;
-  // Returns whether the node has stopped receiving from this one: its echo is overdue by at least
-  // `grace_period`.
-  [[nodiscard]] bool is_unreachable(const std::string& node_name, Duration grace_period = {}) const;
+  // Returns whether the node has stopped receiving from this one, according to its echoes.
+  [[nodiscard]] bool is_unreachable(const std::string& node_name) const;
   // Returns whether the last echo is older than a working link allows, or absent.
   [[nodiscard]] bool is_echo_overdue(const std::string& node_name) const;
-  // Returns whether no newer echo has arrived for as long as is_unreachable() allows.
-  [[nodiscard]] bool have_echoes_stopped(const std::string& node_name) const;
   // Returns the oldest checkpoint of any peer, after which it may need this node's WAL.
   [[nodiscard]] Lsn get_needed_lsn() const;
 
  private:
   struct Peer {
+    std::string address;
     std::optional<PeerStatus> status;
     TimePoint send_time;  // Of `status`.
     std::optional<TimePoint> echo_time;
@@ -66,6 +64,7 @@ class PeerMonitor {
     std::unique_ptr<PeerChannel> watcher;  // Its subscription to this node.
   };
 
+  void update_peers();
   void subscribe_to_peer(const std::string& name, Peer& peer);
   [[nodiscard]] StatusMessage make_message() const;
   void broadcast_padded_status(bool requests_echo);
@@ -77,13 +76,11 @@ class PeerMonitor {
   void handle_crash_notice(const std::string& node_name, const CrashNotice& notice);
 
   NodeContext& context_;
-  ConfigurationTracker& tracker_;
+  PairRegister& register_;
   std::function<PeerStatus()> make_status_;
   std::function<void(const PeerStatus&)> on_status_;
   std::map<std::string, Peer> peers_;
   TimePoint broadcast_time_;
-  std::optional<TimePoint> unknown_peer_time_;
-  std::unique_ptr<PeerChannel> superseded_watcher_;  // Kept open, so that its status is sent.
 };
 
 }  // namespace holdfast

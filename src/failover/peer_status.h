@@ -39,7 +39,7 @@ struct AdmissionBackoff {
 struct PeerStatus {
   Member member;
   Configuration configuration;  // The newest that it knows.
-  Epoch forced_epoch{};           // Of the last forced promotion that it has heard of.
+  Epoch forced_epoch{};         // Of the last forced promotion that it has heard of.
   bool is_primary = false;
   std::uint32_t heard_client_count = 0;     // Within failure_timeout.
   std::vector<ClientId> lossy_client_ids;   // See ClientServer::list_lossy_clients().
@@ -57,7 +57,7 @@ struct PeerStatus {
   std::optional<HandoverOffer> handover;
   bool has_volatile_state = false;
   bool is_seeking_candidate = false;  // The node asks the spares to follow it.
-  // The node is a primary that cannot write a due change of the record in `configuration`.
+  // The node is a primary that reaches no quorum for a due change of the record in `configuration`.
   bool requests_takeover = false;
   bool is_cache_warm = false;
   Duration disk_wait_time{};  // See MonitoredDisk::get_wait_time().
@@ -73,6 +73,9 @@ struct StatusEcho {
   std::optional<TimePoint> first_send_time;
   Duration hold_time{};  // From the receipt of that one to this echo.
 };
+
+// More than a jumbo frame.
+inline constexpr std::size_t kEchoPaddingSize = std::size_t{16} << 10;
 
 // A status on a watch connection.
 struct StatusMessage {

@@ -26,7 +26,8 @@ void change_voters(Configuration& record, const VoterChange& change) {
   record.spare_count = change.spare_count.value_or(record.spare_count);
 }
 
-std::optional<std::string> find_change_error(const Configuration& record, const Configuration& next) {
+std::optional<std::string> find_change_error(const Configuration& record,
+                                             const Configuration& next) {
   if (record.is_deleted) return "it is deleted";
   // rebase_role_change() may need one more.
   if (next.voters.size() >= kMaxVoterCount && next.voters != record.voters)

@@ -1,6 +1,6 @@
-// The successors that a node proposes, without I/O. PairRegister sets their version.
-
 #pragma once
+
+// The successors that a node proposes, without I/O. PairRegister sets their version.
 
 #include "coordination/configuration.h"
 #include "replication/admin_requests.h"

@@ -10,23 +10,24 @@ namespace {
 
 using namespace transition;
 
-// How many failure timeouts a recovery waits for a silent node, and for one that is opening its
-// log.
-constexpr int kSilentPeerTimeoutCount = 4;
-constexpr int kOpeningPeerTimeoutCount = 40;
 // A lost history that skipped no epochs ends below the minimum.
 constexpr std::uint64_t kMinSkippedEpochCount = 1'000'000;
 constexpr std::uint64_t kSkippedEpochRange = 1'000'000'000;
-// These need only cover a lost history that is too short for a gap in what the primary has heard.
-constexpr std::uint64_t kMinEvictionSkipCount = 100;
-constexpr std::uint64_t kEvictionSkipRange = 10'000;
 
 Remain wait_for(std::string activity) {
-  return {.activity = std::move(activity), .needs_polling = true};
+  return {.activity = std::move(activity), .is_waiting = true};
 }
 
-Remain wait_for_operator(std::string activity) {
-  return {.activity = std::move(activity), .needs_polling = true, .needs_operator = true};
+Remain wait_for_operator(std::string activity, OperatorAction action = OperatorAction::kPromote) {
+  return {.activity = std::move(activity), .is_waiting = true, .operator_action = action};
+}
+
+// The record of a node that has just started may be old. A quorum knows any later one.
+std::optional<Remain> check_quorum(const Observation& observation,
+                                   const FailoverTimeouts& timeouts) {
+  if (observation.quorum == QuorumState::kReachable) return std::nullopt;
+  return wait_for_quorum(observation.uptime < timeouts.silent_witness ? QuorumState::kUnreachable
+                                                                      : observation.quorum);
 }
 
 Remain wait_for_partner(const Member& partner) {
@@ -61,12 +62,12 @@ std::string describe_missing_commit(const PeerStatus& node) {
                      commit.witness);
 }
 
-// Returns the evidence that the pair has had a later record, as after a restore of etcd. A log that
+// Returns the evidence that the pair has had a later record, if several disks are old. A log that
 // satisfies this record may then lack commits.
 std::optional<std::string> find_later_epoch(const Observation& observation,
                                             const Configuration& configuration) {
   const auto describe_evidence = [&](const std::string& evidence) {
-    return fmt::format("etcd has the record of epoch {}, which is older than {}",
+    return fmt::format("the voters have the record of epoch {}, which is older than {}",
                        to_integer(configuration.epoch), evidence);
   };
   if (is_record_outdated(configuration, observation.self.log))
@@ -90,6 +91,7 @@ bool has_succeeded_member(const PeerStatus& node, const Member& member) {
   return member.resources == ExclusiveResources{} ||
          (held.socket_id != 0 && held.socket_id == member.resources.socket_id) ||
          (held.directory_id == member.resources.directory_id &&
+          !held.has_other_hardware(member.resources) &&
           (held.address_id == member.resources.address_id || member.resources.address_id == 0) &&
           node.log.condition != DataCondition::kEmpty);
 }
@@ -122,9 +124,9 @@ Transition select_catch_up(const Observation& observation, const PeerStatus& sou
   const LogDescription& log = observation.self.log;
   if (observation.source == source.member) {
     return Remain{.activity = "following node " + source.member.node_name,
-                  .needs_polling = !source.is_primary};
+                  .is_waiting = !source.is_primary};
   }
-  const Configuration& configuration = observation.self.configuration->configuration;
+  const Configuration& configuration = observation.self.configuration;
   if (is_binding({log.data_id, log.get_published_position()}, configuration) &&
       log.has_diverged_commits(source.log)) {
     return refuse_source(source, log.get_published_position());
@@ -156,7 +158,7 @@ bool can_salvage_log(const LogDescription& log, const LogDescription& source_log
 // member that is not yet the primary, because the other member may have named it meanwhile.
 const PeerStatus* find_seeking_member(const Observation& observation,
                                       const Configuration& configuration,
-                                      const Timeouts& timeouts) {
+                                      const FailoverTimeouts& timeouts) {
   if (!configuration.get_mirror()) return nullptr;
   const PeerStatus* chosen_member = nullptr;
   for (const Member& member : {configuration.primary, *configuration.get_mirror()}) {
@@ -164,7 +166,7 @@ const PeerStatus* find_seeking_member(const Observation& observation,
     if (peer == nullptr || !peer->is_seeking_candidate) continue;
     if (observation.source == member) {
       const PartnerHealth& health = observation.partner;
-      if (std::max(health.silence, health.reported_silence) < timeouts.failure_timeout) return peer;
+      if (std::max(health.silence, health.reported_silence) < timeouts.failure) return peer;
       if (chosen_member == nullptr) chosen_member = peer;
     } else if (can_become_candidate(observation.self, *peer) &&
                (chosen_member == nullptr || observation.source == chosen_member->member)) {
@@ -175,7 +177,7 @@ const PeerStatus* find_seeking_member(const Observation& observation,
 }
 
 Transition select_as_spare(const Observation& observation, const Configuration& configuration,
-                           const Timeouts& timeouts) {
+                           const FailoverTimeouts& timeouts) {
   const Position end_position = observation.self.log.end_position;
   if (const PeerStatus* member = find_seeking_member(observation, configuration, timeouts)) {
     if (observation.source != member->member) return Follow{member->member, end_position.lsn};
@@ -216,17 +218,17 @@ bool has_examined_all_peers(const Observation& observation) {
       std::ranges::count_if(observation.live_peers, [](const PeerStatus& peer) {
         return !peer.is_primary && peer.log.condition != DataCondition::kClosed;
       });
-  return std::cmp_greater_equal(examined_count, observation.configured_peer_count);
+  return std::cmp_greater_equal(examined_count + 1,
+                                observation.self.configuration.count_data_nodes());
 }
 
-// Clients that are running reconnect within half a failure timeout.
-bool is_awaiting_witnesses(const Observation& observation, const Timeouts& timeouts) {
-  if (has_examined_all_peers(observation)) return observation.uptime < timeouts.failure_timeout / 2;
+bool is_awaiting_witnesses(const Observation& observation, const FailoverTimeouts& timeouts) {
+  if (has_examined_all_peers(observation) && !observation.is_witness_pending)
+    return observation.uptime < timeouts.client_witness;
   const bool is_any_opening = std::ranges::any_of(
       observation.live_peers,
       [](const PeerStatus& peer) { return peer.log.condition == DataCondition::kClosed; });
-  return observation.uptime < timeouts.failure_timeout * (is_any_opening ? kOpeningPeerTimeoutCount
-                                                                         : kSilentPeerTimeoutCount);
+  return observation.uptime < (is_any_opening ? timeouts.opening_witness : timeouts.silent_witness);
 }
 
 Remain wait_for_witnesses() {
@@ -254,14 +256,14 @@ Transition select_with_corrupt_data(const Observation& observation,
 
 // A candidate that is running takes over with the sessions, which a recovery would end.
 bool is_awaiting_candidate(const Observation& observation, const Member& candidate,
-                           const Timeouts& timeouts) {
+                           const FailoverTimeouts& timeouts) {
   const PeerStatus* peer = find_node(observation.live_peers, candidate.node_name);
   return peer != nullptr ? peer->member == candidate
-                         : observation.uptime < kOpeningPeerTimeoutCount * timeouts.failure_timeout;
+                         : observation.uptime < timeouts.opening_witness;
 }
 
 Transition select_solo_recovery(const Observation& observation, const Configuration& configuration,
-                                const Timeouts& timeouts) {
+                                const FailoverTimeouts& timeouts) {
   const LogDescription& log = observation.self.log;
   if (configuration.candidate &&
       is_awaiting_candidate(observation, *configuration.candidate, timeouts)) {
@@ -273,8 +275,8 @@ Transition select_solo_recovery(const Observation& observation, const Configurat
   if (!is_new_pair(configuration) &&
       !has_succeeded_member(observation.self, configuration.primary)) {
     return refuse_recovery(
-        "the only member had this node's name but another data directory or peer address, and may "
-        "still be running");
+        "the only member had this node's name but another machine, data directory or peer "
+        "address, and may still be running");
   }
   if (has_published_commits(log, configuration)) {
     if (!observation.self.missing_commits.empty())
@@ -314,18 +316,27 @@ const PeerStatus* find_longest_log(const Observation& observation,
 // Both members copy the longest log, which is a spare's if both have lost the ends of theirs. The
 // former primary then recovers, whichever log it had.
 Transition select_pair_recovery(const Observation& observation, const Configuration& configuration,
-                                const Timeouts& timeouts) {
+                                const FailoverTimeouts& timeouts) {
   if (const auto cause = find_later_epoch(observation, configuration))
     return refuse_recovery(*cause);
   const bool was_primary = configuration.primary.node_name == observation.self.member.node_name;
+  const Member& own_member = was_primary ? configuration.primary : *configuration.standby;
   const Member& partner = was_primary ? *configuration.standby : configuration.primary;
   const PeerStatus* peer = find_node(observation.live_peers, partner.node_name);
-  if (peer == nullptr || peer->member == partner || !peer->configuration ||
-      peer->configuration->configuration != configuration ||
+  const LogDescription& log = observation.self.log;
+  // A rename restarts the replicas. This process has held its disk since it was a member, so its
+  // log has every commit.
+  if (peer == nullptr && observation.detached_member == own_member &&
+      observation.uptime >= timeouts.partner_after_rename &&
+      log.condition == DataCondition::kIntact &&
+      log.contains_position(configuration.start_position) &&
+      observation.self.missing_commits.empty()) {
+    return Recover{log.end_position.lsn};
+  }
+  if (peer == nullptr || peer->member == partner || peer->configuration != configuration ||
       peer->log.condition == DataCondition::kClosed) {
     return wait_for_partner(partner);
   }
-  const LogDescription& log = observation.self.log;
   // A stale record that named one member can make a corrupt node open its log. It is behind anyway.
   const bool is_behind =
       peer->log.condition == DataCondition::kIntact &&
@@ -346,18 +357,27 @@ Transition select_pair_recovery(const Observation& observation, const Configurat
   }
   // One member that has ended fences the other.
   if (!has_succeeded_member(*peer, partner) &&
-      !has_succeeded_member(observation.self,
-                            was_primary ? configuration.primary : *configuration.standby)) {
+      !has_succeeded_member(observation.self, own_member)) {
     return refuse_recovery(
-        "both members had other data directories or peer addresses, and may still be running");
+        "both members had other machines, data directories or peer addresses, and may still be "
+        "running");
   }
   if (is_awaiting_witnesses(observation, timeouts)) return wait_for_witnesses();
+  // A member that has not rebooted knows its last commit from continuity memory. Otherwise only a
+  // spare can show that both disks are old, because an arbiter learns of a commit after its client.
+  if (observation.self.member.continuity_id != own_member.continuity_id &&
+      peer->member.continuity_id != partner.continuity_id && !has_examined_all_peers(observation) &&
+      !observation.is_recovery_confirmed) {
+    return wait_for_operator(
+        "both members have rebooted; waiting for every spare, which may have later commits",
+        OperatorAction::kConfirmRecovery);
+  }
   if (was_primary && peer->log.end_position == log.end_position &&
       peer->log.durable_lsn >= log.end_position.lsn) {
     return Recover{log.end_position.lsn};
   }
   return Remain{.activity = "recovering together with node " + partner.node_name,
-                .needs_polling = true,
+                .is_waiting = true,
                 .mark = CoverageMark::kRecoveryWaitsForPartner};
 }
 
@@ -369,41 +389,44 @@ const PeerStatus* find_node(const std::vector<PeerStatus>& nodes, const std::str
   return node == nodes.end() ? nullptr : &*node;
 }
 
-Transition select_without_record(const Observation& observation) {
-  if (!observation.has_store_answered) return wait_for("waiting for the configuration store");
+Remain wait_for_quorum(QuorumState state) {
+  if (state != QuorumState::kUnconfirmedMajority)
+    return wait_for("waiting for a quorum of the voters");
+  return wait_for_operator(
+      "waiting for one more voter, because voters have rebooted and may have old disks",
+      OperatorAction::kConfirmRecovery);
+}
+
+Transition select_for_new_pair(const Observation& observation, const FailoverTimeouts& timeouts) {
+  if (auto remain = check_quorum(observation, timeouts)) return std::move(*remain);
   // Beside restored data, only its node creates the pair.
   const auto is_new = [&own_log = observation.self.log](const PeerStatus& node) {
-    return !node.configuration &&
-           (node.log.condition == DataCondition::kEmpty ||
-            (node.log.is_newly_restored() && node.log.data_id == own_log.data_id));
+    return node.log.condition == DataCondition::kEmpty ||
+           (node.log.is_newly_restored() && node.log.data_id == own_log.data_id);
   };
-  if (!is_new(observation.self)) {
-    return wait_for_operator(
-        "this node has data, but the configuration store has no record of the pair; see "
-        "`holdfast promote`");
-  }
+  if (!is_new(observation.self))
+    return refuse_recovery("this node has data, but the voters have the record of a new pair");
   if (!std::ranges::all_of(observation.live_peers, is_new)) {
     return wait_for("waiting for the pair's record, because another node may have data");
   }
   // A silent node may have the pair's data.
-  if (observation.live_peers.size() < observation.configured_peer_count) {
-    return wait_for("waiting for every node of a new pair");
-  }
+  if (!has_examined_all_peers(observation)) return wait_for("waiting for every node of a new pair");
   return Bootstrap{};
 }
 
 Transition select_without_role(const Observation& observation, const Configuration& configuration,
-                               const Timeouts& timeouts) {
+                               const FailoverTimeouts& timeouts) {
+  if (observation.quorum == QuorumState::kRejected)
+    return wait_for("waiting, because a voter hears another running node with this node's name");
   // A record that names this node but gives it no role refers to an earlier incarnation.
   const std::string& node_name = observation.self.member.node_name;
-  if (configuration.primary.node_name == node_name && !configuration.standby) {
-    return select_solo_recovery(observation, configuration, timeouts);
+  if (configuration.primary.node_name != node_name &&
+      (!configuration.standby || configuration.standby->node_name != node_name)) {
+    return select_as_spare(observation, configuration, timeouts);
   }
-  if (configuration.standby && (configuration.primary.node_name == node_name ||
-                                configuration.standby->node_name == node_name)) {
-    return select_pair_recovery(observation, configuration, timeouts);
-  }
-  return select_as_spare(observation, configuration, timeouts);
+  if (auto remain = check_quorum(observation, timeouts)) return std::move(*remain);
+  return configuration.standby ? select_pair_recovery(observation, configuration, timeouts)
+                               : select_solo_recovery(observation, configuration, timeouts);
 }
 
 std::optional<StopServing> check_member_log(const PeerStatus& self,
@@ -445,11 +468,6 @@ Epoch choose_unused_epoch(const Configuration& current, Random& random) {
                random.generate_value<std::uint64_t>() % kSkippedEpochRange};
 }
 
-Epoch choose_eviction_epoch(const Configuration& current, Random& random) {
-  return Epoch{to_integer(current.epoch) + kMinEvictionSkipCount +
-               random.generate_value<std::uint64_t>() % kEvictionSkipRange};
-}
-
 // The history forgets old epochs, so an unchanged position is taken from `current`.
 void set_published_epoch(Configuration& next, const Configuration& current,
                          const LogDescription& log) {
@@ -460,12 +478,12 @@ void set_published_epoch(Configuration& next, const Configuration& current,
 }
 
 bool should_repair_only_member(const PeerStatus& self, const std::vector<PeerStatus>& live_peers) {
-  if (!self.is_primary || self.configuration->configuration.standby) return false;
+  if (!self.is_primary || self.configuration.standby) return false;
   const auto can_follow = [&](const PeerStatus& peer) {
     return peer.log.data_id == self.log.data_id && !find_copy_cause(peer.log, self.log);
   };
   const auto can_repair = [&](const PeerStatus& peer) {
-    return can_repair_member(peer, self.configuration->configuration);
+    return can_repair_member(peer, self.configuration);
   };
   return std::ranges::none_of(live_peers, can_follow) &&
          std::ranges::any_of(live_peers, can_repair);

@@ -1,23 +1,27 @@
 #pragma once
 
-// The part of the epoch state machine (failover/transitions.h) for a node that is neither the
+// The part of the role policy (failover/role_policy.h) for a node that is neither the
 // primary nor the standby: it creates a pair, recovers one, or catches up as a spare.
 
 #include <vector>
 
 #include "common/random.h"
-#include "failover/transitions.h"
+#include "failover/role_policy.h"
 
 namespace holdfast {
 
 // Returns the status of any incarnation of `node_name`, or null.
 const PeerStatus* find_node(const std::vector<PeerStatus>& nodes, const std::string& node_name);
 
-Transition select_without_record(const Observation& observation);
+// Precondition: `state` is not kReachable.
+transition::Remain wait_for_quorum(QuorumState state);
+
+// Precondition: the record has epoch 0.
+Transition select_for_new_pair(const Observation& observation, const FailoverTimeouts& timeouts);
 
 // Precondition: `configuration` does not name this incarnation as a serving primary or a standby.
 Transition select_without_role(const Observation& observation, const Configuration& configuration,
-                               const Timeouts& timeouts);
+                               const FailoverTimeouts& timeouts);
 
 // Returns a step if `self` is the primary or the standby, and lacks a commit that a witness saw.
 std::optional<transition::StopServing> check_member_log(const PeerStatus& self,
@@ -32,13 +36,10 @@ bool has_published_position(const LogDescription& log, const Configuration& conf
 // member.
 bool covers_published_commits(const LogDescription& log, const Configuration& configuration);
 
-// Returns an epoch to follow `current`, which may come from a snapshot of the store. Its direct
-// successors may then exist in other logs, so a random number of epochs is skipped.
+// Returns the epoch of a recovery from `current`. If many disks have returned to snapshots, the
+// direct successors of `current` exist in a lost history. Skipping a random number of epochs lets a
+// witness of that history show that its commits are missing.
 Epoch choose_unused_epoch(const Configuration& current, Random& random);
-
-// Returns the epoch that the primary of `current` starts if it continues without its partner. That
-// differs from the epochs that the partner may have started in a takeover which the store has lost.
-Epoch choose_eviction_epoch(const Configuration& current, Random& random);
 
 // Completes `next`, which the node with `log` is about to write over `current`.
 void set_published_epoch(Configuration& next, const Configuration& current,

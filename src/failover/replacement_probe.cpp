@@ -4,9 +4,11 @@
 
 namespace holdfast {
 
-ReplacementProbe::ReplacementProbe(NodeContext& context, PeerMonitor& peers, Member partner)
+ReplacementProbe::ReplacementProbe(NodeContext& context, PeerMonitor& peers,
+                                   PairRegister& pair_register, Member partner)
     : context_(context),
       peers_(peers),
+      register_(pair_register),
       partner_(std::move(partner)),
       start_time_(context.loop.get_time()),
       sync_task_(context.scheduler.start_task(
@@ -18,25 +20,17 @@ ReplacementProbe::ReplacementProbe(NodeContext& context, PeerMonitor& peers, Mem
           TaskPriority::kHigh)) {
   context.record_mark(CoverageMark::kPartnerLost);
   peers.request_echoes();
-  if (context.options.peers.size() > 1) return;
-  // A node of the pool does not listen on its peer address yet, so its machine answers with a
-  // refusal.
-  for (const std::string& address : context.options.pool_addresses) {
-    pool_connections_.push_back(context.network.connect_to(address));
-    pool_connections_.back()->set_handlers({.on_message = [](std::string_view) {},
-                                            .on_closed =
-                                                [this](CloseReason reason) {
-                                                  has_reached_pool_ |=
-                                                      reason == CloseReason::kRefused;
-                                                  context_.role_event.notify_all();
-                                                }});
-  }
+  if (!pair_register.get_record().has_spare()) pair_register.request_padded_replies();
 }
 
-bool ReplacementProbe::has_reached_spare() const {
-  if (has_reached_pool_) return true;
+bool ReplacementProbe::has_reached_third_node() const {
   const TimePoint min_time =
-      std::max(start_time_, context_.loop.get_time() - context_.options.failure_timeout);
+      std::max(start_time_, context_.loop.get_time() - context_.timeouts.failure);
+  if (!register_.get_record().has_spare()) {
+    return std::ranges::any_of(register_.get_links(), [&](const auto& entry) {
+      return entry.first != partner_.node_name && entry.second.get_echo_time() >= min_time;
+    });
+  }
   return std::ranges::any_of(peers_.get_live_statuses(), [&](const PeerStatus& peer) {
     return peer.member.node_name != partner_.node_name && !peer.is_stopping &&
            peers_.get_echo_time(peer.member.node_name) >= min_time;

@@ -4,14 +4,15 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "common/overloaded.h"
 #include "failover/admin_server.h"
-#include "failover/client_notices.h"
-#include "failover/progress_recorder.h"
-#include "failover/record_file.h"
+#include "failover/record_maintainer.h"
 #include "failover/recovery.h"
 #include "failover/restart_tracker.h"
 #include "failover/role_controller.h"
+#include "failover/witnesses.h"
+#include "replication/notice_signature.h"
 #include "storage/storage_error.h"
 
 namespace holdfast {
@@ -21,29 +22,28 @@ namespace {
 constexpr Duration kMaxAdmissionWaitTime = std::chrono::seconds(5);
 // With the time above, less than the switchover command waits for its reply.
 constexpr Duration kMaxWarmingWaitTime = std::chrono::seconds(4);
-constexpr Duration kLargeProbeInterval = std::chrono::milliseconds(500);
-// How long an exit waits for the configuration store.
-constexpr Duration kExitTimeout = std::chrono::seconds(2);
+// Less than the promote command waits for its reply.
+constexpr Duration kMaxStateLoadWaitTime = std::chrono::milliseconds(1500);
 
 }  // namespace
 
 class Replica::Implementation {
  public:
   Implementation(ReplicaEnvironment environment, ReplicaOptions options);
+  Implementation(const Implementation&) = delete;
+  Implementation& operator=(const Implementation&) = delete;
+  ~Implementation() { voter_host_.detach_replica(); }
 
   void handle_task_failure(const std::exception_ptr& failure);
-  void set_peers(std::vector<PeerAddress> peers);
-  void set_pool_addresses(std::vector<std::string> addresses) {
-    options_.pool_addresses = std::move(addresses);
-  }
   [[nodiscard]] ReplicaStatus get_status() const;
   [[nodiscard]] NodeInspection inspect_node() const;
   [[nodiscard]] PeerActivity get_peer_activity() const;
   bool start_switchover();
   void start_shutdown(std::function<void()> on_finished);
-  void start_exit(std::function<void()> on_finished, Duration timeout = kExitTimeout);
-  void add_witnessed_commit(const WitnessedCommit& commit) {
-    witnessed_commits_.add_commit(commit);
+  void start_exit(std::function<void()> on_finished, Duration max_duration = Duration::max());
+  [[nodiscard]] Witnesses& get_witnesses() { return witnesses_; }
+  void set_witness_pending(bool is_pending) {
+    controller_requests_.is_witness_pending = is_pending;
   }
   void start_resignation(std::vector<std::string> successor_names) {
     switchover_.start_resigning(std::move(successor_names));
@@ -54,17 +54,19 @@ class Replica::Implementation {
   [[nodiscard]] ClientServerHandlers make_client_handlers();
   void probe_with_large_packets();
   [[nodiscard]] PeerStatus make_peer_status() const;
-  void learn_commits(const PeerStatus& peer);
   bool handle_commit_notice(const CommitNotice& notice);
   void handle_peer_request(const PeerRequest& request, std::unique_ptr<PeerChannel> channel);
   AdminReply handle_admin_request(const AdminRequest& request);
   AdminReply run_switchover();
+  NodeInspection run_inspection(const InspectionRequest& request);
+  RecordReply confirm_recovery();
   [[nodiscard]] bool has_cold_standby() const;
   [[nodiscard]] bool does_standby_lack_clients() const;
   void wait_for_standby_clients();
   [[nodiscard]] bool must_wait_for_successor() const;
   [[nodiscard]] std::uint32_t count_heard_clients(const std::vector<ClientId>& excluded_ids) const;
   void handle_tick();
+  void share_commits_and_promotions();
   void extend_timeout_for_stalled_step();
   void sample_sync_latency();
   void release_frames_of_dead_peers();
@@ -74,6 +76,8 @@ class Replica::Implementation {
   void replace_oversized_data(const std::string& cause);
   void reopen_oversized_data_if_needed();
   [[nodiscard]] bool hears_primary() const;
+  [[nodiscard]] bool is_named_in_record() const;
+  [[nodiscard]] bool is_working_member() const;
   void restart_incarnation(DataCondition condition);
   void start_controller();
   void discard_corrupt_data(const std::string& cause);
@@ -99,19 +103,16 @@ class Replica::Implementation {
   Timer tick_timer_;
   ClientServer clients_;
   ReplicaResources resources_;
-  ConfigurationTracker tracker_;
-  ProgressRecorder progress_recorder_{context_, resources_, tracker_, switchover_};
-  PromotionFence fence_{context_, resources_, tracker_};
-  RecordFile record_file_{context_, resources_, tracker_};
-  WitnessedCommits witnessed_commits_;
+  VoterHost& voter_host_;
+  PairRegister& register_;
+  Witnesses witnesses_{context_, register_};
   RestartTracker restarts_;
-  ClientNotices client_notices_{context_, tracker_, witnessed_commits_};
+  ControllerRequests controller_requests_;
   // These are absent after a fatal error.
   std::optional<PeerMonitor> peers_;
-  std::optional<PeerListener> listener_;
+  std::optional<RecordMaintainer> maintainer_;
   std::optional<RoleController> controller_;
   std::optional<AdminServer> admin_server_;
-  Task store_check_task_;
   Task shutdown_task_;
   Task exit_task_;
 };
@@ -126,25 +127,31 @@ Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaO
                {.listen_address = options_.client_address,
                 .cluster_secret = options_.cluster_secret,
                 .pair_name = options_.pair_name,
+                .pair_id = options_.pair_id,
                 // A client cannot notice that only its own packets are lost, so this is its stall.
-                .silence_timeout = 4 * options_.failure_timeout},
+                .silence_timeout = 4 * context_.timeouts.failure},
                make_client_handlers()),
       resources_(context_, clients_, std::move(environment.create_state)),
-      tracker_(context_, environment.configuration_store) {
+      voter_host_(environment.voter_host),
+      register_(voter_host_.attach_replica(
+          context_,
+          [this](const PeerRequest& request, std::unique_ptr<PeerChannel> channel) {
+            handle_peer_request(request, std::move(channel));
+          })),
+      controller_requests_{.policy = std::move(environment.role_policy)} {
+  context_.on_commit_published = [this](Position position) {
+    register_.get_voter().get_store().advance_last_commit(position);
+  };
   peers_.emplace(
-      context_, tracker_, [this] { return make_peer_status(); },
+      context_, register_, [this] { return make_peer_status(); },
       [this](const PeerStatus& peer) {
-        learn_commits(peer);
+        witnesses_.add_peer_status(peer, resources_.describe_log());
         restarts_.record_status(peer, context_.loop.get_time());
       });
-  listener_.emplace(context_,
-                    [this](const PeerRequest& request, std::unique_ptr<PeerChannel> channel) {
-                      handle_peer_request(request, std::move(channel));
-                    });
+  maintainer_.emplace(context_, resources_, register_, *peers_);
   start_controller();
-  admin_server_.emplace(
-      context_, [this](const AdminRequest& request) { return handle_admin_request(request); });
-  tick_timer_.start_after(get_tick_interval(options_));
+  admin_server_.emplace(context_);
+  tick_timer_.start_after(context_.timeouts.tick);
 }
 
 ClientServerHandlers Replica::Implementation::make_client_handlers() {
@@ -160,25 +167,23 @@ ClientServerHandlers Replica::Implementation::make_client_handlers() {
           .on_connection_change = handle_connection_change,
           .on_commit_notice = [this](const auto& notice) { return handle_commit_notice(notice); },
           .on_promotion_notice =
-              [this](const PromotionNotice& notice) { client_notices_.add_notice(notice); }};
+              [this](const PromotionNotice& notice) { witnesses_.add_notice(notice); }};
 }
 
 // If this node's link drops a large reply, the client reconnects at once and so is still heard. The
 // padded statuses then get stuck too, which shows the standby that the fault is not the client's.
 void Replica::Implementation::probe_with_large_packets() {
   if (!peers_ || context_.loop.get_time() < next_large_probe_time_) return;
-  next_large_probe_time_ = context_.loop.get_time() + kLargeProbeInterval;
+  next_large_probe_time_ = context_.loop.get_time() + context_.timeouts.large_probe_interval;
   peers_->request_echoes();
+  if (!register_.get_record().has_spare()) register_.request_padded_replies();
 }
 
 PeerStatus Replica::Implementation::make_peer_status() const {
   PeerStatus status{
       .member = context_.self,
-      .configuration = tracker_.get_latest(),
-      .forced_epoch = tracker_.get_forced_epoch(),
-      .remaining_lease = fence_.get_remaining_lease(),
-      .may_be_promoted = fence_.may_be_promoted(),
-      .is_lease_expired = fence_.is_lease_expired(),
+      .configuration = register_.get_record(),
+      .forced_epoch = witnesses_.get_forced_epoch(),
       .is_primary = resources_.get_primary() != nullptr,
       .heard_client_count = heard_client_count_,
       .lossy_client_ids = lossy_client_ids_,
@@ -195,11 +200,9 @@ PeerStatus Replica::Implementation::make_peer_status() const {
       .is_seeking_candidate = controller_ && controller_->is_seeking_candidate(),
       .requests_takeover = controller_ && controller_->requests_takeover()};
   status.disk_wait_time = context_.disk.get_wait_time(context_.clock);
-  if (status.configuration) {
-    const Configuration& record = status.configuration->configuration;
-    status.missing_commits = witnessed_commits_.list_missing_commits(status.log, record);
-    status.witnessed_lsn = witnessed_commits_.find_last_lsn(record);
-  }
+  const WitnessedCommits& commits = witnesses_.get_commits();
+  status.missing_commits = commits.list_missing_commits(status.log, status.configuration);
+  status.witnessed_lsn = commits.find_last_lsn(status.configuration);
   if (const LocalData* data = resources_.get_data()) {
     const DiskSpace& space = data->get_store().get_disk_space();
     status.has_volatile_state = data->has_volatile_state();
@@ -214,7 +217,7 @@ PeerActivity Replica::Implementation::get_peer_activity() const {
   if (!peers_) return {};
   PeerActivity activity = peers_->get_activity();
   for (const PeerStatus& peer : peers_->get_live_statuses()) {
-    if (peer.disk_wait_time <= options_.disk_timeout) continue;
+    if (peer.disk_wait_time <= context_.timeouts.disk) continue;
     Duration& silence = activity.silences_by_peer[peer.member.node_name];
     silence = std::max(silence, peer.disk_wait_time);
   }
@@ -223,13 +226,8 @@ PeerActivity Replica::Implementation::get_peer_activity() const {
   return activity;
 }
 
-void Replica::Implementation::learn_commits(const PeerStatus& peer) {
-  witnessed_commits_.add_log(peer.log, peer.member.node_name, resources_.describe_log());
-  for (const WitnessedCommit& commit : peer.missing_commits) witnessed_commits_.add_commit(commit);
-}
-
 bool Replica::Implementation::handle_commit_notice(const CommitNotice& notice) {
-  client_notices_.add_notice(notice);
+  witnesses_.add_notice(notice);
   if (resources_.get_primary() == nullptr || make_peer_status().missing_commits.empty())
     return true;
   context_.role_event.notify_all();
@@ -238,6 +236,7 @@ bool Replica::Implementation::handle_commit_notice(const CommitNotice& notice) {
 
 void Replica::Implementation::handle_peer_request(const PeerRequest& request,
                                                   std::unique_ptr<PeerChannel> channel) {
+  channel->set_clock(context_.clock);
   std::visit(Overloaded{[&](const WatchRequest& watch) {
                           peers_->accept_watcher(watch, std::move(channel));
                         },
@@ -247,42 +246,89 @@ void Replica::Implementation::handle_peer_request(const PeerRequest& request,
                         [&](const CopyRequest& copy) {
                           resources_.handle_copy_request(copy, std::move(channel));
                         },
-                        [&](const AdminEnvelope& envelope) {
-                          admin_server_->accept_request(envelope, std::move(channel));
-                        }},
-             request);
+                        [&](const AdminRequest& admin) {
+                          admin_server_->start_call(std::move(channel), [this, admin] {
+                            return handle_admin_request(admin);
+                          });
+                        },
+                        [](const VoterSubscription&) { HOLDFAST_UNREACHABLE(); }},
+             request.body);
 }
 
 // Runs in a task. The controller may be replaced whenever it suspends.
 AdminReply Replica::Implementation::handle_admin_request(const AdminRequest& request) {
-  return std::visit(Overloaded{[&](const StatusRequest&) -> AdminReply { return get_status(); },
-                               [&](const SwitchoverRequest&) { return run_switchover(); },
-                               [&](const InspectionRequest&) -> AdminReply {
-                                 if (!hears_primary()) fence_.record_inspection();
-                                 return inspect_node();
-                               },
-                               [&](const BackupRequest& backup) -> AdminReply {
-                                 try {
-                                   return resources_.wait_for_backup_piece(backup);
-                                 } catch (const std::runtime_error& error) {
-                                   return AdminError{error.what()};
-                                 }
-                               }},
-                    request);
+  return std::visit(
+      Overloaded{[&](const StatusRequest&) -> AdminReply { return get_status(); },
+                 [&](const SwitchoverRequest&) { return run_switchover(); },
+                 [&](const InspectionRequest& inspection) -> AdminReply {
+                   return run_inspection(inspection);
+                 },
+                 [&](const RecoveryConfirmation&) -> AdminReply { return confirm_recovery(); },
+                 // The VoterHost answers these two.
+                 [](const RecordChangeRequest&) -> AdminReply { HOLDFAST_UNREACHABLE(); },
+                 [](const InstallRecordRequest&) -> AdminReply { HOLDFAST_UNREACHABLE(); },
+                 [&](const BackupRequest& backup) -> AdminReply {
+                   try {
+                     return resources_.wait_for_backup_piece(backup);
+                   } catch (const std::runtime_error& error) {
+                     return AdminError{error.what()};
+                   }
+                 }},
+      request);
 }
 
 NodeInspection Replica::Implementation::inspect_node() const {
-  return {
-      .status = make_peer_status(),
-      .hears_primary = std::ranges::any_of(peers_->get_live_statuses(), &PeerStatus::is_primary),
-      .last_frame_time = resources_.get_last_frame_time(),
-      .stored_record = record_file_.get_record(),
-      .witnessed_commits = witnessed_commits_.get_commits()};
+  NodeInspection inspection{.status = make_peer_status(),
+                            .peer_address = options_.peer_address,
+                            .hears_primary = hears_primary(),
+                            .is_working_member = is_working_member(),
+                            .last_frame_time = resources_.get_last_frame_time(),
+                            .witnessed_commits = witnesses_.get_commits().get_commits()};
+  register_.get_voter().complete_inspection(inspection);
+  if (const ReplicatedState* state = get_state();
+      state != nullptr &&
+      resources_.get_data()->get_applied_lsn() == inspection.status.log.end_position.lsn) {
+    inspection.pending_commit_lsns.emplace();
+    if (const auto lsn = state->get_oldest_pending_commit())
+      inspection.pending_commit_lsns->push_back(*lsn);
+  }
+  return inspection;
+}
+
+NodeInspection Replica::Implementation::run_inspection(const InspectionRequest& request) {
+  if (is_working_member() ||
+      (hears_primary() && register_.get_quorum_state() == QuorumState::kReachable))
+    return inspect_node();
+  witnesses_.add_promotion(register_.get_record().data_id, request.forced_epoch);
+  const TimePoint deadline = context_.loop.get_time() + kMaxStateLoadWaitTime;
+  controller_requests_.state_load_deadline = deadline;
+  const auto is_complete = [&] {
+    const NodeInspection inspection = inspect_node();
+    const PeerStatus& status = inspection.status;
+    if (status.forced_epoch > status.configuration.forced_epoch && is_named_in_record())
+      return false;
+    return status.log.condition == DataCondition::kIntact
+               ? inspection.pending_commit_lsns.has_value()
+               : status.log.condition != DataCondition::kClosed;
+  };
+  while (!is_complete() && context_.role_event.wait_until_deadline(deadline)) {
+  }
+  return inspect_node();
+}
+
+// A confirmation that nothing waits for must not apply to a later reboot.
+RecordReply Replica::Implementation::confirm_recovery() {
+  const bool has_primary = resources_.get_primary() != nullptr || hears_primary();
+  if (!has_primary || register_.get_quorum_state() == QuorumState::kUnconfirmedMajority) {
+    context_.logger.warn("the operator has confirmed that no running node has an old disk");
+    register_.confirm_disks();
+  }
+  return {register_.get_record()};
 }
 
 bool Replica::Implementation::has_cold_standby() const {
   if (resources_.get_primary() == nullptr) return false;
-  const std::optional<Member>& standby = tracker_.get_latest()->configuration.standby;
+  const std::optional<Member>& standby = register_.get_record().standby;
   return std::ranges::any_of(peers_->get_live_statuses(), [&](const PeerStatus& peer) {
     return peer.member == standby && !peer.is_cache_warm;
   });
@@ -292,7 +338,7 @@ bool Replica::Implementation::does_standby_lack_clients() const {
   constexpr std::uint32_t kMaxIgnoredCount = 16;
   if (resources_.get_primary() == nullptr) return false;
   return std::ranges::any_of(peers_->get_live_statuses(), [&](const PeerStatus& peer) {
-    return peer.member == tracker_.get_latest()->configuration.standby &&
+    return peer.member == register_.get_record().standby &&
            heard_client_count_ > peer.heard_client_count + kMaxIgnoredCount;
   });
 }
@@ -322,7 +368,7 @@ AdminReply Replica::Implementation::run_switchover() {
                                   options_.node_name)};
   }
   context_.role_event.wait_until([&] { return !switchover_.get_cause(); });
-  const auto get_configuration = [&] { return tracker_.get_latest()->configuration; };
+  const auto get_configuration = [&] { return register_.get_record(); };
   if (get_configuration().primary.node_name == options_.node_name) {
     return AdminError{fmt::format("node {} remains the primary, because {}", options_.node_name,
                                   switchover_.get_last_failure())};
@@ -357,18 +403,16 @@ void Replica::Implementation::start_shutdown(std::function<void()> on_finished) 
       context_.logger.warn("stopping as {}, because no other node has taken that role",
                            get_role_name(role_log_.get_role()));
     }
-    start_exit(on_finished, std::min(kExitTimeout, deadline - context_.loop.get_time()));
+    start_exit(on_finished, deadline - context_.loop.get_time());
   });
 }
 
-void Replica::Implementation::start_exit(std::function<void()> on_finished, Duration timeout) {
+void Replica::Implementation::start_exit(std::function<void()> on_finished, Duration max_duration) {
   if (!controller_) return;
+  const Duration timeout = std::min(max_duration, context_.timeouts.exit_record);
   exit_task_ = context_.scheduler.start_task([this, timeout, on_finished = std::move(on_finished)] {
     // A primary that is handing over has given up its role, but is still in the record.
-    const auto& latest = tracker_.get_latest();
-    const bool is_member = role_log_.get_role() != Role::kSpare ||
-                           (latest && (latest->configuration.primary == context_.self ||
-                                       latest->configuration.get_mirror() == context_.self));
+    const bool is_member = role_log_.get_role() != Role::kSpare || is_named_in_record();
     if (is_member && timeout > Duration{}) {
       tick_timer_.cancel();
       controller_.reset();
@@ -376,10 +420,11 @@ void Replica::Implementation::start_exit(std::function<void()> on_finished, Dura
       // The log then shows the publication of its last commits.
       if (resources_.describe_log().condition == DataCondition::kIntact)
         resources_.get_data()->get_log().request_sync();
-      progress_recorder_.record_exit(context_.loop.get_time() + timeout);
-      // A partner that is stopped at the same time must not take this exit for a failure.
-      context_.scheduler.sleep_for(2 * get_tick_interval(options_));
+      maintainer_->record_exit(context_.loop.get_time() + timeout);
     }
+    // A member that is stopped at the same time needs this node's vote, and must not take this exit
+    // for a failure.
+    context_.scheduler.sleep_for(2 * context_.timeouts.tick);
     on_finished();
   });
 }
@@ -392,13 +437,13 @@ bool Replica::Implementation::must_wait_for_successor() const {
 std::uint32_t Replica::Implementation::count_heard_clients(
     const std::vector<ClientId>& excluded_ids) const {
   const auto is_recent = [&](TimePoint receive_time) {
-    return context_.clock.get_time_since(receive_time) < options_.failure_timeout;
+    return context_.clock.get_time_since(receive_time) < context_.timeouts.failure;
   };
   return clients_.count_heard_clients(is_recent, excluded_ids);
 }
 
 void Replica::Implementation::handle_tick() {
-  tick_timer_.start_after(get_tick_interval(options_));
+  tick_timer_.start_after(context_.timeouts.tick);
   context_.clock.record_tick();
   sample_sync_latency();
   release_frames_of_dead_peers();
@@ -407,11 +452,10 @@ void Replica::Implementation::handle_tick() {
   lossy_client_ids_ = clients_.list_lossy_clients();
   reliable_client_count_ =
       lossy_client_ids_.empty() ? heard_client_count_ : count_heard_clients(lossy_client_ids_);
-  client_notices_.verify_pending_notices();
-  fence_.handle_tick(*peers_);
+  restarts_.forget_former_nodes(register_.get_record());
+  share_commits_and_promotions();
   resources_.handle_tick(peers_->get_needed_lsn());
   peers_->handle_tick();
-  listener_->handle_tick();
   admin_server_->handle_tick();
   context_.role_event.notify_all();
   handle_verification_failure();
@@ -419,10 +463,18 @@ void Replica::Implementation::handle_tick() {
   reopen_oversized_data_if_needed();
 }
 
+void Replica::Implementation::share_commits_and_promotions() {
+  const DataId data_id = register_.get_record().data_id;
+  if (const LogDescription log = resources_.describe_log(); log.data_id == data_id)
+    context_.on_commit_published(log.get_published_position());
+  if (const Epoch forced_epoch = witnesses_.get_forced_epoch(); forced_epoch != Epoch{})
+    clients_.set_last_promotion(sign_promotion_notice(options_.node_secret, data_id, forced_epoch));
+}
+
 // A dead node has lost its sessions, so the WAL serves it as well.
 void Replica::Implementation::release_frames_of_dead_peers() {
   const LocalData* data = resources_.get_data();
-  for (const PeerAddress& peer : options_.peers) {
+  for (const Voter& peer : register_.get_record().voters) {
     if (data != nullptr && peers_->is_known_dead({.node_name = peer.node_name}))
       data->get_log().end_retention(peer.node_name);
   }
@@ -434,7 +486,7 @@ void Replica::Implementation::sample_sync_latency() {
     // A member that waits for reads delays requests, as one that waits for a sync does.
     sync_latencies_.add_sample(data->get_disk_stall_time());
   }
-  sync_latencies_.advance_time(context_.loop.get_time(), get_latency_interval(options_));
+  sync_latencies_.advance_time(context_.loop.get_time(), context_.timeouts.latency_interval);
 }
 
 // A step that silenced earlier primaries may silence this one too, and then needs more time to
@@ -442,10 +494,11 @@ void Replica::Implementation::sample_sync_latency() {
 void Replica::Implementation::extend_timeout_for_stalled_step() {
   const StreamReceiver* receiver = resources_.get_receiver();
   const bool is_silent =
-      receiver != nullptr && receiver->get_silence() > options_.failure_timeout / 2;
+      receiver != nullptr && receiver->get_silence() > context_.timeouts.late_message;
   if (std::exchange(is_source_silent_, is_silent) || !is_silent) return;
   const unsigned stall_count = resources_.get_data()->get_state()->get_max_stall_count();
-  if (stall_count > 0) context_.clock.suspend_for(2 * stall_count * options_.failure_timeout);
+  if (stall_count > 0)
+    context_.clock.suspend_for(stall_count * context_.timeouts.stalled_step_extension);
 }
 
 // Damage that no statement has needed waits until a peer can replace or repair this node.
@@ -455,29 +508,22 @@ void Replica::Implementation::handle_verification_failure() {
   const PeerStatus self = make_peer_status();
   if (self.log.condition != DataCondition::kIntact) return;
   const ReplicaStatus status = get_status();
-  const bool is_member =
-      self.configuration && self.configuration->configuration.has_member(options_.node_name);
+  const bool is_member = self.configuration.has_member(options_.node_name);
   if (is_member && !status.is_in_sync &&
       !should_repair_only_member(self, peers_->get_live_statuses())) {
     data->get_verifier().start_repair();
     return;
   }
   // The pair would stand still until the record can be changed.
-  if (is_member && !tracker_.was_writable_within(options_.failure_timeout)) {
-    if (status.is_store_writable && !store_check_task_.is_active()) {
-      store_check_task_ =
-          context_.scheduler.start_task([this] { tracker_.check_availability({}); });
-    }
-    return;
-  }
+  if (is_member && !status.has_quorum) return;
   // The copy outlives the data, which the handler closes.
   handle_task_failure(std::exception_ptr(data->get_verifier().get_failure()));
 }
 
 void Replica::Implementation::start_controller() {
-  controller_.emplace(context_, resources_, tracker_, *peers_, role_log_, switchover_, admission_,
-                      fence_, [this] {
-                        client_notices_.verify_pending_notices();
+  controller_.emplace(context_, resources_, register_, *peers_, role_log_, switchover_, admission_,
+                      controller_requests_, [this] {
+                        witnesses_.add_voter_commits();
                         return make_peer_status();
                       });
 }
@@ -505,7 +551,8 @@ void Replica::Implementation::handle_task_failure(const std::exception_ptr& fail
 void Replica::Implementation::discard_corrupt_data(const std::string& cause) {
   context_.record_mark(CoverageMark::kCorruptDataDiscarded);
   context_.logger.error("the data is corrupt: {}", cause);
-  role_log_.record_role(Role::kSpare, tracker_.get_epoch(), "gave up the role to replace its data");
+  role_log_.record_role(Role::kSpare, register_.get_epoch(),
+                        "gave up the role to replace its data");
   restart_incarnation(DataCondition::kCorrupt);
 }
 
@@ -517,7 +564,7 @@ void Replica::Implementation::reload_data_if_needed() {
     return;
   }
   // The old data makes room for a copy only if two other nodes have its commits.
-  if (can_replace_oversized_data() && tracker_.get_latest()->configuration.standby) {
+  if (can_replace_oversized_data() && register_.get_record().standby) {
     const Lsn checkpoint_lsn = resources_.describe_log().checkpoint_lsn;
     const auto has_newer_checkpoint = [&](const PeerStatus& peer) {
       return peer.is_primary && peer.log.checkpoint_lsn > checkpoint_lsn;
@@ -532,7 +579,7 @@ void Replica::Implementation::reload_data_if_needed() {
   if (!data->needs_reload()) return;
   has_reloaded_ = true;
   context_.logger.warn("replaying the WAL again, because the disk has no space for a rollback");
-  role_log_.record_role(Role::kSpare, tracker_.get_epoch(), "gave up the role to reload its data");
+  role_log_.record_role(Role::kSpare, register_.get_epoch(), "gave up the role to reload its data");
   restart_incarnation(DataCondition::kClosed);
 }
 
@@ -541,8 +588,8 @@ void Replica::Implementation::reload_data_if_needed() {
 bool Replica::Implementation::can_replace_oversized_data() const {
   const PeerStatus self = make_peer_status();
   return self.log.condition == DataCondition::kIntact &&
-         resources_.get_data()->get_space_level() >= SpaceLevel::kFull && self.configuration &&
-         !self.configuration->configuration.has_member(options_.node_name) && hears_primary();
+         resources_.get_data()->get_space_level() >= SpaceLevel::kFull &&
+         !self.configuration.has_member(options_.node_name) && hears_primary();
 }
 
 void Replica::Implementation::replace_oversized_data(const std::string& cause) {
@@ -567,6 +614,17 @@ bool Replica::Implementation::hears_primary() const {
   return std::ranges::any_of(peers_->get_live_statuses(), &PeerStatus::is_primary);
 }
 
+bool Replica::Implementation::is_named_in_record() const {
+  const Configuration& record = register_.get_record();
+  return record.primary == context_.self || record.get_mirror() == context_.self;
+}
+
+// See NodeInspection.
+bool Replica::Implementation::is_working_member() const {
+  return is_named_in_record() && (register_.get_quorum_state() == QuorumState::kReachable ||
+                                  (controller_ && controller_->is_in_sync()));
+}
+
 void Replica::Implementation::restart_incarnation(DataCondition condition) {
   controller_.reset();
   resources_.end_incarnation();
@@ -580,36 +638,27 @@ void Replica::Implementation::stop_node(const std::string& message) {
   context_.record_mark(CoverageMark::kFatalError);
   tick_timer_.cancel();
   resources_.end_incarnation();
-  listener_.reset();
+  voter_host_.detach_replica();
   admin_server_.reset();
   shutdown_task_ = {};
+  exit_task_ = {};
   controller_.reset();
+  maintainer_.reset();
   peers_.reset();
   on_fatal_error_(message);
-}
-
-void Replica::Implementation::set_peers(std::vector<PeerAddress> peers) {
-  for (const PeerAddress& peer : options_.peers) {
-    if (std::ranges::count(peers, peer) == 0) restarts_.forget_node(peer.node_name);
-  }
-  options_.peers = std::move(peers);
-  if (peers_) peers_->update_peers();
 }
 
 ReplicaStatus Replica::Implementation::get_status() const {
   if (!controller_) return {.activity = "stopped"};
   ReplicaStatus status{.activity = controller_->get_activity(),
-                       .needs_operator = controller_->needs_operator(),
-                       .epoch = tracker_.get_epoch(),
+                       .operator_action = controller_->get_operator_action(),
+                       .epoch = register_.get_epoch(),
                        .role_change_count = role_log_.get_change_count()};
   status.log = resources_.describe_log();
-  status.stored_record = record_file_.get_record();
-  std::optional<Member> standby;
-  if (const auto& latest = tracker_.get_latest()) {
-    standby = latest->configuration.standby;
-    status.primary_name = latest->configuration.primary.node_name;
-    if (standby) status.standby_name = standby->node_name;
-  }
+  status.record = register_.get_record();
+  const std::optional<Member>& standby = status.record->standby;
+  if (status.epoch != Epoch{}) status.primary_name = status.record->primary.node_name;
+  if (standby) status.standby_name = standby->node_name;
   if (standby == context_.self) status.role = Role::kStandby;
   // A deposed primary may learn of the next epoch some time before it steps down.
   if (resources_.get_primary() != nullptr && status.primary_name == options_.node_name) {
@@ -625,20 +674,9 @@ ReplicaStatus Replica::Implementation::get_status() const {
                : std::nullopt});
     }
   }
-  const bool is_disk_stalled = context_.disk.get_wait_time(context_.clock) > options_.disk_timeout;
+  const bool is_disk_stalled = context_.disk.get_wait_time(context_.clock) > context_.timeouts.disk;
   if (is_disk_stalled) status.activity += ", but the disk does not answer";
-  const bool is_lease_expired = status.role == Role::kPrimary && fence_.is_lease_expired();
-  if (is_lease_expired) {
-    status.activity +=
-        ", but holds all replies, because no member reads its record in etcd or reaches every "
-        "spare";
-  }
-  status.is_in_sync =
-      status.role != Role::kSpare && controller_->is_in_sync() && !is_disk_stalled &&
-      !is_lease_expired &&
-      std::ranges::none_of(peers_->get_live_statuses(), [&](const PeerStatus& peer) {
-        return peer.is_lease_expired && peer.member.node_name == status.primary_name;
-      });
+  status.is_in_sync = status.role != Role::kSpare && controller_->is_in_sync() && !is_disk_stalled;
   if (const LocalData* data = resources_.get_data()) {
     const LogDescription& log = data->get_log().get_description();
     status.has_volatile_state = status.role == Role::kPrimary || data->has_volatile_state();
@@ -657,9 +695,11 @@ ReplicaStatus Replica::Implementation::get_status() const {
   }
   const StreamReceiver* receiver = resources_.get_receiver();
   const bool is_following = receiver != nullptr && receiver->is_established() &&
-                            receiver->get_silence() < options_.failure_timeout;
-  status.is_store_writable = !tracker_.get_write_failure();
-  status.is_ready = status.is_cache_warm && status.is_store_writable && !is_disk_stalled &&
+                            receiver->get_silence() < context_.timeouts.failure;
+  status.has_quorum = register_.get_quorum_state() == QuorumState::kReachable;
+  status.voters = register_.list_voters();
+  status.is_ready = status.is_cache_warm && status.has_quorum &&
+                    !register_.has_discontinuous_voter() && !is_disk_stalled &&
                     !switchover_.is_stopping() &&
                     (status.is_in_sync || (is_following && status.has_volatile_state));
   return status;
@@ -668,7 +708,7 @@ ReplicaStatus Replica::Implementation::get_status() const {
 bool Replica::Implementation::start_switchover() {
   if (resources_.get_primary() == nullptr || !controller_ || !controller_->is_in_sync())
     return false;
-  switchover_.request_switchover(tracker_.get_epoch());
+  switchover_.request_switchover(register_.get_epoch());
   return true;
 }
 
@@ -685,14 +725,6 @@ Replica::~Replica() = default;
 
 void Replica::handle_task_failure(const std::exception_ptr& failure) {
   implementation_->handle_task_failure(failure);
-}
-
-void Replica::set_peers(std::vector<PeerAddress> peers) {
-  implementation_->set_peers(std::move(peers));
-}
-
-void Replica::set_pool_addresses(std::vector<std::string> addresses) {
-  implementation_->set_pool_addresses(std::move(addresses));
 }
 
 PeerActivity Replica::get_peer_activity() const { return implementation_->get_peer_activity(); }
@@ -712,7 +744,15 @@ void Replica::start_exit(std::function<void()> on_finished) {
 }
 
 void Replica::add_witnessed_commit(const WitnessedCommit& commit) {
-  implementation_->add_witnessed_commit(commit);
+  implementation_->get_witnesses().add_commit(commit);
+}
+
+void Replica::add_witnessed_promotion(DataId data_id, Epoch forced_epoch) {
+  implementation_->get_witnesses().add_promotion(data_id, forced_epoch);
+}
+
+void Replica::set_witness_pending(bool is_pending) {
+  implementation_->set_witness_pending(is_pending);
 }
 
 void Replica::start_resignation(std::vector<std::string> successor_names) {

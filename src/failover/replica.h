@@ -12,6 +12,7 @@
 #include "engine/replicated_state.h"
 #include "failover/forced_promotion.h"
 #include "failover/replica_status.h"
+#include "failover/role_policy.h"
 #include "failover/voter_host.h"
 #include "replication/replica_options.h"
 
@@ -30,6 +31,7 @@ struct ReplicaEnvironment {
   // of another pair, or an unreadable format. The replica has already closed its connections. The
   // callback must not destroy the replica; the process reports `message` and exits.
   std::function<void(const std::string& message)> on_fatal_error;
+  RolePolicy role_policy = select_transition;  // The simulator also runs a random one.
 };
 
 // One node of a pair, in whichever role the configuration record gives it. It recovers its data,

@@ -56,13 +56,13 @@ void ReplicaResources::truncate_log(Lsn lsn) {
 
 void ReplicaResources::start_following(const Member& source) {
   receiver_.reset();
-  data_->load_state(create_state_);
+  load_state();
   receiver_ = std::make_unique<StreamReceiver>(context_, *data_, source);
 }
 
 Position ReplicaResources::prepare_promotion() {
   receiver_.reset();
-  data_->load_state(create_state_);
+  load_state();
   data_->wait_until_applied();
   return data_->get_log().sync_entries();
 }

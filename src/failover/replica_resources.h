@@ -34,7 +34,8 @@ class ReplicaResources {
 
   // Precondition: the state is not loaded. Suspends.
   void truncate_log(Lsn lsn);
-  // Suspends.
+  // These two suspend.
+  void load_state() { data_->load_state(create_state_); }
   void start_following(const Member& source);
   void stop_following() { receiver_.reset(); }
   // Stops following, then applies and syncs the whole log. Returns the end of the WAL. Suspends.

@@ -45,8 +45,8 @@ struct PeerActivity {
 struct VoterStatus {
   std::string node_name;
   bool is_arbiter = false;
-  bool is_reachable = false;  // It answers, and its disk works.
-  bool has_record = false;    // It has reported the newest record.
+  bool is_reachable = false;   // It answers, and its disk works.
+  bool has_record = false;     // It has reported the newest record.
   bool is_continuous = false;  // It has reported the continuity id that this record names.
 };
 
@@ -68,9 +68,9 @@ enum class OperatorAction : std::uint8_t {
 
 struct ReplicaStatus {
   Role role = Role::kSpare;
-  std::string activity;         // What the node is doing or waiting for, as a short phrase.
+  std::string activity;  // What the node is doing or waiting for, as a short phrase.
   OperatorAction operator_action = OperatorAction::kNone;  // For the wait in `activity`.
-  Epoch epoch{};                // Of the newest configuration that the node knows; 0 if none.
+  Epoch epoch{};  // Of the newest configuration that the node knows; 0 if none.
   // Primary: commits are enabled and the standby answers. Standby: the primary answers.
   // False while the node's disk is stalled.
   bool is_in_sync = false;
@@ -89,7 +89,7 @@ struct ReplicaStatus {
 
   LogDescription log;
   std::optional<Configuration> record;  // The newest that the node knows.
-  Position end_position;                       // Last frame sealed or received.
+  Position end_position;                // Last frame sealed or received.
   Lsn applied_lsn{};
   Lsn durable_lsn{};  // Every durable record up to this LSN is synced.
   Lsn published_lsn{};

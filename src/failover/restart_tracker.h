@@ -12,8 +12,11 @@ namespace holdfast {
 class RestartTracker {
  public:
   void record_status(const PeerStatus& status, TimePoint now);
-  // Call when the node leaves the pair, to which it may return repaired.
-  void forget_node(const std::string& node_name) { histories_.erase(node_name); }
+  // A node that has left the pair may return repaired.
+  void forget_former_nodes(const Configuration& record) {
+    std::erase_if(histories_,
+                  [&](const auto& entry) { return !record.has_data_node(entry.first); });
+  }
 
   // Returns for how long the node has been of no use, or zero unless it is restarting repeatedly.
   [[nodiscard]] Duration get_loop_duration(const std::string& node_name, TimePoint now) const;

@@ -4,18 +4,12 @@
 
 #include <algorithm>
 
-#include "failover/link_comparison.h"
+#include "common/versions.h"
+#include "failover/record_change.h"
 #include "failover/recovery.h"
 
 namespace holdfast {
 namespace {
-
-// Multiples of failure_timeout.
-constexpr int kSuspicionFactor = 40;
-constexpr int kReplacementRetryFactor = 40;
-
-// More than the interval of the periodic probes.
-constexpr Duration kMaxProbeAge = std::chrono::seconds(3);
 
 std::optional<std::string> get_cause(const std::optional<MemberReplacement>& replacement) {
   return replacement ? std::optional(replacement->cause) : std::nullopt;
@@ -29,17 +23,18 @@ bool is_one_of(const Transition& transition) {
 }  // namespace
 
 RoleController::RoleController(NodeContext& context, ReplicaResources& resources,
-                               ConfigurationTracker& tracker, PeerMonitor& peers, RoleLog& role_log,
+                               PairRegister& pair_register, PeerMonitor& peers, RoleLog& role_log,
                                SwitchoverPolicy& switchover, AdmissionPolicy& admission,
-                               const PromotionFence& fence, std::function<PeerStatus()> make_status)
+                               const ControllerRequests& requests,
+                               std::function<PeerStatus()> make_status)
     : context_(context),
       resources_(resources),
-      tracker_(tracker),
+      register_(pair_register),
       peers_(peers),
       role_log_(role_log),
       switchover_(switchover),
       admission_(admission),
-      fence_(fence),
+      requests_(requests),
       make_status_(std::move(make_status)),
       creation_time_(context.loop.get_time()),
       // Commits wait for an admission, whose steps must not queue behind a backlog of requests.
@@ -48,22 +43,23 @@ RoleController::RoleController(NodeContext& context, ReplicaResources& resources
 bool RoleController::is_in_sync() const {
   const PrimaryStream* primary = resources_.get_primary();
   if (primary != nullptr ? !primary->are_commits_enabled() : !is_standby_) return false;
-  const PartnerHealth health = observe_partner();
-  return !health.is_known_dead && health.silence < context_.options.failure_timeout;
+  const PartnerHealth health = detector_.get_partner_health();
+  return !health.is_known_dead && health.silence < context_.timeouts.failure;
 }
 
 // A node whose write is stuck leaves the spares to its partner.
 bool RoleController::is_seeking_candidate() const {
   return search_.is_active() &&
-         (!write_start_time_ || context_.clock.get_time_since(*write_start_time_) <
-                                    context_.options.failure_timeout + 2 * tracker_.get_latency());
+         (!proposal_start_time_ ||
+          context_.clock.get_time_since(*proposal_start_time_) <
+              context_.timeouts.failure + 2 * register_.get_ballot_duration());
 }
 
 bool RoleController::requests_takeover() const {
-  return configuration_.primary == context_.self && store_wait_epoch_ == tracker_.get_epoch() &&
-         context_.loop.get_time() < store_wait_end_time_ &&
-         context_.clock.get_time_since(store_wait_start_time_) >=
-             kStoreWaitFactor * context_.options.failure_timeout + 2 * tracker_.get_latency();
+  return configuration_.primary == context_.self && quorum_wait_epoch_ == register_.get_epoch() &&
+         context_.loop.get_time() < quorum_wait_end_time_ &&
+         context_.clock.get_time_since(quorum_wait_start_time_) >=
+             context_.timeouts.quorum_wait + 2 * register_.get_ballot_duration();
 }
 
 void RoleController::run_transitions() {
@@ -76,16 +72,16 @@ void RoleController::run_transitions() {
       resources_.stop_following();
       if (!is_mirror()) sleep_for_tick();
     }
-    if (tracker_.get_epoch() != configuration_.epoch) cancel_search();
-    if (tracker_.get_latest()) configuration_ = tracker_.get_latest()->configuration;
+    if (register_.get_epoch() != configuration_.epoch) cancel_search();
+    configuration_ = register_.get_record();
     if (!search_.is_active()) transition_start_time_ = context_.loop.get_time();
     log_standby_change();
-    update_probe();
+    detector_.update_probe(configuration_);
     const std::vector<PeerStatus> live_peers = peers_.get_live_statuses();
     admission_.observe_pair(configuration_, live_peers, search_.is_active());
     switchover_.observe_pair(configuration_, make_status_(), live_peers,
                              get_cause(find_replacement(context_.self)));
-    const Transition transition = select_transition(observe_node(), get_timeouts());
+    const Transition transition = requests_.policy(observe_node(), context_.timeouts);
     if (!is_one_of<transition::SeekCandidate, transition::TakeOver, transition::Evict>(
             transition)) {
       cancel_search();
@@ -101,93 +97,21 @@ Observation RoleController::observe_node() const {
   const LocalData* data = resources_.get_data();
   const StreamReceiver* receiver = resources_.get_receiver();
   return {.self = make_status_(),
-          .has_store_answered = tracker_.has_answer(),
+          .quorum = register_.get_quorum_state(),
+          .is_recovery_confirmed = register_.are_disks_confirmed(),
+          .is_witness_pending = requests_.is_witness_pending,
+          .detached_member = register_.get_detached_member(),
           .live_peers = peers_.get_live_statuses(),
-          .configured_peer_count = context_.options.peers.size(),
           .uptime = context_.loop.get_time() - creation_time_,
           .disk_wait_time = data != nullptr ? data->get_disk_wait_time() : Duration{},
-          .partner = observe_partner(),
-          .loss = observe_loss(),
+          .partner = detector_.get_partner_health(),
+          .loss = detector_.get_partner_loss(),
           .search = search_.get_progress(make_admission_filter()),
           .source = receiver != nullptr ? std::optional(receiver->get_source()) : std::nullopt,
           .can_open_log = resources_.can_open_log(),
-          .is_fence_pending = fence_.is_pending(),
           .has_candidate = can_admit_follower(),
           .switchover_cause = switchover_.get_cause(),
           .replacement = find_replacement(configuration_.standby)};
-}
-
-// A working stream outranks evidence of death, which may be about an earlier process.
-PartnerHealth RoleController::observe_partner() const {
-  const auto observe_member = [&](const Member& member, bool is_connected, Duration silence,
-                                  Duration reported_silence) {
-    // Congestion also delays echoes. If the partner's stream shows that it still receives, only a
-    // lasting delay counts (journal/separate-machines.md).
-    const Duration timeout = context_.options.failure_timeout;
-    const Duration grace_period =
-        is_connected && reported_silence < timeout / 2 ? 3 * timeout : Duration{};
-    const bool is_known_dead = !is_connected && peers_.is_known_dead(member);
-    // The stream may be stuck in one direction only, while the statuses pass. A silence that this
-    // node's own pause has caused does not count.
-    const bool is_unheard = context_.clock.get_time_since(context_.loop.get_time() -
-                                                          reported_silence) >= timeout * 7 / 5;
-    // Congestion makes the echoes old, but a retransmission timeout stops them.
-    const bool is_lossy = peers_.have_echoes_stopped(member.node_name) &&
-                          has_better_link(context_, peers_, member.node_name);
-    return PartnerHealth{.is_known_dead = is_known_dead,
-                         .has_restarted = is_known_dead && peers_.has_restarted(member),
-                         .is_unreachable = is_unheard || is_lossy ||
-                                           peers_.is_unreachable(member.node_name, grace_period),
-                         .silence = silence,
-                         .reported_silence = reported_silence};
-  };
-  if (const StreamReceiver* receiver = resources_.get_receiver()) {
-    return observe_member(receiver->get_source(), receiver->is_established(),
-                          receiver->get_silence(), receiver->get_reported_silence());
-  }
-  const StreamSource* source = resources_.get_source();
-  if (source == nullptr || !source->get_mirror()) return {.is_known_dead = true};
-  const Mirror& mirror = *source->get_mirror();
-  PartnerHealth health =
-      observe_member(mirror.member, source->is_mirror_connected(), source->get_mirror_silence(),
-                     mirror.progress.source_silence);
-  health.disk_wait_time = mirror.progress.disk_wait_time;
-  return health;
-}
-
-PartnerLoss RoleController::observe_loss() const {
-  if (!probe_) return {};
-  // The count includes every client with slow heartbeats, although it may be cut off.
-  const auto count_clients = [&](Duration max_silence) {
-    return resources_.get_clients().count_heard_clients([&](TimePoint receive_time) {
-      return context_.clock.get_time_since(receive_time) < max_silence;
-    });
-  };
-  const PeerStatus* partner = peers_.find_last_status(probe_->get_partner().node_name);
-  return {.duration = probe_->get_duration(),
-          .has_reached_spare = probe_->has_reached_spare(),
-          .has_synced_disk = probe_->has_synced_disk(),
-          .hears_client = count_clients(context_.options.failure_timeout / 2) > count_clients({}),
-          .client_count = count_clients(context_.options.failure_timeout * 3 / 4),
-          .partner_client_count = partner != nullptr ? partner->heard_client_count : 0,
-          .has_pool = !context_.options.pool_addresses.empty(),
-          .is_repeated = context_.loop.get_time() < suspicion_end_time_,
-          .link_rating = rate_own_link(context_, peers_, probe_->get_partner().node_name)};
-}
-
-void RoleController::update_probe() {
-  std::optional<Member> partner;
-  if (configuration_.primary == context_.self) partner = configuration_.get_mirror();
-  if (is_mirror()) partner = configuration_.primary;
-  if (!partner || !is_partner_lost(observe_partner(), get_timeouts())) {
-    probe_.reset();
-  } else if (!probe_ || probe_->get_partner() != *partner) {
-    probe_.emplace(context_, peers_, *partner);
-  }
-}
-
-Timeouts RoleController::get_timeouts() const {
-  return {context_.options.failure_timeout, context_.options.disk_timeout};
 }
 
 CandidateSearch::Filter RoleController::make_admission_filter() const {
@@ -229,8 +153,8 @@ std::optional<MemberReplacement> RoleController::find_replacement(
                                true};
     }
     if (!admission_.is_suitable(spare)) continue;
-    if (auto replacement = select_replacement(make_status_(), *standby, spare,
-                                              context_.options.failure_timeout / 10)) {
+    if (auto replacement =
+            select_replacement(make_status_(), *standby, spare, context_.timeouts.slow_latency)) {
       return replacement->member == member ? replacement : std::nullopt;
     }
   }
@@ -249,45 +173,42 @@ void RoleController::log_standby_change() {
 
 void RoleController::execute_transition(const transition::Remain& remain) {
   // This node's copy of the record may lag, and must not make an operator force a promotion.
-  if (remain.needs_operator && remain.activity != activity_) {
-    const Epoch epoch = tracker_.get_epoch();
-    if (!tracker_.read_record(context_.options.store_timeout) && !tracker_.is_record_absent()) {
-      set_activity("waiting for the configuration store", spdlog::level::warn);
-      return sleep_for_tick();
+  if (remain.operator_action == OperatorAction::kPromote && remain.activity != activity_) {
+    if (!register_.check_quorum({})) {
+      report_step(wait_for_quorum(register_.get_quorum_state()));
+      load_state_if_requested();
+      return;
     }
-    if (tracker_.get_epoch() != epoch) return;
+    if (register_.get_record().get_id() != configuration_.get_id()) return;
   }
-  // A spare that loses its primary may have been admitted without hearing of it.
-  const PartnerHealth health = observe_partner();
-  const bool has_lost_source =
-      resources_.get_receiver() != nullptr &&
-      (health.is_known_dead || health.silence > context_.options.failure_timeout / 2);
-  // Frequent answers also show that the store has not been restored meanwhile.
-  tracker_.set_polling(remain.needs_polling || has_lost_source || probe_.has_value());
   if (remain.mark && remain.activity != activity_) context_.record_mark(*remain.mark);
-  set_activity(remain.activity, remain.needs_operator  ? spdlog::level::err
-                                : remain.needs_polling ? spdlog::level::info
-                                                       : spdlog::level::debug);
+  report_step(remain);
+  load_state_if_requested();
   context_.role_event.wait_for_notification();
+}
+
+void RoleController::load_state_if_requested() {
+  if (context_.loop.get_time() < requests_.state_load_deadline &&
+      resources_.describe_log().condition == DataCondition::kIntact) {
+    resources_.load_state();
+  }
 }
 
 void RoleController::execute_transition(const transition::SeekCandidate& seek) {
   if (!search_.is_active()) {
     if (!confirm_transition(seek)) return;
     if (seek.preferred_candidate) {
-      admission_.prefer_candidate(*seek.preferred_candidate, context_.options.failure_timeout);
+      admission_.prefer_candidate(*seek.preferred_candidate, context_.timeouts.failure);
     }
     start_search();
     return;
   }
   // Replies wait during a search, which a standby that works does not justify for long.
   if (const Observation observation = observe_node();
-      observation.replacement && observation.search.duration >= context_.options.failure_timeout) {
-    next_replacement_time_ =
-        context_.loop.get_time() + kReplacementRetryFactor * context_.options.failure_timeout;
+      observation.replacement && observation.search.duration >= context_.timeouts.failure) {
+    next_replacement_time_ = context_.loop.get_time() + context_.timeouts.replacement_backoff;
     return;
   }
-  tracker_.set_polling(true);
   context_.role_event.wait_for_notification();
 }
 
@@ -295,8 +216,8 @@ void RoleController::execute_transition(const transition::TakeOver& take_over) {
   if (!confirm_transition(take_over)) return;
   context_.record_mark(CoverageMark::kTakeoverStarted);
   set_activity("taking over");
-  const PartnerHealth health = observe_partner();
-  const bool is_silent = is_partner_lost(health, get_timeouts()) && !health.is_known_dead;
+  const PartnerHealth health = detector_.get_partner_health();
+  const bool is_silent = is_partner_lost(health, context_.timeouts) && !health.is_known_dead;
   const EpochKind kind = is_silent ? EpochKind::kTakeoverAfterSilence : EpochKind::kContinuation;
   const std::optional<Mirror> candidate = search_.find_candidate(make_admission_filter());
   // This stops the acknowledgements before anything else, and so fences the primary.
@@ -309,7 +230,7 @@ void RoleController::execute_transition(const transition::TakeOver& take_over) {
   if (configuration_.candidate) context_.record_mark(CoverageMark::kCandidateTookOver);
   if (is_silent) start_silence_backoff(configuration_.primary);
   role_log_.record_role(
-      Role::kPrimary, tracker_.get_epoch(),
+      Role::kPrimary, register_.get_epoch(),
       fmt::format("took over at {} in {:.1f} ms, because {}", format_position(start_position),
                   get_elapsed_milliseconds(), take_over.cause));
 }
@@ -320,26 +241,27 @@ void RoleController::execute_transition(const transition::Evict& evict) {
   set_activity("evicting the standby");
   const std::optional<Mirror> candidate = search_.find_candidate(make_admission_filter());
   const Member& partner = *configuration_.get_mirror();
-  if (!begin_replacement(partner) && probe_ && !observe_partner().is_known_dead) {
+  if (!begin_replacement(partner) && detector_.has_lost_partner() &&
+      !detector_.get_partner_health().is_known_dead) {
     start_silence_backoff(partner);
   }
   const Lsn published_lsn = resources_.get_primary()->disable_commits();
   const Position start_position = resources_.get_data()->get_log().sync_entries();
-  record_store_wait();
+  record_quorum_wait();
   if (!start_epoch(start_position, published_lsn, EpochKind::kContinuation, candidate)) return;
   context_.record_mark(CoverageMark::kEvictionFinished);
   context_.logger.info("epoch {}: evicted the standby in {:.1f} ms, because {}",
-                       to_integer(tracker_.get_epoch()), get_elapsed_milliseconds(), evict.cause);
+                       to_integer(register_.get_epoch()), get_elapsed_milliseconds(), evict.cause);
 }
 
 void RoleController::execute_transition(const transition::Admit&) {
-  // Replies already wait for a candidate, so nothing is lost if the store is unavailable.
+  // Replies already wait for a candidate, so nothing is lost without a quorum.
   if (!configuration_.candidate && !confirm_transition(transition::Admit{})) return;
   context_.record_mark(CoverageMark::kAdmissionStarted);
   PrimaryStream& primary = *resources_.get_primary();
   if (configuration_.candidate) {
-    record_store_wait();
-    write_admission(*configuration_.candidate, primary.get_epoch_start());
+    record_quorum_wait();
+    propose_admission(*configuration_.candidate, primary.get_epoch_start());
   } else if (const FollowerFeed* feed = primary.find_candidate(make_admission_filter())) {
     admit_follower(*feed);
   }
@@ -352,26 +274,24 @@ void RoleController::admit_follower(const FollowerFeed& feed) {
   set_activity("admitting node " + member.node_name);
   const Position barrier = primary.begin_admission(feed);
   if (wait_for_barrier(barrier)) {
-    write_admission(member, barrier);
+    propose_admission(member, barrier);
     return;
   }
   primary.cancel_admission();
-  next_admission_time_ = context_.loop.get_time() + context_.options.failure_timeout;
+  next_admission_time_ = context_.loop.get_time() + context_.timeouts.failure;
   context_.record_mark(CoverageMark::kAdmissionCancelled);
   context_.logger.warn("cancelled the admission of node {} after {:.1f} ms", member.node_name,
                        get_elapsed_milliseconds());
 }
 
 // Precondition: `member` is the mirror, and both nodes have synced `barrier`.
-void RoleController::write_admission(const Member& member, Position barrier) {
-  if (!tracker_.write_configuration(make_pair_configuration(configuration_, member, barrier),
-                                    configuration_.epoch))
-    return;
+void RoleController::propose_admission(const Member& member, Position barrier) {
+  if (!propose_roles(make_pair_configuration(configuration_, member, barrier))) return;
   resources_.get_primary()->enable_commits();
   context_.record_mark(CoverageMark::kAdmissionFinished);
   context_.logger.info("epoch {}: admitted node {} at {} in {:.1f} ms",
-                       to_integer(tracker_.get_epoch()), member.node_name, format_position(barrier),
-                       get_elapsed_milliseconds());
+                       to_integer(register_.get_epoch()), member.node_name,
+                       format_position(barrier), get_elapsed_milliseconds());
 }
 
 void RoleController::execute_transition(const transition::StepDown&) {
@@ -385,29 +305,19 @@ void RoleController::execute_transition(const transition::Stop& stop) {
   throw std::runtime_error(stop.cause);
 }
 
-// A check of a slow store costs as much as the write, and a pair with a dead member cannot continue
-// without that write anyway.
-bool RoleController::may_skip_store_check() const {
-  const Duration latency = tracker_.get_last_latency();
-  return is_offered_role() || (probe_ && observe_partner().is_known_dead &&
-                               latency >= context_.options.store_timeout / 2 &&
-                               tracker_.was_writable_within(kMaxProbeAge + latency));
-}
-
-// Returns whether the store is writable and the same step is still due afterwards. A member that
-// began a change without the store would stop a pair that might have continued.
+// Returns whether a quorum answers and the same step is still due afterwards. A member that
+// began a change without one would stop a pair that might have continued.
 bool RoleController::confirm_transition(const Transition& step) {
   // A search starts with this check.
-  const Duration max_age =
-      search_.is_active() ? context_.options.failure_timeout : get_tick_interval(context_.options);
-  if (!may_skip_store_check() && !tracker_.check_availability(max_age)) {
-    set_activity("waiting for the configuration store", spdlog::level::warn);
+  const Duration max_age = search_.is_active() ? context_.timeouts.failure : context_.timeouts.tick;
+  if (!is_offered_role() && !register_.check_quorum(max_age)) {
+    report_step(wait_for_quorum(register_.get_quorum_state()));
     cancel_search();
     sleep_for_tick();
     return false;
   }
-  return tracker_.get_epoch() == configuration_.epoch &&
-         select_transition(observe_node(), get_timeouts()).index() == step.index();
+  return register_.get_epoch() == configuration_.epoch &&
+         requests_.policy(observe_node(), context_.timeouts).index() == step.index();
 }
 
 void RoleController::start_search() {
@@ -432,44 +342,59 @@ bool RoleController::start_epoch(Position start_position, Lsn published_lsn, Epo
   Configuration next =
       make_solo_configuration(configuration_, context_.self, start_position, published_lsn);
   if (candidate) next.candidate = candidate->member;
-  const Epoch unused_epoch = choose_unused_epoch(configuration_, context_.random);
-  if (configuration_.primary == context_.self && configuration_.get_mirror()) {
-    next.epoch = choose_eviction_epoch(configuration_, context_.random);
-  }
-  if (kind == EpochKind::kRecovery) next.epoch = unused_epoch;
+  next.stream_version = kReplicationVersions.written;
+  if (kind == EpochKind::kRecovery)
+    next.epoch = choose_unused_epoch(configuration_, context_.random);
   if (kind == EpochKind::kRecovery &&
       !resources_.describe_log().contains_position(configuration_.start_position)) {
     next.voided_epoch = configuration_.epoch;
   }
   set_published_epoch(next, configuration_, resources_.describe_log());
-  write_start_time_ = context_.loop.get_time();
-  const bool is_written = tracker_.write_configuration(next, configuration_.epoch, unused_epoch);
-  write_start_time_.reset();
+  proposal_start_time_ = context_.loop.get_time();
+  const bool is_chosen = propose_roles(next);
+  proposal_start_time_.reset();
   search_.finish_search();
-  if (!is_written) {
-    context_.record_mark(CoverageMark::kCompareAndSwapLost);
+  if (!is_chosen) {
+    context_.record_mark(CoverageMark::kProposalLost);
     context_.logger.info("the record changed before this node replaced epoch {}",
                          to_integer(configuration_.epoch));
     return false;
   }
   if (candidate) context_.record_mark(CoverageMark::kCandidateNamed);
-  resources_.start_epoch(tracker_.get_epoch(), kind, next.published_lsn, candidate);
+  resources_.start_epoch(register_.get_epoch(), kind, next.published_lsn, candidate);
   return true;
 }
 
+// Returns whether the voters chose the roles of `next`. Suspends until that is certain, however
+// long it takes, because another node may complete an unanswered proposal.
+bool RoleController::propose_roles(Configuration next) {
+  // The follower may have joined since configuration_ was read.
+  if (const std::optional<Member>& mirror = next.get_mirror();
+      mirror && !next.has_data_node(mirror->node_name))
+    next.voters.push_back({mirror->node_name, context_.peer_addresses.at(mirror->node_name)});
+  register_.propose_records([&](const Configuration& current) -> std::optional<Configuration> {
+    // An exiting primary may have recorded a commit that the log of a recovery lacks.
+    if (current.epoch != configuration_.epoch || current.is_deleted ||
+        (current.standby && next.start_position < current.start_position)) {
+      return std::nullopt;
+    }
+    return rebase_role_change(next, current);
+  });
+  return register_.get_epoch() == next.epoch && register_.get_record().primary == context_.self;
+}
+
 // The wait counts until `end_time`, or until the epoch changes.
-void RoleController::record_store_wait(TimePoint end_time) {
+void RoleController::record_quorum_wait(TimePoint end_time) {
   const TimePoint now = context_.loop.get_time();
-  if (store_wait_epoch_ != configuration_.epoch || now >= store_wait_end_time_)
-    store_wait_start_time_ = now;
-  store_wait_epoch_ = configuration_.epoch;
-  store_wait_end_time_ = end_time;
+  if (quorum_wait_epoch_ != configuration_.epoch || now >= quorum_wait_end_time_)
+    quorum_wait_start_time_ = now;
+  quorum_wait_epoch_ = configuration_.epoch;
+  quorum_wait_end_time_ = end_time;
 }
 
 void RoleController::start_silence_backoff(const Member& partner) {
   admission_.start_backoff(partner.node_name);
-  suspicion_end_time_ =
-      context_.loop.get_time() + kSuspicionFactor * context_.options.failure_timeout;
+  detector_.record_silent_partner();
 }
 
 // Returns the replacement for which `member` is about to leave the pair, if there is one.
@@ -486,9 +411,9 @@ std::optional<MemberReplacement> RoleController::begin_replacement(const Member&
 bool RoleController::wait_for_barrier(Position barrier) {
   const TimePoint start_time = context_.loop.get_time();
   while (!resources_.get_primary()->has_reached_barrier(barrier)) {
-    const PartnerHealth health = observe_partner();
-    if (health.is_known_dead || health.silence > context_.options.failure_timeout ||
-        context_.clock.get_time_since(start_time) > context_.options.disk_timeout) {
+    const PartnerHealth health = detector_.get_partner_health();
+    if (health.is_known_dead || health.silence > context_.timeouts.failure ||
+        context_.clock.get_time_since(start_time) > context_.timeouts.disk) {
       return false;
     }
     context_.role_event.wait_for_notification();
@@ -504,16 +429,16 @@ void RoleController::discard_state() {
   resources_.close_data(DataCondition::kClosed);
 }
 
-void RoleController::set_activity(std::string activity, spdlog::level::level_enum level) {
-  if (activity == activity_) return;
-  activity_ = std::move(activity);
-  needs_operator_ = level == spdlog::level::err;
-  context_.logger.log(level, "{}", activity_);
+void RoleController::report_step(const transition::Remain& remain) {
+  if (remain.activity == activity_) return;
+  activity_ = remain.activity;
+  operator_action_ = remain.operator_action;
+  const auto level = remain.is_waiting ? spdlog::level::info : spdlog::level::debug;
+  context_.logger.log(operator_action_ != OperatorAction::kNone ? spdlog::level::err : level, "{}",
+                      activity_);
 }
 
-void RoleController::sleep_for_tick() {
-  context_.scheduler.sleep_for(get_tick_interval(context_.options));
-}
+void RoleController::sleep_for_tick() { context_.scheduler.sleep_for(context_.timeouts.tick); }
 
 double RoleController::get_elapsed_milliseconds() const {
   return std::chrono::duration<double, std::milli>(context_.loop.get_time() -

@@ -5,30 +5,36 @@
 
 #include "failover/admission_policy.h"
 #include "failover/candidate_search.h"
-#include "failover/configuration_tracker.h"
+#include "failover/failure_detector.h"
 #include "failover/member_replacement.h"
 #include "failover/peer_monitor.h"
-#include "failover/promotion_fence.h"
-#include "failover/replacement_probe.h"
 #include "failover/replica_resources.h"
 #include "failover/role_log.h"
+#include "failover/role_policy.h"
 #include "failover/switchover_policy.h"
-#include "failover/transitions.h"
 
 namespace holdfast {
 
-// Runs the epoch state machine of failover/transitions.h in a task: it observes, selects a
+// What a replica asks of its controller. It outlasts an incarnation.
+struct ControllerRequests {
+  bool is_witness_pending = false;  // See Replica::set_witness_pending().
+  // An inspection needs the state, which a node otherwise loads only to follow or to serve.
+  TimePoint state_load_deadline = TimePoint::min();
+  RolePolicy policy = select_transition;
+};
+
+// Runs the policy of failover/role_policy.h in a task: it observes, selects a
 // transition and executes it. The order of the steps within each transition is the fencing argument
 // of journal/fencing.md.
 class RoleController {
  public:
-  RoleController(NodeContext& context, ReplicaResources& resources, ConfigurationTracker& tracker,
+  RoleController(NodeContext& context, ReplicaResources& resources, PairRegister& pair_register,
                  PeerMonitor& peers, RoleLog& role_log, SwitchoverPolicy& switchover,
-                 AdmissionPolicy& admission, const PromotionFence& fence,
+                 AdmissionPolicy& admission, const ControllerRequests& requests,
                  std::function<PeerStatus()> make_status);
 
   [[nodiscard]] const std::string& get_activity() const { return activity_; }
-  [[nodiscard]] bool needs_operator() const { return needs_operator_; }
+  [[nodiscard]] OperatorAction get_operator_action() const { return operator_action_; }
   // Returns whether this node is a member whose partner answers and, on a primary, can commit.
   [[nodiscard]] bool is_in_sync() const;
   // See PeerStatus.
@@ -36,15 +42,8 @@ class RoleController {
   [[nodiscard]] bool requests_takeover() const;
 
  private:
-  // How many failure timeouts a primary waits for the store before it asks for a takeover.
-  static constexpr int kStoreWaitFactor = 4;
-
   void run_transitions();
   [[nodiscard]] Observation observe_node() const;
-  [[nodiscard]] Timeouts get_timeouts() const;
-  [[nodiscard]] PartnerHealth observe_partner() const;
-  [[nodiscard]] PartnerLoss observe_loss() const;
-  void update_probe();
   [[nodiscard]] bool is_mirror() const { return configuration_.get_mirror() == context_.self; }
   [[nodiscard]] CandidateSearch::Filter make_admission_filter() const;
   [[nodiscard]] bool can_admit_follower() const;
@@ -69,37 +68,39 @@ class RoleController {
   [[noreturn]] static void execute_transition(const transition::Stop& stop);
 
   [[nodiscard]] bool is_offered_role() const;
-  [[nodiscard]] bool may_skip_store_check() const;
   bool confirm_transition(const Transition& step);
   void start_search();
   void cancel_search();
   bool start_epoch(Position start_position, Lsn published_lsn, EpochKind kind,
                    const std::optional<Mirror>& candidate = std::nullopt);
+  bool propose_roles(Configuration next);
   void admit_follower(const FollowerFeed& feed);
-  void write_admission(const Member& member, Position barrier);
+  void propose_admission(const Member& member, Position barrier);
   bool wait_for_barrier(Position barrier);
   bool offer_handover(const HandoverOffer& offer);
   bool reclaim_role();
-  void record_store_wait(TimePoint end_time = TimePoint::max());
+  void record_quorum_wait(TimePoint end_time = TimePoint::max());
   std::optional<MemberReplacement> begin_replacement(const Member& member);
   void start_silence_backoff(const Member& partner);
+  void load_state_if_requested();
   void discard_state();
-  void set_activity(std::string activity, spdlog::level::level_enum level = spdlog::level::debug);
+  void set_activity(std::string activity) { report_step({.activity = std::move(activity)}); }
+  void report_step(const transition::Remain& remain);
   void sleep_for_tick();
   [[nodiscard]] double get_elapsed_milliseconds() const;
 
   NodeContext& context_;
   ReplicaResources& resources_;
-  ConfigurationTracker& tracker_;
+  PairRegister& register_;
   PeerMonitor& peers_;
   RoleLog& role_log_;
   SwitchoverPolicy& switchover_;
   AdmissionPolicy& admission_;
-  const PromotionFence& fence_;
+  const ControllerRequests& requests_;
   std::function<PeerStatus()> make_status_;
   TimePoint creation_time_;
   std::string activity_ = "opening the data directory";
-  bool needs_operator_ = false;
+  OperatorAction operator_action_ = OperatorAction::kNone;
 
   // The record that the transition in progress was selected for, and when.
   Configuration configuration_;
@@ -107,14 +108,13 @@ class RoleController {
 
   bool is_standby_ = false;  // In configuration_.
   TimePoint next_admission_time_;
-  TimePoint next_replacement_time_;            // Of a member that still works.
-  TimePoint suspicion_end_time_;               // See PartnerLoss::is_repeated.
-  std::optional<TimePoint> write_start_time_;  // Of the record that starts an epoch.
-  // The last wait for the store during which clients were not served.
-  Epoch store_wait_epoch_{};
-  TimePoint store_wait_start_time_;
-  TimePoint store_wait_end_time_;
-  std::optional<ReplacementProbe> probe_;  // While the partner is lost.
+  TimePoint next_replacement_time_;               // Of a member that still works.
+  std::optional<TimePoint> proposal_start_time_;  // Of the record that starts an epoch.
+  // The last wait for a quorum during which clients were not served.
+  Epoch quorum_wait_epoch_{};
+  TimePoint quorum_wait_start_time_;
+  TimePoint quorum_wait_end_time_;
+  FailureDetector detector_{context_, resources_, peers_, register_};
   CandidateSearch search_{context_, resources_};
   Task task_;
 };

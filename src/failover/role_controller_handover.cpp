@@ -7,18 +7,18 @@
 namespace holdfast {
 
 // The standby's takeover is the same as after a crash, so it needs no safety argument of its own.
-// If it does not happen, this node takes the role back with a compare-and-swap of its own.
+// If it does not happen, this node takes the role back with a proposal of its own.
 void RoleController::execute_transition(const transition::HandOver& hand_over) {
-  // While the handover stays due, a check of the store that fails is repeated.
+  // While the handover stays due, a check of the quorum that fails is repeated.
   if (switchover_.is_due_for_clients()) {
-    record_store_wait(context_.loop.get_time() + context_.options.store_timeout +
-                      kStoreWaitFactor * context_.options.failure_timeout);
+    record_quorum_wait(context_.loop.get_time() + context_.timeouts.failure +
+                       context_.timeouts.quorum_wait);
   }
   // An operator's request ends with its first failure, so it gets a second check.
   bool is_confirmed = confirm_transition(hand_over);
   if (!is_confirmed && switchover_.is_requested()) is_confirmed = confirm_transition(hand_over);
   if (!is_confirmed) {
-    switchover_.record_failure("etcd does not accept writes, or the standby did not answer");
+    switchover_.record_failure("the standby or a quorum of the voters did not answer");
     return;
   }
   const std::string standby_name = configuration_.standby->node_name;
@@ -39,7 +39,7 @@ void RoleController::execute_transition(const transition::HandOver& hand_over) {
   resources_.get_source()->set_mirror(nullptr);
   context_.record_mark(CoverageMark::kHandoverFinished);
   switchover_.record_success();
-  role_log_.record_role(Role::kSpare, tracker_.get_epoch(),
+  role_log_.record_role(Role::kSpare, register_.get_epoch(),
                         fmt::format("handed over to node {} in {:.1f} ms, because {}", standby_name,
                                     get_elapsed_milliseconds(), hand_over.cause));
 }
@@ -49,19 +49,19 @@ void RoleController::execute_transition(const transition::HandOver& hand_over) {
 bool RoleController::offer_handover(const HandoverOffer& offer) {
   StreamSource& source = *resources_.get_source();
   const Member standby = *configuration_.standby;
-  const auto has_epoch_ended = [&] { return tracker_.get_epoch() > configuration_.epoch; };
+  const auto has_epoch_ended = [&] { return register_.get_epoch() > configuration_.epoch; };
   const auto wait_until = [&](Duration timeout, const auto& is_done) {
     const TimePoint start_time = context_.loop.get_time();
     context_.role_event.wait_until([&] {
       // A standby that has lost this node would take over alone, unless this node is first.
       return is_done() || has_epoch_ended() || peers_.is_known_dead(standby) ||
-             is_partner_lost(observe_partner(), get_timeouts()) ||
+             is_partner_lost(detector_.get_partner_health(), context_.timeouts) ||
              context_.clock.get_time_since(start_time) > timeout;
     });
     return is_done();
   };
 
-  const bool is_drained = wait_until(context_.options.failure_timeout, [&] {
+  const bool is_drained = wait_until(context_.timeouts.failure, [&] {
     return source.get_mirror()->progress.received_lsn ==
            resources_.get_data()->get_log().get_end_lsn();
   });
@@ -69,7 +69,7 @@ bool RoleController::offer_handover(const HandoverOffer& offer) {
   resources_.start_following(standby);
   switchover_.set_offer(offer);
   peers_.broadcast_status();
-  return wait_until(4 * context_.options.failure_timeout + 2 * tracker_.get_latency(),
+  return wait_until(context_.timeouts.handover + 2 * register_.get_ballot_duration(),
                     has_epoch_ended);
 }
 
@@ -83,31 +83,31 @@ bool RoleController::reclaim_role() {
     admission_.observe_pair(configuration_, peers_.get_live_statuses(), true);
     context_.role_event.wait_until([&] {
       const SearchProgress progress = search_.get_progress(make_admission_filter());
-      return tracker_.get_epoch() > configuration_.epoch || progress.has_candidate ||
-             progress.duration >= context_.options.failure_timeout;
+      return register_.get_epoch() > configuration_.epoch || progress.has_candidate ||
+             progress.duration >= context_.timeouts.failure;
     });
   }
-  if (tracker_.get_epoch() > configuration_.epoch) return false;
+  if (register_.get_epoch() > configuration_.epoch) return false;
   const Mirror candidate = search_.find_candidate(make_admission_filter())
                                .value_or(*resources_.get_source()->get_mirror());
-  record_store_wait();
+  record_quorum_wait();
   const Lsn published_lsn = resources_.get_data()->get_state()->get_published_lsn();
   if (start_epoch(resources_.prepare_promotion(), published_lsn, EpochKind::kContinuation,
                   candidate)) {
     return true;
   }
-  if (tracker_.get_latest()->configuration.get_mirror() == context_.self) {
+  if (register_.get_record().get_mirror() == context_.self) {
     resources_.start_following(standby);
   }
   return false;
 }
 
-// The primary has just checked the store, and continues if this node cannot write to it.
+// The primary has just reached a quorum, and continues if this node does not.
 bool RoleController::is_offered_role() const {
   const std::vector<PeerStatus> live_peers = peers_.get_live_statuses();
   const PeerStatus* primary = find_live_member(live_peers, configuration_.primary);
   return primary != nullptr && primary->handover &&
-         primary->handover->epoch == configuration_.epoch && !tracker_.get_write_failure();
+         primary->handover->epoch == configuration_.epoch;
 }
 
 }  // namespace holdfast

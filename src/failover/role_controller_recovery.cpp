@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "failover/record_change.h"
 #include "failover/role_controller.h"
 #include "replication/data_copy.h"
 #include "replication/superseded_data.h"
@@ -28,13 +29,11 @@ bool is_data_dispensable(const LogDescription& log, const auto& live_peers) {
 void RoleController::execute_transition(const transition::Bootstrap&) {
   const LogDescription log = resources_.describe_log();
   const RestorePoint start = log.restore_point.value_or(RestorePoint{});
-  const Configuration origin{
-      .epoch = start.position.epoch,
-      .data_id = log.restore_point ? log.data_id : context_.random.generate_value<DataId>()};
-  tracker_.write_configuration(
-      make_solo_configuration(origin, context_.self, start.position,
-                              std::max(start.published_lsn, log.published_lsn)),
-      origin.epoch);
+  Configuration origin = configuration_;
+  origin.epoch = start.position.epoch;
+  origin.data_id = log.restore_point ? log.data_id : context_.random.generate_value<DataId>();
+  propose_roles(make_solo_configuration(origin, context_.self, start.position,
+                                        std::max(start.published_lsn, log.published_lsn)));
 }
 
 void RoleController::execute_transition(const transition::CreateData&) {
@@ -56,7 +55,7 @@ void RoleController::execute_transition(const transition::Recover& recover) {
           : recover.published_lsn;
   if (!start_epoch(start_position, published_lsn, EpochKind::kRecovery)) return;
   context_.record_mark(CoverageMark::kRecoveryFinished);
-  role_log_.record_role(Role::kPrimary, tracker_.get_epoch(),
+  role_log_.record_role(Role::kPrimary, register_.get_epoch(),
                         fmt::format("recovered at {} in {:.1f} ms, because no member was running",
                                     format_position(start_position), get_elapsed_milliseconds()));
 }
@@ -103,11 +102,10 @@ void RoleController::execute_transition(const transition::Follow& follow) {
 
 void RoleController::execute_transition(const transition::CopyData& copy) {
   context_.record_mark(copy.mark);
-  set_activity(
-      fmt::format("copying the data from node {}, because {}", copy.source.node_name, copy.cause),
-      spdlog::level::info);
+  report_step({.activity = fmt::format("copying the data from node {}, because {}",
+                                       copy.source.node_name, copy.cause),
+               .is_waiting = true});
   resources_.stop_following();
-  tracker_.set_polling(false);
   const auto is_source_alive = [&] {
     return std::ranges::count(peers_.get_live_statuses(), copy.source, &PeerStatus::member) > 0;
   };
@@ -127,9 +125,11 @@ void RoleController::execute_transition(const transition::CopyData& copy) {
   const std::unique_ptr<CheckpointImporter> importer = fetch_data_copy(
       context_, copy.source,
       {is_source_alive, can_remove_old_data, [this] { discard_state(); },
-       [this](const std::string& message) { set_activity(message, spdlog::level::err); }});
+       [this](const std::string& message) {
+         report_step({.activity = message, .operator_action = OperatorAction::kRepairNode});
+       }});
   if (!importer) {
-    context_.scheduler.sleep_for(context_.options.failure_timeout);
+    context_.scheduler.sleep_for(context_.timeouts.failure);
     return;
   }
   discard_state();

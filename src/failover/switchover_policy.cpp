@@ -6,15 +6,13 @@
 #include <utility>
 
 #include "failover/recovery.h"
-#include "failover/transitions.h"
+#include "failover/role_policy.h"
 #include "protocol/session_envelopes.h"
 
 namespace holdfast {
 namespace {
 
 constexpr const char* kRequestCause = "a switchover was requested";
-constexpr int kBackoffFactor = 40;     // Of failure_timeout.
-constexpr int kResignationFactor = 4;  // Of failure_timeout.
 constexpr Duration kSpaceResignationInterval = std::chrono::minutes(1);
 // After a partition heals, a client's connections return up to its silence_timeout (1 s) apart.
 constexpr Duration kMaxReconnectionSpread = std::chrono::milliseconds(1500);
@@ -46,8 +44,7 @@ void SwitchoverPolicy::start_stopping() {
 
 void SwitchoverPolicy::start_resigning(std::vector<std::string> successor_names) {
   successor_names_ = std::move(successor_names);
-  resignation_end_time_ =
-      context_.loop.get_time() + kResignationFactor * context_.options.failure_timeout;
+  resignation_end_time_ = context_.loop.get_time() + context_.timeouts.resignation;
   context_.role_event.notify_all();
 }
 
@@ -205,7 +202,7 @@ bool SwitchoverPolicy::is_closer_to_clients(const Member& spare) const {
   return spare_lead_ && spare_lead_->member == spare && !is_standby_ahead &&
          context_.loop.get_time() >= backoff_end_time_ &&
          spare_lead_->last_time - spare_lead_->start_time >
-             std::max(spare_lead_->min_duration, context_.options.failure_timeout);
+             std::max(spare_lead_->min_duration, context_.timeouts.failure);
 }
 
 // The counts differ briefly whenever a client starts or stops, so the difference must last.
@@ -229,10 +226,9 @@ std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerSta
       client_deficit_time_ = spare_lead_->start_time;
   }
   is_deficit_from_loss_ = !hears_more_reliable_clients(*standby, self);
-  const Duration min_duration =
-      std::max({context_.options.failure_timeout,
-                is_deficit_from_new_client_ ? kMaxReconnectionSpread : Duration{},
-                is_deficit_from_loss_ ? get_lossy_deficit_time(*standby) : Duration{}});
+  const Duration min_duration = std::max(
+      {context_.timeouts.failure, is_deficit_from_new_client_ ? kMaxReconnectionSpread : Duration{},
+       is_deficit_from_loss_ ? get_lossy_deficit_time(*standby) : Duration{}});
   if (now < backoff_end_time_ ||
       context_.clock.get_time_since(*client_deficit_time_) <= min_duration) {
     return std::nullopt;
@@ -250,7 +246,7 @@ void SwitchoverPolicy::record_success() {
 }
 
 void SwitchoverPolicy::record_failure(std::string cause) {
-  // If the store was the obstacle, the difference has lasted long enough already.
+  // If only a quorum was missing, the difference has lasted long enough already.
   const std::optional<TimePoint> deficit_time = offer_ ? std::nullopt : client_deficit_time_;
   // A stopping node tries again at every tick.
   if (requested_epoch_ || offer_ || cause != last_failure_) {
@@ -258,8 +254,7 @@ void SwitchoverPolicy::record_failure(std::string cause) {
   }
   last_failure_ = std::move(cause);
   if (offer_) {
-    backoff_end_time_ =
-        context_.loop.get_time() + kBackoffFactor * context_.options.failure_timeout;
+    backoff_end_time_ = context_.loop.get_time() + context_.timeouts.replacement_backoff;
   }
   end_attempt();
   client_deficit_time_ = deficit_time;

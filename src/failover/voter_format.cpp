@@ -42,7 +42,8 @@ std::string make_voter_file_name(PairId pair_id) {
 std::optional<PairId> parse_voter_file_name(std::string_view file_name) {
   if (!file_name.starts_with(kFileNamePrefix)) return std::nullopt;
   std::uint64_t number = 0;
-  std::from_chars(file_name.data() + kFileNamePrefix.size(), file_name.data() + file_name.size(), number, 16);
+  std::from_chars(file_name.data() + kFileNamePrefix.size(), file_name.data() + file_name.size(),
+                  number, 16);
   if (make_voter_file_name(PairId{number}) != file_name) return std::nullopt;
   return PairId{number};
 }
@@ -56,7 +57,8 @@ std::string format_voter_slot(const StoredVoter& voter) {
                     {"accepted_ballot", accepted ? format_ballot(accepted->ballot) : Json()},
                     {"last_commit_epoch", voter.last_commit.epoch},
                     {"last_commit_lsn", voter.last_commit.lsn}};
-  std::string slot = fmt::format("{}\n{}\n", header.dump(), format_configuration(voter.state.record));
+  std::string slot =
+      fmt::format("{}\n{}\n", header.dump(), format_configuration(voter.state.record));
   if (accepted) slot += format_configuration(accepted->successor) + '\n';
   slot += format_checksum_line(slot) + '\0';
   HOLDFAST_CHECK(slot.size() <= kVoterSlotSize);
@@ -70,8 +72,8 @@ std::optional<StoredVoter> parse_voter_slot(std::string_view slot) try {
   if (!slot.ends_with(format_checksum_line(text))) return std::nullopt;
   const Json header = Json::parse(take_line(text));
   if (const int version = header.at("format_version"); version != kFormatVersion) {
-    throw std::runtime_error(fmt::format("a voter's file has format version {}, expected {}",
-                                         version, kFormatVersion));
+    throw std::runtime_error(
+        fmt::format("a voter's file has format version {}, expected {}", version, kFormatVersion));
   }
   StoredVoter voter{.sequence_number = header.at("sequence_number"),
                     .state = {.record = parse_configuration(take_line(text)),

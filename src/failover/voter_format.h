@@ -1,8 +1,9 @@
-// The stored form of a voter's state, on disk and in continuity memory: two slots that are written in
-// turn, so that an interrupted write leaves the previous state. A slot is lines of text: a header,
-// the record, the accepted successor if there is one, and their checksum. A zero byte ends it.
-
 #pragma once
+
+// The stored form of a voter's state, on disk and in continuity memory: two slots that are written
+// in turn, so that an interrupted write leaves the previous state. A slot is lines of text: a
+// header, the record, the accepted successor if there is one, and their checksum. A zero byte ends
+// it.
 
 #include <cstddef>
 #include <cstdint>

@@ -54,9 +54,10 @@ VoterHost::Implementation::Implementation(VoterEnvironment environment, ReplicaO
       options_(std::move(options)),
       context_(make_node_context(environment_.scheduler, environment_.network, environment_.disk,
                                  environment_.random, options_)),
-      listener_(context_, [this](const PeerRequest& request, std::unique_ptr<PeerChannel> channel) {
-        handle_request(request, std::move(channel));
-      }),
+      listener_(context_,
+                [this](const PeerRequest& request, std::unique_ptr<PeerChannel> channel) {
+                  handle_request(request, std::move(channel));
+                }),
       load_task_(context_.scheduler.start_task([this] { load_voters(); })) {}
 
 void VoterHost::Implementation::load_voters() {
@@ -78,8 +79,9 @@ void VoterHost::Implementation::load_voters() {
 }
 
 PairRegister& VoterHost::Implementation::open_register(PairId pair_id) {
-  const auto [entry, is_new] = registers_.try_emplace(pair_id, context_, environment_.memory, pair_id, address_hints_,
-                   [this] { notification_timer_.start_soon(); });
+  const auto [entry, is_new] =
+      registers_.try_emplace(pair_id, context_, environment_.memory, pair_id, address_hints_,
+                             [this] { notification_timer_.start_soon(); });
   // Continuity memory may have a record that the disk has lost.
   if (is_new && is_loaded_) notification_timer_.start_soon();
   return entry->second;
@@ -87,7 +89,8 @@ PairRegister& VoterHost::Implementation::open_register(PairId pair_id) {
 
 PairRegister* VoterHost::Implementation::find_register(PairId pair_id) {
   const auto entry = registers_.find(pair_id);
-  return entry != registers_.end() && entry->second.get_voter().has_record() ? &entry->second : nullptr;
+  return entry != registers_.end() && entry->second.get_voter().has_record() ? &entry->second
+                                                                             : nullptr;
 }
 
 std::vector<Configuration> VoterHost::Implementation::list_records() const {
@@ -126,7 +129,8 @@ AdminReply VoterHost::Implementation::change_record(PairId pair_id, const Record
   return AdminError{error.what()};
 }
 
-PairRegister& VoterHost::Implementation::attach_replica(NodeContext& replica, RequestHandler on_request) {
+PairRegister& VoterHost::Implementation::attach_replica(NodeContext& replica,
+                                                        RequestHandler on_request) {
   PairRegister* pair_register = find_register(replica.options.pair_id);
   HOLDFAST_CHECK(pair_register != nullptr && !on_replica_request_);
   replica_pair_id_ = replica.options.pair_id;
@@ -145,9 +149,12 @@ void VoterHost::Implementation::handle_request(const PeerRequest& request,
   if (!is_loaded_) return;
   if (const auto* subscription = std::get_if<VoterSubscription>(&request.body)) {
     try {
-      open_register(request.pair_id).get_voter().accept_subscription(*subscription, std::move(channel));
+      open_register(request.pair_id)
+          .get_voter()
+          .accept_subscription(*subscription, std::move(channel));
     } catch (const std::runtime_error& error) {
-      context_.logger.error("cannot become a voter for node {}: {}", subscription->node_name, error.what());
+      context_.logger.error("cannot become a voter for node {}: {}", subscription->node_name,
+                            error.what());
     }
     return;
   }
@@ -158,9 +165,10 @@ void VoterHost::Implementation::handle_request(const PeerRequest& request,
   if (on_replica_request_ && request.pair_id == replica_pair_id_ && !is_for_voter) {
     on_replica_request_(request, std::move(channel));
   } else if (admin_request != nullptr) {
-    admin_server_.start_call(std::move(channel), [this, pair_id = request.pair_id, body = *admin_request] {
-      return handle_admin_request(pair_id, body);
-    });
+    admin_server_.start_call(std::move(channel),
+                             [this, pair_id = request.pair_id, body = *admin_request] {
+                               return handle_admin_request(pair_id, body);
+                             });
   }
 }
 
@@ -177,7 +185,8 @@ AdminReply VoterHost::Implementation::handle_admin_request(PairId pair_id,
                    return RecordReply{voter.get_state().record};
                  },
                  [&](const auto&) -> AdminReply {
-                   return AdminError{fmt::format("node {} is not a data node of the pair", options_.node_name)};
+                   return AdminError{
+                       fmt::format("node {} is not a data node of the pair", options_.node_name)};
                  }},
       request);
 } catch (const std::runtime_error& error) {
@@ -185,7 +194,8 @@ AdminReply VoterHost::Implementation::handle_admin_request(PairId pair_id,
 }
 
 NodeInspection VoterHost::Implementation::inspect_node(PairId pair_id) {
-  NodeInspection inspection{.status = {.member = context_.self}, .peer_address = options_.peer_address};
+  NodeInspection inspection{.status = {.member = context_.self},
+                            .peer_address = options_.peer_address};
   if (environment_.describe_stored_log) inspection.status.log = environment_.describe_stored_log();
   if (const PairRegister* pair_register = find_register(pair_id))
     pair_register->get_voter().complete_inspection(inspection);
@@ -201,13 +211,18 @@ void VoterHost::Implementation::handle_tick() {
 }
 
 VoterHost::VoterHost(VoterEnvironment environment, ReplicaOptions options)
-    : implementation_(std::make_unique<Implementation>(std::move(environment), std::move(options))) {}
+    : implementation_(
+          std::make_unique<Implementation>(std::move(environment), std::move(options))) {}
 
 VoterHost::~VoterHost() = default;
 
-std::vector<Configuration> VoterHost::list_records() const { return implementation_->list_records(); }
+std::vector<Configuration> VoterHost::list_records() const {
+  return implementation_->list_records();
+}
 
-void VoterHost::install_record(const Configuration& record) { implementation_->install_record(record); }
+void VoterHost::install_record(const Configuration& record) {
+  implementation_->install_record(record);
+}
 
 AdminReply VoterHost::change_record(PairId pair_id, const RecordChange& change, Duration timeout) {
   return implementation_->change_record(pair_id, change, timeout);

@@ -57,8 +57,8 @@ class VoterHost {
   [[nodiscard]] std::vector<Configuration> list_records() const;
 
   // Adopts `record` unless a later one is known. It must be a pair's only first record, a record
-  // that the voters chose, or that of a forced promotion. Data nodes pass it on to the other voters.
-  // Does not suspend. Throws std::runtime_error with the result of find_record_error().
+  // that the voters chose, or that of a forced promotion. Data nodes pass it on to the other
+  // voters. Does not suspend. Throws std::runtime_error with the result of find_record_error().
   void install_record(const Configuration& record);
 
   // Executes a RecordChangeRequest, and returns RecordReply or AdminError. Suspends for at most
@@ -71,8 +71,8 @@ class VoterHost {
 
   // The remaining functions are for Replica.
 
-  // Passes on the requests for the pair of `replica` that no voter answers, and gives its incarnation
-  // the continuity id. Precondition: the pair has a record, and no replica is attached.
+  // Passes on the requests for the pair of `replica` that no voter answers, and gives its
+  // incarnation the continuity id. Precondition: the pair has a record, and no replica is attached.
   PairRegister& attach_replica(NodeContext& replica, RequestHandler on_request);
   void detach_replica();
 

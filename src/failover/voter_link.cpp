@@ -18,10 +18,14 @@ VoterLink::VoterLink(NodeContext& context, PairId pair_id, const Voter& voter,
       delay_time_(working_time_),
       subscription_(context, voter.node_name,
                     {.make_request = [this, pair_id] { return start_attempt(pair_id); },
-                     .on_message = [this](std::string_view message) { handle_reply(decode_value<VoterReply>(message)); },
+                     .on_message =
+                         [this](std::string_view message) {
+                           handle_reply(decode_value<VoterReply>(message));
+                         },
                      .on_closed = [](CloseReason) {}}) {}
 
-void VoterLink::set_addresses(const std::string& record_address, const std::string& hinted_address) {
+void VoterLink::set_addresses(const std::string& record_address,
+                              const std::string& hinted_address) {
   if (record_address != record_address_) known_address_ = record_address_ = record_address;
   hinted_address_ = hinted_address;
 }
@@ -50,14 +54,15 @@ bool VoterLink::is_reachable(Duration max_age) const {
 }
 
 bool VoterLink::is_echo_overdue() const {
-  return !echo_time_ || context_.clock.get_time_since(*echo_time_) >= context_.timeouts.overdue_echo;
+  return !echo_time_ ||
+         context_.clock.get_time_since(*echo_time_) >= context_.timeouts.overdue_echo;
 }
 
 void VoterLink::handle_reply(VoterReply reply) {
   // Otherwise one node could count as two voters.
   if (reply.node_name != node_name_) {
-    throw DecodeError(fmt::format(R"(the address of node "{}" is answered by node "{}")", node_name_,
-                                  reply.node_name));
+    throw DecodeError(fmt::format(R"(the address of node "{}" is answered by node "{}")",
+                                  node_name_, reply.node_name));
   }
   const TimePoint now = context_.loop.get_time();
   known_address_ = attempted_address_;

@@ -29,7 +29,9 @@ class VoterLink {
   [[nodiscard]] bool is_reachable(Duration max_age) const;
   [[nodiscard]] bool is_established() const { return subscription_.is_established(); }
   // Returns the time since the voter last answered with a working disk.
-  [[nodiscard]] Duration get_silence() const { return context_.clock.get_time_since(working_time_); }
+  [[nodiscard]] Duration get_silence() const {
+    return context_.clock.get_time_since(working_time_);
+  }
   // Returns when this node sent the last request that was answered.
   [[nodiscard]] std::optional<TimePoint> get_echo_time() const { return echo_time_; }
   [[nodiscard]] bool is_echo_overdue() const;

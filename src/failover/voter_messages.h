@@ -1,7 +1,7 @@
+#pragma once
+
 // The messages on a connection that a VoterSubscription has opened. The voter sends a first reply
 // without a request. Both messages describe a state, so repeating or dropping one is harmless.
-
-#pragma once
 
 #include <map>
 #include <optional>
@@ -29,7 +29,8 @@ struct VoterReply {
   bool is_disk_working = true;
   // The voter hears the process that the record names for the sender's node, and that is another.
   bool is_sender_rejected = false;
-  std::optional<RecordId> record_id;    // Absent if the voter has no record.
+  bool is_sender_proposed = false;    // The accepted successor names the sender's node as a member.
+  std::optional<RecordId> record_id;  // Absent if the voter has no record.
   std::optional<Configuration> record;  // If it is later than the sender's.
   std::optional<Vote> vote;
   Position last_commit;

@@ -24,13 +24,16 @@ struct CommitSlot {
   std::uint64_t checksum = 0;
 };
 
-std::uint64_t compute_checksum(Position position) { return XXH3_64bits(&position, sizeof(position)); }
+std::uint64_t compute_checksum(Position position) {
+  return XXH3_64bits(&position, sizeof(position));
+}
 
 // Returns the later state of the two in `slots`, and the index of the other slot.
 std::pair<StoredVoter, std::size_t> read_slots(std::span<const std::byte> slots) {
   const auto read_slot = [&](std::size_t index) {
     const auto* text = reinterpret_cast<const char*>(slots.data());
-    return parse_voter_slot({text + index * kVoterSlotSize, kVoterSlotSize}).value_or(StoredVoter{});
+    return parse_voter_slot({text + index * kVoterSlotSize, kVoterSlotSize})
+        .value_or(StoredVoter{});
   };
   StoredVoter first = read_slot(0);
   StoredVoter second = read_slot(1);
@@ -89,7 +92,7 @@ bool VoterStore::load_file() {
 bool VoterStore::is_disk_working() const {
   return !has_write_failed_ &&
          (!write_start_time_ ||
-          context_.clock.get_time_since(*write_start_time_) < context_.options.disk_timeout);
+          context_.clock.get_time_since(*write_start_time_) < context_.timeouts.disk);
 }
 
 void VoterStore::set_state(VoterState state) {
@@ -113,13 +116,15 @@ void VoterStore::include_last_commit() {
 }
 
 void VoterStore::request_sync() {
-  if (std::exchange(requested_sequence_number_, current_.sequence_number) != current_.sequence_number)
+  if (std::exchange(requested_sequence_number_, current_.sequence_number) !=
+      current_.sequence_number)
     sync_requested_.notify_all();
 }
 
 void VoterStore::sync_on_request() {
   while (true) {
-    sync_requested_.wait_until([&] { return requested_sequence_number_ > synced_.sequence_number; });
+    sync_requested_.wait_until(
+        [&] { return requested_sequence_number_ > synced_.sequence_number; });
     StoredVoter voter = current_;
     write_start_time_ = context_.loop.get_time();
     try {
@@ -131,7 +136,7 @@ void VoterStore::sync_on_request() {
     }
     write_start_time_.reset();
     if (has_write_failed_) {
-      context_.scheduler.sleep_for(context_.options.failure_timeout);
+      context_.scheduler.sleep_for(context_.timeouts.failure);
     } else {
       synced_ = std::move(voter);
       on_synced_();

@@ -67,7 +67,7 @@ void WitnessedCommits::add_log(const LogDescription& log, const std::string& nod
                                const LogDescription& own_log) {
   add_commit(get_last_commit(log, node_name));
   if (const auto commit = find_bypassed_commit(log, node_name, own_log)) add_commit(*commit);
-  // A restored etcd issues epochs again, so two histories may both have the last position.
+  // Voters on old disks issue epochs again, so two histories may both have the last position.
   if (own_log.condition == DataCondition::kIntact && log.has_diverged_commits(own_log)) {
     add_commit({log.data_id, log.history.get_position(get_successor(log.find_common_lsn(own_log))),
                 "the history of node " + node_name});

@@ -1,7 +1,7 @@
 #pragma once
 
 // A witness is a node or a client that has seen a published commit. Every later primary has that
-// commit, unless disks or etcd went back in time. A node that lacks one therefore does not serve
+// commit, unless several disks went back in time. A node that lacks one therefore does not serve
 // until an operator forces a promotion, which cancels everything seen in earlier epochs.
 
 #include <optional>

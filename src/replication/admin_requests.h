@@ -1,7 +1,7 @@
+#pragma once
+
 // Requests of an operator's command to a node, on its peer address. A connection carries one, in a
 // PeerRequest that names the pair. The replies are in failover/admin_messages.h.
-
-#pragma once
 
 #include <cstdint>
 #include <optional>

@@ -26,6 +26,7 @@ struct ClientServerOptions {
   std::string listen_address;
   std::string cluster_secret;
   std::string pair_name;
+  PairId pair_id{};
   // A node that is not the primary sends its own heartbeats less often.
   Duration heartbeat_interval = std::chrono::milliseconds(100);
   // A connection that is silent for this long, or takes this long to authenticate, is closed.

@@ -55,8 +55,9 @@ class CopyReceiver {
       : context_(context),
         source_name_(source.node_name),
         importer_(create_importer(context.disk, is_sparse)),
-        channel_(PeerChannel::connect_to(context, source.node_name,
-                                         CopyRequest{context.self.node_name, source.incarnation})) {
+        channel_(PeerChannel::connect_to(
+            context, source.node_name,
+            {context.options.pair_id, CopyRequest{context.self.node_name, source.incarnation}})) {
     channel_->set_handlers({.on_message = [this](std::string_view chunk) {
       chunks_.emplace_back(chunk);
       writers_.start_worker();

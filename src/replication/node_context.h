@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -13,6 +14,7 @@
 #include "common/scheduler.h"
 #include "coordination/member.h"
 #include "replication/coverage_mark.h"
+#include "replication/failover_timeouts.h"
 #include "replication/monitored_disk.h"
 #include "replication/replica_options.h"
 #include "replication/running_clock.h"
@@ -20,15 +22,9 @@
 
 namespace holdfast {
 
-// The period of heartbeats and of timeout checks. Components get it as a call to handle_tick(). It
-// is bounded, because heartbeats renew a lease of fixed length (failover/promotion_fence.h).
+// The period of heartbeats and of timeout checks. Components get it as a call to handle_tick().
 inline Duration get_tick_interval(const ReplicaOptions& options) {
-  return std::min<Duration>(options.failure_timeout / 10, std::chrono::milliseconds(250));
-}
-
-// The interval of a LatencyWindow. One stall within disk_timeout covers only half of the window.
-inline Duration get_latency_interval(const ReplicaOptions& options) {
-  return std::max(options.failure_timeout, options.disk_timeout / 8);
+  return FailoverTimeouts{options.failure_timeout, options.disk_timeout}.tick;
 }
 
 // Write sets that a log with `position` has rolled back, so that its replay may skip their writes.
@@ -45,6 +41,7 @@ struct NodeContext {
   }
 
   const ReplicaOptions& options;
+  FailoverTimeouts timeouts{options.failure_timeout, options.disk_timeout};
   spdlog::logger& logger;
   Scheduler& scheduler;
   EventLoop& loop;
@@ -55,16 +52,15 @@ struct NodeContext {
   Member self;
   // Notified of events that may enable a role change, so that it need not wait for the next tick.
   Signal role_event;
-  // No reply leaves after this time, which failover/promotion_fence.h advances.
-  TimePoint reply_deadline = TimePoint::max();
+  // On a primary, called with each published position before any reply that depends on it.
+  std::function<void(Position)> on_commit_published = [](Position) {};
   // From the latest crash notices of the other nodes.
   std::deque<TaskLabel> crash_labels;
   std::map<std::string, TimePoint> handshake_warning_times;  // By peer name.
   // By node name. Former peers stay, because a stream or a copy from one may still be in progress.
   std::map<std::string, std::string> peer_addresses;
   SkippedWrites skipped_writes;
-  std::string notice_key;  // That of the latest record; see replication/notice_signature.h.
-  Epoch forced_epoch{};    // That of the latest record.
+  Epoch forced_epoch{};  // That of the latest record.
 };
 
 // Starts a new incarnation. The arguments must outlive the result.

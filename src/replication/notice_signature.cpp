@@ -7,8 +7,9 @@ namespace {
 
 std::uint64_t compute_signature(std::string_view key, DataId data_id,
                                 const NodeEnvelope& unsigned_notice) {
+  const std::string message = encode_value(data_id) + encode_value(unsigned_notice);
   std::uint64_t hmac = 0;
-  for (const char byte : compute_hmac(key, encode_value(unsigned_notice)).substr(0, sizeof(hmac))) {
+  for (const char byte : compute_hmac(key, message).substr(0, sizeof(hmac))) {
     hmac = hmac << 8 | static_cast<unsigned char>(byte);
   }
   return (to_integer(data_id) & kSignaturePairMask) | (hmac & ~kSignaturePairMask);

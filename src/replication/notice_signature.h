@@ -1,7 +1,7 @@
 #pragma once
 
 // A notice from a client can stop a primary, so a node accepts only those that a node of its pair
-// has signed. The key is in the pair's record, which no client can read.
+// has signed. The key is ReplicaOptions::node_secret, which no restore of stored data changes.
 
 #include <string_view>
 

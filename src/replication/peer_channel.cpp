@@ -23,7 +23,6 @@ PeerChannel::PeerChannel(NodeContext& context, std::unique_ptr<Connection> trans
                          HandshakeRole role, const std::string& peer_name)
     : context_(context), creation_time_(context.loop.get_time()) {
   const HandshakeOptions options{.cluster_secret = context.options.cluster_secret,
-                                 .pair_name = context.options.pair_name,
                                  .purpose = ConnectionPurpose::kReplication};
   const auto log_failure = [&context, peer_name](const HandshakeFailure& failure) {
     const TimePoint now = context.loop.get_time();

@@ -23,6 +23,9 @@ class PeerChannel {
   static std::unique_ptr<PeerChannel> connect_to(NodeContext& context, const std::string& node_name,
                                                  const PeerRequest& request);
 
+  // Passes the channel to another owner in the same process, whose clock then measures its silence.
+  void set_clock(const RunningClock& clock) { clock_ = &clock; }
+
   // May be called again, also from a handler. Handlers may destroy the channel.
   void set_handlers(ConnectionHandlers handlers);
   void send_message(std::string_view message) {
@@ -41,7 +44,7 @@ class PeerChannel {
     return std::max(creation_time_, connection_->get_last_receive_time());
   }
   [[nodiscard]] Duration get_silence() const {
-    return context_.clock.get_time_since(get_last_receive_time());
+    return clock_->get_time_since(get_last_receive_time());
   }
 
  private:
@@ -49,6 +52,7 @@ class PeerChannel {
   void handle_closure(CloseReason reason);
 
   NodeContext& context_;
+  const RunningClock* clock_ = &context_.clock;
   TimePoint creation_time_;
   std::shared_ptr<const ConnectionHandlers> handlers_;
   std::unique_ptr<Connection> connection_;

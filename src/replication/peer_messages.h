@@ -44,7 +44,8 @@ struct VoterSubscription {
 };
 
 struct PeerRequest {
-  using Body = std::variant<WatchRequest, StreamRequest, CopyRequest, AdminRequest, VoterSubscription>;
+  using Body =
+      std::variant<WatchRequest, StreamRequest, CopyRequest, AdminRequest, VoterSubscription>;
 
   PairId pair_id{};
   Body body;

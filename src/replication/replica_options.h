@@ -12,19 +12,19 @@
 #include <vector>
 
 #include "common/event_loop.h"
+#include "common/pair_id.h"
 #include "coordination/member.h"
 
 namespace holdfast {
 
 enum class CoverageMark : std::uint8_t;
 
-
 struct ReplicaOptions {
   PairId pair_id{};
   std::string pair_name;
   std::string node_name;
-  std::string client_address;      // Listen address for gateways and other clients.
-  std::string peer_address;        // Listen address for the other nodes of the pair.
+  std::string client_address;  // Listen address for gateways and other clients.
+  std::string peer_address;    // Listen address for the other nodes of the pair.
   std::string cluster_secret;
   // The same on all nodes, and unknown to gateways; see replication/notice_signature.h.
   std::string node_secret;

@@ -42,7 +42,8 @@ void StreamReceiver::handle_tick() {
 
 PeerRequest StreamReceiver::make_request() {
   acknowledgement_ = {};
-  return StreamRequest{context_.self, source_.incarnation, data_.get_log().get_end_position()};
+  return {context_.options.pair_id,
+          StreamRequest{context_.self, source_.incarnation, data_.get_log().get_end_position()}};
 }
 
 void StreamReceiver::handle_message(std::string_view message) {

@@ -1,0 +1,57 @@
+#pragma once
+
+// What the role policy (failover/role_policy.h) knows when it selects a step.
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "failover/member_replacement.h"
+#include "failover/peer_health.h"
+#include "failover/peer_status.h"
+#include "failover/replica_status.h"
+
+namespace holdfast {
+
+// What a member has found out since it lost its partner (failover/replacement_probe.h).
+struct PartnerLoss {
+  Duration duration{};
+  bool has_reached_third_node = false;
+  bool has_synced_disk = false;
+  bool hears_client = false;
+  // The clients heard within a time that is too short to include those lost with the partner.
+  std::size_t client_count = 0;
+  std::uint32_t partner_client_count = 0;  // The clients that the partner last reported to hear.
+  bool is_repeated = false;  // This node has recently replaced another silent partner.
+  LinkRating link_rating = LinkRating::kGood;
+};
+
+// The state of a member's search for a candidate (failover/candidate_search.h).
+struct SearchProgress {
+  std::optional<Duration> duration;  // Absent without a search.
+  bool has_follower = false;  // A spare that this node reaches well has not caught up by itself.
+  bool has_candidate = false;
+};
+
+struct Observation {
+  PeerStatus self;
+  QuorumState quorum = QuorumState::kReachable;
+  bool is_recovery_confirmed = false;     // See RecoveryConfirmation.
+  bool is_witness_pending = false;        // See Replica::set_witness_pending().
+  std::optional<Member> detached_member;  // See PairRegister::get_detached_member().
+  std::vector<PeerStatus> live_peers;
+  Duration uptime{};
+  Duration disk_wait_time{};
+  PartnerHealth partner;  // On a spare, the health of `source`.
+  PartnerLoss loss;
+  SearchProgress search;
+  std::optional<Member> source;                 // The node that this one follows.
+  bool can_open_log = false;                    // The data is corrupt, but its log may be readable.
+  bool has_candidate = false;                   // Primary: a follower is ready for admission.
+  std::optional<std::string> switchover_cause;  // Primary: why it should hand over.
+  std::optional<MemberReplacement> replacement;  // Primary: a spare should replace its standby.
+};
+
+}  // namespace holdfast

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "failover/pair_register.h"
+#include "failover/peer_monitor.h"
+#include "failover/replica_resources.h"
+
+namespace holdfast {
+
+// Proposes the records that change no role. Nothing waits for them but a node's readiness and exit.
+//
+// - The primary names the new continuity id of a voter that has rebooted or was added. Until then,
+//   that voter could block a takeover.
+// - A node decides a proposal that names it as a member, if no member runs. It may have been
+// admitted
+//   without hearing of it.
+class RecordMaintainer {
+ public:
+  RecordMaintainer(NodeContext& context, const ReplicaResources& resources,
+                   PairRegister& pair_register, const PeerMonitor& peers);
+
+  // Records the last commit, and that this incarnation has ended, unless no quorum answers.
+  // Suspends. Precondition: the node will never serve again.
+  void record_exit(TimePoint deadline);
+
+ private:
+  void maintain_record();
+  [[nodiscard]] bool has_running_member() const;
+  [[nodiscard]] std::optional<Configuration> make_exit_record(Configuration record) const;
+
+  NodeContext& context_;
+  const ReplicaResources& resources_;
+  PairRegister& register_;
+  const PeerMonitor& peers_;
+  Task task_;
+};
+
+}  // namespace holdfast
