@@ -15,8 +15,7 @@ void CandidateSearch::cancel_search() {
   resources_.get_source()->set_mirror_frozen(false);
 }
 
-SearchProgress CandidateSearch::get_progress(const Filter& is_eligible) const {
-  if (!start_time_) return {};
+void CandidateSearch::observe_followers(const Filter& is_eligible) {
   // Frames that have not arrived may be the fault of this node's link.
   const auto is_following = [&](const auto& entry) {
     const FollowerFeed& feed = *entry.second;
@@ -25,9 +24,20 @@ SearchProgress CandidateSearch::get_progress(const Filter& is_eligible) const {
            (progress.received_lsn >= get_required_lsn() || progress.is_congested ||
             !feed.is_live());
   };
-  return {.duration = context_.clock.get_time_since(*start_time_),
-          .has_follower = std::ranges::any_of(resources_.get_source()->get_feeds(), is_following),
-          .has_candidate = find_candidate(is_eligible).has_value()};
+  if (!start_time_ || std::ranges::none_of(resources_.get_source()->get_feeds(), is_following)) {
+    follower_start_time_.reset();
+  } else if (!follower_start_time_) {
+    follower_start_time_ = context_.loop.get_time();
+  }
+}
+
+SearchProgress CandidateSearch::get_progress(const Filter& is_eligible) const {
+  if (!start_time_) return {};
+  SearchProgress progress{.duration = context_.clock.get_time_since(*start_time_),
+                          .has_candidate = find_candidate(is_eligible).has_value()};
+  if (follower_start_time_)
+    progress.follower_duration = context_.clock.get_time_since(*follower_start_time_);
+  return progress;
 }
 
 std::optional<Mirror> CandidateSearch::find_candidate(const Filter& is_eligible) const {

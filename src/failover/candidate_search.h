@@ -29,6 +29,9 @@ class CandidateSearch {
   // Ends the search after such an attempt. Acknowledgements of the former partner stay ignored.
   void finish_search() { start_time_.reset(); }
 
+  // Call before each decision that depends on SearchProgress::follower_duration.
+  void observe_followers(const Filter& is_eligible);
+
   [[nodiscard]] bool is_active() const { return start_time_.has_value(); }
   [[nodiscard]] SearchProgress get_progress(const Filter& is_eligible) const;
   // Returns nothing unless a search is active.
@@ -41,6 +44,7 @@ class CandidateSearch {
   NodeContext& context_;
   ReplicaResources& resources_;
   std::optional<TimePoint> start_time_;
+  std::optional<TimePoint> follower_start_time_;
 };
 
 }  // namespace holdfast

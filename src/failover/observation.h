@@ -31,7 +31,8 @@ struct PartnerLoss {
 // The state of a member's search for a candidate (failover/candidate_search.h).
 struct SearchProgress {
   std::optional<Duration> duration;  // Absent without a search.
-  bool has_follower = false;  // A spare that this node reaches well has not caught up by itself.
+  // Since when a spare that this node reaches well has followed it without catching up.
+  std::optional<Duration> follower_duration;
   bool has_candidate = false;
 };
 

@@ -15,11 +15,6 @@ std::optional<std::string> get_cause(const std::optional<MemberReplacement>& rep
   return replacement ? std::optional(replacement->cause) : std::nullopt;
 }
 
-template <typename... Steps>
-bool is_one_of(const Transition& transition) {
-  return (std::holds_alternative<Steps>(transition) || ...);
-}
-
 }  // namespace
 
 RoleController::RoleController(NodeContext& context, ReplicaResources& resources,
@@ -79,6 +74,7 @@ void RoleController::run_transitions() {
     detector_.update_probe(configuration_);
     const std::vector<PeerStatus> live_peers = peers_.get_live_statuses();
     admission_.observe_pair(configuration_, live_peers, search_.is_active());
+    search_.observe_followers(make_admission_filter());
     switchover_.observe_pair(configuration_, make_status_(), live_peers,
                              get_cause(find_replacement(context_.self)));
     const Transition transition = requests_.policy(observe_node(), context_.timeouts);

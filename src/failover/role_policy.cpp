@@ -114,8 +114,7 @@ Transition select_handover_step(const Observation& observation, const PeerStatus
   const SearchProgress& search = observation.search;
   if (search.has_candidate ||
       (primary.handover->has_no_candidate && !has_possible_candidate(observation)) ||
-      (primary.is_stopping && search.has_follower &&
-       search.duration >= timeouts.lagging_candidate)) {
+      (primary.is_stopping && search.follower_duration >= timeouts.lagging_candidate)) {
     return TakeOver{primary.handover->cause};
   }
   return SeekCandidate{primary.handover->successor.value_or(primary.member)};
@@ -231,7 +230,7 @@ bool may_continue_alone(const Observation& observation, const FailoverTimeouts& 
   if (may_have_lossy_link && !is_partner_dead)
     return search.duration >= timeouts.candidate_on_lossy_link;
   if (!has_possible_candidate(observation)) return true;
-  if (search.has_follower) return search.duration >= timeouts.lagging_candidate;
+  if (search.follower_duration) return search.follower_duration >= timeouts.lagging_candidate;
   return search.duration >=
          (is_partner_dead ? timeouts.candidate_after_death : timeouts.absent_candidate);
 }

@@ -73,4 +73,9 @@ using Transition = std::variant<transition::Remain, transition::Bootstrap, trans
                                 transition::HandOver, transition::StepDown, transition::StopServing,
                                 transition::Follow, transition::CopyData, transition::Stop>;
 
+template <typename... Steps>
+bool is_one_of(const Transition& transition) {
+  return (std::holds_alternative<Steps>(transition) || ...);
+}
+
 }  // namespace holdfast

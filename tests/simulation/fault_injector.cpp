@@ -11,6 +11,7 @@ const char* get_fault_name(Fault fault) {
       "kill",
       "power loss",
       "pause",
+      "suspension",
       "isolation",
       "peer cut",
       "connection reset",
@@ -21,10 +22,11 @@ const char* get_fault_name(Fault fault) {
       "full disk",
       "empty disk",
       "old disk",
+      "power loss with disk loss",
       "etcd outage",
       "client cut",
-      "etcd cut",
-      "unreliable etcd",
+      "voter cut",
+      "unreliable voters",
       "slow network",
       "slow process",
       "slow disk",
@@ -49,13 +51,17 @@ void FaultInjector::run_fault(Fault fault, SimulatedNode& node, Duration duratio
   std::erase(peer_hosts, host);
   std::vector<std::string> other_hosts = peer_hosts;
   other_hosts.insert(other_hosts.end(), client_hosts_.begin(), client_hosts_.end());
-  EtcdFaults& etcd_faults = world_.etcd.faults;
+  for (const auto& arbiter : pair_.arbiters) {
+    if (arbiter.get() != &node) other_hosts.push_back(arbiter->get_name());
+  }
+  VoterFaults& voter_faults = world_.voter_faults;
 
   switch (fault) {
     case Fault::kKill:
     case Fault::kPowerLoss:
     case Fault::kEmptyDisk:
     case Fault::kOldDisk:
+    case Fault::kPowerLossWithDiskLoss:
     case Fault::kCorruption:
     case Fault::kKillAll:
     case Fault::kPowerLossAll:
@@ -63,7 +69,8 @@ void FaultInjector::run_fault(Fault fault, SimulatedNode& node, Duration duratio
       stop_nodes(fault, node, duration);
       break;
     case Fault::kPause:
-      node.set_paused(true);
+    case Fault::kSuspension:
+      fault == Fault::kPause ? node.set_paused(true) : node.suspend_clock();
       world_.scheduler.sleep_for(duration);
       node.set_paused(false);
       break;
@@ -77,19 +84,17 @@ void FaultInjector::run_fault(Fault fault, SimulatedNode& node, Duration duratio
       break;
     }
     case Fault::kIsolation:
-      etcd_faults.unreachable_hosts.insert(host);
       cut_links(host, other_hosts, false, duration);
-      etcd_faults.unreachable_hosts.extract(host);
       break;
     case Fault::kPeerCut:
       cut_links(host, {choose_element(peer_hosts)}, world_.random.generate_bool(0.5), duration);
       break;
     case Fault::kBriefCut:
-      etcd_faults.max_write_latency = std::chrono::milliseconds(200);
+      voter_faults.max_request_delay = std::chrono::milliseconds(200);
       cut_links(host, {choose_element(peer_hosts)}, true,
                 Duration(world_.random.generate_between(230'000, 400'000)));
       world_.scheduler.sleep_for(std::chrono::seconds(1));
-      etcd_faults.max_write_latency = {};
+      voter_faults.max_request_delay = {};
       break;
     case Fault::kCutThenKill:
       for (const std::string& peer_host : peer_hosts) {
@@ -132,16 +137,19 @@ void FaultInjector::run_fault(Fault fault, SimulatedNode& node, Duration duratio
       impair_disk(node, {.capacity = node.disk_content.get_total_size()}, duration);
       break;
     case Fault::kEtcdOutage:
-      cut_etcd(get_node_hosts(), duration);
+      stop_etcd(duration);
       break;
-    case Fault::kEtcdCut:
-      cut_etcd({host}, duration);
+    case Fault::kVoterCut:
+      voter_faults.isolated_hosts.insert(host);
+      world_.scheduler.sleep_for(duration);
+      voter_faults.isolated_hosts.extract(host);
       break;
-    case Fault::kUnreliableEtcd:
-      etcd_faults.late_request_probability = etcd_faults.lost_answer_probability = 0.3;
-      etcd_faults.stale_read_probability = 0.7;
+    case Fault::kUnreliableVoters:
+      voter_faults.loss_probability = 0.3;
+      voter_faults.max_request_delay =
+          world_.generate_duration(Duration(100), std::chrono::seconds(1));
       world_.scheduler.sleep_for(3 * duration);
-      etcd_faults = {.unreachable_hosts = etcd_faults.unreachable_hosts};
+      voter_faults = {.isolated_hosts = voter_faults.isolated_hosts};
       break;
     case Fault::kSlowNetwork:
       world_.network.set_delay({.maximum = world_.generate_duration(
@@ -154,12 +162,12 @@ void FaultInjector::run_fault(Fault fault, SimulatedNode& node, Duration duratio
 
 void FaultInjector::stop_nodes(Fault fault, SimulatedNode& node, Duration duration) {
   const bool is_total = fault >= Fault::kKillAll;
-  const bool is_power_loss = fault == Fault::kPowerLoss || fault >= Fault::kPowerLossAll;
+  const bool is_power_loss = fault == Fault::kPowerLoss || fault == Fault::kPowerLossWithDiskLoss ||
+                             fault >= Fault::kPowerLossAll;
   std::vector<SimulatedNode*> targets;
-  for (const auto& other : pair_.nodes) {
-    if (!is_total && other.get() != &node) continue;
-    targets.insert(targets.begin() + world_.random.generate_between(0, std::ssize(targets)),
-                   other.get());
+  for (SimulatedNode* other : pair_.list_voters()) {
+    if (!is_total && other != &node) continue;
+    targets.insert(targets.begin() + world_.random.generate_between(0, std::ssize(targets)), other);
     stopped_hosts_.insert(other->get_name());
   }
   for (SimulatedNode* target : targets) {
@@ -178,13 +186,14 @@ void FaultInjector::stop_nodes(Fault fault, SimulatedNode& node, Duration durati
 }
 
 void FaultInjector::damage_disk(Fault fault, SimulatedNode& node) {
-  if (fault == Fault::kPowerLossAllWithDiskLoss) {
+  if (fault == Fault::kPowerLossWithDiskLoss || fault == Fault::kPowerLossAllWithDiskLoss) {
     fault = world_.random.generate_bool(0.5) ? Fault::kEmptyDisk : Fault::kOldDisk;
   }
   if (fault != Fault::kEmptyDisk && fault != Fault::kOldDisk && fault != Fault::kCorruption) return;
   const bool is_only_member =
       pair_.find_node(Role::kPrimary) == &node && pair_.find_node(Role::kStandby) == nullptr;
-  if (has_lost_disk_ || has_corrupted_disk_ || is_only_member || world_.etcd.has_pending_write()) {
+  if (has_lost_disk_ || has_corrupted_disk_ || is_only_member ||
+      world_.records.has_undecided_ballot()) {
     return;
   }
   has_lost_disk_ = true;
@@ -225,10 +234,10 @@ void FaultInjector::throttle_process(SimulatedNode& node, Duration duration) {
   }
 }
 
-void FaultInjector::cut_etcd(const std::vector<std::string>& hosts, Duration duration) {
-  world_.etcd.faults.unreachable_hosts.insert(hosts.begin(), hosts.end());
+void FaultInjector::stop_etcd(Duration duration) {
+  world_.etcd.is_down = true;
   world_.scheduler.sleep_for(duration);
-  for (const std::string& host : hosts) world_.etcd.faults.unreachable_hosts.extract(host);
+  world_.etcd = {choose_element(std::vector{world_.etcd.copy, old_etcd_copy_, EtcdCopy{}})};
 }
 
 void FaultInjector::impair_disk(SimulatedNode& node, const DiskFaults& faults, Duration duration) {
@@ -239,16 +248,18 @@ void FaultInjector::impair_disk(SimulatedNode& node, const DiskFaults& faults, D
 }
 
 void FaultInjector::restart_exited_nodes() {
-  for (const auto& node : pair_.nodes) {
+  for (SimulatedNode* node : pair_.list_voters()) {
     if (!stopped_hosts_.contains(node->get_name())) node->start_process();
   }
 }
 
 void FaultInjector::observe_pair() {
-  if (pair_.is_healthy()) has_lost_disk_ = false;
-  const auto& node = choose_element(pair_.nodes);
+  if (pair_.is_healthy() && std::ranges::all_of(pair_.arbiters, &SimulatedNode::is_running))
+    has_lost_disk_ = false;
+  const SimulatedNode* node = choose_element(pair_.list_voters());
   if (world_.random.generate_bool(0.2) && !has_corrupted_disk_) {
     old_disks_[node->get_name()] = node->disk_content;
+    old_etcd_copy_ = world_.etcd.copy;
   }
 }
 

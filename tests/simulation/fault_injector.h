@@ -14,8 +14,9 @@ enum class Fault : std::uint8_t {
   kKill,
   kPowerLoss,
   kPause,
-  kIsolation,  // From the other nodes, from etcd and from all clients but its read probe.
-  kPeerCut,    // From one other node, in one or both directions.
+  kSuspension,  // A pause that also stops the clock.
+  kIsolation,   // From the other nodes and from all clients but its read probe.
+  kPeerCut,     // From one other node, in one or both directions.
   kConnectionReset,
   kSwitchover,
   kShutdown,
@@ -24,15 +25,16 @@ enum class Fault : std::uint8_t {
   kFullDisk,
   kEmptyDisk,
   kOldDisk,
-  kEtcdOutage,
+  kPowerLossWithDiskLoss,
+  kEtcdOutage,  // It returns as it was, empty, or from a snapshot.
   // These may end sessions, refuse commits or stall for as long as they last.
   kClientCut,
-  kEtcdCut,
-  kUnreliableEtcd,
+  kVoterCut,
+  kUnreliableVoters,
   kSlowNetwork,
   kSlowProcess,  // Paused for 95% of the time.
   kSlowDisk,
-  kBriefCut,     // Between the members, and healed while a slow etcd handles the resulting change.
+  kBriefCut,     // Between the members, and healed while slow voters handle the resulting change.
   kCutThenKill,  // Clients still hear the node after the other nodes have stopped hearing it.
   kCorruption,
   kKillAll,
@@ -72,7 +74,7 @@ class FaultInjector {
   void cut_links(const std::string& host, const std::vector<std::string>& other_hosts,
                  bool is_one_way, Duration duration);
   void throttle_process(SimulatedNode& node, Duration duration);
-  void cut_etcd(const std::vector<std::string>& hosts, Duration duration);
+  void stop_etcd(Duration duration);
   void impair_disk(SimulatedNode& node, const DiskFaults& faults, Duration duration);
   [[nodiscard]] std::vector<std::string> get_node_hosts() const;
   template <typename T>
@@ -84,6 +86,7 @@ class FaultInjector {
   SimulatedPair& pair_;
   std::vector<std::string> client_hosts_;
   std::map<std::string, DiskContent> old_disks_;
+  EtcdCopy old_etcd_copy_;
   std::multiset<std::string> stopped_hosts_;
   std::set<std::string> impaired_disk_hosts_;
   bool has_lost_disk_ = false;

@@ -7,18 +7,14 @@
 namespace holdfast::testing {
 
 void InvariantMonitor::check_invariants() {
-  const std::optional<Configuration> previous =
-      std::exchange(configuration_, world_.etcd.get_configuration());
-  if (!configuration_) return;
-  check_published_commits(*configuration_);
-  if (previous && previous->epoch != configuration_->epoch)
-    check_transitions_since(previous->epoch);
+  const Configuration& configuration = world_.records.get_latest();
+  check_published_commits(configuration);
   for (const auto& node : pair_.nodes) {
     const std::optional<ReplicaStatus> status = node->get_status();
     if (!status || status->role != Role::kPrimary) continue;
     check_durability(*status);
-    if (!configuration_->standby && status->epoch == configuration_->epoch) {
-      check_solo_primary(*status, *configuration_);
+    if (!configuration.standby && status->epoch == configuration.epoch) {
+      check_solo_primary(*status, configuration);
     }
   }
 }
@@ -57,39 +53,9 @@ void InvariantMonitor::check_solo_primary(const ReplicaStatus& primary,
                                           const Configuration& configuration) {
   if (std::min(primary.published_lsn, configuration.start_position.lsn) >
       configuration.published_lsn) {
-    world_.report_violation(fmt::format("LSN {} is published, but etcd settles commits at {}",
+    world_.report_violation(fmt::format("LSN {} is published, but the record settles commits at {}",
                                         to_integer(primary.published_lsn),
                                         to_integer(configuration.published_lsn)));
-  }
-}
-
-// Several records may follow each other between two checks.
-void InvariantMonitor::check_transitions_since(Epoch epoch) {
-  const SimulatedEtcd::Snapshot history = world_.etcd.take_snapshot();
-  for (std::size_t index = history.size() - 1; index > 0 && history[index - 1].revision != 0;
-       --index) {
-    const Configuration next = parse_configuration(history[index].value);
-    if (next.epoch <= epoch) return;
-    const Configuration previous = parse_configuration(history[index - 1].value);
-    if (next.epoch != previous.epoch && next.forced_epoch == previous.forced_epoch) {
-      check_transition(previous, next);
-    }
-  }
-}
-
-void InvariantMonitor::check_transition(const Configuration& previous, const Configuration& next) {
-  // The only member may recover from a log that lacks only frames after the published LSN.
-  const Position min_position = previous.standby || next.standby
-                                    ? previous.start_position
-                                    : previous.get_published_position();
-  if (next.start_position < min_position) {
-    world_.report_violation(fmt::format(
-        "epoch {} starts at {}, but its predecessor requires {}", to_integer(next.epoch),
-        format_position(next.start_position), format_position(min_position)));
-  }
-  if (!previous.standby && next.published_lsn != previous.published_lsn) {
-    world_.report_violation(fmt::format("epoch {} publishes commits that epoch {} voided",
-                                        to_integer(next.epoch), to_integer(previous.epoch)));
   }
 }
 

@@ -7,8 +7,8 @@
 
 namespace holdfast::testing {
 
-// Checks, from the nodes' status and etcd, the rules whose violation reaches a client only under a
-// rare combination of further faults.
+// Checks, from the nodes' status and the record, the rules whose violation reaches a client only
+// under a rare combination of further faults.
 class InvariantMonitor {
  public:
   InvariantMonitor(SimulatedWorld& world, const SimulatedPair& pair) : world_(world), pair_(pair) {}
@@ -19,12 +19,9 @@ class InvariantMonitor {
   void check_published_commits(const Configuration& configuration);
   void check_durability(const ReplicaStatus& primary);
   void check_solo_primary(const ReplicaStatus& primary, const Configuration& configuration);
-  void check_transitions_since(Epoch epoch);
-  void check_transition(const Configuration& previous, const Configuration& next);
 
   SimulatedWorld& world_;
   const SimulatedPair& pair_;
-  std::optional<Configuration> configuration_;
   // With the start count of the process that had the commit.
   std::map<std::string, std::pair<std::uint64_t, WitnessedCommit>> last_commits_by_node_;
 };

@@ -22,10 +22,20 @@ ProcessLoop::ProcessLoop(EventLoop& clock, std::uint64_t seed, double drift)
 
 void ProcessLoop::set_paused(bool is_paused) {
   is_paused_ = is_paused;
+  if (!is_paused && stopped_time_) {
+    const TimePoint stopped_time = *std::exchange(stopped_time_, std::nullopt);
+    offset_ -= get_time() - stopped_time;
+  }
   schedule_wakeup();
 }
 
+void ProcessLoop::suspend_clock() {
+  stopped_time_ = get_time();
+  set_paused(true);
+}
+
 TimePoint ProcessLoop::get_time() {
+  if (stopped_time_) return *stopped_time_;
   return TimePoint(offset_ + scale_duration(clock_.get_time().time_since_epoch(), rate_));
 }
 

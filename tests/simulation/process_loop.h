@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <unordered_map>
 
 #include "common/event_loop.h"
@@ -16,6 +17,8 @@ class ProcessLoop final : public EventLoop {
   ProcessLoop(EventLoop& clock, std::uint64_t seed, double drift);
 
   void set_paused(bool is_paused);
+  // Pauses the process and stops its clock, as the suspension of a virtual machine does.
+  void suspend_clock();
 
   TimePoint get_time() override;
   WallTime get_wall_time() override { return clock_.get_wall_time(); }
@@ -32,6 +35,7 @@ class ProcessLoop final : public EventLoop {
   double rate_;
   Duration offset_;
   bool is_paused_ = false;
+  std::optional<TimePoint> stopped_time_;
   TimerId last_timer_id_{};
   std::map<std::pair<TimePoint, TimerId>, std::function<void()>> callbacks_;
   std::unordered_map<TimerId, TimePoint> deadlines_;

@@ -6,33 +6,35 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 void RestoreInjector::take_snapshot() {
-  Snapshot& snapshot = snapshots_.emplace_back(Snapshot{world_.etcd.take_snapshot()});
-  for (const auto& node : pair_.nodes) snapshot.disks.push_back(node->disk_content);
+  Snapshot& snapshot = snapshots_.emplace_back(Snapshot{world_.etcd.copy});
+  for (const SimulatedNode* node : pair_.list_voters())
+    snapshot.disks.push_back(node->disk_content);
 }
 
 void RestoreInjector::restore_snapshots() {
+  const std::vector<SimulatedNode*> voters = pair_.list_voters();
   if (world_.random.generate_bool(0.3)) {
     for (const auto& node : pair_.nodes) node->start_shutdown();
     world_.scheduler.sleep_for(seconds(1));
   }
-  kill_nodes();
+  stop_nodes();
   take_snapshot();
   if (world_.random.generate_bool(0.5)) {
     world_.write_log("faults", "etcd is restored");
-    world_.etcd.restore_snapshot(choose_snapshot().etcd);
+    world_.etcd.copy = choose_snapshot().etcd;
   }
-  for (std::size_t index = 0; index < pair_.nodes.size(); ++index) {
+  for (std::size_t index = 0; index < voters.size(); ++index) {
     if (world_.random.generate_bool(0.3)) continue;
-    world_.write_log("faults", "the disk of " + pair_.nodes[index]->get_name() + " is restored");
-    pair_.nodes[index]->disk_content = choose_snapshot().disks[index];
+    world_.write_log("faults", "the disk of " + voters[index]->get_name() + " is restored");
+    voters[index]->disk_content = choose_snapshot().disks[index];
   }
   start_nodes();
   if (pair_.has_primary() || promote_without_loss()) return;
 
   world_.write_log("faults", "the current disks return");
-  kill_nodes();
-  for (std::size_t index = 0; index < pair_.nodes.size(); ++index) {
-    pair_.nodes[index]->disk_content = snapshots_.back().disks[index];
+  stop_nodes();
+  for (std::size_t index = 0; index < voters.size(); ++index) {
+    voters[index]->disk_content = snapshots_.back().disks[index];
   }
   start_nodes();
   if (!pair_.has_primary() && !promote_without_loss()) {
@@ -65,14 +67,18 @@ const RestoreInjector::Snapshot& RestoreInjector::choose_snapshot() {
   return snapshots_[world_.random.generate_below(snapshots_.size())];
 }
 
-// Writes to etcd that are on their way land meanwhile.
-void RestoreInjector::kill_nodes() {
-  for (const auto& node : pair_.nodes) node->kill_process();
+// Several voters may then lose both their memory and their disk, which only witnesses can detect.
+void RestoreInjector::stop_nodes() {
+  const double reboot_probability = world_.random.generate_bool(0.5) ? 1 : 0.5;
+  for (SimulatedNode* node : pair_.list_voters()) {
+    world_.random.generate_bool(reboot_probability) ? node->cut_power() : node->kill_process();
+  }
+  world_.records.forget_records();
   world_.scheduler.sleep_for(milliseconds(100));
 }
 
 void RestoreInjector::start_nodes() {
-  for (const auto& node : pair_.nodes) {
+  for (SimulatedNode* node : pair_.list_voters()) {
     node->start_process();
     world_.scheduler.sleep_for(world_.generate_duration(milliseconds(1), milliseconds(300)));
   }
@@ -81,10 +87,10 @@ void RestoreInjector::start_nodes() {
 
 // Returns false, and changes nothing, if the command reports that commits are lost.
 bool RestoreInjector::promote_without_loss() {
-  const PromotionPlan plan = pair_.plan_promotion();
+  const PromotionPlan plan = operator_.plan_promotion();
   if (plan.lost_commit || plan.loss_risk == LossRisk::kBeforeRecord) return false;
-  world_.write_log("faults", "the operator promotes " + plan.record.primary.node_name);
-  world_.etcd.write_configuration(plan.record);
+  // The clients have reported every acknowledged commit.
+  operator_.force_promotion({.in_doubt_choice = InDoubtChoice::kDiscard});
   return true;
 }
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "simulation/simulated_node.h"
+#include "simulation/simulated_operator.h"
 
 namespace holdfast::testing {
 
@@ -22,17 +22,18 @@ class RestoreInjector {
 
  private:
   struct Snapshot {
-    SimulatedEtcd::Snapshot etcd;
+    EtcdCopy etcd;
     std::vector<DiskContent> disks;
   };
 
   const Snapshot& choose_snapshot();
-  void kill_nodes();
+  void stop_nodes();
   void start_nodes();
   bool promote_without_loss();
 
   SimulatedWorld& world_;
   SimulatedPair& pair_;
+  SimulatedOperator operator_{world_, pair_};
   std::vector<Snapshot> snapshots_;
 };
 

@@ -31,7 +31,6 @@ SimulatedFleet::SimulatedFleet(SimulatedWorld& world, SimulatedPair& pair)
 }
 
 void SimulatedFleet::run_agent_step(SimulatedNode& node) {
-  follow_directory(node);
   const std::optional<ReplicaStatus> status = node.get_status();
   if (!status) return;
   const PairView view{kPairName, status->primary_name, status->standby_name,
@@ -44,6 +43,7 @@ void SimulatedFleet::run_agent_step(SimulatedNode& node) {
     }
     apply_repair(directory_, kPairName, *repair, live_nodes);
   }
+  if (status->role == Role::kPrimary) update_voters(node, *status->record);
   std::vector<std::string> successor_names;
   for (const DirectoryNode& preferred : list_preferred_members(directory_, view, node.get_name())) {
     successor_names.push_back(preferred.name);
@@ -52,12 +52,16 @@ void SimulatedFleet::run_agent_step(SimulatedNode& node) {
   if (status->is_in_sync && !successor_names.empty()) node.start_resignation(successor_names);
 }
 
-void SimulatedFleet::follow_directory(SimulatedNode& node) {
-  std::vector<PeerAddress> peers;
-  for (const DirectoryNode& peer : directory_.list_pair_nodes(kPairName)) {
-    if (peer.name != node.get_name()) peers.push_back({peer.name, peer.peer_address});
+void SimulatedFleet::update_voters(const SimulatedNode& primary, const Configuration& record) {
+  VoterChange change;
+  for (const auto& [name, entry] : directory_.nodes) {
+    const bool is_assigned = entry.state == NodeState::kAssigned;
+    if (is_assigned && !record.has_data_node(name))
+      change.added_voters.push_back({name, entry.peer_address});
+    if (!is_assigned && record.has_data_node(name)) change.removed_node_names.push_back(name);
   }
-  node.set_peers(peers);
+  if (!change.added_voters.empty() || !change.removed_node_names.empty())
+    operator_.send_request(primary, RecordChangeRequest{change});
 }
 
 void SimulatedFleet::move_nodes() {
@@ -68,9 +72,8 @@ void SimulatedFleet::move_nodes() {
       world_.write_log("fleet", name + " joins the pair");
       SimulatedNode& node =
           *pair_.nodes.emplace_back(std::move(pool_nodes_by_name_.extract(name).mapped()));
-      follow_directory(node);
       node.start_process();
-    } else if (world_.etcd.get_configuration()->has_member(name)) {
+    } else if (world_.records.get_latest().has_member(name)) {
       reinstate_node(directory_, DirectoryNode(entry), kPairName);
     } else {
       world_.write_log("fleet", name + " is retired");

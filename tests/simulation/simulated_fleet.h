@@ -5,7 +5,7 @@
 #include <string>
 
 #include "fleet/replacement.h"
-#include "simulation/simulated_node.h"
+#include "simulation/simulated_operator.h"
 
 namespace holdfast::testing {
 
@@ -23,11 +23,12 @@ class SimulatedFleet {
 
  private:
   void run_agent_step(SimulatedNode& node);
-  void follow_directory(SimulatedNode& node);
+  void update_voters(const SimulatedNode& primary, const Configuration& record);
   void move_nodes();
 
   SimulatedWorld& world_;
   SimulatedPair& pair_;
+  SimulatedOperator operator_{world_, pair_};
   FleetDirectory directory_;
   std::map<std::string, std::unique_ptr<SimulatedNode>> pool_nodes_by_name_;
   Task task_;

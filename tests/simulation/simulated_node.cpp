@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "engine/engine.h"
+#include "simulation/random_policy.h"
 #include "storage/page_file.h"
 
 #include "support/simulated_worker_threads.h"
@@ -24,8 +25,11 @@ EngineOptions make_engine_options(std::vector<WorkerThread*> worker_threads) {
 
 ReplicaOptions generate_pair_options(SimulatedWorld& world) {
   constexpr std::uint64_t kKibibyte = 1024;
-  return {.pair_name = kPairName,
+  return {.pair_id = kPairId,
+          .pair_name = kPairName,
           .cluster_secret = kClusterSecret,
+          .node_secret = "simulated node secret",
+          .resources = {.directory_id = 1, .socket_id = 1, .hardware_id = 1},
           .buffer_pool_size = world.generate_magnitude(256 * kKibibyte, 4096 * kKibibyte),
           .wal_segment_size = 64 * kKibibyte << world.random.generate_below(3),
           .checkpoint_wal_size = world.generate_magnitude(8 * kKibibyte, 1024 * kKibibyte),
@@ -38,61 +42,130 @@ ReplicaOptions generate_pair_options(SimulatedWorld& world) {
 }  // namespace
 
 struct SimulatedNode::Process : SimulatedProcess {
-  Process(SimulatedNode& node, std::function<void(const std::string&)> on_fatal_error)
-      : SimulatedProcess(
-            node.world_, node.get_name(),
-            [this](const std::exception_ptr& failure) { replica.handle_task_failure(failure); }),
-        disk(scheduler, node.disk_content, node.world_.generate_seed()),
-        store(node.world_.etcd.attach_process(node.get_name(), scheduler)),
-        workers(scheduler.get_loop(), node.world_.generate_seed(), random.generate_below(4)),
-        replica(
-            {scheduler, *network, disk, random, *store,
-             make_engine_factory(scheduler, random, make_engine_options(workers.list_threads())),
-             std::move(on_fatal_error)},
-            node.options_) {
-    disk.faults.max_latency =
-        node.world_.generate_duration(Duration(100), node.world_.max_disk_latency);
+  explicit Process(SimulatedNode& owner)
+      : SimulatedProcess(owner.world_, owner.get_host(),
+                         [this](const std::exception_ptr& failure) { handle_failure(failure); }),
+        node(owner),
+        faulty_network(add_voter_faults(std::move(network), node.get_host(), world.voter_faults,
+                                        loop, random)),
+        disk(scheduler, node.disk_content, world.generate_seed()),
+        workers(scheduler.get_loop(), world.generate_seed(), random.generate_below(4)),
+        voter_host(
+            {scheduler, *faulty_network, disk, node.memory, random, [this] { follow_records(); }},
+            make_voter_options()) {
+    disk.faults.max_latency = world.generate_duration(Duration(100), world.max_disk_latency);
   }
 
+  ReplicaOptions make_voter_options() {
+    ReplicaOptions options = node.options_;
+    options.on_mark = [this](CoverageMark mark) {
+      if (mark == CoverageMark::kBallotStarted) world.records.add_ballot(report_record().get_id());
+      node.options_.on_mark(mark);
+    };
+    return options;
+  }
+
+  Configuration report_record() {
+    Configuration record = voter_host.list_records().at(0);
+    if (const auto violation = world.records.add_record(record)) world.report_violation(*violation);
+    return record;
+  }
+
+  void follow_records() {
+    voter_host.install_record(node.first_record_);
+    const Configuration record = report_record();
+    if (record.is_deleted || !record.has_data_node(node.get_name())) {
+      etcd_task = {};
+      replica.reset();
+    } else if (!replica) {
+      replica.emplace(
+          ReplicaEnvironment{
+              scheduler, *faulty_network, disk, random, voter_host,
+              make_engine_factory(scheduler, random, make_engine_options(workers.list_threads())),
+              [this](const std::string& message) { exit_with_error(message); },
+              make_random_policy(world)},
+          node.options_);
+      replica->set_witness_pending(true);
+      etcd_task = scheduler.start_task([this] { exchange_with_etcd(); });
+    }
+  }
+
+  void exchange_with_etcd() {
+    for (;; scheduler.sleep_for(std::chrono::seconds(1))) {
+      if (world.etcd.is_down) continue;
+      EtcdCopy& copy = world.etcd.copy;
+      replica->add_witnessed_commit({copy.record.data_id, copy.last_commit, "etcd"});
+      replica->add_witnessed_promotion(copy.record.data_id, copy.record.forced_epoch);
+      replica->set_witness_pending(false);
+      const ReplicaStatus status = replica->get_status();
+      if (status.role == Role::kPrimary && status.record->get_id() >= copy.record.get_id() &&
+          (copy.last_commit.epoch < status.record->forced_epoch ||
+           !status.log.lacks_position(copy.last_commit))) {
+        copy = {*status.record, status.log.get_published_position()};
+      }
+    }
+  }
+
+  void handle_failure(const std::exception_ptr& failure) {
+    if (replica) return replica->handle_task_failure(failure);
+    try {
+      std::rethrow_exception(failure);
+    } catch (const std::exception& error) {
+      exit_with_error(error.what());
+    }
+  }
+
+  void exit_with_error(const std::string& message) {
+    world.write_log(node.get_host(), "fatal error: " + message);
+    node.fatal_errors.push_back(message);
+    node.exit_timer_.start_after(Duration(100));
+  }
+
+  SimulatedNode& node;
+  SimulatedWorld& world = node.world_;
+  std::unique_ptr<Network> faulty_network;
   SimulatedDisk disk;
-  std::unique_ptr<ConfigurationStore> store;
   SimulatedWorkerThreads workers;
-  Replica replica;
+  VoterHost voter_host;
+  std::optional<Replica> replica;
+  Task etcd_task;
 };
 
-SimulatedNode::SimulatedNode(SimulatedWorld& world, ReplicaOptions options)
+SimulatedNode::SimulatedNode(SimulatedWorld& world, ReplicaOptions options,
+                             Configuration first_record)
     : world_(world),
       options_(std::move(options)),
+      first_record_(std::move(first_record)),
       exit_timer_(world.clock, [this] { kill_process(); }) {
-  options_.resources = {.directory_id = 1, .socket_id = 1};
+  options_.logger = world.make_logger(get_host());
+  options_.on_mark = [&world, host = get_host()](CoverageMark mark) {
+    if (world.on_mark) world.on_mark(host, mark);
+  };
 }
 
 SimulatedNode::~SimulatedNode() = default;
 
 void SimulatedNode::start_process() {
   if (process_) return;
-  world_.write_log(get_name(), "process starts");
+  world_.write_log(get_host(), "process starts");
   ++start_count_;
-  world_.network.power_on_host(get_name());
-  process_ = std::make_unique<Process>(*this, [this](const std::string& message) {
-    world_.write_log(get_name(), "fatal error: " + message);
-    fatal_errors.push_back(message);
-    exit_timer_.start_after(Duration(100));
-  });
+  world_.network.power_on_host(get_host());
+  process_ = std::make_unique<Process>(*this);
 }
 
 void SimulatedNode::kill_process() {
   if (!process_) return;
   exit_timer_.cancel();
-  world_.network.crash_host(get_name());
+  world_.network.crash_host(get_host());
   process_.reset();
 }
 
 void SimulatedNode::cut_power() {
   exit_timer_.cancel();
-  world_.network.power_off_host(get_name());
+  world_.network.power_off_host(get_host());
   process_.reset();
   disk_content.lose_power(world_.random);
+  memory.regions.clear();
   ++options_.resources.socket_id;
 }
 
@@ -101,9 +174,28 @@ void SimulatedNode::replace_machine() {
   ++options_.resources.directory_id;
 }
 
-void SimulatedNode::set_peers(const std::vector<PeerAddress>& peers) {
-  options_.peers = peers;
-  if (process_) process_->replica.set_peers(peers);
+std::unique_ptr<SimulatedNode> SimulatedNode::make_clone(const std::string& host,
+                                                         std::uint64_t hardware_id) const {
+  ReplicaOptions options = options_;
+  options.client_address = host + ":1";
+  options.peer_address = host + ":2";
+  options.resources.socket_id = world_.generate_seed();
+  options.resources.hardware_id = hardware_id;
+  auto clone = std::make_unique<SimulatedNode>(world_, options, first_record_);
+  clone->disk_content = disk_content;
+  return clone;
+}
+
+Replica* SimulatedNode::get_replica() const {
+  return process_ && process_->replica ? &*process_->replica : nullptr;
+}
+
+std::string SimulatedNode::get_host() const {
+  return options_.peer_address.substr(0, options_.peer_address.find(':'));
+}
+
+void SimulatedNode::suspend_clock() {
+  if (process_) process_->loop.suspend_clock();
 }
 
 void SimulatedNode::set_paused(bool is_paused) {
@@ -122,22 +214,21 @@ void SimulatedNode::set_disk_faults(const DiskFaults& faults) {
   if (process_) process_->disk.faults = faults;
 }
 
-bool SimulatedNode::start_switchover() { return process_ && process_->replica.start_switchover(); }
-
-void SimulatedNode::start_resignation(std::vector<std::string> successor_names) {
-  if (process_) process_->replica.start_resignation(std::move(successor_names));
+bool SimulatedNode::start_switchover() {
+  return get_replica() != nullptr && get_replica()->start_switchover();
 }
 
-void SimulatedNode::set_pool_addresses(std::vector<std::string> addresses) {
-  if (process_) process_->replica.set_pool_addresses(std::move(addresses));
+void SimulatedNode::start_resignation(std::vector<std::string> successor_names) {
+  if (Replica* replica = get_replica()) replica->start_resignation(std::move(successor_names));
 }
 
 PeerActivity SimulatedNode::get_peer_activity() const {
-  return process_->replica.get_peer_activity();
+  return get_replica() != nullptr ? get_replica()->get_peer_activity() : PeerActivity{};
 }
 
 void SimulatedNode::start_shutdown() {
-  if (process_) process_->replica.start_shutdown([this] { exit_timer_.start_soon(); });
+  if (Replica* replica = get_replica())
+    replica->start_shutdown([this] { exit_timer_.start_soon(); });
 }
 
 std::uint64_t SimulatedNode::compute_digest() {
@@ -145,7 +236,7 @@ std::uint64_t SimulatedNode::compute_digest() {
   std::optional<std::uint64_t> digest;
   Signal computed(world_.scheduler);
   const Task task = process_->scheduler.start_task([&] {
-    digest = process_->replica.get_state()->compute_digest();
+    digest = get_replica()->get_state()->compute_digest();
     computed.notify_all();
   });
   computed.wait_until([&] { return digest.has_value(); });
@@ -157,40 +248,42 @@ std::uint64_t SimulatedNode::compute_digest() {
 
 std::optional<ReplicaStatus> SimulatedNode::get_status() const {
   if (!process_) return std::nullopt;
-  return process_->replica.get_status();
+  return get_replica() != nullptr ? get_replica()->get_status()
+                                  : ReplicaStatus{.activity = "no replica"};
 }
 
-NodeInspection SimulatedNode::inspect_node() const { return process_->replica.inspect_node(); }
-
-SimulatedPair::SimulatedPair(SimulatedWorld& world, std::size_t node_count) : world_(world) {
-  std::vector<PeerAddress> addresses;
-  for (std::size_t index = 0; index < node_count; ++index) {
-    const std::string name = "node" + std::to_string(index);
-    addresses.push_back({name, name + ":2"});
+SimulatedPair::SimulatedPair(SimulatedWorld& world, std::size_t node_count, std::size_t voter_count)
+    : world_(world) {
+  for (std::size_t index = 0; index < std::max(node_count, voter_count); ++index) {
+    const bool is_arbiter = index >= node_count;
+    const std::string name = fmt::format("{}{}", is_arbiter ? "arbiter" : "node", index);
+    first_record_.voters.push_back({name, name + ":2", is_arbiter});
   }
+  world.records.add_record(first_record_);
   ReplicaOptions options = generate_pair_options(world);
-  for (const PeerAddress& address : addresses) {
-    options.node_name = address.node_name;
-    options.client_address = address.node_name + ":1";
-    options.peer_address = address.address;
-    options.peers = addresses;
-    std::erase_if(options.peers,
-                  [&](const PeerAddress& peer) { return peer.node_name == address.node_name; });
-    options.logger = world.make_logger(address.node_name);
-    options.on_mark = [&world, host = address.node_name](CoverageMark mark) {
-      if (world.on_mark) world.on_mark(host, mark);
-    };
-    nodes.push_back(std::make_unique<SimulatedNode>(world, options));
+  for (const Voter& voter : first_record_.voters) {
+    options.node_name = voter.node_name;
+    options.client_address = voter.node_name + ":1";
+    options.peer_address = voter.peer_address;
+    (voter.is_arbiter ? arbiters : nodes)
+        .push_back(std::make_unique<SimulatedNode>(world, options, first_record_));
   }
+}
+
+std::vector<SimulatedNode*> SimulatedPair::list_voters() const {
+  std::vector<SimulatedNode*> voters;
+  for (const auto* group : {&nodes, &arbiters}) {
+    for (const auto& node : *group) voters.push_back(node.get());
+  }
+  return voters;
 }
 
 SimulatedNode* SimulatedPair::find_node(Role role) const {
-  const std::optional<Configuration> configuration = world_.etcd.get_configuration();
-  if (!configuration) return nullptr;
+  const Configuration& configuration = world_.records.get_latest();
   for (const auto& node : nodes) {
-    const bool is_primary = configuration->primary.node_name == node->get_name();
+    const bool is_primary = configuration.primary.node_name == node->get_name();
     const bool is_standby =
-        configuration->standby && configuration->standby->node_name == node->get_name();
+        configuration.standby && configuration.standby->node_name == node->get_name();
     if (role == (is_primary ? Role::kPrimary : is_standby ? Role::kStandby : Role::kSpare)) {
       return node.get();
     }
@@ -199,16 +292,24 @@ SimulatedNode* SimulatedPair::find_node(Role role) const {
 }
 
 bool SimulatedPair::is_healthy() const {
-  const std::optional<Configuration> configuration = world_.etcd.get_configuration();
-  if (!configuration || !configuration->standby) return false;
+  const Configuration& configuration = world_.records.get_latest();
+  if (!configuration.standby) return false;
   std::size_t member_count = 0;
   std::vector<Epoch> log_epochs;
   for (const auto& node : nodes) {
     const std::optional<ReplicaStatus> status = node->get_status();
-    if (!status || !status->has_volatile_state || status->epoch != configuration->epoch)
+    if (!status || !status->has_volatile_state || status->epoch != configuration.epoch)
       return false;
     if (status->is_in_sync) ++member_count;
     log_epochs.push_back(status->end_position.epoch);
+  }
+  const std::vector<SimulatedNode*> voters = list_voters();
+  const ReplicaStatus primary_status = *find_node(Role::kPrimary)->get_status();
+  for (const VoterStatus& voter : primary_status.voters) {
+    const auto node = std::ranges::find(voters, voter.node_name, &SimulatedNode::get_name);
+    if (node != voters.end() && (*node)->is_running() &&
+        !(voter.is_reachable && voter.is_continuous && voter.has_record))
+      return false;
   }
   return member_count == 2 && std::ranges::min(log_epochs) == std::ranges::max(log_epochs);
 }
@@ -217,17 +318,6 @@ bool SimulatedPair::has_primary() const {
   return std::ranges::any_of(nodes, [](const auto& node) {
     return node->is_running() && node->get_status()->role == Role::kPrimary;
   });
-}
-
-PromotionPlan SimulatedPair::plan_promotion(const std::optional<std::string>& node_name,
-                                            bool is_etcd_restored) const {
-  std::vector<NodeInspection> inspections;
-  for (const auto& node : nodes) {
-    if (node->is_running()) inspections.push_back(node->inspect_node());
-  }
-  return plan_forced_promotion(
-      world_.etcd.get_configuration(), inspections, nodes.size() - inspections.size(), node_name,
-      is_etcd_restored ? RecordRecency::kRestored : RecordRecency::kLatest);
 }
 
 }  // namespace holdfast::testing

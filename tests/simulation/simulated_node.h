@@ -9,13 +9,16 @@
 #include "failover/replica.h"
 #include "simulation/simulated_world.h"
 #include "support/simulated_disk.h"
+#include "support/simulated_memory.h"
 
 namespace holdfast::testing {
 
 // A machine with a data directory, and the node process on it if one is running.
 class SimulatedNode {
  public:
-  SimulatedNode(SimulatedWorld& world, ReplicaOptions options);
+  // Each process installs `first_record`, as if from an etcd that was restored to the pair's
+  // creation.
+  SimulatedNode(SimulatedWorld& world, ReplicaOptions options, Configuration first_record);
   ~SimulatedNode();
 
   // Each of these has no effect if the process is already in the resulting state.
@@ -25,19 +28,21 @@ class SimulatedNode {
   // Cuts the power. The next process runs on another machine, with a copy of disk_content.
   void replace_machine();
 
-  // Also applies to later processes.
-  void set_peers(const std::vector<PeerAddress>& peers);
+  // Returns a machine on `host` with a copy of the disk and the ids of this one. Only its listen
+  // addresses differ, and `hardware_id`.
+  [[nodiscard]] std::unique_ptr<SimulatedNode> make_clone(const std::string& host,
+                                                          std::uint64_t hardware_id) const;
   // Applies only to later processes.
   void set_frame_buffer_size(std::size_t size) { options_.frame_buffer_size = size; }
 
   // These act on the current process, and have no effect without one.
   void set_paused(bool is_paused);
+  void suspend_clock();  // Until set_paused(false).
   void set_disk_stalled(bool is_stalled);
   void stall_data_file(FileOperation operation);
   void set_disk_faults(const DiskFaults& faults);
   bool start_switchover();
   void start_resignation(std::vector<std::string> successor_names = {});
-  void set_pool_addresses(std::vector<std::string> addresses);
   // As on SIGTERM: the process exits by itself.
   void start_shutdown();
 
@@ -46,24 +51,26 @@ class SimulatedNode {
 
   [[nodiscard]] const std::string& get_name() const { return options_.node_name; }
   [[nodiscard]] const std::string& get_client_address() const { return options_.client_address; }
+  [[nodiscard]] const std::string& get_peer_address() const { return options_.peer_address; }
   [[nodiscard]] std::uint64_t get_start_count() const { return start_count_; }
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
   [[nodiscard]] std::optional<ReplicaStatus> get_status() const;
-  // Precondition: is_running().
   [[nodiscard]] PeerActivity get_peer_activity() const;
 
-  // Precondition: the process is running.
-  [[nodiscard]] NodeInspection inspect_node() const;
-
   DiskContent disk_content;
+  SimulatedMemory memory;
   // The messages with which the process has exited by itself.
   std::vector<std::string> fatal_errors;
 
  private:
   struct Process;
 
+  [[nodiscard]] Replica* get_replica() const;
+  [[nodiscard]] std::string get_host() const;
+
   SimulatedWorld& world_;
   ReplicaOptions options_;
+  Configuration first_record_;
   std::uint64_t start_count_ = 0;
   Timer exit_timer_;
   std::unique_ptr<Process> process_;
@@ -73,22 +80,25 @@ class SimulatedNode {
 // checkpoints, WAL recycling, page eviction and data copies all happen within seconds.
 class SimulatedPair {
  public:
-  SimulatedPair(SimulatedWorld& world, std::size_t node_count);
+  SimulatedPair(SimulatedWorld& world, std::size_t node_count, std::size_t voter_count = 5);
 
-  // Returns the node that etcd names in `role`, or for kSpare the first that it does not name.
+  // Returns the node that the latest record names in `role`, or for kSpare the first that it does
+  // not name.
   [[nodiscard]] SimulatedNode* find_node(Role role) const;
-  // Returns whether the members are in sync and every node has the volatile state.
+  // Returns whether the members are in sync, every data node has the volatile state, and every
+  // running voter is continuous.
   [[nodiscard]] bool is_healthy() const;
   // Returns whether any running node is a primary.
   [[nodiscard]] bool has_primary() const;
-  // Returns what `holdfast promote` would do.
-  [[nodiscard]] PromotionPlan plan_promotion(const std::optional<std::string>& node_name = {},
-                                             bool is_etcd_restored = false) const;
+  [[nodiscard]] const Configuration& get_first_record() const { return first_record_; }
+  [[nodiscard]] std::vector<SimulatedNode*> list_voters() const;
 
-  std::vector<std::unique_ptr<SimulatedNode>> nodes;
+  std::vector<std::unique_ptr<SimulatedNode>> nodes;  // The data nodes.
+  std::vector<std::unique_ptr<SimulatedNode>> arbiters;
 
  private:
   SimulatedWorld& world_;
+  Configuration first_record_{.pair_id = kPairId, .name = kPairName};
 };
 
 }  // namespace holdfast::testing

@@ -34,7 +34,6 @@ SimulatedWorld::SimulatedWorld(std::uint64_t seed, bool should_print_log)
       clock(seed),
       scheduler(clock, std::rethrow_exception),
       network(clock, generate_seed()),
-      etcd(clock, generate_seed()),
       is_printing_log(should_print_log),
       previous_default_logger_(spdlog::default_logger()) {
   spdlog::set_default_logger(make_logger("library"));

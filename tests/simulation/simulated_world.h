@@ -7,18 +7,32 @@
 #include <string>
 #include <vector>
 
+#include "common/scheduler.h"
 #include "replication/coverage_mark.h"
 #include "simulation/process_loop.h"
-#include "simulation/simulated_etcd.h"
+#include "simulation/record_history.h"
+#include "simulation/voter_network.h"
 #include "support/simulated_network.h"
 #include "support/virtual_event_loop.h"
 
 namespace holdfast::testing {
 
+inline constexpr PairId kPairId{7};
 inline constexpr const char* kPairName = "main";
 inline constexpr const char* kClusterSecret = "simulated cluster secret";
 inline constexpr const char* kUserName = "agent";
 inline constexpr const char* kPassword = "simulated password";
+
+// The copy that a primary writes to etcd once a second, and that every data node reads as often.
+struct EtcdCopy {
+  Configuration record;
+  Position last_commit;
+};
+
+struct SimulatedEtcd {
+  EtcdCopy copy;  // Assign an earlier one for a restored etcd, or the default for an empty one.
+  bool is_down = false;
+};
 
 // What all processes of one simulation share: time, the network, etcd, the log and the verdict.
 struct SimulatedWorld {
@@ -42,6 +56,10 @@ struct SimulatedWorld {
   Scheduler scheduler;  // For the tasks that drive the simulation.
   SimulatedNetwork network;
   SimulatedEtcd etcd;
+  VoterFaults voter_faults;
+  RecordHistory records;
+  // While set, the members take steps at random (simulation/random_policy.h).
+  bool has_random_policy = false;
   bool is_printing_log;
   // Without faults. Long delays widen the windows between the steps of a commit.
   NetworkDelay network_delay;

@@ -38,7 +38,9 @@ Duration get_stall_limit(Fault fault) {
     case Fault::kConnectionReset:
       return milliseconds(150);
     case Fault::kPowerLoss:
+    case Fault::kPowerLossWithDiskLoss:
     case Fault::kPause:
+    case Fault::kSuspension:
       return milliseconds(500);
     default:
       return seconds(3);
@@ -50,7 +52,7 @@ class Simulation {
   explicit Simulation(const SimulationOptions& options)
       : scenario_(options.scenario),
         world_(options.seed, options.should_print_log),
-        pair_(world_, choose_node_count()),
+        pair_{world_, choose_node_count(), world_.random.generate_bool(0.5) ? 3U : 5U},
         workload_(world_, pair_),
         injector_(world_, pair_, workload_.get_client_hosts()) {
     world_.on_log_line = [this](const std::string& host, std::string_view line) {
@@ -81,7 +83,7 @@ class Simulation {
   std::size_t choose_node_count() {
     if (scenario_ == Scenario::kLastingFaults) return world_.random.generate_between(3, 4);
     if (scenario_ == Scenario::kOverlappingFaults || scenario_ == Scenario::kSwitchovers ||
-        scenario_ == Scenario::kRestores) {
+        scenario_ == Scenario::kRestores || scenario_ == Scenario::kRandomPolicy) {
       return world_.random.generate_between(2, 3);
     }
     return scenario_ == Scenario::kNoStandby ? 2 : 3;
@@ -124,6 +126,10 @@ class Simulation {
         break;
       case Scenario::kOverlappingFaults:
         run_overlapping_faults(seconds(15));
+        break;
+      case Scenario::kRandomPolicy:
+        world_.has_random_policy = true;
+        run_overlapping_faults(seconds(10));
         break;
       case Scenario::kSwitchovers:
         run_switchovers();
@@ -203,17 +209,17 @@ class Simulation {
       world_.network.heal_all();
     });
     world_.scheduler.sleep_for(kReplacementLimit);
-    const Configuration record = world_.etcd.get_configuration().value();
+    const Configuration record = world_.records.get_latest();
     if (record.has_member(names[0]) && record.has_member(names[1])) {
       world_.report_violation("no member was replaced within 5 s");
     }
     world_.scheduler.sleep_for(kSettlingTime);
     expect_commit_latency_below(seconds(3));
-    const Epoch settled_epoch = world_.etcd.get_configuration()->epoch;
+    const Epoch settled_epoch = world_.records.get_latest().epoch;
     world_.scheduler.sleep_for(kSettledTime);
     expect_commit_latency_below(milliseconds(100));
     // When its backoff ends, a node that the primary reaches may replace one on a spare host.
-    if (world_.etcd.count_epochs_after(settled_epoch) > 2) {
+    if (world_.records.count_epochs_after(settled_epoch) > 2) {
       world_.report_violation("the roles did not settle");
     }
     while (fault_task.is_active()) world_.scheduler.sleep_for(kPollInterval);
@@ -267,11 +273,11 @@ class Simulation {
   void expect_never_alone(const std::string& host, Duration duration) {
     constexpr Duration kInterval = milliseconds(2);
     for (Duration elapsed{}; elapsed < duration; elapsed += kInterval) {
-      const Configuration previous = world_.etcd.get_configuration().value();
+      const Configuration previous = world_.records.get_latest();
       const bool were_all_ready = std::ranges::all_of(
           pair_.nodes, [](const auto& node) { return node->get_status()->has_volatile_state; });
       world_.scheduler.sleep_for(kInterval);
-      const Configuration record = world_.etcd.get_configuration().value();
+      const Configuration record = world_.records.get_latest();
       if (were_all_ready && previous.get_mirror() && !record.get_mirror() &&
           record.primary.node_name == host) {
         world_.report_violation(host + " has become the only member although its link is degraded");
@@ -355,16 +361,18 @@ class Simulation {
     const TimePoint end_time = world_.clock.get_time() + duration;
     while (world_.clock.get_time() < end_time) {
       SimulatedNode* node = pair_.find_node(choose_role());
-      start_fault(node != nullptr ? *node : choose_node(), Duration{});
+      start_fault(node != nullptr && world_.random.generate_bool(0.8) ? *node : choose_node(),
+                  Duration{});
       world_.scheduler.sleep_for(world_.generate_duration(milliseconds(50), max_gap));
       injector_.restart_exited_nodes();
       injector_.observe_pair();
     }
     trigger_probability_ = 0;
+    world_.has_random_policy = false;
     while (std::ranges::any_of(fault_tasks_, &Task::is_active)) {
       world_.scheduler.sleep_for(kPollInterval);
     }
-    // A write that is still on its way may yet change the roles.
+    // A proposal that is still on its way may yet change the roles.
     world_.scheduler.sleep_for(seconds(3));
   }
 
@@ -413,12 +421,12 @@ class Simulation {
       }
       // Reading every page would expose corruption that has stayed latent so far.
       if (injector_.has_corrupted_disk()) break;
-      const Epoch epoch = world_.etcd.get_configuration()->epoch;
+      const Epoch epoch = world_.records.get_latest().epoch;
       const std::optional<DigestDifference> difference = find_digest_difference();
       if (!difference) break;
       // A digest reads pages, so a slow member can be replaced meanwhile. The new epoch changes the
       // state, and the digests are then of different positions.
-      if (difference->is_at_one_position || world_.etcd.get_configuration()->epoch == epoch ||
+      if (difference->is_at_one_position || world_.records.get_latest().epoch == epoch ||
           attempt_count == kMaxAttemptCount) {
         world_.report_violation(difference->message);
         return false;
@@ -522,7 +530,8 @@ class Simulation {
     return kRoles.at(world_.random.generate_below(kRoles.size()));
   }
   SimulatedNode& choose_node() {
-    return *pair_.nodes[world_.random.generate_below(pair_.nodes.size())];
+    const std::vector<SimulatedNode*> voters = pair_.list_voters();
+    return *voters[world_.random.generate_below(voters.size())];
   }
   Duration choose_fault_duration() {
     return world_.generate_duration(milliseconds(30), seconds(7));

@@ -1,9 +1,9 @@
 #pragma once
 
-// Runs the shipped replica, engine and client library in one process, with virtual time, network,
-// disks and etcd. A seed determines the whole run. Each run ends by healing all faults and checking
-// that the pair recovers, that all nodes have the same state digest with transactions open, and
-// that the tables hold exactly the acknowledged commits.
+// Runs the shipped voter, replica, engine and client library in one process, with virtual time,
+// network, disks and etcd. A seed determines the whole run. Each run ends by healing all faults and
+// checking that the pair recovers, that all nodes have the same state digest with transactions
+// open, and that the tables hold exactly the acknowledged commits.
 
 #include <cstdint>
 #include <string>
@@ -39,6 +39,8 @@ enum class Scenario : std::uint8_t {
   // Disks and etcd return to snapshots, and the only member loses its disk. No client sees a lost
   // commit, and a forced promotion loses none unless it says so.
   kRestores,
+  // The members change roles at random, while faults of every kind overlap.
+  kRandomPolicy,
 };
 
 struct SimulationOptions {

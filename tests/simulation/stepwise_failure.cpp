@@ -35,7 +35,7 @@ void StepwiseFailure::fail_machine(SimulatedNode& node) {
     world_.report_violation(fmt::format("the other nodes formed no pair after {} had died", host));
   }
   world_.network.heal_host(host);
-  world_.etcd.faults.unreachable_hosts.erase(host);
+  world_.voter_faults.isolated_hosts.erase(host);
   node.start_process();
 }
 
@@ -60,8 +60,8 @@ void StepwiseFailure::apply_step(SimulatedNode& node) {
   } else if (percentile < 78) {
     cut_links(host, client_hosts_);
   } else if (percentile < 86) {
-    world_.write_log("faults", host + " loses etcd");
-    world_.etcd.faults.unreachable_hosts.insert(host);
+    world_.write_log("faults", host + " reaches no voter");
+    world_.voter_faults.isolated_hosts.insert(host);
   } else if (percentile < 96) {
     world_.write_log("faults", "the disk of " + host + " stalls");
     node.set_disk_stalled(true);

@@ -88,12 +88,12 @@ TEST_P(CandidateTest, PrimaryDiesAsItEvictsAStoppingStandby) {
 
 // The spare stops receiving, and the standby continues to acknowledge.
 TEST_P(CandidateTest, RepliesDoNotOutrunTheCandidateOfASlowEviction) {
-  cluster.world.etcd.faults.max_write_latency = milliseconds(200);
+  cluster.world.voter_faults.max_request_delay = milliseconds(200);
   standby->start_resignation();
   wait_until([&] { return primary->get_status()->activity == "evicting the standby"; });
   network.cut_one_way(primary->get_name(), spare->get_name(), CutMode::kLoss);
   wait_for_next_epoch();
-  cluster.world.etcd.faults.max_write_latency = {};
+  cluster.world.voter_faults.max_request_delay = {};
   primary->kill_process();
   expect_commit_without(*primary);
 }
@@ -135,14 +135,14 @@ TEST_P(CandidateTest, StandbyThatGetsOnlySmallMessagesDoesNotTakeOver) {
 TEST_P(CandidateTest, CandidateTakesOverFromAPrimaryThatCannotAdmitIt) {
   standby->start_resignation();
   wait_for_next_epoch();
-  cluster.world.etcd.faults.unreachable_hosts.insert(primary->get_name());
+  cluster.world.voter_faults.isolated_hosts.insert(primary->get_name());
   expect_commit();
 }
 
 TEST_P(CandidateTest, StandbyTakesOverFromAPrimaryThatCannotFinishItsEviction) {
   standby->start_resignation();
   wait_until([&] { return primary->get_status()->activity == "evicting the standby"; });
-  cluster.world.etcd.faults.unreachable_hosts.insert(primary->get_name());
+  cluster.world.voter_faults.isolated_hosts.insert(primary->get_name());
   expect_commit();
 }
 

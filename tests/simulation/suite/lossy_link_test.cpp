@@ -36,20 +36,20 @@ class LossyLinkTest : public SalesFixture {
 
   // Afterwards the link works again, but `member` still reports lossy clients.
   void cause_packet_loss(const SimulatedNode& member) {
-    cluster.world.etcd.faults.is_dropping_writes = true;  // The roles stay during the loss.
+    cluster.world.voter_faults.isolates_all_hosts = true;  // The roles stay during the loss.
     network.set_link_faults(member.get_name(), {.loss_probability = 0.15});
     run_monitored(seconds(4));
     network.set_link_faults(member.get_name(), {});
     run_monitored(seconds(2));
-    cluster.world.etcd.faults.is_dropping_writes = false;
+    cluster.world.voter_faults.isolates_all_hosts = false;
   }
 
   // The members lose each other, and `member` reaches etcd only after `delay`.
   void cut_members_with_late_write(const SimulatedNode& member, Duration delay) {
     network.cut_two_way(primary->get_name(), standby->get_name());
-    cluster.world.etcd.faults.unreachable_hosts = {member.get_name()};
+    cluster.world.voter_faults.isolated_hosts = {member.get_name()};
     run_monitored(delay);
-    cluster.world.etcd.faults.unreachable_hosts.clear();
+    cluster.world.voter_faults.isolated_hosts.clear();
     run_monitored(seconds(2));
   }
 
@@ -101,7 +101,7 @@ TEST_P(LossyLinkTest, PauseOfTheSpareCountsAgainstNeitherMember) {
 TEST_P(LossyLinkTest, MemberWithDelaysContinuesIfItsPartnerCannot) {
   delay_link_to_spare(*standby);
   network.cut_two_way(primary->get_name(), standby->get_name());
-  cluster.world.etcd.faults.unreachable_hosts.insert(primary->get_name());
+  cluster.world.voter_faults.isolated_hosts.insert(primary->get_name());
   expect_commit_within(seconds(1));
 }
 
@@ -129,26 +129,26 @@ TEST_P(LossyLinkTest, MemberThatLosesBothNodesLeavesTimeAfterAnElection) {
   run_monitored(milliseconds(80));
   network.heal_all();
   run_monitored(milliseconds(120));
-  auto& unreachable_hosts = cluster.world.etcd.faults.unreachable_hosts;
-  unreachable_hosts = {primary->get_name(), standby->get_name()};
+  auto& isolated_hosts = cluster.world.voter_faults.isolated_hosts;
+  isolated_hosts = {primary->get_name(), standby->get_name()};
   network.cut_two_way(primary->get_name(), standby->get_name());
   network.cut_two_way(primary->get_name(), spare->get_name());
   run_monitored(seconds(2));
-  unreachable_hosts.erase(primary->get_name());
+  isolated_hosts.erase(primary->get_name());
   run_monitored(milliseconds(600));
-  unreachable_hosts.clear();
+  isolated_hosts.clear();
   expect_commit_within(milliseconds(500));
   EXPECT_EQ(get_configuration().primary.node_name, standby->get_name());
 }
 
 TEST_P(LossyLinkTest, SpareLeavesAPrimaryThatAsksForItButDoesNotHearIt) {
-  auto& unreachable_hosts = cluster.world.etcd.faults.unreachable_hosts;
-  unreachable_hosts = {standby->get_name()};
+  auto& isolated_hosts = cluster.world.voter_faults.isolated_hosts;
+  isolated_hosts = {standby->get_name()};
   network.cut_one_way(standby->get_name(), primary->get_name());
   run_monitored(milliseconds(100));
   network.cut_one_way(spare->get_name(), primary->get_name());
   run_monitored(milliseconds(700));
-  unreachable_hosts.clear();
+  isolated_hosts.clear();
   expect_commit_within(milliseconds(300));
 }
 
@@ -209,9 +209,9 @@ TEST_P(LossyLinkTest, StandbyWithLossyClientsTakesOverSoonAfterAnElectionInAPair
   remove_spare();
   cause_packet_loss(*standby);
   primary->set_paused(true);
-  cluster.world.etcd.faults.unreachable_hosts = {standby->get_name()};
+  cluster.world.voter_faults.isolated_hosts = {standby->get_name()};
   run_monitored(seconds(2));
-  cluster.world.etcd.faults.unreachable_hosts.clear();
+  cluster.world.voter_faults.isolated_hosts.clear();
   expect_read_within(seconds(1));
 }
 

@@ -28,11 +28,11 @@ class OldDisksTest : public SalesFixture {
 
   // Commits sale 2 so that etcd does not learn of it.
   void commit_without_etcd() {
-    cluster.world.etcd.faults.is_dropping_writes = true;
+    cluster.world.voter_faults.isolates_all_hosts = true;
     commit_sale(2);
     run_monitored(milliseconds(300));
     restore_member_disks();
-    cluster.world.etcd.faults.is_dropping_writes = false;
+    cluster.world.voter_faults.isolates_all_hosts = false;
   }
 
   // The members resume without sale 2, whose only witness is the stopped spare.
@@ -115,26 +115,26 @@ TEST_P(OldDisksTest, RecordAdvancesWhileEtcdIsSlow) {
 
 TEST_P(OldDisksTest, ClientThatSawALostCommitPreventsTheRecovery) {
   spare->kill_process();
-  cluster.world.etcd.faults.is_dropping_writes = true;
+  cluster.world.voter_faults.isolates_all_hosts = true;
   BlockingClient witness(cluster, "witness");
   ASSERT_EQ(witness.run_query("INSERT INTO sales VALUES (2)").command_tag, "INSERT 0 1");
   const DiskContent current_disk = standby->disk_content;
   restore_member_disks();
-  cluster.world.etcd.faults.is_dropping_writes = false;
+  cluster.world.voter_faults.isolates_all_hosts = false;
   expect_wait_for_disk(*standby, current_disk);
 }
 
 TEST_P(OldDisksTest, LateClientIsNotServedAndStopsThePrimary) {
   spare->kill_process();
   BlockingClient witness(cluster, "witness");
-  cluster.world.etcd.faults.is_dropping_writes = true;
+  cluster.world.voter_faults.isolates_all_hosts = true;
   commit_sale(2);
   ASSERT_EQ(witness.run_query("SELECT id FROM sales").command_tag, "SELECT 2");
   for (const auto& node : cluster.pair.nodes) {
     cluster.world.network.cut_one_way("witness", node->get_name(), CutMode::kLoss);
   }
   restore_member_disks();
-  cluster.world.etcd.faults.is_dropping_writes = false;
+  cluster.world.voter_faults.isolates_all_hosts = false;
   cluster.start_nodes();
   ASSERT_TRUE(cluster.wait_until_healthy());
   for (int id = 3; id < 10; ++id) commit_sale(id);
@@ -194,13 +194,13 @@ TEST_P(OldDisksTest, EvictionOnARestoredEtcdDoesNotRepeatALostEpoch) {
   const SimulatedEtcd::Snapshot snapshot = cluster.world.etcd.take_snapshot();
   const Epoch lost_epoch = get_successor(get_configuration().epoch);
   cluster.world.network.isolate_host(primary->get_name(), CutMode::kLoss);
-  cluster.world.etcd.faults.unreachable_hosts = {primary->get_name()};
+  cluster.world.voter_faults.isolated_hosts = {primary->get_name()};
   commit_sale(2);
   standby->kill_process();
   spare->kill_process();
   run_monitored(milliseconds(300));
   cluster.world.etcd.restore_snapshot(snapshot);
-  cluster.world.etcd.faults.unreachable_hosts.clear();
+  cluster.world.voter_faults.isolated_hosts.clear();
   cluster.world.network.heal_all();
   spare->disk_content = {};
   spare->start_process();
@@ -221,14 +221,14 @@ TEST_P(OldDisksTest, EvictionRightAfterARestoreDoesNotRepeatALostEpoch) {
   const SimulatedEtcd::Snapshot snapshot = cluster.world.etcd.take_snapshot();
   const Epoch epoch = get_configuration().epoch;
   cluster.world.network.isolate_host(primary->get_name(), CutMode::kLoss);
-  cluster.world.etcd.faults.unreachable_hosts = {primary->get_name()};
+  cluster.world.voter_faults.isolated_hosts = {primary->get_name()};
   const auto has_new_epoch = [&] { return get_configuration().epoch > epoch; };
   ASSERT_TRUE(cluster.world.clock.run_until(has_new_epoch, seconds(1)));
   const Epoch lost_epoch = get_configuration().epoch;
   standby->kill_process();
   spare->kill_process();
   cluster.world.etcd.restore_snapshot(snapshot);
-  cluster.world.etcd.faults.unreachable_hosts.clear();
+  cluster.world.voter_faults.isolated_hosts.clear();
   cluster.world.network.heal_all();
   ASSERT_TRUE(cluster.world.clock.run_until(has_new_epoch, seconds(5)));
   EXPECT_EQ(get_configuration().primary.node_name, primary->get_name());
@@ -243,7 +243,7 @@ TEST_P(OldDisksTest, OrdinaryRoleChangesSkipFewEpochs) {
     run_monitored(seconds(1));
     member.set_paused(false);
     ASSERT_TRUE(cluster.wait_until_healthy());
-    EXPECT_EQ(cluster.world.etcd.count_epochs_after(epoch), 2);
+    EXPECT_EQ(cluster.world.records.count_epochs_after(epoch), 2);
     EXPECT_LE(to_integer(get_configuration().epoch) - to_integer(epoch),
               role == Role::kPrimary ? 2 : 10'100);
     run_monitored(seconds(1));

@@ -76,12 +76,12 @@ TEST_P(OutdatedRecordTest, ExitOfADeposedPrimaryKeepsTheWriteTime) {
   snapshot = cluster.world.etcd.take_snapshot();
   const Configuration record = get_configuration();
   cluster.world.network.isolate_host(primary->get_name(), CutMode::kLoss);
-  cluster.world.etcd.faults.unreachable_hosts = {primary->get_name()};
+  cluster.world.voter_faults.isolated_hosts = {primary->get_name()};
   cluster.world.clock.run_for(seconds(3));
   standby->kill_process();
   spare->kill_process();
   cluster.world.etcd.restore_snapshot(snapshot);
-  cluster.world.etcd.faults.unreachable_hosts.clear();
+  cluster.world.voter_faults.isolated_hosts.clear();
   primary->start_shutdown();
   cluster.world.clock.run_for(seconds(3));
   ASSERT_EQ(get_configuration().epoch, record.epoch);

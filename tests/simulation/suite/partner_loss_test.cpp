@@ -130,7 +130,7 @@ TEST_P(PartnerLossTest, RetiredNodeThatStillFollowsIsNotAdmitted) {
 }
 
 TEST_P(PartnerLossTest, PairContinuesAfterAPauseWhileEtcdRefusesWrites) {
-  cluster.world.etcd.faults.is_dropping_writes = true;
+  cluster.world.voter_faults.isolates_all_hosts = true;
   expect_commit_after_pauses();
 }
 

@@ -29,7 +29,7 @@ class PromotionFenceTest : public SalesFixture {
   }
 
   void cut_members_from_etcd() {
-    cluster.world.etcd.faults.unreachable_hosts = {primary->get_name(), standby->get_name()};
+    cluster.world.voter_faults.isolated_hosts = {primary->get_name(), standby->get_name()};
     cluster.world.clock.run_for(seconds(1));
   }
 
@@ -75,10 +75,10 @@ TEST_P(PromotionFenceTest, PrimaryStopsFirstAlthoughItsEpochIsHigher) {
   const SimulatedEtcd::Snapshot snapshot = cluster.world.etcd.take_snapshot();
   standby->kill_process();
   standby->start_process();
-  cluster.world.etcd.faults.unreachable_hosts = {spare->get_name()};
+  cluster.world.voter_faults.isolated_hosts = {spare->get_name()};
   cluster.world.clock.run_for(seconds(2));
   cluster.world.etcd.restore_snapshot(snapshot);
-  cluster.world.etcd.faults.unreachable_hosts.clear();
+  cluster.world.voter_faults.isolated_hosts.clear();
   // The lost epochs exceed even those that the promotion skips.
   Configuration record =
       plan_forced_promotion(get_configuration(), {spare->inspect_node()}, 2, {}).record;
@@ -150,7 +150,7 @@ TEST_P(PromotionFenceTest, ReplacedPrimaryDoesNotResumeWhenEtcdLosesThePromotion
   write_promotion();
   const TimePoint successor_time = wait_for_successor();
   cluster.world.etcd.restore_snapshot({{}});
-  cluster.world.etcd.faults.unreachable_hosts.clear();
+  cluster.world.voter_faults.isolated_hosts.clear();
   cluster.world.clock.run_for(seconds(5));
   EXPECT_LT(last_reply_time.value(), successor_time);
 }
@@ -164,7 +164,7 @@ TEST_P(PromotionFenceTest, PairServesWithoutEtcd) {
 }
 
 TEST_P(PromotionFenceTest, PairServesWhileOnlyTheStandbyReachesEtcd) {
-  cluster.world.etcd.faults.unreachable_hosts = {primary->get_name()};
+  cluster.world.voter_faults.isolated_hosts = {primary->get_name()};
   expect_steady_replies();
 }
 
@@ -197,7 +197,7 @@ TEST_P(PromotionFenceTest, StandbyIsNotInSyncWhileThePrimaryHasNoLease) {
   cut_members_from_etcd();
   cluster.world.clock.run_for(seconds(5));
   EXPECT_FALSE(standby->get_status()->is_in_sync);
-  cluster.world.etcd.faults.unreachable_hosts.clear();
+  cluster.world.voter_faults.isolated_hosts.clear();
   cluster.world.clock.run_for(seconds(1));
   EXPECT_TRUE(standby->get_status()->is_in_sync);
 }
@@ -206,7 +206,7 @@ TEST_P(PromotionFenceTest, PairResumesWhenEtcdReturns) {
   cut_members_from_etcd();
   cluster.world.clock.run_for(seconds(5));
   ASSERT_GT(cluster.world.clock.get_time() - last_reply_time.value(), seconds(3));
-  cluster.world.etcd.faults.unreachable_hosts.clear();
+  cluster.world.voter_faults.isolated_hosts.clear();
   cluster.world.clock.run_for(milliseconds(600));
   expect_steady_replies();
 }

@@ -81,7 +81,7 @@ TEST(ReplicaTest, PairContinuesAfterAPauseWhileEtcdIsDown) {
   cluster.start_nodes();
   ASSERT_EQ(client.run_query("CREATE TABLE entries (id int)").command_tag, "CREATE TABLE");
   for (const auto& node : cluster.pair.nodes) {
-    cluster.world.etcd.faults.unreachable_hosts.insert(node->get_name());
+    cluster.world.voter_faults.isolated_hosts.insert(node->get_name());
   }
   for (const Role role : {Role::kPrimary, Role::kStandby}) {
     cluster.world.clock.run_for(seconds(1));
@@ -103,12 +103,12 @@ TEST(ReplicaTest, FollowerTakesOverWithoutHavingHeardOfItsAdmission) {
   cluster.world.clock.run_for(seconds(1));
   follower.start_process();
   // A starting node polls etcd. The write lands after it has stopped doing so.
-  cluster.world.etcd.faults.max_write_latency = std::chrono::milliseconds(200);
+  cluster.world.voter_faults.max_request_delay = std::chrono::milliseconds(200);
   ASSERT_TRUE(cluster.world.clock.run_until(
       [&] { return pair.find_node(Role::kStandby) == &follower; }, seconds(5)));
   ASSERT_EQ(follower.get_status()->role, Role::kSpare);
   pair.find_node(Role::kPrimary)->cut_power();
-  const Epoch admission_epoch = cluster.world.etcd.get_configuration()->epoch;
+  const Epoch admission_epoch = cluster.world.records.get_latest().epoch;
   // failure_timeout ends before the next of the reads of etcd that each node makes once a second.
   cluster.world.clock.run_for(milliseconds(250));
   EXPECT_EQ(follower.get_status()->epoch, admission_epoch);
@@ -122,12 +122,12 @@ TEST(ReplicaTest, KeepsRolesWhileCongestionDelaysEchoes) {
   cluster.start_nodes();
   ASSERT_TRUE(cluster.wait_until_healthy());
   cluster.world.clock.run_for(seconds(1));
-  const Epoch epoch = cluster.world.etcd.get_configuration()->epoch;
+  const Epoch epoch = cluster.world.records.get_latest().epoch;
   for (const milliseconds delay : {milliseconds(100), milliseconds(200), milliseconds(1)}) {
     cluster.world.network.set_delay({delay, delay});
     cluster.world.clock.run_for(milliseconds(1500));
   }
-  EXPECT_EQ(cluster.world.etcd.get_configuration()->epoch, epoch);
+  EXPECT_EQ(cluster.world.records.get_latest().epoch, epoch);
 }
 
 // Restarts both followers of a primary that keeps 16 MB of undo, the second after `start_delay`.

@@ -103,7 +103,7 @@ class SalesFixture : public ::testing::TestWithParam<std::uint64_t> {
   }
 
   [[nodiscard]] Configuration get_configuration() const {
-    return cluster.world.etcd.get_configuration().value();
+    return cluster.world.records.get_latest();
   }
 
   Cluster cluster{GetParam(), 3};

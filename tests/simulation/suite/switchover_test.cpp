@@ -91,7 +91,7 @@ TEST_F(SwitchoverTest, StoppingPrimaryWaitsWhileClientsConnectToTheStandby) {
 }
 
 TEST_F(SwitchoverTest, PrimaryResumesIfTheStandbyCannotReachEtcd) {
-  cluster.world.etcd.faults.unreachable_hosts.insert(standby->get_name());
+  cluster.world.voter_faults.isolated_hosts.insert(standby->get_name());
   ASSERT_TRUE(primary->start_switchover());
   cluster.world.clock.run_for(milliseconds(10));
   expect_commit_within(milliseconds(1200));
@@ -100,22 +100,22 @@ TEST_F(SwitchoverTest, PrimaryResumesIfTheStandbyCannotReachEtcd) {
 }
 
 TEST_F(SwitchoverTest, PrimaryKeepsServingIfItCannotReachEtcd) {
-  cluster.world.etcd.faults.unreachable_hosts.insert(primary->get_name());
+  cluster.world.voter_faults.isolated_hosts.insert(primary->get_name());
   cluster.world.clock.run_for(seconds(1));
   ASSERT_TRUE(primary->start_switchover());
   expect_commit_within(milliseconds(100));
   cluster.world.clock.run_for(seconds(1));
-  cluster.world.etcd.faults.unreachable_hosts.clear();
+  cluster.world.voter_faults.isolated_hosts.clear();
   cluster.world.clock.run_for(seconds(1));
   EXPECT_THAT(role_lines, IsEmpty());
 }
 
 TEST_F(SwitchoverTest, RequestSurvivesOneUnansweredCheckOfEtcd) {
-  cluster.world.etcd.faults.is_dropping_writes = true;
+  cluster.world.voter_faults.isolates_all_hosts = true;
   cluster.world.clock.run_for(milliseconds(100));
   ASSERT_TRUE(primary->start_switchover());
   cluster.world.clock.run_for(milliseconds(100));
-  cluster.world.etcd.faults.is_dropping_writes = false;
+  cluster.world.voter_faults.isolates_all_hosts = false;
   cluster.world.clock.run_for(seconds(1));
   EXPECT_EQ(cluster.pair.find_node(Role::kPrimary), standby);
 }
@@ -146,7 +146,7 @@ TEST_F(SwitchoverTest, NodesThatAllStopDoNotWaitForEachOther) {
 }
 
 TEST_F(SwitchoverTest, StoppingPrimaryExitsAtItsTimeoutWhileEtcdIsDown) {
-  cluster.world.etcd.faults.unreachable_hosts.insert(primary->get_name());
+  cluster.world.voter_faults.isolated_hosts.insert(primary->get_name());
   cluster.world.clock.run_for(seconds(1));
   primary->start_shutdown();
   cluster.world.clock.run_for(seconds(9));
@@ -168,7 +168,7 @@ TEST_F(SwitchoverTest, ClientThatLosesOnlyThePrimaryCausesOneHandover) {
 
 TEST_F(SwitchoverTest, StandbyReplacesAPrimaryThatLosesTheClientsAndEtcd) {
   cluster.world.clock.run_for(seconds(1));
-  cluster.world.etcd.faults.unreachable_hosts.insert(primary->get_name());
+  cluster.world.voter_faults.isolated_hosts.insert(primary->get_name());
   cut_link("app", primary->get_name());
   expect_commit_within(seconds(2));
 }
@@ -178,9 +178,9 @@ TEST_F(SwitchoverTest, ClientWithPacketLossCausesAtMostOneHandover) {
   for (int count = 0; count < 4; ++count) lossy_clients.emplace_back(cluster, "lossy");
   cluster.world.clock.run_for(seconds(1));
   cluster.world.network.set_link_faults("lossy", {.loss_probability = 0.1});
-  const Epoch epoch = cluster.world.etcd.get_configuration()->epoch;
+  const Epoch epoch = cluster.world.records.get_latest().epoch;
   cluster.world.clock.run_for(seconds(90));
-  EXPECT_LE(to_integer(cluster.world.etcd.get_configuration()->epoch), to_integer(epoch) + 2);
+  EXPECT_LE(to_integer(cluster.world.records.get_latest().epoch), to_integer(epoch) + 2);
   expect_commit_within(milliseconds(100));
 }
 
@@ -318,12 +318,12 @@ TEST_F(SwitchoverTest, ClientWithPacketLossThatLosesBothMembersKeepsItsSession) 
 TEST_F(SwitchoverTest, EarlierLossAtOneFollowerDelaysNoHandover) {
   const BlockingClient other_client(cluster, "other");
   cluster.world.clock.run_for(seconds(1));
-  cluster.world.etcd.faults.is_dropping_writes = true;  // The standby keeps its role.
+  cluster.world.voter_faults.isolates_all_hosts = true;  // The standby keeps its role.
   cluster.world.network.set_link_faults(standby->get_name(), {.loss_probability = 0.15});
   cluster.world.clock.run_for(seconds(4));
   cluster.world.network.set_link_faults(standby->get_name(), {});
   cluster.world.clock.run_for(seconds(2));
-  cluster.world.etcd.faults.is_dropping_writes = false;
+  cluster.world.voter_faults.isolates_all_hosts = false;
   ASSERT_EQ(cluster.pair.find_node(Role::kStandby), standby);
   cut_link("app", primary->get_name());
   expect_commit_within(seconds(1));
@@ -332,9 +332,9 @@ TEST_F(SwitchoverTest, EarlierLossAtOneFollowerDelaysNoHandover) {
 TEST_F(SwitchoverTest, SingleClientWithHeavyPacketLossCausesAtMostOneHandover) {
   cluster.world.network.set_link_faults("app", {.loss_probability = 0.15});
   cluster.world.clock.run_for(seconds(5));
-  const Epoch epoch = cluster.world.etcd.get_configuration()->epoch;
+  const Epoch epoch = cluster.world.records.get_latest().epoch;
   cluster.world.clock.run_for(seconds(300));
-  EXPECT_LE(to_integer(cluster.world.etcd.get_configuration()->epoch), to_integer(epoch) + 2);
+  EXPECT_LE(to_integer(cluster.world.records.get_latest().epoch), to_integer(epoch) + 2);
 }
 
 TEST_F(SwitchoverTest, EachOfSeveralCutsFromThePrimaryCausesAPromptHandover) {

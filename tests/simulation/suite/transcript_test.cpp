@@ -134,7 +134,7 @@ TEST_P(TranscriptTest, IsUnchangedByATakeoverAfterEveryStatement) {
     SimulatedWorld world(steps.size() + node_count, false);
     TakeoverRunner runner(world, node_count, RoleChange::kKill);
     EXPECT_EQ(replay_transcript(steps, runner), "");
-    EXPECT_GT(world.etcd.count_epochs_after(Epoch{}), steps.size());
+    EXPECT_GT(world.records.count_epochs_after(Epoch{}), steps.size());
     EXPECT_THAT(world.violations, ::testing::IsEmpty());
   }
 }
