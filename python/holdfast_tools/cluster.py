@@ -128,9 +128,14 @@ class Cluster:
 
     def fetch_pair(self, pair_index: int = 0) -> Pair:
         fields = self.fetch_status()["pairs"][pair_index]
+        return Pair(**fields | {"nodes": self.make_nodes(fields["nodes"])})
+
+    def make_nodes(self, documents: list[dict[str, Any]]) -> list[Node]:
         tls_directory = self.get_tls_directory("administrator") if self.has_tls else None
-        nodes = [Node(**node, tls_directory=tls_directory) for node in fields["nodes"]]
-        return Pair(**fields | {"nodes": nodes})
+        return [Node(**fields, tls_directory=tls_directory) for fields in documents]
+
+    def list_arbiters(self) -> list[Node]:
+        return self.make_nodes(self.fetch_status()["arbiters"])
 
     def find_node(self, role: str, pair_index: int = 0) -> Node:
         """Wait until a node has `role`, and return it."""

@@ -59,19 +59,19 @@ CLI::App& add_admin_command(CLI::App& parent, const std::string& name,
 }
 
 OptionDefinition define_pair_option(std::string& pair_name) {
-  return define_name("pair", "The pair; may be omitted if the fleet has only one", pair_name);
+  return define_scalar("pair", "NAME",
+                       "The pair's name or id; may be omitted if the fleet has only one", pair_name,
+                       std::identity());
 }
 
-std::string select_pair_name(const FleetDirectory& directory, const std::string& pair_name) {
-  if (!pair_name.empty()) {
-    std::ignore = directory.get_pair(pair_name);
-    return pair_name;
-  }
-  if (directory.pairs.size() != 1) {
+PairId select_pair(const FleetDirectory& directory, const std::string& pair_name) {
+  if (!pair_name.empty()) return directory.resolve_pair_name(pair_name);
+  const std::vector<PairId> pair_ids = directory.list_pairs();
+  if (pair_ids.size() != 1) {
     throw std::runtime_error(
-        fmt::format("the fleet has {} pairs; choose one with --pair", directory.pairs.size()));
+        fmt::format("the fleet has {} pairs; choose one with --pair", pair_ids.size()));
   }
-  return directory.pairs.begin()->first;
+  return pair_ids.front();
 }
 
 }  // namespace holdfast::cli

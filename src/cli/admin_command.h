@@ -26,9 +26,10 @@ CLI::App& add_admin_command(CLI::App& parent, const std::string& name,
                             std::vector<OptionDefinition> definitions,
                             std::function<void(const AdminOptions&)> run_command);
 
-// The option --pair of a command that acts on one pair, for select_pair_name().
+// The option --pair of a command that acts on one pair, for select_pair().
 OptionDefinition define_pair_option(std::string& pair_name);
-// Returns `pair_name` or, if it is empty, the fleet's only pair. Throws std::runtime_error.
-std::string select_pair_name(const FleetDirectory& directory, const std::string& pair_name);
+// Resolves `pair_name` or, if it is empty, returns the fleet's only pair. Throws
+// std::runtime_error.
+PairId select_pair(const FleetDirectory& directory, const std::string& pair_name);
 
 }  // namespace holdfast::cli

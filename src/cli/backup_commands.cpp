@@ -14,11 +14,12 @@
 #include "cli/admin_command.h"
 #include "cli/option_builders.h"
 #include "cli/option_values.h"
+#include "cli/pair_access.h"
 #include "cli/progress_printer.h"
 #include "io/directory.h"
 #include "io/system_disk.h"
 #include "io/text_file.h"
-#include "node/admin_client.h"
+#include "node/data_directory.h"
 #include "replication/backup_restore.h"
 
 namespace holdfast::cli {
@@ -38,7 +39,7 @@ struct BackupCommand {
 };
 
 struct BackupOrigin {
-  DirectoryNode node;
+  Voter node;
   Lsn min_published_lsn{};
 };
 
@@ -91,83 +92,40 @@ std::vector<std::string> rank_source_nodes(const ReplicaStatus& primary) {
   return node_names;
 }
 
-// A deposed primary that is cut off keeps its role, so etcd must confirm the epoch. No later one
-// can then have acknowledged a commit before this call. Sets `node_errors` to the failed requests.
-std::optional<ReplicaStatus> find_current_primary(FleetClient& fleet, AdminClient& client,
-                                                  const std::string& pair_name,
-                                                  std::string& node_errors) {
-  node_errors.clear();
-  const std::optional<VersionedConfiguration> record = fleet.fetch_record(pair_name);
-  if (!record) return std::nullopt;
-  std::vector<AdminCall> calls;
-  for (const DirectoryNode& node : fleet.fetch_directory().list_pair_nodes(pair_name)) {
-    calls.push_back({pair_name, node.peer_address, StatusRequest{}});
-  }
-  std::optional<ReplicaStatus> primary;
-  Epoch last_epoch = record->configuration.epoch;
-  for (const AdminReply& reply : client.send_requests(calls, kStatusTimeout)) {
-    if (const auto* error = std::get_if<AdminError>(&reply)) node_errors += "\n  " + error->message;
-    const auto* status = std::get_if<ReplicaStatus>(&reply);
-    if (status == nullptr || status->log.data_id != record->configuration.data_id) continue;
-    last_epoch = std::max(last_epoch, status->epoch);
-    if (status->role == Role::kPrimary && (!primary || status->epoch > primary->epoch)) {
-      primary = *status;
-    }
-  }
-  return primary && primary->epoch == last_epoch ? primary : std::nullopt;
-}
-
 // Returns the nodes to read from, in order of preference.
-std::vector<BackupOrigin> list_origins(FleetClient& fleet, AdminClient& client,
-                                       const BackupCommand& command) {
-  std::string node_errors;
-  std::optional<ReplicaStatus> primary =
-      find_current_primary(fleet, client, command.pair_name, node_errors);
-  // The time for a role change starts now, because a silent node has held up that attempt.
-  const auto deadline = std::chrono::steady_clock::now() + kStatusTimeout;
-  while (!primary) {
-    if (std::chrono::steady_clock::now() > deadline) {
-      throw std::runtime_error(fmt::format(
-          "no primary of pair {} answers in the current epoch, so its last commit is unknown; see "
-          "`holdfast status`{}",
-          command.pair_name, node_errors));
-    }
-    std::this_thread::sleep_for(kStatusTimeout / 20);
-    primary = find_current_primary(fleet, client, command.pair_name, node_errors);
-  }
-  if (!command.node_name.empty() && command.node_name != primary->primary_name &&
-      std::ranges::count(primary->followers, command.node_name, &FollowerStatus::node_name) == 0) {
+std::vector<BackupOrigin> list_origins(PairAccess& pair, const BackupCommand& command) {
+  const ReplicaStatus primary = pair.wait_for_primary();
+  if (!command.node_name.empty() && command.node_name != primary.primary_name &&
+      std::ranges::count(primary.followers, command.node_name, &FollowerStatus::node_name) == 0) {
     throw std::runtime_error(fmt::format("node {} does not follow the primary of pair {}",
-                                         command.node_name, command.pair_name));
+                                         command.node_name, pair.get_name()));
   }
   std::vector<BackupOrigin> origins;
   for (const std::string& node_name :
-       command.node_name.empty() ? rank_source_nodes(*primary) : std::vector{command.node_name}) {
-    const auto entry = fleet.get_directory().nodes.find(node_name);
-    if (entry == fleet.get_directory().nodes.end()) continue;
-    origins.push_back({entry->second, primary->published_lsn});
+       command.node_name.empty() ? rank_source_nodes(primary) : std::vector{command.node_name}) {
+    if (const Voter* voter = primary.record->find_voter(node_name))
+      origins.push_back({*voter, primary.published_lsn});
   }
   return origins;
 }
 
 // Returns false if the node has sent nothing for kProgressTimeout.
-bool download_backup(AdminClient& client, const std::string& pair_name, const BackupOrigin& origin,
-                     const FileDescriptor& output, const fs::path& output_path) {
+bool download_backup(PairAccess& pair, const BackupOrigin& origin, const FileDescriptor& output,
+                     const fs::path& output_path) {
   BackupRequest request{.backup_id = SystemRandom().generate_value<BackupId>(),
                         .min_published_lsn = origin.min_published_lsn};
-  ProgressPrinter progress("copying from node " + origin.node.name);
+  ProgressPrinter progress("copying from node " + origin.node.node_name);
   auto progress_time = std::chrono::steady_clock::now();
   for (bool is_complete = false; !is_complete;) {
-    const AdminReply reply =
-        client.send_request({pair_name, origin.node.peer_address, request}, kPieceTimeout);
+    const AdminReply reply = pair.send_request(origin.node.peer_address, request, kPieceTimeout);
     if (const auto* error = std::get_if<AdminError>(&reply)) {
       throw std::runtime_error(fmt::format("the backup from node {} failed after {} bytes: {}",
-                                           origin.node.name, request.offset, error->message));
+                                           origin.node.node_name, request.offset, error->message));
     }
     const auto& piece = std::get<BackupPiece>(reply);
     if (piece.bytes.empty() &&
         std::chrono::steady_clock::now() - progress_time > kProgressTimeout) {
-      fmt::print(stderr, "holdfast: node {} has sent nothing for {} s\n", origin.node.name,
+      fmt::print(stderr, "holdfast: node {} has sent nothing for {} s\n", origin.node.node_name,
                  kProgressTimeout.count());
       return false;
     }
@@ -186,14 +144,13 @@ bool download_backup(AdminClient& client, const std::string& pair_name, const Ba
   return true;
 }
 
-void run_backup(const AdminOptions& options, BackupCommand command) {
+void run_backup(const AdminOptions& options, const BackupCommand& command) {
   if (fs::exists(command.output_path) && !fs::is_regular_file(command.output_path)) {
     throw std::runtime_error(command.output_path.string() + " is not a regular file");
   }
   FleetClient fleet = create_fleet_client(options);
-  command.pair_name = select_pair_name(fleet.fetch_directory(), command.pair_name);
-  AdminClient client(options.cluster_secret, options.tls_directory);
-  const std::vector<BackupOrigin> origins = list_origins(fleet, client, command);
+  PairAccess pair(options, fleet, select_pair(fleet.fetch_directory(), command.pair_name));
+  const std::vector<BackupOrigin> origins = list_origins(pair, command);
 
   const fs::path partial_path = command.output_path.string() + kPartialSuffix;
   const auto lock_file = [&](const FileDescriptor& file) {
@@ -211,11 +168,11 @@ void run_backup(const AdminOptions& options, BackupCommand command) {
     if (ftruncate(output.get_value(), 0) != 0 || lseek(output.get_value(), 0, SEEK_SET) != 0) {
       throw_system_error("cannot write " + partial_path.string());
     }
-    return download_backup(client, command.pair_name, origin, output, partial_path);
+    return download_backup(pair, origin, output, partial_path);
   };
   if (std::ranges::none_of(origins, try_origin)) {
     throw std::runtime_error(fmt::format(
-        "the backup of pair {} makes no progress; see `holdfast status`", command.pair_name));
+        "the backup of pair {} makes no progress; see `holdfast status`", pair.get_name()));
   }
   sync_path(partial_path);
   // The verification then reads the disk instead of the page cache.
@@ -257,9 +214,18 @@ BackupHeader read_backup_header(const fs::path& path) {
 void restore_node_directory(const fs::path& input_path, const fs::path& node_directory) {
   fs::path directory = fs::weakly_canonical(fs::absolute(node_directory));
   if (!directory.has_filename()) directory = directory.parent_path();
-  if (fs::exists(directory) && (!fs::is_directory(directory) || !fs::is_empty(directory))) {
+  // A node of the pool may be an arbiter of other pairs, and keeps those votes.
+  if (fs::exists(directory) &&
+      (!fs::is_directory(directory) || std::distance(fs::directory_iterator(directory), {}) !=
+                                           std::ssize(list_voter_files(directory)))) {
     throw std::runtime_error(fmt::format(
         "{} is not an empty directory; a restore never replaces data", directory.string()));
+  }
+  const FileDescriptor lock =
+      fs::exists(directory) ? try_lock_directory(directory) : FileDescriptor();
+  if (fs::exists(directory) && !lock.is_valid()) {
+    throw std::runtime_error(
+        fmt::format("a running node uses {}; stop it first", directory.string()));
   }
   const fs::path partial_directory = directory.string() + kPartialSuffix;
   if (fs::exists(partial_directory)) {
@@ -272,6 +238,8 @@ void restore_node_directory(const fs::path& input_path, const fs::path& node_dir
   });
   const BackupSummary summary =
       read_backup_file(input_path, "restoring", std::bind_front(restore_files, partial_directory));
+  for (const fs::path& path : list_voter_files(directory))
+    fs::rename(path, partial_directory / path.filename());
   sync_path(partial_directory);
   fs::rename(partial_directory, directory);
   sync_path(directory.parent_path());

@@ -1,6 +1,7 @@
 #include "cli/cluster_commands.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <limits>
@@ -51,6 +52,7 @@ void print_uris(const std::vector<std::string>& uris) {
 }
 
 void print_cluster_status(const ClusterCommand& command) {
+  spdlog::set_level(spdlog::level::err);
   const ClusterLayout layout = ClusterLayout::open_existing(command.directory);
   HttpClient client(layout.load_status_tls_context());
   const ClusterStatus status = fetch_cluster_status(layout, client);

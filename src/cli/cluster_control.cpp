@@ -17,11 +17,15 @@
 #include "cli/backup_commands.h"
 #include "cli/cluster_status.h"
 #include "cli/process.h"
+#include "coordination/directory_records.h"
+#include "fleet/placement.h"
+#include "fleet/registration.h"
 #include "io/directory.h"
 #include "io/tcp_acceptor.h"
 #include "io/text_file.h"
-#include "node/fleet_agent.h"
+#include "node/data_directory.h"
 #include "node/node.h"
+#include "node/record_migration.h"
 
 namespace holdfast::cli {
 namespace {
@@ -187,10 +191,12 @@ Process start_process(const ClusterLayout& cluster, const ProcessLayout& layout)
   }
 }
 
-// Stops the gateways first, so that they close their sessions, and etcd last, so that the primaries
-// record their last commits. Unlike SIGTERM, SIGINT starts no drain and no handover.
+// Stops the gateways first, so that they close their sessions, and the arbiters and etcd last, so
+// that the primaries record their last commits. Unlike SIGTERM, SIGINT starts no drain and no
+// handover.
 void stop_processes(const std::vector<ClusterProcess>& processes) {
-  for (const ProcessKind kind : {ProcessKind::kGateway, ProcessKind::kNode, ProcessKind::kEtcd}) {
+  for (const ProcessKind kind :
+       {ProcessKind::kGateway, ProcessKind::kNode, ProcessKind::kArbiter, ProcessKind::kEtcd}) {
     auto group = processes | std::views::filter([kind](const ClusterProcess& entry) {
                    return entry.layout->kind == kind;
                  });
@@ -229,18 +235,27 @@ bool is_cluster_ready(const ClusterStatus& status,
   for (const PairStatus& pair : status.pairs) {
     if (!pair.is_in_sync) return false;
     for (const NodeStatus& node : pair.nodes) {
+      // A voter that has rebooted could not take part in the next takeover yet.
+      if (node.role == "primary" &&
+          std::ranges::any_of(started_processes, [&](const ClusterProcess& entry) {
+            return node.report->unready_voter_names.contains(entry.layout->name);
+          })) {
+        return false;
+      }
       if (node.report && node.report->is_cache_warm &&
           (node.role != "spare" || node.report->has_volatile_state)) {
         ready_nodes.insert(node.layout);
       }
     }
   }
-  for (const NodeStatus& node : status.pool_nodes) {
-    if (node.report && node.report->activity != kRegisteringActivity)
-      ready_nodes.insert(node.layout);
+  for (const auto* nodes : {&status.pool_nodes, &status.arbiters}) {
+    for (const NodeStatus& node : *nodes) {
+      if (node.report && node.report->activity != kRegisteringActivity)
+        ready_nodes.insert(node.layout);
+    }
   }
   return std::ranges::all_of(started_processes, [&](const ClusterProcess& entry) {
-    if (entry.layout->kind == ProcessKind::kNode) return ready_nodes.contains(entry.layout);
+    if (entry.layout->is_voter()) return ready_nodes.contains(entry.layout);
     return entry.layout->kind == ProcessKind::kEtcd ||
            std::filesystem::exists(entry.layout->ready_path);
   });
@@ -256,19 +271,49 @@ void check_processes_are_running(const std::vector<ClusterProcess>& processes) {
   }
 }
 
-// Writes the fleet directory if etcd is new. If etcd has lost its data after nodes moved, only an
-// operator can tell which nodes belong together.
+bool has_records(const ProcessLayout& node) {
+  return !list_voter_files(node.data_directory).empty();
+}
+
+// The upgrade of a pair must find the arbiters, even if they start after its nodes.
+void register_voters(const ClusterLayout& layout, FleetDirectory& directory) {
+  for (const ProcessLayout* voter : layout.list_processes()) {
+    if (!voter->is_voter()) continue;
+    const bool is_arbiter = voter->kind == ProcessKind::kArbiter;
+    register_node(directory,
+                  {.name = voter->name,
+                   .client_address = is_arbiter ? "" : voter->get_client_address(),
+                   .peer_address = voter->get_peer_address(),
+                   .status_address = voter->get_status_address(),
+                   .machine = voter->name,
+                   .is_dedicated_arbiter = is_arbiter},
+                  {.has_data = has_node_data(voter->data_directory)});
+  }
+}
+
+// A pair of which a node has a record returns to the directory by itself, and may have moved to
+// nodes of the pool.
+void create_missing_pairs(const ClusterLayout& layout, FleetDirectory& directory) {
+  if (std::ranges::any_of(layout.get_pool_nodes(), has_node_data, &ProcessLayout::data_directory))
+    return;
+  const auto arbiter_names = layout.get_arbiters() | std::views::transform(&ProcessLayout::name);
+  for (const PairLayout& pair : layout.get_pairs()) {
+    if (std::ranges::any_of(pair.nodes, has_records)) continue;
+    const auto names = pair.nodes | std::views::transform(&ProcessLayout::name);
+    create_pair(directory, generate_pair_id(), pair.name, {names.begin(), names.end()},
+                {arbiter_names.begin(), arbiter_names.end()});
+  }
+}
+
+// Writes the fleet directory if etcd has none.
 void initialize_directory(const ClusterLayout& layout,
                           const std::vector<ClusterProcess>& started_processes) {
-  const auto write_initial_directory = [&](FleetDirectory& directory) {
-    if (directory.nodes.empty() && std::ranges::none_of(layout.get_pool_nodes(), has_node_data,
-                                                        &ProcessLayout::data_directory)) {
-      directory = layout.build_initial_directory();
-    }
-  };
-  // A refused connection is expected here, so it is not logged.
-  spdlog::set_level(spdlog::level::err);
   FleetClient fleet(layout.build_etcd_options(), Duration::zero());
+  const auto write_initial_directory = [&](FleetDirectory& directory) {
+    if (!directory.nodes.empty()) return;
+    register_voters(layout, directory);
+    if (!has_released_directory(fleet.get_etcd())) create_missing_pairs(layout, directory);
+  };
   auto progress_time = Clock::now() + kProgressInterval;
   for (const auto deadline = Clock::now() + kStartTimeout;;
        std::this_thread::sleep_for(kPollInterval)) {
@@ -312,6 +357,8 @@ ClusterStatus wait_until_ready(const ClusterLayout& layout,
 
 std::vector<std::string> start_cluster(const std::filesystem::path& directory,
                                        const ClusterStartFlags& flags) {
+  // A refused connection is expected while processes start, so it is not logged.
+  spdlog::set_level(spdlog::level::err);
   create_private_directory(directory);
   const FileDescriptor lock = lock_cluster(directory);
   const std::optional<ClusterOptions> stored_options = ClusterLayout::read_options(directory);
@@ -324,6 +371,7 @@ std::vector<std::string> start_cluster(const std::filesystem::path& directory,
   } else if (flags.buffer_pool_size) {
     layout.store_options();
   }
+  layout.write_missing_arbiter_configs();
 
   std::vector<ClusterProcess> started_processes;
   auto stop_on_failure = absl::MakeCleanup([&] { stop_processes(started_processes); });
@@ -366,6 +414,11 @@ void stop_cluster(const std::filesystem::path& directory) {
   if (!std::ranges::all_of(processes,
                            [](const auto& entry) { return entry.process.wait_for_exit({}); })) {
     throw std::runtime_error("some processes of the cluster are still running");
+  }
+  // The files would stay in memory until a reboot. The next start has every voter, so it needs
+  // none.
+  for (const ProcessLayout* voter : layout.list_processes()) {
+    if (voter->is_voter()) std::filesystem::remove_all(layout.get_continuity_path(*voter));
   }
 }
 

@@ -8,7 +8,6 @@
 
 #include "cli/certificates.h"
 #include "cli/option_values.h"
-#include "fleet/placement.h"
 #include "io/text_file.h"
 
 namespace holdfast::cli {
@@ -59,6 +58,14 @@ ClusterLayout::ClusterLayout(const std::filesystem::path& directory, const Clust
     pool_nodes_.push_back(make_process(ProcessKind::kNode, fmt::format("pool-node{}", number),
                                        allocate_addresses(3)));
   }
+  // Each has a loopback address of its own, so that the cluster needs no further ports.
+  for (std::uint64_t number = 1; number <= 3 - options.spare_count; ++number) {
+    const auto make_address = [&](std::uint64_t offset) {
+      return fmt::format("127.0.0.{}:{}", 1 + number, options.port + offset);
+    };
+    arbiters_.push_back(make_process(ProcessKind::kArbiter, fmt::format("arbiter{}", number),
+                                     {make_address(1), make_address(2)}));
+  }
   if (next_port - 1 > std::numeric_limits<std::uint16_t>::max()) {
     throw std::runtime_error(fmt::format("the cluster needs ports {} to {}; choose a lower --port",
                                          options.port, next_port - 1));
@@ -99,6 +106,7 @@ void ClusterLayout::store_options() const {
 
 std::vector<const ProcessLayout*> ClusterLayout::list_processes() const {
   std::vector<const ProcessLayout*> processes{&etcd_};
+  for (const ProcessLayout& arbiter : arbiters_) processes.push_back(&arbiter);
   for (const PairLayout& pair : pairs_) {
     for (const ProcessLayout& node : pair.nodes) processes.push_back(&node);
   }
@@ -142,6 +150,8 @@ std::vector<std::string> ClusterLayout::build_command_line(const ProcessLayout& 
     return {program,        "gateway",         "--config", process.config_path,
             "--ready-file", process.ready_path};
   }
+  if (process.kind == ProcessKind::kArbiter)
+    return {program, "arbiter", "--config", process.config_path};
   return {program,         "node",
           "--config",      process.config_path,
           "--buffer-pool", format_size(options_.buffer_pool_size)};
@@ -149,25 +159,6 @@ std::vector<std::string> ClusterLayout::build_command_line(const ProcessLayout& 
 
 std::filesystem::path ClusterLayout::get_admin_config_path() const {
   return directory_ / "config/admin.toml";
-}
-
-FleetDirectory ClusterLayout::build_initial_directory() const {
-  FleetDirectory directory;
-  for (const ProcessLayout* node : list_processes()) {
-    if (node->kind != ProcessKind::kNode) continue;
-    directory.nodes[node->name] = {{.name = node->name,
-                                    .client_address = node->get_client_address(),
-                                    .peer_address = node->get_peer_address(),
-                                    .status_address = node->get_status_address(),
-                                    .machine = node->name}};
-  }
-  for (const PairLayout& pair : pairs_) {
-    // The earliest known time, so that the nodes repeat their renames if etcd loses its data.
-    directory.pairs[pair.name] = {.spare_count = options_.spare_count,
-                                  .name_time = std::chrono::microseconds(1)};
-    for (const ProcessLayout& node : pair.nodes) assign_node(directory, node.name, pair.name);
-  }
-  return directory;
 }
 
 EtcdOptions ClusterLayout::build_etcd_options() const {

@@ -24,7 +24,7 @@ struct ClusterOptions {
 // The content of a gateway's ready file after SIGTERM.
 inline constexpr std::string_view kDrainingMark = "draining\n";
 
-enum class ProcessKind { kEtcd, kNode, kGateway };
+enum class ProcessKind { kEtcd, kArbiter, kNode, kGateway };
 
 struct ProcessLayout {
   ProcessKind kind;
@@ -32,15 +32,21 @@ struct ProcessLayout {
   std::vector<std::string> listen_addresses;
   std::filesystem::path log_path;
   std::filesystem::path pid_path;
-  std::filesystem::path config_path;     // Node and gateway.
-  std::filesystem::path data_directory;  // Node and etcd.
+  std::filesystem::path config_path;     // All but etcd.
+  std::filesystem::path data_directory;  // All but gateways.
   std::filesystem::path ready_path;      // Gateway.
   std::filesystem::path cache_path;      // Gateway: its copy of the fleet directory.
 
-  // etcd has the first two addresses, and a gateway the first.
+  [[nodiscard]] bool is_voter() const {
+    return kind == ProcessKind::kArbiter || kind == ProcessKind::kNode;
+  }
+
+  // etcd has the first two addresses, an arbiter the last two, and a gateway the first.
   [[nodiscard]] const std::string& get_client_address() const { return listen_addresses.at(0); }
-  [[nodiscard]] const std::string& get_peer_address() const { return listen_addresses.at(1); }
-  [[nodiscard]] const std::string& get_status_address() const { return listen_addresses.at(2); }
+  [[nodiscard]] const std::string& get_peer_address() const {
+    return listen_addresses.at(kind == ProcessKind::kArbiter ? 0 : 1);
+  }
+  [[nodiscard]] const std::string& get_status_address() const { return listen_addresses.back(); }
 };
 
 struct PairLayout {
@@ -61,6 +67,8 @@ class ClusterLayout {
 
   // Generates the secrets and configuration files, and then stores the options.
   void create_files() const;
+  // An earlier release created its clusters without arbiters.
+  void write_missing_arbiter_configs() const;
   void store_options() const;
   // Writes a libpq service for each pair, so that no command line needs the password.
   void write_service_file(const std::vector<std::string>& pair_names) const;
@@ -70,13 +78,14 @@ class ClusterLayout {
   [[nodiscard]] const std::vector<PairLayout>& get_pairs() const { return pairs_; }
   [[nodiscard]] const std::vector<ProcessLayout>& get_pool_nodes() const { return pool_nodes_; }
   [[nodiscard]] const std::vector<ProcessLayout>& get_gateways() const { return gateways_; }
-  // Returns etcd, the nodes and the gateways, in that order.
+  [[nodiscard]] const std::vector<ProcessLayout>& get_arbiters() const { return arbiters_; }
+  // Returns etcd, the arbiters, the nodes and the gateways, in that order.
   [[nodiscard]] std::vector<const ProcessLayout*> list_processes() const;
   [[nodiscard]] std::vector<std::string> build_command_line(const ProcessLayout& process) const;
   // Returns the file with the options of administrative commands.
   [[nodiscard]] std::filesystem::path get_admin_config_path() const;
-  // Returns the pairs and nodes that the cluster is created with.
-  [[nodiscard]] FleetDirectory build_initial_directory() const;
+  // Returns the tmpfs directory of a node or an arbiter.
+  [[nodiscard]] std::filesystem::path get_continuity_path(const ProcessLayout& voter) const;
   // How an administrator reaches etcd and the status endpoints.
   [[nodiscard]] EtcdOptions build_etcd_options() const;
   [[nodiscard]] std::optional<TlsContext> load_status_tls_context() const;
@@ -95,7 +104,7 @@ class ClusterLayout {
   [[nodiscard]] std::filesystem::path get_tls_directory(CertificateRole role) const;
   [[nodiscard]] std::string format_tls_option(CertificateRole role) const;
   void write_certificates() const;
-  void write_node_config(const ProcessLayout& node) const;
+  void write_voter_config(const ProcessLayout& voter) const;
   void write_gateway_config(const ProcessLayout& gateway) const;
 
   std::filesystem::path directory_;
@@ -103,6 +112,7 @@ class ClusterLayout {
   ProcessLayout etcd_;
   std::vector<PairLayout> pairs_;
   std::vector<ProcessLayout> pool_nodes_;
+  std::vector<ProcessLayout> arbiters_;
   std::vector<ProcessLayout> gateways_;
 };
 

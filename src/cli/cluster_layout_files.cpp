@@ -13,6 +13,7 @@
 #include "io/directory.h"
 #include "io/system_random.h"
 #include "io/text_file.h"
+#include "node/continuity_directory.h"
 
 namespace holdfast::cli {
 namespace {
@@ -43,7 +44,7 @@ void ClusterLayout::create_files() const {
   write_private_file(directory_ / kPasswordPath, generate_secret() + '\n');
   write_certificates();
   for (const ProcessLayout* process : list_processes()) {
-    if (process->kind == ProcessKind::kNode) write_node_config(*process);
+    if (process->is_voter()) write_voter_config(*process);
   }
   for (const ProcessLayout& gateway : gateways_) write_gateway_config(gateway);
   write_private_file(get_admin_config_path(),
@@ -51,6 +52,18 @@ void ClusterLayout::create_files() const {
                                  etcd_.get_client_address(), kClusterSecretPath,
                                  format_tls_option(CertificateRole::kAdministrator)));
   store_options();
+}
+
+void ClusterLayout::write_missing_arbiter_configs() const {
+  for (const ProcessLayout& arbiter : arbiters_) {
+    if (!std::filesystem::exists(arbiter.config_path)) write_voter_config(arbiter);
+  }
+}
+
+std::filesystem::path ClusterLayout::get_continuity_path(const ProcessLayout& voter) const {
+  return std::filesystem::path(kDefaultRuntimeDirectory) /
+         make_continuity_name(read_secret_file(directory_ / kClusterSecretPath, 1),
+                              voter.get_peer_address(), voter.data_directory);
 }
 
 void ClusterLayout::write_service_file(const std::vector<std::string>& pair_names) const {
@@ -87,24 +100,24 @@ void ClusterLayout::write_certificates() const {
 }
 
 // Each node declares a machine of its own, because the nodes of a pair may not share one.
-void ClusterLayout::write_node_config(const ProcessLayout& node) const {
-  write_private_file(
-      node.config_path,
-      fmt::format(R"(name = "{0}"
+void ClusterLayout::write_voter_config(const ProcessLayout& voter) const {
+  std::string config = fmt::format(R"(name = "{0}"
 machine = "{0}"
 data_dir = "../data/{0}"
-client_address = "{1}"
-peer_address = "{2}"
-status_address = "{3}"
-etcd_endpoints = ["{4}"]
-cluster_secret_file = "../{5}"
-user = "{6}"
-password_file = "../{7}"
-{8}
+peer_address = "{1}"
+status_address = "{2}"
+etcd_endpoints = ["{3}"]
+cluster_secret_file = "../{4}"
+{5}
 )",
-                  node.name, node.get_client_address(), node.get_peer_address(),
-                  node.get_status_address(), etcd_.get_client_address(), kClusterSecretPath, kUser,
-                  kPasswordPath, format_tls_option(CertificateRole::kNode)));
+                                   voter.name, voter.get_peer_address(), voter.get_status_address(),
+                                   etcd_.get_client_address(), kClusterSecretPath,
+                                   format_tls_option(CertificateRole::kNode));
+  if (voter.kind == ProcessKind::kNode) {
+    config += fmt::format("client_address = \"{}\"\nuser = \"{}\"\npassword_file = \"../{}\"\n",
+                          voter.get_client_address(), kUser, kPasswordPath);
+  }
+  write_private_file(voter.config_path, config);
 }
 
 // etcd does not trust gateways, but these run as the same user as the nodes anyway.

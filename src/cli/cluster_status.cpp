@@ -52,7 +52,9 @@ Json format_nodes(const std::vector<NodeStatus>& nodes) {
                       {"role", node.role},
                       {"pid", format_pid(node.pid)},
                       {"data_directory", node.layout->data_directory},
-                      {"client_address", node.layout->get_client_address()},
+                      {"client_address", node.layout->kind == ProcessKind::kNode
+                                             ? Json(node.layout->get_client_address())
+                                             : Json()},
                       {"status_address", node.layout->get_status_address()}});
   }
   return result;
@@ -68,24 +70,37 @@ std::string format_node_rows(const std::vector<NodeStatus>& nodes) {
 }
 
 // The directory may be old, so it counts only for a node that cannot tell.
-std::string find_pair_name(const NodeStatus& node, const FleetDirectory& directory) {
+std::string find_pair_name(const NodeStatus& node, const ClusterLayout& layout,
+                           const std::optional<FleetDirectory>& directory) {
   if (node.report && node.report->activity != kRegisteringActivity) return node.report->pair_name;
-  const auto entry = directory.nodes.find(node.layout->name);
-  const bool is_assigned =
-      entry != directory.nodes.end() && entry->second.state == NodeState::kAssigned;
-  return is_assigned ? entry->second.pair_name : "";
+  const std::string& name = node.layout->name;
+  if (directory) {
+    for (const auto& [pair_id, pair] : directory->pairs) {
+      if (pair.has_data_node(name)) return pair.name;
+    }
+  } else {
+    for (const PairLayout& pair : layout.get_pairs()) {
+      if (std::ranges::count(pair.nodes, name, &ProcessLayout::name) > 0) return pair.name;
+    }
+  }
+  return "";
 }
 
 }  // namespace
 
 NodeReport parse_node_report(const nlohmann::json& document) {
-  return NodeReport{.role = document.at("role"),
+  NodeReport report{.role = document.at("role"),
                     .activity = document.at("activity"),
                     .epoch = document.at("epoch"),
                     .is_in_sync = document.at("in_sync"),
                     .has_volatile_state = document.at("has_volatile_state"),
                     .is_cache_warm = document.value("/buffer_pool/warm"_json_pointer, true),
                     .pair_name = document.at("pair")};
+  for (const nlohmann::json& voter : document.value("voters", nlohmann::json::array())) {
+    if (voter.at("reachable") == false || voter.at("continuous") == false)
+      report.unready_voter_names.insert(voter.at("name").get<std::string>());
+  }
+  return report;
 }
 
 PairStatus summarize_pair(std::vector<NodeStatus> nodes) {
@@ -113,27 +128,31 @@ ClusterStatus fetch_cluster_status(const ClusterLayout& layout, HttpClient& clie
   std::vector<std::string> addresses;
   std::map<std::string, std::size_t> indexes_by_node;
   for (const ProcessLayout* process : layout.list_processes()) {
-    if (process->kind != ProcessKind::kNode || !find_running_pid(*process)) continue;
+    if (!process->is_voter() || !find_running_pid(*process)) continue;
     indexes_by_node[process->name] = addresses.size();
     addresses.push_back(process->get_status_address());
   }
   const std::vector<HttpResult> results =
       client.fetch_from_all(addresses, kStatusPath, kStatusTimeout);
 
-  const FleetDirectory directory = read_directory_cache(layout.get_gateways().front().cache_path)
-                                       .value_or(layout.build_initial_directory());
+  const auto directory = read_directory_cache(layout.get_gateways().front().cache_path);
+  ClusterStatus status;
   std::map<std::string, std::vector<NodeStatus>> nodes_by_pair;
   for (const ProcessLayout* process : layout.list_processes()) {
-    if (process->kind != ProcessKind::kNode) continue;
+    if (!process->is_voter()) continue;
     // Looked up again, because the node may have died since it answered.
     NodeStatus node{.pid = find_running_pid(*process), .layout = process};
     if (node.pid && indexes_by_node.contains(process->name)) {
       node.report = parse_report(results[indexes_by_node[process->name]], *node.pid);
     }
-    nodes_by_pair[find_pair_name(node, directory)].push_back(node);
+    if (process->kind == ProcessKind::kArbiter) {
+      status.arbiters.push_back(node);
+    } else {
+      nodes_by_pair[find_pair_name(node, layout, directory)].push_back(node);
+    }
   }
 
-  ClusterStatus status;
+  status.arbiters = summarize_pair(std::move(status.arbiters)).nodes;
   const auto take_pair = [&](std::string name) {
     auto entry = nodes_by_pair.extract(name);
     if (!entry) return;
@@ -150,7 +169,9 @@ ClusterStatus fetch_cluster_status(const ClusterLayout& layout, HttpClient& clie
 }
 
 std::string format_status_json(const ClusterLayout& layout, const ClusterStatus& status) {
-  Json document{{"pairs", Json::array()}, {"pool", format_nodes(status.pool_nodes)}};
+  Json document{{"pairs", Json::array()},
+                {"pool", format_nodes(status.pool_nodes)},
+                {"arbiters", format_nodes(status.arbiters)}};
   for (const PairStatus& pair : status.pairs) {
     document["pairs"].push_back({{"name", pair.name},
                                  {"uri", layout.build_uri(pair.name)},

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,8 @@ struct NodeReport {
   bool is_in_sync = false;
   bool has_volatile_state = false;
   bool is_cache_warm = false;
-  std::string pair_name;  // Empty if it has none.
+  std::string pair_name;                      // Empty if it has none.
+  std::set<std::string> unready_voter_names;  // Those that are unreachable or not continuous.
 };
 
 struct NodeStatus {
@@ -41,6 +43,7 @@ struct PairStatus {
 struct ClusterStatus {
   std::vector<PairStatus> pairs;       // Those of get_pairs() first.
   std::vector<NodeStatus> pool_nodes;  // Unassigned or retired.
+  std::vector<NodeStatus> arbiters;
 };
 
 // `document` is an answer of a node's status endpoint.

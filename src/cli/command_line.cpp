@@ -20,7 +20,7 @@
 #include "cli/directory_cache.h"
 #include "cli/fleet_commands.h"
 #include "cli/process.h"
-#include "cli/promote_command.h"
+#include "cli/recovery_commands.h"
 #include "cli/server_options.h"
 #include "cli/status_command.h"
 #include "cli/switchover_command.h"
@@ -52,6 +52,11 @@ void run_command(const NodeCommand& command) {
   start_logging(command.options.replica.node_name, command.log_level);
   start_heap_monitor(command.options.replica.buffer_pool_size +
                      command.options.limits.total_memory_limit);
+  run_node(command.options);
+}
+
+void run_command(const ArbiterCommand& command) {
+  start_logging(command.options.replica.node_name, command.log_level);
   run_node(command.options);
 }
 
@@ -113,13 +118,15 @@ int run_command_line(int argument_count, char** arguments) {
   program.require_subcommand(1);
   add_cluster_commands(program);
   add_server_command<NodeCommand>(program, "node", "Run one node of a fleet");
+  add_server_command<ArbiterCommand>(program, "arbiter",
+                                     "Run a node that votes for pairs, and holds no data");
   add_server_command<GatewayCommand>(program, "gateway", "Serve PostgreSQL connections");
   add_server_command<EtcdProxyCommand>(
       program, "etcd-proxy", "Let gateways read the fleet directory without access to etcd");
   add_certificates_command(program);
   add_status_command(program);
   add_switchover_command(program);
-  add_promote_command(program);
+  add_recovery_commands(program);
   add_backup_commands(program);
   add_fleet_commands(program);
   add_bench_command(program);

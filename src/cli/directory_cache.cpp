@@ -1,6 +1,6 @@
 #include "cli/directory_cache.h"
 
-#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "io/text_file.h"
 
@@ -11,7 +11,7 @@ std::optional<FleetDirectory> read_directory_cache(const std::filesystem::path& 
   try {
     return parse_directory(read_text_file(path));
   } catch (const std::runtime_error& error) {
-    fmt::print(stderr, "holdfast: ignoring {}: {}\n", path.string(), error.what());
+    spdlog::warn("ignoring {}: {}", path.string(), error.what());
     return std::nullopt;
   }
 }

@@ -42,8 +42,7 @@ ordered_json summarize_node(const DirectoryNode& node, std::string_view role, co
       {"name", node.name},
       {"machine", node.machine},
       {"role", status.is_null() ? "unreachable" : role},
-      {"ready",
-       get_field(status, "/ready") == true && get_field(status, "/pair") == node.pair_name},
+      {"ready", get_field(status, "/ready") == true},
       {"activity", get_field(status, "/activity")},
       {"release", get_field(status, "/release")},
       {"epoch", get_field(status, "/epoch")},
@@ -57,28 +56,61 @@ ordered_json summarize_node(const DirectoryNode& node, std::string_view role, co
       {"waiter_count", get_field(status, "/engine/waiter_count")}};
 }
 
-ordered_json summarize_pair_nodes(const std::string& pair_name,
-                                  const std::vector<DirectoryNode>& nodes,
-                                  const std::map<std::string, json>& statuses) {
+// A record names the continuity id of a voter only after that has stored an earlier record.
+ordered_json list_pending_voters(const json& primary_status) {
+  ordered_json names = ordered_json::array();
+  for (const json& voter : get_field(primary_status, "/log/record/voters")) {
+    if (voter.at("continuity_id") == 0) names.push_back(voter.at("node_name").get<std::string>());
+  }
+  return names;
+}
+
+ordered_json summarize_arbiter(const DirectoryNode& node, const json& status) {
+  return {{"name", node.name}, {"machine", node.machine}, {"reachable", !status.is_null()}};
+}
+
+ordered_json summarize_pair_nodes(const FleetDirectory& directory, PairId pair_id,
+                                  std::map<std::string, json>& statuses) {
+  const std::string& pair_name = directory.pairs.at(pair_id).name;
+  const std::vector<DirectoryNode> nodes = directory.list_data_nodes(pair_id);
+  // A node that runs another pair, or this one under its former name, has no role here.
+  const auto is_in_pair = [&](const json& status) {
+    return get_field(status, "/pair") == pair_name &&
+           get_field(status, "/pair_id") == format_pair_id(pair_id);
+  };
   std::vector<NodeStatus> reports(nodes.size());
   for (std::size_t index = 0; index < nodes.size(); ++index) {
-    const json& status = statuses.at(nodes[index].name);
+    const json& status = statuses[nodes[index].name];
     if (status.is_null()) continue;
-    // A node that still runs the pair under its former name has no role in this one.
     reports[index].report =
-        status.at("pair") == pair_name ? parse_node_report(status) : NodeReport{.role = "spare"};
+        is_in_pair(status) ? parse_node_report(status) : NodeReport{.role = "spare"};
   }
   const PairStatus pair = summarize_pair(std::move(reports));
   const auto primary = std::ranges::find(pair.nodes, "primary", &NodeStatus::role);
   const json primary_status =
       primary == pair.nodes.end() ? json() : statuses.at(nodes[primary - pair.nodes.begin()].name);
   ordered_json result{{"name", pair_name},
+                      {"id", format_pair_id(pair_id)},
                       {"epoch", pair.epoch},
                       {"in_sync", pair.is_in_sync},
-                      {"nodes", ordered_json::array()}};
+                      {"name_conflict", directory.list_pairs_named(pair_name).size() > 1},
+                      {"operator_command", nullptr},
+                      {"pending_voters", list_pending_voters(primary_status)},
+                      {"nodes", ordered_json::array()},
+                      {"arbiters", ordered_json::array()}};
   for (std::size_t index = 0; index < nodes.size(); ++index) {
-    result["nodes"].push_back(summarize_node(nodes[index], pair.nodes[index].role,
-                                             statuses.at(nodes[index].name), primary_status));
+    const json& status = statuses[nodes[index].name];
+    ordered_json node =
+        summarize_node(nodes[index], pair.nodes[index].role, status, primary_status);
+    if (!is_in_pair(status)) {
+      node["ready"] = false;
+    } else if (primary_status.is_null() && result["operator_command"].is_null()) {
+      result["operator_command"] = get_field(status, "/operator_command");
+    }
+    result["nodes"].push_back(std::move(node));
+  }
+  for (const DirectoryNode& node : directory.list_arbiters(pair_id)) {
+    result["arbiters"].push_back(summarize_arbiter(node, statuses[node.name]));
   }
   return result;
 }
@@ -133,16 +165,45 @@ std::string align_columns(const std::vector<Row>& rows) {
   return text;
 }
 
+std::string format_pair_notes(const ordered_json& pair) {
+  const std::string name = pair.at("name");
+  std::string notes;
+  if (pair.at("name_conflict") == true) {
+    notes += fmt::format(
+        "{}: another pair has this name, so no gateway serves it; rename or delete one by its id, "
+        "here {}\n",
+        name, format_cell(pair.at("id")));
+  }
+  for (const ordered_json& arbiter : pair.at("arbiters")) {
+    if (arbiter.at("reachable") == false)
+      notes +=
+          fmt::format("{}: arbiter {} is unreachable\n", name, format_cell(arbiter.at("name")));
+  }
+  for (const ordered_json& voter_name : pair.at("pending_voters")) {
+    notes += fmt::format("{}: voter {} has not stored the pair's record yet\n", name,
+                         format_cell(voter_name));
+  }
+  if (!pair.at("operator_command").is_null()) {
+    notes += fmt::format("{}: if its absent nodes cannot return, see: {}\n", name,
+                         format_cell(pair.at("operator_command")));
+  }
+  return notes;
+}
+
 }  // namespace
 
 ordered_json summarize_fleet(const FleetDirectory& directory,
-                             const std::map<std::string, json>& statuses) {
-  ordered_json fleet{{"pairs", ordered_json::array()}, {"pool", ordered_json::array()}};
-  for (const auto& [name, pair] : directory.pairs) {
-    fleet["pairs"].push_back(summarize_pair_nodes(name, directory.list_pair_nodes(name), statuses));
+                             std::map<std::string, json> statuses) {
+  ordered_json fleet{{"pairs", ordered_json::array()},
+                     {"pool", ordered_json::array()},
+                     {"arbiters", ordered_json::array()}};
+  for (const PairId pair_id : directory.list_pairs()) {
+    fleet["pairs"].push_back(summarize_pair_nodes(directory, pair_id, statuses));
   }
   for (const auto& [name, node] : directory.nodes) {
-    if (node.state == NodeState::kAssigned) continue;
+    if (node.is_dedicated_arbiter)
+      fleet["arbiters"].push_back(summarize_arbiter(node, statuses[name]));
+    if (node.is_dedicated_arbiter || node.state == NodeState::kAssigned) continue;
     fleet["pool"].push_back(
         summarize_node(node, format_node_state(node.state), statuses.at(name), json()));
   }
@@ -153,8 +214,10 @@ std::string format_fleet_table(const ordered_json& fleet) {
   std::vector<Row> rows = {{"PAIR", "IN SYNC", "NODE", "ROLE", "EPOCH", "LAG", "CACHE", "WARMTH",
                             "SESSIONS", "TRANSACTIONS", "LOCKS", "WAITERS", "ACTIVITY"}};
   std::size_t in_sync_count = 0;
+  std::string notes;
   for (const ordered_json& pair : fleet.at("pairs")) {
     const bool is_in_sync = pair.at("in_sync");
+    notes += format_pair_notes(pair);
     in_sync_count += is_in_sync ? 1 : 0;
     const std::string sync_state = is_in_sync ? "yes" : "NO";
     for (const ordered_json& node : pair.at("nodes")) {
@@ -163,7 +226,7 @@ std::string format_fleet_table(const ordered_json& fleet) {
     if (pair.at("nodes").empty()) rows.push_back({pair.at("name"), sync_state, "-"});
   }
   for (const ordered_json& node : fleet.at("pool")) rows.push_back(format_node_row("-", "-", node));
-  return fmt::format("{}{} of {} pairs in sync\n", align_columns(rows), in_sync_count,
+  return fmt::format("{}{}{} of {} pairs in sync\n", align_columns(rows), notes, in_sync_count,
                      fleet.at("pairs").size());
 }
 

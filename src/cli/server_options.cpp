@@ -101,10 +101,8 @@ std::string parse_label(const std::string& text) {
   return text;
 }
 
-}  // namespace
-
-std::vector<OptionDefinition> define_options(NodeCommand& command) {
-  NodeOptions& node = command.options;
+// The options that `holdfast node` and `holdfast arbiter` share.
+std::vector<OptionDefinition> define_voter_options(NodeOptions& node) {
   ReplicaOptions& replica = node.replica;
   return {
       mark_required(
@@ -114,8 +112,8 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
       define_tls_directory(CertificateRole::kNode, node.tls_directory, {&node.etcd.tls_directory}),
       define_etcd_tls_directory(node.etcd.tls_directory),
       define_etcd_endpoints(node.etcd),
-      define_node_address("client_address", "Listen address for gateways", replica.client_address,
-                          node),
+      define_duration("etcd_timeout", "Initial limit for one request to etcd",
+                      node.etcd.request_timeout),
       define_node_address("peer_address", "Listen address for the other nodes",
                           replica.peer_address, node),
       define_node_address("status_address", "Listen address for status, metrics and health",
@@ -124,10 +122,40 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
                     parse_label),
       define_scalar("zone", "TEXT", "The machine's failure zone (default: none)", node.zone,
                     parse_label),
+      define_cluster_secret(replica.cluster_secret),
+      define_path("runtime_directory",
+                  append_default("Directory in a tmpfs, by which the node detects a reboot",
+                                 node.runtime_directory.string()),
+                  node.runtime_directory),
+      define_duration("failure_timeout", "Silence after which a member is replaced",
+                      replica.failure_timeout),
+      define_duration("progress_interval", "How often arbiters and etcd store the last commit",
+                      replica.progress_interval),
+  };
+}
+
+}  // namespace
+
+std::vector<OptionDefinition> define_options(ArbiterCommand& command) {
+  std::vector<OptionDefinition> definitions = define_voter_options(command.options);
+  definitions.push_back(define_log_level(command.log_level));
+  return definitions;
+}
+
+std::vector<OptionDefinition> define_options(NodeCommand& command) {
+  NodeOptions& node = command.options;
+  ReplicaOptions& replica = node.replica;
+  std::vector<OptionDefinition> definitions = define_voter_options(node);
+  const std::vector<OptionDefinition> data_definitions = {
+      define_node_address("client_address", "Listen address for gateways", replica.client_address,
+                          node),
+      define_path("hardware_id_file",
+                  append_default("File that differs in a clone of the machine",
+                                 node.hardware_id_file.string()),
+                  node.hardware_id_file),
       define_boolean("spare_host", "Whether the machine is meant for spares", node.is_spare_host),
       define_duration("replacement_delay", "Absence after which the pool replaces a node",
                       node.replacement_delay),
-      define_cluster_secret(replica.cluster_secret),
       define_name("user", append_default("Database user", node.user), node.user),
       define_secret("password_file", "the user's password", node.password, 1),
       define_scalar(
@@ -145,18 +173,13 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
       define_integer("max_sessions", "COUNT",
                      append_default("Limit on open sessions", node.limits.max_session_count),
                      node.limits.max_session_count, 1, kMaxSessionCount),
-      define_duration("failure_timeout", "Silence after which a member is replaced",
-                      replica.failure_timeout),
       define_duration("disk_timeout", "Limit for one WAL write or sync", replica.disk_timeout),
       define_duration("shutdown_timeout", "Limit for giving up a role after SIGTERM",
                       replica.shutdown_timeout),
-      define_duration("etcd_timeout", "Limit for one request to etcd", replica.store_timeout),
       define_duration("checkpoint_interval", "Longest time between checkpoints",
                       replica.checkpoint_interval),
       define_size("checkpoint_wal_size", "WAL size that starts a checkpoint",
                   replica.checkpoint_wal_size),
-      define_duration("progress_interval", "How often the last commit is recorded in etcd",
-                      replica.progress_interval),
       define_duration("verification_interval", "Pause between verifications of the data file",
                       replica.verification_interval),
       define_size("wal_retention_size", "WAL kept for absent followers",
@@ -170,6 +193,8 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
       define_polling(node.polling_mode),
       define_log_level(command.log_level),
   };
+  definitions.insert(definitions.end(), data_definitions.begin(), data_definitions.end());
+  return definitions;
 }
 
 std::vector<OptionDefinition> define_options(GatewayCommand& command) {

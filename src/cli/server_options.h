@@ -21,6 +21,11 @@ struct NodeCommand {
   spdlog::level::level_enum log_level = spdlog::level::info;
 };
 
+struct ArbiterCommand {
+  NodeOptions options{.is_dedicated_arbiter = true, .polling_mode = PollingMode::kOff};
+  spdlog::level::level_enum log_level = spdlog::level::info;
+};
+
 struct EtcdProxyCommand {
   EtcdProxyOptions options;
   spdlog::level::level_enum log_level = spdlog::level::info;
@@ -42,6 +47,7 @@ struct AdminOptions {
 
 std::vector<OptionDefinition> define_options(AdminOptions& options);
 std::vector<OptionDefinition> define_options(EtcdProxyCommand& command);
+std::vector<OptionDefinition> define_options(ArbiterCommand& command);
 std::vector<OptionDefinition> define_options(NodeCommand& command);
 std::vector<OptionDefinition> define_options(GatewayCommand& command);
 

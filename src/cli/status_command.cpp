@@ -43,12 +43,17 @@ std::string format_summary(const nlohmann::ordered_json& summary, const StatusFl
                        : format_fleet_table(summary);
 }
 
+bool can_commit(const nlohmann::ordered_json& pair) {
+  return pair.at("in_sync") == true && pair.at("name_conflict") == false;
+}
+
 std::vector<std::string> list_unready_pairs(const nlohmann::ordered_json& summary) {
   const auto is_ready = [](const nlohmann::ordered_json& node) { return node.at("ready") == true; };
   std::vector<std::string> names;
   for (const nlohmann::ordered_json& pair : summary.at("pairs")) {
     const nlohmann::ordered_json& nodes = pair.at("nodes");
-    if (pair.at("in_sync") != true || !std::all_of(nodes.begin(), nodes.end(), is_ready)) {
+    if (!can_commit(pair) || !pair.at("pending_voters").empty() ||
+        !std::all_of(nodes.begin(), nodes.end(), is_ready)) {
       names.push_back(pair.at("name"));
     }
   }
@@ -58,7 +63,7 @@ std::vector<std::string> list_unready_pairs(const nlohmann::ordered_json& summar
 void check_pairs_can_commit(const nlohmann::ordered_json& summary) {
   std::vector<std::string> names;
   for (const nlohmann::ordered_json& pair : summary.at("pairs")) {
-    if (pair.at("in_sync") != true) names.push_back(pair.at("name"));
+    if (!can_commit(pair)) names.push_back(pair.at("name"));
   }
   if (names.empty()) return;
   throw std::runtime_error(fmt::format("these pairs cannot commit: {}", fmt::join(names, ", ")));

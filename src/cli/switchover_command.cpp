@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "cli/admin_command.h"
-#include "node/admin_client.h"
+#include "cli/pair_access.h"
 
 namespace holdfast::cli {
 namespace {
@@ -26,12 +26,9 @@ struct Selection {
   }
 };
 
-std::vector<std::string> list_pair_names(const FleetDirectory& directory,
-                                         const Selection& selection) {
-  if (!selection.pair_name.empty()) {
-    static_cast<void>(directory.get_pair(selection.pair_name));
-    return {selection.pair_name};
-  }
+std::vector<PairId> list_selected_pairs(const FleetDirectory& directory,
+                                        const Selection& selection) {
+  if (!selection.pair_name.empty()) return {directory.resolve_pair_name(selection.pair_name)};
   const auto is_evacuated = [&](const auto& entry) { return selection.is_evacuated(entry.second); };
   if (!selection.is_whole_fleet && std::ranges::none_of(directory.nodes, is_evacuated)) {
     throw std::runtime_error(
@@ -39,37 +36,35 @@ std::vector<std::string> list_pair_names(const FleetDirectory& directory,
             ? fmt::format("the fleet has no node \"{}\"", selection.node_name)
             : fmt::format("the fleet has no machine \"{}\"", selection.machine));
   }
-  std::vector<std::string> names;
-  for (const auto& [name, pair] : directory.pairs) {
+  std::vector<PairId> pair_ids;
+  for (const PairId pair_id : directory.list_pairs()) {
     if (selection.is_whole_fleet ||
-        std::ranges::any_of(directory.list_pair_nodes(name), [&](const DirectoryNode& node) {
+        std::ranges::any_of(directory.list_data_nodes(pair_id), [&](const DirectoryNode& node) {
           return selection.is_evacuated(node);
         })) {
-      names.push_back(name);
+      pair_ids.push_back(pair_id);
     }
   }
-  return names;
+  return pair_ids;
 }
 
 // Returns the line to print. Throws std::runtime_error unless the pair ends up in sync, with a
 // primary that `selection` accepts.
-std::string switch_pair(const std::string& pair_name, const Selection& selection,
-                        const FleetDirectory& directory, FleetClient& fleet, AdminClient& client) {
-  const std::optional<VersionedConfiguration> record = fleet.fetch_record(pair_name);
-  if (!record) throw std::runtime_error("the pair has no primary yet");
-  const DirectoryNode& primary = directory.get_node(record->configuration.primary.node_name);
+std::string switch_pair(PairAccess& pair, const Selection& selection,
+                        const FleetDirectory& directory) {
+  const ReplicaStatus status = pair.wait_for_primary();
+  const DirectoryNode& primary = directory.get_node(*status.primary_name);
   if (selection.pair_name.empty() && !selection.is_whole_fleet &&
       !selection.is_evacuated(primary)) {
     return fmt::format("primary {} stays", primary.name);
   }
-  if (const std::optional<Member>& standby = record->configuration.standby;
-      standby && selection.is_evacuated(directory.get_node(standby->node_name))) {
+  if (status.standby_name && selection.is_evacuated(directory.get_node(*status.standby_name))) {
     throw std::runtime_error(
-        fmt::format("standby {} is on machine {} too", standby->node_name, selection.machine));
+        fmt::format("standby {} is on machine {} too", *status.standby_name, selection.machine));
   }
 
   const AdminReply reply =
-      client.send_request({pair_name, primary.peer_address, SwitchoverRequest{}}, kReplyTimeout);
+      pair.send_request(primary.peer_address, SwitchoverRequest{}, kReplyTimeout);
   if (const auto* error = std::get_if<AdminError>(&reply)) throw std::runtime_error(error->message);
   const auto& result = std::get<SwitchoverReply>(reply);
   if (!result.standby_name) {
@@ -82,27 +77,26 @@ std::string switch_pair(const std::string& pair_name, const Selection& selection
                      std::chrono::duration<double, std::milli>(result.duration).count());
 }
 
-// One pair at a time, so that the pairs do not lengthen each other's stalls through etcd or a disk.
+// One pair at a time, so that the pairs do not lengthen each other's stalls through a shared voter
+// or disk.
 void run_switchover(const AdminOptions& options, const Selection& selection) {
   FleetClient fleet = create_fleet_client(options);
-  AdminClient client(options.cluster_secret, options.tls_directory);
   const FleetDirectory directory = fleet.fetch_directory();
-  const std::vector<std::string> pair_names = list_pair_names(directory, selection);
+  const std::vector<PairId> pair_ids = list_selected_pairs(directory, selection);
   std::size_t failure_count = 0;
-  for (const std::string& name : pair_names) {
+  for (const PairId pair_id : pair_ids) {
+    PairAccess pair(options, fleet, pair_id);
     try {
-      fmt::print("{}: {}\n", name, switch_pair(name, selection, directory, fleet, client));
+      fmt::print("{}: {}\n", pair.get_name(), switch_pair(pair, selection, directory));
       std::fflush(stdout);
-    } catch (const EtcdUnavailableError&) {
-      throw;
     } catch (const std::runtime_error& error) {
-      fmt::print(stderr, "{}: {}\n", name, error.what());
+      fmt::print(stderr, "{}: {}\n", pair.get_name(), error.what());
       ++failure_count;
     }
   }
   if (failure_count > 0) {
     throw std::runtime_error(
-        fmt::format("the switchover failed for {} of {} pairs", failure_count, pair_names.size()));
+        fmt::format("the switchover failed for {} of {} pairs", failure_count, pair_ids.size()));
   }
 }
 

@@ -1,17 +1,16 @@
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <filesystem>
-#include <map>
-#include <memory>
+#include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <set>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
-#include "common/scheduler.h"
-#include "coordination/configuration_store.h"
 #include "coordination/http_client.h"
-#include "io/system_event_loop.h"
 
 namespace holdfast {
 
@@ -19,88 +18,58 @@ namespace holdfast {
 struct EtcdOptions {
   std::vector<std::string> endpoints;   // The client addresses of one etcd cluster; at least one.
   std::filesystem::path tls_directory;  // Empty: plaintext.
+  // After this time a request goes to the next endpoint. It grows while all of them are slower.
+  Duration request_timeout = std::chrono::milliseconds(500);
 };
 
-// Deletes `source_key`, and stores its value under `target_key` unless that is empty.
-struct KeyMove {
-  std::string source_key;
-  StoredValue source;      // The move happens only at this revision.
-  std::string target_key;  // The move happens only if it is absent.
+struct StoredValue {
+  std::string value;
+  std::int64_t revision = 0;  // 0 if the key is absent.
 };
 
-// A key that must have `revision` for a write of another key to take effect.
-struct KeyGuard {
-  std::string key;
-  std::int64_t revision = 0;
+// No etcd endpoint answered in time. A write may still take effect.
+class EtcdUnavailableError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
 };
 
-// Parses etcd's answer to a read of one key. Throws a std::exception if it is malformed.
-StoredValue parse_range_response(const nlohmann::json& response);
-
-// A client of etcd's v3 JSON gateway. Requests go to one endpoint until it fails, and then to the
-// next, within the same timeout if any of it remains.
-//
-// A request continues after its caller's timeout, and its answer serves the next equal request. So
-// a caller that retries makes progress even if etcd is always slower than that timeout.
+// A blocking client of etcd's v3 JSON gateway, for one thread at a time. Requests go to one
+// endpoint until it fails, and then to the next. A call tries each endpoint at least once, and
+// throws EtcdUnavailableError once `retry_duration` has passed.
 class EtcdClient {
  public:
-  EtcdClient(SystemEventLoop& loop, Scheduler& scheduler, EtcdOptions options);
+  EtcdClient(EtcdOptions options, Duration retry_duration);
 
-  // These have the contracts of ConfigurationStore.
-  std::optional<StoredValue> read_value(const std::string& key, Duration timeout);
-  std::optional<StoredValue> compare_and_swap(const std::string& key, const StoredValue& expected,
-                                              const std::string& value, Duration timeout,
-                                              const std::optional<KeyGuard>& guard = std::nullopt);
-  // Like compare_and_swap, but makes both the swap and `move`, or neither.
-  std::optional<StoredValue> swap_and_move(const std::string& key, const StoredValue& expected,
-                                           const std::string& value,
-                                           const std::optional<KeyMove>& move, Duration timeout);
-  // Like read_value, but the member answers from its own store, even without a leader.
-  std::optional<StoredValue> read_local_value(const std::string& key, Duration timeout);
-  // Like read_value, but leaves the value empty.
-  std::optional<StoredValue> read_revision(const std::string& key, Duration timeout);
+  StoredValue read_value(const std::string& key);
+  // Like read_value, but does not transfer the value.
+  std::int64_t read_revision(const std::string& key);
 
-  // Returns why the last failed request failed.
-  [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
+  // Writes `value` if the key has the revision and the value of `expected`: an etcd that has lost
+  // data reuses revisions. Returns the key's state afterwards, whether or not the comparison held.
+  StoredValue compare_and_swap(const std::string& key, const StoredValue& expected,
+                               const std::string& value);
+
+  // Sleeps for a random part of `max_delay`, which spreads the retries of many processes.
+  void wait_before_retry(Duration max_delay) const;
+
+  // Makes the current and all later calls throw at once. May be called on any thread.
+  void cancel_calls() { is_cancelled_ = true; }
 
  private:
   // Throws a std::exception if the response is malformed.
   using ResponseParser = std::function<StoredValue(const nlohmann::json&)>;
 
-  struct LateAnswer {
-    HttpResult result;
-    std::size_t endpoint_index;
-    TimePoint expiry_time;
-  };
-  struct PendingRequests {
-    int count = 0;
-    TimePoint last_send_time;
-    // The results of the tasks that sent no request of their own. The next answer fills them.
-    std::vector<std::weak_ptr<std::optional<HttpResult>>> throttled_results;
-  };
-  // Shared with the HTTP callbacks, which still run if a task is cancelled or times out.
-  struct Inbox {
-    Signal result_arrived;
-    std::map<std::string, PendingRequests> pending_by_endpoint_and_body;
-    std::map<std::string, LateAnswer> late_answers_by_request_body;
-  };
+  StoredValue call_etcd(const std::string& path, const nlohmann::json& body,
+                        const ResponseParser& parse_response);
+  HttpResult send_request(const std::string& path, const nlohmann::json& body);
+  void check_not_cancelled() const;
 
-  // `transaction` writes `value` under one key, and reads that key if it fails.
-  std::optional<StoredValue> run_swap(const nlohmann::json& transaction, const std::string& value,
-                                      Duration timeout);
-  std::optional<StoredValue> call_etcd(const std::string& path, const nlohmann::json& body,
-                                       Duration timeout, const ResponseParser& parse_response);
-  // `request` is for the current endpoint. If another one answers late, it becomes the current one.
-  HttpResult wait_for_result(HttpRequest request);
-  void check_raft_term(const nlohmann::json& response);
-
-  SystemEventLoop& loop_;
-  std::vector<std::string> endpoints_;
+  EtcdOptions options_;
+  Duration retry_duration_;
+  Duration request_timeout_ = options_.request_timeout;
   std::size_t endpoint_index_ = 0;
-  std::int64_t highest_raft_term_ = 0;
   std::set<std::string> failing_paths_;  // Writes may fail while reads succeed.
-  std::string last_error_;
-  std::shared_ptr<Inbox> inbox_;
+  std::atomic<bool> is_cancelled_ = false;
   HttpClient http_client_;
 };
 

@@ -1,92 +1,43 @@
 #include "coordination/fleet_client.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <nlohmann/json.hpp>
-#include <thread>
 
-#include "coordination/etcd_configuration_store.h"
 #include "coordination/status_server.h"
-#include "io/system_random.h"
 
 namespace holdfast {
 namespace {
 
-using std::chrono::milliseconds;
-
-// After this time, the request is repeated at the next endpoint.
-constexpr Duration kAttemptTimeout = milliseconds(500);
-constexpr Duration kRetryDelay = milliseconds(50);
+constexpr Duration kMinConflictDelay = std::chrono::milliseconds(50);
 constexpr Duration kMaxConflictDelay = std::chrono::seconds(10);
+// An etcd that has lost data may give another directory the same revision.
+constexpr Duration kMaxTransferInterval = std::chrono::seconds(10);
 
 }  // namespace
 
 FleetClient::FleetClient(EtcdOptions options, Duration timeout,
                          std::filesystem::path node_tls_directory)
-    : options_(std::move(options)),
-      timeout_(timeout),
-      node_tls_directory_(std::move(node_tls_directory)),
-      scheduler_(loop_, [](const std::exception_ptr& failure) { std::rethrow_exception(failure); }),
-      etcd_(loop_, scheduler_, options_) {}
+    : etcd_(std::move(options), timeout), node_tls_directory_(std::move(node_tls_directory)) {}
 
 const FleetDirectory& FleetClient::fetch_directory() {
-  const auto read_revision = [&](Duration timeout) {
-    return etcd_.read_revision(kDirectoryKey, timeout);
-  };
-  if (call_etcd(read_revision).revision > directory_revision_) {
-    learn_directory(read_value(kDirectoryKey));
+  if (std::chrono::steady_clock::now() - transfer_time_ > kMaxTransferInterval ||
+      etcd_.read_revision(kDirectoryKey) != stored_directory_.revision) {
+    set_directory(etcd_.read_value(kDirectoryKey));
   }
   return directory_;
 }
 
 const FleetDirectory& FleetClient::update_directory(
-    const std::function<void(FleetDirectory&)>& change,
-    const std::optional<RecordMove>& record_move) {
-  for (Duration max_delay = kRetryDelay;; max_delay = std::min(4 * max_delay, kMaxConflictDelay)) {
+    const std::function<void(FleetDirectory&)>& change) {
+  for (Duration max_delay = kMinConflictDelay;;
+       max_delay = std::min(4 * max_delay, kMaxConflictDelay)) {
     FleetDirectory changed_directory = fetch_directory();
     change(changed_directory);
     if (changed_directory == directory_) return directory_;
     const std::string value = format_directory(changed_directory);
-    const auto move = record_move ? std::optional(prepare_move(*record_move)) : std::nullopt;
-    const StoredValue stored = call_etcd([&](Duration timeout) {
-      return etcd_.swap_and_move(kDirectoryKey, {.revision = directory_revision_}, value, move,
-                                 timeout);
-    });
-    if (stored.revision < directory_revision_) {
-      throw std::runtime_error(
-          fmt::format("the revision of the fleet directory decreased from {} to {}; if etcd was "
-                      "restored or replaced, restart this process",
-                      directory_revision_, stored.revision));
-    }
-    learn_directory(stored);
-    if (stored.value == value) return directory_;
-    // The jitter spreads the writes of nodes that start together.
-    const TimePoint retry_time =
-        loop_.get_time() +
-        Duration(SystemRandom().generate_value<std::uint32_t>() % max_delay.count());
-    while (loop_.get_time() < retry_time) {
-      if (is_cancelled_)
-        throw EtcdUnavailableError("the update of the fleet directory was cancelled");
-      std::this_thread::sleep_for(kRetryDelay);
-    }
+    set_directory(etcd_.compare_and_swap(kDirectoryKey, stored_directory_, value));
+    if (stored_directory_.value == value) return directory_;
+    etcd_.wait_before_retry(max_delay);
   }
-}
-
-std::optional<VersionedConfiguration> FleetClient::fetch_record(const std::string& pair_name) {
-  const StoredValue stored = read_value(make_record_key(pair_name));
-  if (stored.revision == 0) return std::nullopt;
-  return VersionedConfiguration{parse_configuration(stored.value), stored.revision};
-}
-
-bool FleetClient::write_record(const std::string& pair_name, std::int64_t expected_revision,
-                               const Configuration& record) {
-  const std::string value = format_configuration(record);
-  const StoredValue stored = call_etcd([&](Duration timeout) {
-    return etcd_.compare_and_swap(make_record_key(pair_name), {.revision = expected_revision},
-                                  value, timeout);
-  });
-  return stored.value == value;
 }
 
 std::vector<nlohmann::json> FleetClient::fetch_statuses(const std::vector<DirectoryNode>& nodes,
@@ -117,47 +68,12 @@ std::set<std::string> FleetClient::list_live_nodes(const std::vector<DirectoryNo
   return names;
 }
 
-StoredValue FleetClient::call_etcd(
-    const std::function<std::optional<StoredValue>(Duration)>& send_request) {
-  const TimePoint deadline = loop_.get_time() + timeout_;
-  std::optional<StoredValue> answer;
-  Duration delay = kRetryDelay;
-  const Task task = scheduler_.start_task([&] {
-    for (answer = send_request(kAttemptTimeout);
-         !answer && !is_cancelled_ && loop_.get_time() < deadline;
-         answer = send_request(kAttemptTimeout)) {
-      scheduler_.sleep_for(delay);
-      delay = std::min(2 * delay, kAttemptTimeout);
-    }
-    loop_.request_stop();
-  });
-  loop_.run_until_stopped();
-  if (!answer) {
-    throw EtcdUnavailableError(fmt::format(
-        "etcd at {} did not answer within {} ms: {}", fmt::join(options_.endpoints, ", "),
-        std::chrono::duration_cast<milliseconds>(timeout_).count(), etcd_.get_last_error()));
+void FleetClient::set_directory(StoredValue stored) {
+  if (stored.value != stored_directory_.value) {
+    directory_ = stored.revision == 0 ? FleetDirectory{} : parse_directory(stored.value);
   }
-  return std::move(*answer);
-}
-
-StoredValue FleetClient::read_value(const std::string& key) {
-  return call_etcd([&](Duration timeout) { return etcd_.read_value(key, timeout); });
-}
-
-KeyMove FleetClient::prepare_move(const RecordMove& move) {
-  const std::string source_key = make_record_key(move.pair_name);
-  const std::string target_key = move.new_name.empty() ? "" : make_record_key(move.new_name);
-  if (!target_key.empty() && read_value(target_key).revision != 0) {
-    throw std::runtime_error(
-        fmt::format("etcd already has the record {}; choose another name", target_key));
-  }
-  return {source_key, read_value(source_key), target_key};
-}
-
-void FleetClient::learn_directory(const StoredValue& stored) {
-  if (stored.revision <= directory_revision_) return;
-  directory_ = parse_directory(stored.value);
-  directory_revision_ = stored.revision;
+  stored_directory_ = std::move(stored);
+  transfer_time_ = std::chrono::steady_clock::now();
 }
 
 }  // namespace holdfast

@@ -111,8 +111,7 @@ class ConnectionPool {
     co_await http::async_read(*stream, buffer, response, asio::use_awaitable);
     if (response.keep_alive()) idle_streams_.emplace(request.address, std::move(stream));
 
-    HttpResult result{.date = std::string(response[http::field::date]),
-                      .status_code = response.result_int()};
+    HttpResult result{.status_code = response.result_int()};
     if (response.result() == http::status::ok) {
       result.body = std::move(response.body());
     } else {

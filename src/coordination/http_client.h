@@ -24,9 +24,7 @@ struct HttpRequest {
 struct HttpResult {
   std::string error;  // Empty if the server answered with status 200.
   std::string body;
-  std::string date;          // The header with the server's time, if any.
   unsigned status_code = 0;  // 0 without an answer.
-  TimePoint send_time;       // For a caller that shares results between requests, and sets it.
 };
 
 // An HTTP/1.1 client with its own thread, which keeps connections alive between requests.

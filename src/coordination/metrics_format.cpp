@@ -23,7 +23,9 @@ constexpr auto kNodeMetrics = std::to_array<Metric>({
     {"epoch", "/epoch", "Epoch of the newest configuration that the node knows."},
     {"in_sync", "/in_sync", "Whether the node is a member whose pair can commit."},
     {"ready", "/ready", "Whether the node is a member in sync, or a spare that could become one."},
-    {"etcd_writable", "/etcd_writable", "Whether the node could write its pair's record."},
+    {"etcd_writable", "/etcd_writable", "Whether the node's last requests to etcd succeeded."},
+    {"has_quorum", "/has_quorum", "Whether the node reaches enough voters for a role change."},
+    {"needs_operator", "/needs_operator", "Whether the node's wait may not end by itself."},
     {"role_changes_total", "/role_change_count", "Changes of the node's role."},
     {"statements_total", "/requests/statement_count", "Statements that completed."},
     {"errors_total", "/requests/error_count", "Errors sent to sessions."},
@@ -136,7 +138,7 @@ std::string format_node_metrics(const json& status) {
                         format_label("node", status.at("name"))});
   writer.add_versions(status);
   writer.start_family("role", "Whether the node has the role.");
-  for (const char* role : {"primary", "standby", "spare"}) {
+  for (const char* role : {"primary", "standby", "spare", "arbiter"}) {
     writer.add_sample(status.at("role") == role, {format_label("role", role)});
   }
   writer.add_metrics(kNodeMetrics, status);
@@ -149,6 +151,13 @@ std::string format_node_metrics(const json& status) {
   writer.start_family("follower_lag_bytes", "Bytes of the stream that a follower has not applied.");
   for (const json& follower : status.value("followers", json::array())) {
     writer.add_sample(follower.at("lag_size"), {format_label("follower", follower.at("name"))});
+  }
+  writer.start_family(
+      "voter_ready",
+      "Whether a voter of the pair answers, and the record has noted its last reboot.");
+  for (const json& voter : status.value("voters", json::array())) {
+    writer.add_sample(voter.at("reachable") == true && voter.at("continuous") == true,
+                      {format_label("voter", voter.at("name"))});
   }
   return writer.get_text();
 }

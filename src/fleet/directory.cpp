@@ -1,28 +1,45 @@
 #include "fleet/directory.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <stdexcept>
 
 namespace holdfast {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DirectoryVoter, node_name, peer_address, is_arbiter)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DirectoryPair, name, name_version, spare_count, voters, data_id,
+                                   is_deleted, record_id)
+
 namespace {
 
 using Json = nlohmann::json;
 
-constexpr int kDirectoryFormatVersion = 1;
+constexpr int kDirectoryFormatVersion = 2;
+
 // In the order of NodeState.
-constexpr std::array<std::string_view, 3> kStateNames = {"unassigned", "assigned", "retired"};
+constexpr std::array<std::string_view, 4> kStateNames = {"unassigned", "assigned", "retired",
+                                                         "arbiter"};
+
+[[noreturn]] void throw_invalid_directory(std::string_view cause) {
+  throw std::runtime_error(fmt::format("the fleet directory is invalid: {}", cause));
+}
 
 NodeState parse_node_state(const std::string& text) {
   const auto* name = std::ranges::find(kStateNames, text);
-  if (name == kStateNames.end()) {
-    throw std::runtime_error(
-        fmt::format("the fleet directory is invalid: unknown node state \"{}\"", text));
-  }
+  if (name == kStateNames.end()) throw_invalid_directory("unknown node state " + text);
   return static_cast<NodeState>(name - kStateNames.begin());
+}
+
+PairId parse_pair_id(const std::string& text) {
+  std::uint64_t value = 0;
+  std::from_chars(text.data(), text.data() + text.size(), value, 16);
+  if (format_pair_id(PairId{value}) != text) throw_invalid_directory("invalid pair id " + text);
+  return PairId{value};
 }
 
 Json format_node(const DirectoryNode& node) {
@@ -33,47 +50,99 @@ Json format_node(const DirectoryNode& node) {
           {"zone", node.zone},
           {"spare_host", node.is_spare_host},
           {"state", format_node_state(node.state)},
-          {"pair", node.pair_name}};
+          {"pair_id", format_pair_id(node.pair_id)}};
 }
 
 DirectoryNode parse_node(const std::string& name, const Json& json) {
+  const NodeState state = parse_node_state(json.at("state"));
   return {{.name = name,
            .client_address = json.at("client_address"),
            .peer_address = json.at("peer_address"),
            .status_address = json.at("status_address"),
            .machine = json.at("machine"),
            .zone = json.at("zone"),
-           .is_spare_host = json.at("spare_host")},
-          parse_node_state(json.at("state")),
-          json.at("pair")};
+           .is_spare_host = json.at("spare_host"),
+           .is_dedicated_arbiter = state == NodeState::kArbiter},
+          state,
+          parse_pair_id(json.at("pair_id"))};
 }
 
-std::vector<DirectoryNode> list_nodes(const FleetDirectory& directory, NodeState state,
-                                      const std::string& pair_name) {
-  std::vector<DirectoryNode> matching_nodes;
-  for (const auto& [name, node] : directory.nodes) {
-    if (node.state == state && node.pair_name == pair_name) matching_nodes.push_back(node);
+std::vector<DirectoryNode> list_voters(const FleetDirectory& directory, PairId pair_id,
+                                       bool is_arbiter) {
+  const DirectoryPair* pair = directory.find_pair(pair_id);
+  if (pair == nullptr) return {};
+  std::vector<DirectoryNode> nodes;
+  for (const DirectoryVoter& voter : pair->voters) {
+    if (voter.is_arbiter != is_arbiter) continue;
+    if (const auto entry = directory.nodes.find(voter.node_name); entry != directory.nodes.end()) {
+      nodes.push_back(entry->second);
+    } else {
+      nodes.push_back({{.name = voter.node_name, .peer_address = voter.peer_address}});
+    }
   }
-  return matching_nodes;
+  std::ranges::sort(nodes, {}, &DirectoryNode::name);
+  return nodes;
 }
 
 }  // namespace
 
-std::vector<DirectoryNode> FleetDirectory::list_pair_nodes(const std::string& pair_name) const {
-  return list_nodes(*this, NodeState::kAssigned, pair_name);
+bool DirectoryPair::has_data_node(std::string_view node_name) const {
+  return std::ranges::any_of(voters, [&](const DirectoryVoter& voter) {
+    return voter.node_name == node_name && !voter.is_arbiter;
+  });
 }
 
-std::vector<DirectoryNode> FleetDirectory::list_unassigned_nodes() const {
-  return list_nodes(*this, NodeState::kUnassigned, "");
+std::vector<PairId> FleetDirectory::list_pairs() const {
+  std::vector<PairId> pair_ids;
+  for (const auto& [pair_id, pair] : pairs) {
+    if (!pair.is_deleted) pair_ids.push_back(pair_id);
+  }
+  std::ranges::stable_sort(pair_ids, {}, [&](PairId pair_id) { return pairs.at(pair_id).name; });
+  return pair_ids;
 }
 
-const DirectoryPair& FleetDirectory::get_pair(const std::string& pair_name) const {
-  const auto entry = pairs.find(pair_name);
-  if (entry == pairs.end()) {
+std::vector<PairId> FleetDirectory::list_pairs_named(std::string_view pair_name) const {
+  std::vector<PairId> pair_ids;
+  for (const auto& [pair_id, pair] : pairs) {
+    if (!pair.is_deleted && pair.name == pair_name) pair_ids.push_back(pair_id);
+  }
+  return pair_ids;
+}
+
+const DirectoryPair* FleetDirectory::find_pair(PairId pair_id) const {
+  const auto entry = pairs.find(pair_id);
+  return entry == pairs.end() || entry->second.is_deleted ? nullptr : &entry->second;
+}
+
+std::vector<DirectoryNode> FleetDirectory::list_data_nodes(PairId pair_id) const {
+  return list_voters(*this, pair_id, /*is_arbiter=*/false);
+}
+
+std::vector<DirectoryNode> FleetDirectory::list_arbiters(PairId pair_id) const {
+  return list_voters(*this, pair_id, /*is_arbiter=*/true);
+}
+
+std::vector<DirectoryNode> FleetDirectory::list_nodes() const {
+  const auto values = std::views::values(nodes);
+  return {values.begin(), values.end()};
+}
+
+PairId FleetDirectory::resolve_pair_name(const std::string& pair_name) const {
+  for (const PairId pair_id : list_pairs()) {
+    if (format_pair_id(pair_id) == pair_name) return pair_id;
+  }
+  const std::vector<PairId> pair_ids = list_pairs_named(pair_name);
+  if (pair_ids.empty()) {
     throw std::runtime_error(
         fmt::format("pair \"{}\" does not exist; see holdfast pair list", pair_name));
   }
-  return entry->second;
+  if (pair_ids.size() > 1) {
+    throw std::runtime_error(fmt::format(
+        "the pairs {} all have the name \"{}\", so no gateway serves it; rename or delete one by "
+        "its id",
+        fmt::join(pair_ids | std::views::transform(format_pair_id), " and "), pair_name));
+  }
+  return pair_ids.front();
 }
 
 const DirectoryNode& FleetDirectory::get_node(const std::string& node_name) const {
@@ -85,6 +154,8 @@ const DirectoryNode& FleetDirectory::get_node(const std::string& node_name) cons
   return entry->second;
 }
 
+std::string format_pair_id(PairId pair_id) { return fmt::format("{:016x}", to_integer(pair_id)); }
+
 std::string_view format_node_state(NodeState state) {
   return kStateNames.at(static_cast<std::size_t>(state));
 }
@@ -93,36 +164,27 @@ std::string format_directory(const FleetDirectory& directory) {
   Json json{{"format_version", kDirectoryFormatVersion},
             {"pairs", Json::object()},
             {"nodes", Json::object()}};
-  for (const auto& [name, pair] : directory.pairs) {
-    json["pairs"][name] = {{"spare_count", pair.spare_count},
-                           {"name_time", pair.name_time.count()}};
-  }
+  for (const auto& [pair_id, pair] : directory.pairs) json["pairs"][format_pair_id(pair_id)] = pair;
   for (const auto& [name, node] : directory.nodes) json["nodes"][name] = format_node(node);
-  if (!directory.release_counts.empty()) json["release_counts"] = directory.release_counts;
   return json.dump();
 }
 
-FleetDirectory parse_directory(std::string_view text) {
-  try {
-    const Json json = Json::parse(text);
-    if (const int version = json.at("format_version"); version != kDirectoryFormatVersion) {
-      throw std::runtime_error(fmt::format("the fleet directory has format version {}, expected {}",
-                                           version, kDirectoryFormatVersion));
-    }
-    FleetDirectory directory;
-    for (const auto& [name, pair] : json.at("pairs").items()) {
-      directory.pairs[name] = {
-          .spare_count = pair.at("spare_count"),
-          .name_time = std::chrono::microseconds(pair.value("name_time", std::int64_t{}))};
-    }
-    for (const auto& [name, node] : json.at("nodes").items()) {
-      directory.nodes[name] = parse_node(name, node);
-    }
-    directory.release_counts = json.value("release_counts", directory.release_counts);
-    return directory;
-  } catch (const Json::exception& error) {
-    throw std::runtime_error(fmt::format("the fleet directory is invalid: {}", error.what()));
+FleetDirectory parse_directory(std::string_view text) try {
+  const Json json = Json::parse(text);
+  if (const int version = json.at("format_version"); version != kDirectoryFormatVersion) {
+    throw std::runtime_error(fmt::format("the fleet directory has format version {}, expected {}",
+                                         version, kDirectoryFormatVersion));
   }
+  FleetDirectory directory;
+  for (const auto& [pair_id, pair] : json.at("pairs").items()) {
+    pair.get_to(directory.pairs[parse_pair_id(pair_id)]);
+  }
+  for (const auto& [name, node] : json.at("nodes").items()) {
+    directory.nodes[name] = parse_node(name, node);
+  }
+  return directory;
+} catch (const Json::exception& error) {
+  throw_invalid_directory(error.what());
 }
 
 }  // namespace holdfast

@@ -10,22 +10,20 @@
 namespace holdfast {
 namespace {
 
-void check_name_is_free(const FleetDirectory& directory, const std::string& pair_name) {
-  if (directory.pairs.contains(pair_name)) {
-    throw std::runtime_error(fmt::format("pair \"{}\" already exists", pair_name));
-  }
-}
+constexpr std::size_t kPreferredVoterCount = 5;
+constexpr std::size_t kMinVoterCount = 3;
+constexpr std::ptrdiff_t kMaxVotersPerZone = 2;
 
 // Taking nodes from the zone with the most left keeps the pool usable for the most pairs.
-std::vector<DirectoryNode> rank_candidates(const FleetDirectory& directory,
-                                           const std::string& pair_name,
+std::vector<DirectoryNode> rank_candidates(const FleetDirectory& directory, PairId pair_id,
                                            const std::vector<DirectoryNode>& pair_nodes,
                                            bool prefers_spare_host) {
   std::vector<DirectoryNode> candidates;
   std::map<std::string, int> free_counts_by_zone;
   std::map<std::string, int> free_counts_by_machine;
   for (const auto& [name, node] : directory.nodes) {
-    const bool is_former_node = node.state == NodeState::kRetired && node.pair_name == pair_name;
+    const bool is_former_node = pair_id != PairId{} && node.pair_id == pair_id &&
+                                !directory.pairs.at(pair_id).has_data_node(name);
     if (node.state != NodeState::kUnassigned && !is_former_node) continue;
     if (std::ranges::count(pair_nodes, name, &DirectoryNode::name) > 0) continue;
     ++free_counts_by_zone[node.zone];
@@ -39,17 +37,36 @@ std::vector<DirectoryNode> rank_candidates(const FleetDirectory& directory,
   return candidates;
 }
 
-void add_pair(FleetDirectory& directory, const std::string& pair_name,
-              const std::vector<DirectoryNode>& nodes) {
-  directory.pairs[pair_name] = {.spare_count = nodes.size() - kMemberCount};
-  for (const DirectoryNode& node : nodes) assign_node(directory, node.name, pair_name);
+std::ptrdiff_t count_zone_voters(const std::vector<DirectoryNode>& voters,
+                                 const std::string& zone) {
+  return zone.empty() ? 0 : std::ranges::count(voters, zone, &DirectoryNode::zone);
 }
 
-DirectoryPair release_name(FleetDirectory& directory, const std::string& pair_name) {
-  DirectoryPair pair = directory.get_pair(pair_name);
-  directory.pairs.erase(pair_name);
-  ++directory.release_counts[pair_name];
-  return pair;
+std::optional<DirectoryNode> choose_arbiter(const FleetDirectory& directory, PairId pair_id,
+                                            const std::vector<DirectoryNode>& voters,
+                                            const NodeNames& live_nodes) {
+  const std::vector<DirectoryNode> present_arbiters = directory.list_arbiters(pair_id);
+  std::vector<DirectoryNode> candidates = directory.list_nodes();
+  // They may not have registered again yet.
+  candidates.insert(candidates.end(), present_arbiters.begin(), present_arbiters.end());
+  std::erase_if(candidates, [&](const DirectoryNode& node) {
+    const auto is_same_machine = [&](const DirectoryNode& voter) {
+      return voter.name == node.name || (!node.machine.empty() && voter.machine == node.machine);
+    };
+    return !live_nodes.contains(node.name) || std::ranges::any_of(voters, is_same_machine) ||
+           count_zone_voters(voters, node.zone) >= kMaxVotersPerZone;
+  });
+  if (candidates.empty()) return std::nullopt;
+
+  std::map<std::string, int> pair_counts_by_node;
+  for (const auto& [other_id, pair] : directory.pairs) {
+    for (const DirectoryVoter& voter : pair.voters) ++pair_counts_by_node[voter.node_name];
+  }
+  return std::ranges::min(candidates, {}, [&](const DirectoryNode& node) {
+    return std::tuple(count_zone_voters(voters, node.zone),
+                      std::ranges::count(present_arbiters, node) == 0, !node.is_dedicated_arbiter,
+                      pair_counts_by_node[node.name]);
+  });
 }
 
 }  // namespace
@@ -58,7 +75,7 @@ std::optional<std::string> find_conflict(const NodeRegistration& node,
                                          const std::vector<DirectoryNode>& others) {
   for (const DirectoryNode& other : others) {
     if (other.name == node.name) continue;
-    const bool shares_machine = other.machine == node.machine;
+    const bool shares_machine = !node.machine.empty() && other.machine == node.machine;
     if (shares_machine || (!node.zone.empty() && other.zone == node.zone)) {
       return fmt::format(R"(nodes "{}" and "{}" cannot be in one pair, because they share {} "{}")",
                          other.name, node.name, shares_machine ? "machine" : "zone",
@@ -72,29 +89,21 @@ void check_no_conflict(const NodeRegistration& node, const std::vector<Directory
   if (const auto conflict = find_conflict(node, others)) throw std::runtime_error(*conflict);
 }
 
-void register_node(FleetDirectory& directory, const NodeRegistration& registration, bool has_data) {
-  const auto entry = directory.nodes.find(registration.name);
-  DirectoryNode node{registration};
-  if (entry != directory.nodes.end() && entry->second.state == NodeState::kAssigned) {
-    node = {registration, NodeState::kAssigned, entry->second.pair_name};
-    if (node.machine != entry->second.machine || node.zone != entry->second.zone) {
-      check_no_conflict(node, directory.list_pair_nodes(node.pair_name));
-    }
-  } else if (has_data) {
-    node.state = NodeState::kRetired;
-    if (entry != directory.nodes.end()) node.pair_name = entry->second.pair_name;
+void check_name_is_free(const FleetDirectory& directory, const std::string& pair_name) {
+  if (!directory.list_pairs_named(pair_name).empty()) {
+    throw std::runtime_error(fmt::format("pair \"{}\" already exists", pair_name));
   }
-  directory.nodes[registration.name] = std::move(node);
 }
 
 // The spares come first, because the few spare hosts limit the choice of zones the most.
-void create_pair(FleetDirectory& directory, const std::string& pair_name, std::size_t spare_count,
-                 const NodeNames& live_nodes) {
+std::vector<std::string> choose_data_nodes(const FleetDirectory& directory,
+                                           const std::string& pair_name, std::size_t spare_count,
+                                           const NodeNames& live_nodes) {
   check_name_is_free(directory, pair_name);
   std::vector<DirectoryNode> nodes;
+  std::vector<std::string> names;
   while (nodes.size() < kMemberCount + spare_count) {
-    const auto candidates =
-        rank_candidates(directory, pair_name, nodes, nodes.size() < spare_count);
+    const auto candidates = rank_candidates(directory, PairId{}, nodes, nodes.size() < spare_count);
     const auto candidate = std::ranges::find_if(
         candidates, [&](const DirectoryNode& node) { return live_nodes.contains(node.name); });
     if (candidate == candidates.end()) {
@@ -104,80 +113,84 @@ void create_pair(FleetDirectory& directory, const std::string& pair_name, std::s
           pair_name, kMemberCount + spare_count, nodes.size()));
     }
     nodes.push_back(*candidate);
+    names.push_back(candidate->name);
   }
-  add_pair(directory, pair_name, nodes);
+  return names;
 }
 
-void create_pair_from_nodes(FleetDirectory& directory, const std::string& pair_name,
-                            const std::vector<std::string>& node_names) {
+std::optional<std::vector<DirectoryVoter>> choose_voters(
+    const FleetDirectory& directory, PairId pair_id, const std::vector<DirectoryNode>& data_nodes,
+    const NodeNames& live_nodes) {
+  std::vector<DirectoryNode> nodes = data_nodes;
+  while (nodes.size() < kPreferredVoterCount) {
+    const std::optional<DirectoryNode> arbiter =
+        choose_arbiter(directory, pair_id, nodes, live_nodes);
+    if (!arbiter) break;
+    nodes.push_back(*arbiter);
+  }
+  if (nodes.size() < kMinVoterCount) return std::nullopt;
+  // A fourth voter enlarges the quorum, and tolerates no further failure.
+  if (nodes.size() < kPreferredVoterCount)
+    nodes.resize(std::max(kMinVoterCount, data_nodes.size()));
+
+  std::vector<DirectoryVoter> voters;
+  voters.reserve(nodes.size());
+  for (const DirectoryNode& node : nodes) {
+    voters.push_back({node.name, node.peer_address, voters.size() >= data_nodes.size()});
+  }
+  return voters;
+}
+
+void create_pair(FleetDirectory& directory, PairId pair_id, const std::string& pair_name,
+                 const std::vector<std::string>& node_names, const NodeNames& live_nodes) {
   check_name_is_free(directory, pair_name);
   const NodeNames distinct_names(node_names.begin(), node_names.end());
-  if (distinct_names.size() < kMemberCount) {
-    throw std::runtime_error(fmt::format("a pair needs at least {} different nodes, but got {}",
-                                         kMemberCount, distinct_names.size()));
+  if (distinct_names.size() < kMemberCount || distinct_names.size() > kPreferredVoterCount) {
+    throw std::runtime_error(
+        fmt::format("a pair needs at least {} different nodes and at most {}, but got {}",
+                    kMemberCount, kPreferredVoterCount, distinct_names.size()));
   }
   std::vector<DirectoryNode> nodes;
   for (const std::string& name : distinct_names) {
     const DirectoryNode& node = directory.get_node(name);
-    if (!node.pair_name.empty()) {
+    if (node.is_dedicated_arbiter) {
+      throw std::runtime_error(fmt::format("node \"{}\" is an arbiter, and holds no data", name));
+    }
+    if (const DirectoryPair* pair = directory.find_pair(node.pair_id)) {
       throw std::runtime_error(
-          fmt::format(R"(node "{}" holds the data of pair "{}")", name, node.pair_name));
+          fmt::format(R"(node "{}" holds the data of pair "{}")", name, pair->name));
     }
     check_no_conflict(node, nodes);
     nodes.push_back(node);
   }
-  add_pair(directory, pair_name, nodes);
-}
-
-void delete_pair(FleetDirectory& directory, const std::string& pair_name) {
-  release_name(directory, pair_name);
-  for (auto& [name, node] : directory.nodes) {
-    if (node.pair_name != pair_name) continue;
-    node.state = NodeState::kRetired;
-    node.pair_name.clear();
+  const auto voters = choose_voters(directory, pair_id, nodes, live_nodes);
+  if (!voters) {
+    throw std::runtime_error(
+        fmt::format("pair \"{}\" needs a voter on a third machine, because two cannot tell a "
+                    "failed link from a "
+                    "failed partner; start `holdfast arbiter` or another node there",
+                    pair_name));
   }
+  directory.pairs[pair_id] = {
+      .name = pair_name,
+      .spare_count = static_cast<std::uint32_t>(nodes.size() - kMemberCount),
+      .voters = *voters};
+  for (const std::string& name : distinct_names) assign_node(directory, name, pair_id);
 }
 
-void rename_pair(FleetDirectory& directory, const std::string& pair_name,
-                 const std::string& new_name) {
-  check_name_is_free(directory, new_name);
-  directory.pairs[new_name] = release_name(directory, pair_name);
-  for (auto& [name, node] : directory.nodes) {
-    if (node.pair_name == pair_name) node.pair_name = new_name;
-  }
-}
-
-std::vector<DirectoryNode> list_candidates(const FleetDirectory& directory,
-                                           const std::string& pair_name,
+std::vector<DirectoryNode> list_candidates(const FleetDirectory& directory, PairId pair_id,
                                            const std::optional<std::string>& lost_node) {
-  std::vector<DirectoryNode> nodes = directory.list_pair_nodes(pair_name);
+  std::vector<DirectoryNode> nodes = directory.list_data_nodes(pair_id);
   std::erase_if(nodes, [&](const DirectoryNode& node) { return node.name == lost_node; });
   const auto dedicated_count = std::ranges::count(nodes, false, &DirectoryNode::is_spare_host);
-  return rank_candidates(directory, pair_name, nodes,
+  return rank_candidates(directory, pair_id, nodes,
                          std::cmp_greater_equal(dedicated_count, kMemberCount));
 }
 
-void assign_node(FleetDirectory& directory, const std::string& node_name,
-                 const std::string& pair_name) {
+void assign_node(FleetDirectory& directory, const std::string& node_name, PairId pair_id) {
   DirectoryNode& node = directory.nodes.at(node_name);
   node.state = NodeState::kAssigned;
-  node.pair_name = pair_name;
-}
-
-void retire_node(FleetDirectory& directory, const std::string& node_name) {
-  directory.nodes.at(node_name).state = NodeState::kRetired;
-}
-
-void reinstate_node(FleetDirectory& directory, const NodeRegistration& registration,
-                    const std::string& pair_name) {
-  directory.nodes[registration.name] = {registration, NodeState::kAssigned, pair_name};
-}
-
-void retire_conflicting_nodes(FleetDirectory& directory, const std::string& node_name) {
-  const DirectoryNode node = directory.get_node(node_name);
-  for (const DirectoryNode& other : directory.list_pair_nodes(node.pair_name)) {
-    if (find_conflict(node, {other})) retire_node(directory, other.name);
-  }
+  node.pair_id = pair_id;
 }
 
 }  // namespace holdfast

@@ -1,9 +1,10 @@
 #pragma once
 
-// Every change of the fleet directory, without I/O. The functions keep these invariants:
+// Chooses the nodes of pairs, without I/O. The functions keep these invariants:
 //
-// - A node is in at most one pair.
-// - The nodes of a pair share no machine and no zone, except for a moment after reinstate_node().
+// - A node holds the data of at most one pair.
+// - The data nodes of a pair share no machine and no zone.
+// - The voters of a pair share no machine, and at most two are in one zone.
 // - A node that may hold data is never in the pool, so no other pair overwrites it.
 //
 // A refusal is a std::runtime_error with a message for the operator, and changes nothing.
@@ -27,38 +28,32 @@ std::optional<std::string> find_conflict(const NodeRegistration& node,
 // Refuses if there is such a reason.
 void check_no_conflict(const NodeRegistration& node, const std::vector<DirectoryNode>& others);
 
-// Adds a node or updates its fields. Outside a pair, it is retired if and only if it has data.
-void register_node(FleetDirectory& directory, const NodeRegistration& registration, bool has_data);
+void check_name_is_free(const FleetDirectory& directory, const std::string& pair_name);
 
-// Creates a pair from those nodes of the pool that are in `live_nodes`.
-void create_pair(FleetDirectory& directory, const std::string& pair_name, std::size_t spare_count,
-                 const NodeNames& live_nodes);
-// Creates a pair from the named nodes, which may also be retired nodes of an unknown pair.
-void create_pair_from_nodes(FleetDirectory& directory, const std::string& pair_name,
-                            const std::vector<std::string>& node_names);
+// Returns the data nodes for a new pair, from those nodes of the pool that are in `live_nodes`.
+std::vector<std::string> choose_data_nodes(const FleetDirectory& directory,
+                                           const std::string& pair_name, std::size_t spare_count,
+                                           const NodeNames& live_nodes);
 
-// The pair's nodes, former ones too, keep their data and become retired nodes of no pair.
-void delete_pair(FleetDirectory& directory, const std::string& pair_name);
-void rename_pair(FleetDirectory& directory, const std::string& pair_name,
-                 const std::string& new_name);
+// Returns `data_nodes` and the arbiters from `live_nodes` that complete them to five voters, or
+// else to three. Returns nothing if there cannot be three. It prefers the zones with the fewest
+// voters, the present arbiters of the pair, dedicated ones, and those with the fewest pairs.
+std::optional<std::vector<DirectoryVoter>> choose_voters(
+    const FleetDirectory& directory, PairId pair_id, const std::vector<DirectoryNode>& data_nodes,
+    const NodeNames& live_nodes);
+
+// Adds a pair with the named data nodes, which may also be retired nodes of an unknown pair, and
+// with arbiters from `live_nodes`.
+void create_pair(FleetDirectory& directory, PairId pair_id, const std::string& pair_name,
+                 const std::vector<std::string>& node_names, const NodeNames& live_nodes);
 
 // Returns the nodes that could join the pair in place of `lost_node`, or in addition to its nodes,
 // in order of preference: the kind of machine that the pair lacks, its own former nodes, and then
 // the zones and machines with the most capacity left.
-std::vector<DirectoryNode> list_candidates(const FleetDirectory& directory,
-                                           const std::string& pair_name,
+std::vector<DirectoryNode> list_candidates(const FleetDirectory& directory, PairId pair_id,
                                            const std::optional<std::string>& lost_node);
 
-// Precondition: list_candidates() has returned the node.
-void assign_node(FleetDirectory& directory, const std::string& node_name,
-                 const std::string& pair_name);
-// Precondition: the node is assigned.
-void retire_node(FleetDirectory& directory, const std::string& node_name);
-// Returns a node to its pair regardless of machines and zones, because the pair needs its data. The
-// primary retires a conflicting or surplus node later.
-void reinstate_node(FleetDirectory& directory, const NodeRegistration& registration,
-                    const std::string& pair_name);
-// Retires the nodes that share a machine or a zone with the assigned node `node_name` in its pair.
-void retire_conflicting_nodes(FleetDirectory& directory, const std::string& node_name);
+// Takes the node out of the pool. It is only reserved until the pair's entry lists it.
+void assign_node(FleetDirectory& directory, const std::string& node_name, PairId pair_id);
 
 }  // namespace holdfast

@@ -6,17 +6,11 @@ namespace holdfast {
 namespace {
 
 std::vector<DirectoryNode> list_spares(const FleetDirectory& directory, const PairView& view) {
-  std::vector<DirectoryNode> nodes = directory.list_pair_nodes(view.pair_name);
+  std::vector<DirectoryNode> nodes = directory.list_data_nodes(view.pair_id);
   std::erase_if(nodes, [&](const DirectoryNode& node) {
     return node.name == view.primary_name || node.name == view.standby_name;
   });
   return nodes;
-}
-
-// A node that the view does not have yet has just joined.
-Duration get_silence(const PairView& view, const DirectoryNode& node) {
-  const auto entry = view.silences_by_peer.find(node.name);
-  return entry == view.silences_by_peer.end() ? Duration::zero() : entry->second;
 }
 
 bool is_on_spare_host(const FleetDirectory& directory, const std::string& node_name) {
@@ -26,15 +20,20 @@ bool is_on_spare_host(const FleetDirectory& directory, const std::string& node_n
 
 }  // namespace
 
+Duration PairView::get_silence(const std::string& node_name) const {
+  const auto entry = silences_by_peer.find(node_name);
+  return entry == silences_by_peer.end() ? Duration::zero() : entry->second;
+}
+
 std::optional<Repair> select_repair(const FleetDirectory& directory, const PairView& view,
                                     Duration replacement_delay) {
-  const auto pair = directory.pairs.find(view.pair_name);
-  if (pair == directory.pairs.end()) return std::nullopt;
-  const std::size_t node_count = directory.list_pair_nodes(view.pair_name).size();
-  const std::size_t expected_count = kMemberCount + pair->second.spare_count;
+  const DirectoryPair* pair = directory.find_pair(view.pair_id);
+  if (pair == nullptr) return std::nullopt;
+  const std::size_t node_count = directory.list_data_nodes(view.pair_id).size();
+  const std::size_t expected_count = kMemberCount + pair->spare_count;
   const std::vector<DirectoryNode> spares = list_spares(directory, view);
   for (const DirectoryNode& spare : spares) {
-    if (find_conflict(spare, directory.list_pair_nodes(view.pair_name))) {
+    if (find_conflict(spare, directory.list_data_nodes(view.pair_id))) {
       return Repair{.node_to_retire = spare.name};
     }
   }
@@ -42,7 +41,7 @@ std::optional<Repair> select_repair(const FleetDirectory& directory, const PairV
 
   if (spares.empty()) return std::nullopt;
   const auto [most_recent, most_silent] = std::ranges::minmax(
-      spares, {}, [&](const DirectoryNode& node) { return get_silence(view, node); });
+      spares, {}, [&](const DirectoryNode& node) { return view.get_silence(node.name); });
   if (node_count > expected_count) {
     // Without a standby, any of the spares may be about to become one.
     if (!view.standby_name) return std::nullopt;
@@ -50,28 +49,24 @@ std::optional<Repair> select_repair(const FleetDirectory& directory, const PairV
     const auto is_in_view = [&](const DirectoryNode& node) {
       return view.silences_by_peer.contains(node.name);
     };
-    if (get_silence(view, most_silent) < std::chrono::seconds(1) &&
+    if (view.get_silence(most_silent.name) < std::chrono::seconds(1) &&
         !std::ranges::all_of(spares, is_in_view)) {
       return std::nullopt;
     }
     return Repair{.node_to_retire = most_silent.name};
   }
   const bool is_urgent =
-      !view.standby_name && get_silence(view, most_recent) >= kMaxDelayWithoutStandby;
-  if (!is_urgent && get_silence(view, most_silent) < replacement_delay) return std::nullopt;
+      !view.standby_name && view.get_silence(most_recent.name) >= kMaxDelayWithoutStandby;
+  if (!is_urgent && view.get_silence(most_silent.name) < replacement_delay) return std::nullopt;
   return Repair{.node_to_retire = most_silent.name, .needs_node = true};
 }
 
-void apply_repair(FleetDirectory& directory, const std::string& pair_name, const Repair& repair,
-                  const NodeNames& live_nodes) {
-  if (repair.needs_node) {
-    const auto candidates = list_candidates(directory, pair_name, repair.node_to_retire);
-    const auto candidate = std::ranges::find_if(
-        candidates, [&](const DirectoryNode& node) { return live_nodes.contains(node.name); });
-    if (candidate == candidates.end()) return;
-    assign_node(directory, candidate->name, pair_name);
+std::optional<DirectoryNode> choose_replacement(const FleetDirectory& directory, PairId pair_id,
+                                                const Repair& repair, const NodeNames& live_nodes) {
+  for (const DirectoryNode& node : list_candidates(directory, pair_id, repair.node_to_retire)) {
+    if (live_nodes.contains(node.name)) return node;
   }
-  if (repair.node_to_retire) retire_node(directory, *repair.node_to_retire);
+  return std::nullopt;
 }
 
 NodeNames select_least_failed_nodes(const NodeNames& nodes,
@@ -89,10 +84,10 @@ std::vector<DirectoryNode> list_preferred_members(const FleetDirectory& director
                                                   const std::string& node_name) {
   const auto self = directory.nodes.find(node_name);
   if (node_name == view.standby_name && self != directory.nodes.end() &&
-      find_conflict(self->second, directory.list_pair_nodes(view.pair_name))) {
+      find_conflict(self->second, directory.list_data_nodes(view.pair_id))) {
     std::vector<DirectoryNode> nodes = list_spares(directory, view);
     std::erase_if(nodes, [&](const DirectoryNode& node) {
-      return find_conflict(node, directory.list_pair_nodes(view.pair_name)).has_value();
+      return find_conflict(node, directory.list_data_nodes(view.pair_id)).has_value();
     });
     return nodes;
   }

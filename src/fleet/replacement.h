@@ -18,7 +18,10 @@ inline constexpr Duration kMaxDelayWithoutStandby = std::chrono::seconds(5);
 
 // What one node knows of its pair.
 struct PairView {
-  std::string pair_name;
+  // A voter that the view does not have yet has just joined.
+  [[nodiscard]] Duration get_silence(const std::string& node_name) const;
+
+  PairId pair_id{};
   std::optional<std::string> primary_name;
   std::optional<std::string> standby_name;
   std::map<std::string, Duration> silences_by_peer;
@@ -36,9 +39,9 @@ struct Repair {
 std::optional<Repair> select_repair(const FleetDirectory& directory, const PairView& view,
                                     Duration replacement_delay);
 
-// Makes `repair` with the best candidate in `live_nodes`. Does nothing if it needs one in vain.
-void apply_repair(FleetDirectory& directory, const std::string& pair_name, const Repair& repair,
-                  const NodeNames& live_nodes);
+// Returns the best candidate for `repair` in `live_nodes`, if there is one.
+std::optional<DirectoryNode> choose_replacement(const FleetDirectory& directory, PairId pair_id,
+                                                const Repair& repair, const NodeNames& live_nodes);
 
 // Returns those of `nodes` that have been replaced least often, not counting the first time. A
 // pair prefers its former nodes, so two that answer but cannot work would otherwise take turns.

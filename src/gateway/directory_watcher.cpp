@@ -2,22 +2,51 @@
 
 #include <spdlog/spdlog.h>
 
-namespace holdfast {
+#include <utility>
 
-// Each check makes one attempt, so that the gateway can stop promptly.
+#include "fleet/registration.h"
+
+namespace holdfast {
+namespace {
+
+// Includes reserved nodes, so that a gateway knows a node before it can become the primary.
+PairRoutes make_routes(const FleetDirectory& directory) {
+  PairRoutes routes;
+  for (const PairId pair_id : directory.list_pairs()) {
+    const DirectoryPair& pair = directory.pairs.at(pair_id);
+    if (directory.list_pairs_named(pair.name).size() > 1) {
+      spdlog::warn("not serving pair {}, because another pair also has the name \"{}\"",
+                   format_pair_id(pair_id), pair.name);
+      continue;
+    }
+    PairRoute& route = routes[pair.name] = {.pair_id = pair_id, .name_version = pair.name_version};
+    for (const auto& [name, node] : directory.nodes) {
+      if (pair.has_data_node(name) || (node.pair_id == pair_id && is_reserved(directory, node))) {
+        route.addresses.push_back(node.client_address);
+      }
+    }
+  }
+  return routes;
+}
+
+}  // namespace
+
+// Each check tries each endpoint once, so that a start without etcd is prompt.
 DirectoryWatcher::DirectoryWatcher(const GatewayOptions& options,
                                    std::function<void(DirectoryChange)> on_change)
-    : options_(options), on_change_(std::move(on_change)), fleet_(options.etcd, Duration::zero()) {}
+    : options_(options),
+      on_change_(std::move(on_change)),
+      fleet_(options.etcd, Duration::zero()),
+      directory_(options.cached_directory.value_or(FleetDirectory{})) {}
 
 Duration DirectoryWatcher::check_directory() {
   try {
-    const FleetDirectory& directory = fleet_.fetch_directory();
-    if (announced_revision_ != fleet_.get_directory_revision()) {
-      announced_revision_ = fleet_.get_directory_revision();
-      announce_pairs(directory);
-      if (options_.store_directory &&
-          (!directory.pairs.empty() || !directory.release_counts.empty()))
-        options_.store_directory(directory);
+    if (fetched_directory_ != fleet_.fetch_directory()) {
+      fetched_directory_ = fleet_.get_directory();
+      directory_ = merge_directories(directory_, fleet_.get_directory());
+      announce_routes();
+      if (options_.store_directory && !directory_.pairs.empty())
+        options_.store_directory(directory_);
     }
   } catch (const EtcdUnavailableError& error) {
     spdlog::debug("{}", error.what());
@@ -25,25 +54,25 @@ Duration DirectoryWatcher::check_directory() {
     if (std::exchange(last_warning_, error.what()) != error.what())
       spdlog::warn("{}", error.what());
   }
-  if (!announced_revision_ && options_.cached_directory) {
+  if (!routes_ && options_.cached_directory) {
     spdlog::warn("using the cached fleet directory until etcd answers");
-    announced_revision_ = 0;
-    announce_pairs(*options_.cached_directory);
+    announce_routes();
   }
   return kDirectoryPollInterval;
 }
 
-void DirectoryWatcher::announce_pairs(const FleetDirectory& directory) {
-  PairAddresses pairs;
-  for (const auto& [name, node] : directory.nodes) {
-    if (node.state == NodeState::kAssigned) pairs[node.pair_name].push_back(node.client_address);
+void DirectoryWatcher::announce_routes() {
+  DirectoryChange change{make_routes(directory_)};
+  if (change.pairs == routes_) return;
+  spdlog::info("the fleet directory has {} pairs", change.pairs.size());
+  for (const auto& [name, route] : routes_.value_or(PairRoutes{})) {
+    const auto successor = change.pairs.find(name);
+    if (successor == change.pairs.end() || successor->second.pair_id != route.pair_id ||
+        successor->second.name_version != route.name_version) {
+      change.released_names.push_back(name);
+    }
   }
-  spdlog::info("the fleet directory has {} pairs", pairs.size());
-  DirectoryChange change{std::move(pairs)};
-  for (const auto& [name, count] : directory.release_counts) {
-    if (count > release_counts_[name]) change.released_names.push_back(name);
-  }
-  release_counts_ = directory.release_counts;
+  routes_ = change.pairs;
   on_change_(std::move(change));
 }
 

@@ -10,12 +10,13 @@
 namespace holdfast {
 
 struct DirectoryChange {
-  PairAddresses pairs;
+  PairRoutes pairs;
   // The pairs that had these names were deleted or renamed. `pairs` may have their successors.
   std::vector<std::string> released_names;
 };
 
-// Follows the fleet directory on its own thread. While etcd is down, nothing changes.
+// Follows the fleet directory on its own thread. An absent, empty or restored etcd removes no
+// route.
 class DirectoryWatcher {
  public:
   // `on_change` is called on that thread: first with the directory in etcd or, if etcd does not
@@ -24,13 +25,14 @@ class DirectoryWatcher {
 
  private:
   Duration check_directory();
-  void announce_pairs(const FleetDirectory& directory);
+  void announce_routes();
 
   const GatewayOptions& options_;
   std::function<void(DirectoryChange)> on_change_;
   FleetClient fleet_;
-  std::optional<std::int64_t> announced_revision_;       // 0 for the cached directory.
-  std::map<std::string, std::uint64_t> release_counts_;  // As last announced.
+  FleetDirectory directory_;  // See merge_directories().
+  std::optional<FleetDirectory> fetched_directory_;
+  std::optional<PairRoutes> routes_;  // As last announced.
   std::string last_warning_;
   PeriodicThread thread_{"directory", [this] { return check_directory(); }};
 };

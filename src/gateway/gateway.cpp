@@ -171,11 +171,11 @@ class Gateway {
   }
 
   // Applications must leave the descriptors with which each thread reconnects to each node.
-  void limit_connection_count(const PairAddresses& pairs) {
+  void limit_connection_count(const PairRoutes& pairs) {
     constexpr std::size_t kOtherDescriptorCount = 48;  // etcd, listeners and the status endpoint.
     constexpr std::size_t kLoopDescriptorCount = 8;
     std::size_t node_count = 0;
-    for (const auto& [name, addresses] : pairs) node_count += addresses.size();
+    for (const auto& [name, route] : pairs) node_count += route.addresses.size();
     const auto limit = static_cast<std::size_t>(sysconf(_SC_OPEN_MAX));
     const std::size_t reserved_count =
         kOtherDescriptorCount + threads_.size() * (kLoopDescriptorCount + node_count);

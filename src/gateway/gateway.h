@@ -18,8 +18,16 @@ namespace holdfast {
 // How often a gateway asks etcd whether the fleet directory has changed.
 inline constexpr Duration kDirectoryPollInterval = std::chrono::milliseconds(250);
 
-// The client addresses of each pair's nodes, by the name that applications give as the database.
-using PairAddresses = std::map<std::string, std::vector<std::string>>;
+struct PairRoute {
+  PairId pair_id{};
+  NameVersion name_version{};
+  std::vector<std::string> addresses;  // The client addresses of its data nodes.
+
+  friend bool operator==(const PairRoute&, const PairRoute&) = default;
+};
+
+// By the name that applications give as the database.
+using PairRoutes = std::map<std::string, PairRoute>;
 
 inline constexpr std::size_t kMaxGatewayThreadCount = 256;
 

@@ -25,15 +25,16 @@ GatewayWorker::GatewayWorker(SystemEventLoop& loop, Network& network, Random& ra
                        .is_tls_required = !SocketAddress(options.listen_address).is_loopback()},
       connections_(loop, budget) {}
 
-void GatewayWorker::update_pairs(const PairAddresses& pairs) {
-  for (const auto& [name, addresses] : pairs) {
+void GatewayWorker::update_pairs(const PairRoutes& pairs) {
+  for (const auto& [name, route] : pairs) {
     const ClientOptions options{
         .pair_name = name,
+        .pair_id = route.pair_id,
         .cluster_secret = cluster_secret_,
         .reassembly_budget = &connections_.get_budget().get_reassembly_budget()};
     PairClient& client =
         clients_.try_emplace(name, loop_, network_, random_, options).first->second;
-    client.set_node_addresses(addresses);
+    client.set_node_addresses(route.addresses);
   }
 }
 

@@ -19,7 +19,7 @@ class GatewayWorker {
                 const GatewayOptions& options);
 
   // Adds pairs and updates their nodes. A pair that is not listed keeps its sessions and nodes.
-  void update_pairs(const PairAddresses& pairs);
+  void update_pairs(const PairRoutes& pairs);
   // Ends the pair's connections, and forgets it, because its name may pass to another pair.
   void remove_pair(const std::string& name);
   void serve_socket(std::unique_ptr<TcpSocket> socket);

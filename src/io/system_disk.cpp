@@ -66,6 +66,18 @@ void sync_file(const OpenFile& file) {
   check_result(fdatasync(file.descriptor.get_value()), "sync", file.path);
 }
 
+FileDescriptor lock_data_directory(const std::filesystem::path& directory) {
+  create_private_directory(directory);
+  FileDescriptor descriptor = try_lock_directory(directory);
+  if (!descriptor.is_valid()) {
+    throw std::runtime_error(
+        fmt::format("data directory {} is locked: it is in use by another process; stop that "
+                    "process or choose another directory",
+                    directory.string()));
+  }
+  return descriptor;
+}
+
 }  // namespace
 
 class SystemDisk::DirectFile final : public File {
@@ -152,19 +164,21 @@ class SystemDisk::DirectFile final : public File {
 
 SystemDisk::SystemDisk(SystemEventLoop& loop, Scheduler& scheduler,
                        const std::filesystem::path& directory)
-    : directory_(directory),
+    : SystemDisk(loop, scheduler, directory, lock_data_directory(directory)) {}
+
+SystemDisk::SystemDisk(SystemEventLoop& loop, Scheduler& scheduler, const SystemDisk& other)
+    : SystemDisk(loop, scheduler, other.directory_,
+                 FileDescriptor(check_result(
+                     fcntl(other.directory_descriptor_.get_value(), F_DUPFD_CLOEXEC, 0), "open",
+                     other.directory_))) {}
+
+SystemDisk::SystemDisk(SystemEventLoop& loop, Scheduler& scheduler, std::filesystem::path directory,
+                       FileDescriptor directory_descriptor)
+    : directory_(std::move(directory)),
+      directory_descriptor_(std::move(directory_descriptor)),
       read_pool_(loop, scheduler, "disk-read", kMaxReadThreadCount),
       write_pool_(loop, scheduler, "disk-write", kMaxWriteThreadCount),
-      log_pool_(loop, scheduler, "disk-log", kMaxWriteThreadCount, loop.get_polling_mode()) {
-  create_private_directory(directory);
-  directory_descriptor_ = try_lock_directory(directory);
-  if (!directory_descriptor_.is_valid()) {
-    throw std::runtime_error(
-        fmt::format("data directory {} is locked: it is in use by another process; stop that "
-                    "process or choose another directory",
-                    directory.string()));
-  }
-}
+      log_pool_(loop, scheduler, "disk-log", kMaxWriteThreadCount, loop.get_polling_mode()) {}
 
 std::unique_ptr<File> SystemDisk::open_file(const std::string& name) {
   const std::filesystem::path path = directory_ / name;

@@ -14,6 +14,8 @@ class SystemDisk final : public Disk {
  public:
   // Creates `directory` if it is missing. Throws std::runtime_error if another process uses it.
   SystemDisk(SystemEventLoop& loop, Scheduler& scheduler, const std::filesystem::path& directory);
+  // Shares the directory and the lock of `other`, but not its threads.
+  SystemDisk(SystemEventLoop& loop, Scheduler& scheduler, const SystemDisk& other);
 
   std::unique_ptr<File> open_file(const std::string& name) override;
   std::vector<std::string> list_files() override;
@@ -24,6 +26,9 @@ class SystemDisk final : public Disk {
 
  private:
   class DirectFile;
+
+  SystemDisk(SystemEventLoop& loop, Scheduler& scheduler, std::filesystem::path directory,
+             FileDescriptor directory_descriptor);
 
   std::filesystem::path directory_;
   FileDescriptor directory_descriptor_;

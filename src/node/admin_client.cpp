@@ -50,7 +50,6 @@ std::vector<AdminReply> AdminClient::send_requests(const std::vector<AdminCall>&
     Connection& connection = *connections.emplace_back(authenticate_connection(
         network_.connect_to(call.peer_address), HandshakeRole::kInitiator,
         {.cluster_secret = cluster_secret_,
-         .pair_name = call.pair_name,
          .purpose = ConnectionPurpose::kReplication,
          .timeout = 2 * timeout},
         loop_, random_, {.on_failed = [&call, finish_call](const HandshakeFailure& failure) {
@@ -64,7 +63,7 @@ std::vector<AdminReply> AdminClient::send_requests(const std::vector<AdminCall>&
              [&call, finish_call](CloseReason reason) {
                finish_call(make_call_error(call, describe_closure(reason)));
              }});
-    connection.send_message(encode_value(PeerRequest{AdminEnvelope{encode_value(call.request)}}));
+    connection.send_message(encode_value(PeerRequest{call.pair_id, call.request}));
   }
   Timer timeout_timer(loop_, [this] { loop_.request_stop(); });
   timeout_timer.start_after(timeout);

@@ -11,7 +11,7 @@
 namespace holdfast {
 
 struct AdminCall {
-  std::string pair_name;
+  PairId pair_id{};
   std::string peer_address;  // Of the node that gets the request.
   AdminRequest request;
 };

@@ -37,14 +37,25 @@ std::uint64_t identify_socket(const std::string& address) {
   return digest.get_hash();
 }
 
+// A hypervisor gives the clone of a virtual machine another UUID.
+std::uint64_t identify_hardware(const std::filesystem::path& path) {
+  std::string uuid;
+  std::ifstream(path) >> uuid;
+  if (uuid.empty()) return 0;
+  Digest digest;
+  digest.add_values(uuid);
+  return digest.get_hash();
+}
+
 }  // namespace
 
 ExclusiveResources identify_resources(const NodeRegistration& node,
-                                      const std::filesystem::path& data_directory) {
+                                      const std::filesystem::path& data_directory,
+                                      const std::filesystem::path& hardware_id_file) {
   Digest address_digest;
   address_digest.add_values(node.peer_address);
   return {identify_directory(node.machine, data_directory), identify_socket(node.peer_address),
-          address_digest.get_hash()};
+          address_digest.get_hash(), identify_hardware(hardware_id_file)};
 }
 
 }  // namespace holdfast

@@ -7,9 +7,10 @@
 
 namespace holdfast {
 
-// Identifies `data_directory` and the peer address of `node`, which this process runs. Throws
-// std::system_error if the directory cannot be examined.
+// Identifies the hardware, `data_directory` and the peer address of `node`, which this process
+// runs. Throws std::system_error if the directory cannot be examined.
 ExclusiveResources identify_resources(const NodeRegistration& node,
-                                      const std::filesystem::path& data_directory);
+                                      const std::filesystem::path& data_directory,
+                                      const std::filesystem::path& hardware_id_file);
 
 }  // namespace holdfast

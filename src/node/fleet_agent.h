@@ -1,116 +1,119 @@
 #pragma once
 
+#include <atomic>
+#include <chrono>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "coordination/fleet_client.h"
 #include "coordination/periodic_thread.h"
-#include "failover/replica_status.h"
-#include "failover/stored_log.h"
 #include "failover/witnessed_commits.h"
-#include "fleet/replacement.h"
-#include "node/name_claim_file.h"
-#include "replication/replica_options.h"
+#include "fleet/registration.h"
+#include "node/pair_maintainer.h"
 
 namespace holdfast {
 
 struct FleetAgentOptions {
   EtcdOptions etcd;
-  std::filesystem::path tls_directory;  // For the status endpoints. Empty: plaintext.
+  std::filesystem::path tls_directory;  // For connections to nodes. Empty: plaintext.
+  std::string cluster_secret;
   NodeRegistration registration;
   std::filesystem::path data_directory;
   Duration replacement_delay{};
+  Duration progress_interval{};  // See ReplicaOptions.
 };
 
-// What the directory tells a node to do.
-struct Assignment {
-  std::string pair_name;  // Empty: wait, in the pool or retired.
-  bool is_retired = false;
-  bool is_data_redundant = false;  // Retired, and a primary has shown that it has every commit.
-  std::vector<PeerAddress> peers;
-
-  friend bool operator==(const Assignment&, const Assignment&) = default;
+// The state of a node, as far as its agent needs it.
+struct AgentInput {
+  std::vector<Configuration> records;  // VoterHost::list_records().
+  std::optional<ReplicaReport> replica;
+  LogDescription stored_log;  // Without a replica: the data directory, once it has been read.
 };
 
-// What a node that has a pair tells its agent.
-struct ReplicaReport {
-  PairView view;
-  Role role = Role::kSpare;
-  Epoch epoch{};
-  bool is_in_sync = false;
-  bool has_unknown_peer = false;
-  bool has_lost_record = false;  // See PairRecordStore.
-  std::uint64_t available_disk_size = 0;
-  LogDescription log;
-  // The incarnations of this process that renames of the pair have ended.
-  std::vector<Member> former_incarnations;
+// What a node without a replica reports.
+struct IdleState {
+  std::string activity;
+  std::string pair_name;  // Of a pair that lists the node, but whose record it lacks.
+};
+
+// What etcd and the retired nodes have seen of a pair.
+struct WitnessReport {
+  PairId pair_id{};
+  std::optional<Configuration> record;
+  std::vector<WitnessedCommit> commits;
 };
 
 // All are called on the agent's thread.
 struct FleetAgentHandlers {
-  std::function<void(Assignment)> on_assignment;
-  // What the nodes outside the pair have seen. Precedes the first assignment of a member.
-  std::function<void(std::vector<WitnessedCommit>)> on_witnessed_commits;
+  std::function<void(IdleState)> on_idle_state;
+  // The peer address of every registered node, by name.
+  std::function<void(std::map<std::string, std::string>)> on_peer_addresses;
+  // The first record of a new or upgraded pair, or a deletion.
+  std::function<void(Configuration)> on_record;
+  // Called in each step of a node with a replica, even if no witness answers.
+  std::function<void(WitnessReport)> on_witness_report;
   // The node should give up the role that it has in this epoch; see list_preferred_members().
   std::function<void(Epoch, std::vector<std::string> successor_names)> on_resignation_due;
-  // The peer addresses of the first few nodes that could join the pair.
-  std::function<void(std::vector<std::string>)> on_pool_addresses;
   // The directory refuses the node.
   std::function<void(std::string message)> on_fatal_error;
 };
 
-// Returns whether `data_directory` holds any file of a node.
-bool has_node_data(const std::filesystem::path& data_directory);
-
-// A node's part in the fleet. It registers the node, follows the directory, and executes the
-// decisions of fleet/replacement.h. It has its own thread, and while etcd is down it does nothing,
-// so the node continues with its last assignment.
+// A node's part in the fleet, on a thread of its own. It keeps the directory's entries of the node
+// and of its pairs current, consults the witnesses, and on a primary replaces lost voters. Nothing
+// that a pair needs to serve or to change roles waits for it.
 class FleetAgent {
  public:
   FleetAgent(FleetAgentOptions options, FleetAgentHandlers handlers);
-  ~FleetAgent() { fleet_.cancel_retries(); }
+  ~FleetAgent() { fleet_.get_etcd().cancel_calls(); }
 
-  // Call at least once per second, on any thread.
-  void set_report(ReplicaReport report);
-  // Call, on any thread, when a node without a pair has read its data directory.
-  void set_stored_log(StoredLog stored_log);
-  // Returns the name that the node's data had last, or "" if it is unknown. Call on any thread.
-  std::string get_data_pair_name();
+  // All may be called on any thread. The agent does nothing until it has an input.
+  void set_input(AgentInput input);
+  void request_step() { thread_.request_step(); }
+  // Returns whether every request to etcd succeeded in the last step.
+  [[nodiscard]] bool is_etcd_available() const { return is_etcd_available_; }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   Duration run_step();
-  void register_self();
-  void check_name_is_unused();
-  void follow_directory();
-  bool check_stored_log();
-  void survey_other_nodes(const std::string& pair_name);
-  [[nodiscard]] bool is_refresh_due(const std::optional<ReplicaReport>& report) const;
-  void continue_after_rename(const ReplicaReport& report);
-  void update_name_claim();
-  void repair_pair(const PairView& view);
-  void check_resignation(const ReplicaReport& report);
+  bool run_action(std::string_view name, const std::function<void()>& action);
+  void consult_witnesses(const ReplicaReport& report);
+  void maintain_pair(const ReplicaReport& report);
+  void update_entries(const AgentInput& input);
+  void register_self(FleetDirectory& directory, const AgentInput& input);
+  [[nodiscard]] NodeHoldings get_holdings(const FleetDirectory& directory,
+                                          const AgentInput& input) const;
+  void follow_directory(const AgentInput& input);
+  std::string describe_retirement(PairId pair_id, const LogDescription& log);
   [[nodiscard]] const std::string& get_name() const { return options_.registration.name; }
 
   FleetAgentOptions options_;
   FleetAgentHandlers handlers_;
-  FleetClient fleet_;
-  NameClaimFile name_claim_{fleet_, options_.registration.name, options_.data_directory};
-  bool is_registered_ = false;
-  bool is_primary_ = false;  // According to the report of this step.
-  std::optional<Assignment> assignment_;
+  // Each call tries each endpoint once, because the next step repeats it.
+  FleetClient fleet_{options_.etcd, Duration::zero(), options_.tls_directory};
+  AdminClient admin_client_{options_.cluster_secret, options_.tls_directory};
+  PairMaintainer maintainer_{fleet_, admin_client_, options_.registration.peer_address,
+                             options_.replacement_delay};
+
   Duration step_interval_ = std::chrono::milliseconds(50);
-  int steps_since_refresh_ = 0;
-  std::chrono::steady_clock::time_point step_time_;  // When the last step ended.
-  std::string last_warning_;
-  std::map<std::string, int> retirement_counts_;  // By this process, for each failed node.
-  std::mutex report_mutex_;
-  std::optional<ReplicaReport> report_;
-  StoredLog stored_log_;        // Also guarded by report_mutex_.
-  std::string data_pair_name_;  // Likewise.
+  bool has_etcd_failed_ = false;  // In this step.
+  std::atomic<bool> is_etcd_available_ = true;
+  std::map<std::string, std::string> peer_addresses_;  // As last reported.
+  bool is_migration_checked_ = false;
+  std::optional<Clock::time_point> reservation_time_;  // Since when the node has been reserved.
+  Clock::time_point witness_time_;                     // Of the last update.
+  RecordId witnessed_record_id_;
+  std::map<std::string_view, std::string> last_warnings_by_action_;
+
+  std::mutex input_mutex_;
+  std::optional<AgentInput> input_;
+
   PeriodicThread thread_{"fleet-agent", [this] { return run_step(); }};
 };
 

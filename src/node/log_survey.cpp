@@ -1,7 +1,9 @@
 #include "node/log_survey.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
-#include <thread>
+
+#include "failover/recovery.h"
 
 namespace holdfast {
 
@@ -16,15 +18,17 @@ namespace {
 
 using nlohmann::json;
 
-constexpr Duration kSilentNodeTimeout = std::chrono::seconds(1);
-constexpr Duration kOpeningNodeTimeout = std::chrono::seconds(10);
-constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+// A forced promotion gives up the commits that its log lacks, and may roll back its last ones.
+bool may_have_abandoned_commits(const LogDescription& log, const LogDescription& primary_log,
+                                Epoch forced_epoch) {
+  return log.has_diverged_commits(primary_log) || is_superseded(log, primary_log, forced_epoch) ||
+         (log.end_position.epoch < forced_epoch && log.last_commit_lsn > log.published_lsn);
+}
 
 NodeLog parse_node_log(const DirectoryNode& node, const json& status) {
   if (!status.contains("log")) return {node};
   const json& fields = status.at("log");
   NodeLog result{.node = node,
-                 .has_answered = true,
                  .is_primary = status.at("role") == "primary",
                  .log = {.condition = fields.at("condition"),
                          .data_id = fields.at("data_id"),
@@ -33,24 +37,17 @@ NodeLog parse_node_log(const DirectoryNode& node, const json& status) {
     result.log.history.record_frame({start.at(0), start.at(1)});
   }
   result.log.end_position = result.log.history.get_position(fields.at("end_lsn"));
-  // An earlier release reports neither.
-  result.log.checkpoint_lsn = fields.value("checkpoint_lsn", result.log.end_position.lsn);
-  result.log.last_commit_lsn = fields.value("last_commit_lsn", Lsn{});
+  result.log.checkpoint_lsn = fields.at("checkpoint_lsn");
+  result.log.last_commit_lsn = fields.at("last_commit_lsn");
   if (const json& record = fields.at("record"); !record.is_null()) {
-    result.stored_record = parse_configuration(record.dump());
+    result.record = parse_configuration(record.dump());
   }
   return result;
 }
 
 }  // namespace
 
-json format_log(const LogDescription& log, const std::optional<Configuration>& stored_record) {
-  json record;
-  if (stored_record) {
-    record = json::parse(format_configuration(*stored_record));
-    // Gateways may read the status.
-    record.erase("notice_key");
-  }
+json format_log(const LogDescription& log, const std::optional<Configuration>& record) {
   json epoch_starts = json::array();
   for (const Position start : log.history.epoch_starts)
     epoch_starts.push_back({start.epoch, start.lsn});
@@ -61,48 +58,44 @@ json format_log(const LogDescription& log, const std::optional<Configuration>& s
           {"published_lsn", log.published_lsn},
           {"checkpoint_lsn", log.checkpoint_lsn},
           {"last_commit_lsn", log.last_commit_lsn},
-          {"record", record}};
+          {"record", record ? json::parse(format_configuration(*record)) : json()}};
 }
 
-NodeLog fetch_node_log(FleetClient& fleet, const DirectoryNode& node) {
-  return parse_node_log(node, fleet.fetch_statuses({node}).front());
-}
-
-std::vector<NodeLog> survey_logs(FleetClient& fleet, std::vector<DirectoryNode> nodes) {
-  for (const auto& [name, node] : fleet.get_directory().nodes) {
-    if (node.state != NodeState::kAssigned) nodes.push_back(node);
-  }
+std::vector<NodeLog> fetch_node_logs(FleetClient& fleet, const std::vector<DirectoryNode>& nodes,
+                                     Duration idle_timeout) {
+  if (nodes.empty()) return {};
+  const std::vector<json> statuses = fleet.fetch_statuses(nodes, idle_timeout);
   std::vector<NodeLog> logs;
-  const auto start_time = std::chrono::steady_clock::now();
-  while (!nodes.empty()) {
-    const std::vector<json> statuses = fleet.fetch_statuses(nodes);
-    const auto elapsed_time = std::chrono::steady_clock::now() - start_time;
-    std::vector<DirectoryNode> pending_nodes;
-    for (std::size_t index = 0; index < nodes.size(); ++index) {
-      NodeLog result = parse_node_log(nodes[index], statuses[index]);
-      if (result.log.condition == DataCondition::kClosed && !fleet.is_cancelled() &&
-          elapsed_time < (result.has_answered ? kOpeningNodeTimeout : kSilentNodeTimeout)) {
-        pending_nodes.push_back(nodes[index]);
-      } else {
-        logs.push_back(std::move(result));
-      }
-    }
-    nodes = std::move(pending_nodes);
-    if (!nodes.empty()) std::this_thread::sleep_for(kPollInterval);
-  }
+  logs.reserve(nodes.size());
+  for (const DirectoryNode& node : nodes)
+    logs.push_back(parse_node_log(node, statuses[logs.size()]));
   return logs;
 }
 
-void forget_former_pair(FleetClient& fleet, const std::string& node_name, DataId data_id) {
-  if (fleet.get_directory().get_node(node_name).pair_name.empty()) return;
-  fleet.update_directory([&](FleetDirectory& directory) {
-    const DirectoryNode node = directory.get_node(node_name);
-    if (node.state != NodeState::kRetired || node.pair_name.empty()) return;
-    const std::optional<VersionedConfiguration> record = fleet.fetch_record(node.pair_name);
-    if (record && record->configuration.data_id != data_id) {
-      directory.nodes.at(node_name).pair_name.clear();
-    }
-  });
+std::vector<WitnessedCommit> survey_retired_nodes(FleetClient& fleet, const Configuration& record) {
+  std::vector<DirectoryNode> nodes;
+  for (const auto& [name, node] : fleet.get_directory().nodes) {
+    if (node.pair_id == record.pair_id && !record.has_data_node(name)) nodes.push_back(node);
+  }
+  std::vector<WitnessedCommit> commits;
+  for (const NodeLog& other : fetch_node_logs(fleet, nodes)) {
+    if (other.log.data_id == DataId{} || other.log.data_id != record.data_id) continue;
+    commits.push_back(get_last_commit(other.log, other.node.name));
+  }
+  return commits;
+}
+
+bool is_log_redundant(FleetClient& fleet, PairId pair_id, const LogDescription& log) {
+  const auto has_every_commit = [&](const NodeLog& primary) {
+    if (!primary.is_primary || !primary.record || primary.log.data_id != log.data_id) return false;
+    const Configuration& record = *primary.record;
+    const auto bypassed_commit = find_bypassed_commit(log, "", primary.log);
+    return record.standby && !has_commits_beyond(log, primary.log, record) &&
+           !(bypassed_commit && is_binding(*bypassed_commit, record)) &&
+           !may_have_abandoned_commits(log, primary.log, record.forced_epoch);
+  };
+  return std::ranges::any_of(fetch_node_logs(fleet, fleet.get_directory().list_data_nodes(pair_id)),
+                             has_every_commit);
 }
 
 }  // namespace holdfast

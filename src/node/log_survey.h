@@ -1,40 +1,38 @@
 #pragma once
 
-// Reads the logs of nodes from their status endpoints. A node outside a pair has no peer
-// connections, but may hold the pair's last commits, above all if the fleet directory was restored
-// from a snapshot.
+// Reads the logs of nodes from their status endpoints. A retired node has no peer connections, but
+// may hold commits that its former pair has lost.
 
-#include <nlohmann/json_fwd.hpp>
+#include <nlohmann/json.hpp>
 #include <optional>
 #include <vector>
 
+#include "coordination/configuration.h"
 #include "coordination/fleet_client.h"
+#include "failover/witnessed_commits.h"
 #include "replication/log_description.h"
 
 namespace holdfast {
 
 struct NodeLog {
   DirectoryNode node;
-  bool has_answered = false;
   bool is_primary = false;
-  // Only the condition, data_id, history, end_position and published_lsn are set.
+  // Has no base_lsn, durable_lsn and restore_point. Its condition is kClosed if the node is silent.
   LogDescription log;
-  std::optional<Configuration> stored_record;
+  std::optional<Configuration> record;  // Of the pair that the node runs.
 };
 
 // Returns the field "log" of a status document.
-nlohmann::json format_log(const LogDescription& log,
-                          const std::optional<Configuration>& stored_record);
+nlohmann::json format_log(const LogDescription& log, const std::optional<Configuration>& record);
 
-// Asks `node` once.
-NodeLog fetch_node_log(FleetClient& fleet, const DirectoryNode& node);
+// Asks each of `nodes` once.
+std::vector<NodeLog> fetch_node_logs(FleetClient& fleet, const std::vector<DirectoryNode>& nodes,
+                                     Duration idle_timeout = FleetClient::kStatusTimeout);
 
-// Asks `nodes` and every node that the directory has in no pair. Waits 1 s for those that are
-// silent, and 10 s for those that are still reading their logs.
-std::vector<NodeLog> survey_logs(FleetClient& fleet, std::vector<DirectoryNode> nodes = {});
+// Returns what the retired nodes of the pair with `record` have seen.
+std::vector<WitnessedCommit> survey_retired_nodes(FleetClient& fleet, const Configuration& record);
 
-// Removes the former pair from the entry of the retired node `node_name`, if that pair does not
-// have the node's data `data_id`, as after a restore of a backup into its directory.
-void forget_former_pair(FleetClient& fleet, const std::string& node_name, DataId data_id);
+// Returns whether two members of the pair `pair_id` have every commit of `log`.
+bool is_log_redundant(FleetClient& fleet, PairId pair_id, const LogDescription& log);
 
 }  // namespace holdfast

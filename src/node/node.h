@@ -7,11 +7,12 @@
 #include "engine/engine_limits.h"
 #include "io/cpu_limits.h"
 #include "io/polling_policy.h"
+#include "node/continuity_directory.h"
 #include "replication/replica_options.h"
 
 namespace holdfast {
 
-// The activity of a node until etcd has told it whether it has a pair.
+// The activity of a node without a pair until it has registered.
 inline constexpr const char* kRegisteringActivity = "registering in the fleet directory";
 
 inline constexpr std::size_t kMaxWorkerCount = 64;
@@ -20,15 +21,18 @@ inline constexpr std::size_t kMaxWorkerCount = 64;
 std::size_t choose_worker_count(std::size_t core_count);
 
 struct NodeOptions {
-  ReplicaOptions replica;  // run_node sets the logger, the pair and the peers.
+  ReplicaOptions replica;  // run_node sets the logger, the pair and the node secret.
   EngineLimits limits;
   std::filesystem::path data_directory;
+  std::filesystem::path runtime_directory = kDefaultRuntimeDirectory;
+  std::filesystem::path hardware_id_file = "/sys/class/dmi/id/product_uuid";  // May be unreadable.
   EtcdOptions etcd;
   std::string status_address;
   std::filesystem::path tls_directory;  // Empty: plaintext.
   std::string machine;                  // Empty: the host name.
   std::string zone;
   bool is_spare_host = false;
+  bool is_dedicated_arbiter = false;
   // A spare, or a former member, that is silent for this long is replaced from the pool.
   Duration replacement_delay = std::chrono::minutes(5);
   std::string user = "holdfast";
@@ -37,7 +41,7 @@ struct NodeOptions {
   std::size_t worker_count = choose_worker_count(get_usable_core_count());
 };
 
-// Runs one node, in the pool or in the pair that the fleet directory names, until SIGTERM or
+// Runs one node, in the pool or in the pair whose record names it, until SIGTERM or
 // SIGINT. Throws std::runtime_error if it cannot start. A later fatal error is logged and ends the
 // process with status 1.
 void run_node(NodeOptions options);

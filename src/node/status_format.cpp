@@ -26,6 +26,25 @@ json format_followers(const std::vector<FollowerStatus>& followers) {
   return result;
 }
 
+json format_voters(const std::vector<VoterStatus>& voters) {
+  json result = json::array();
+  for (const VoterStatus& voter : voters) {
+    result.push_back({{"name", voter.node_name},
+                      {"arbiter", voter.is_arbiter},
+                      {"reachable", voter.is_reachable},
+                      {"has_record", voter.has_record},
+                      {"continuous", voter.is_continuous}});
+  }
+  return result;
+}
+
+json format_operator_command(OperatorAction action, const std::string& pair_name) {
+  if (action == OperatorAction::kConfirmRecovery)
+    return "holdfast confirm-recovery --pair " + pair_name;
+  if (action == OperatorAction::kPromote) return "holdfast promote --pair " + pair_name;
+  return {};
+}
+
 json format_requests(const RequestStatistics& requests) {
   return {{"statement_count", requests.statement_count},
           {"error_count", requests.error_count},
@@ -47,14 +66,17 @@ json format_status(const ReplicaOptions& options, const ReplicaStatus& status,
                    const NodeMeasurements& measurements) {
   return {
       {"pair", options.pair_name},
+      {"pair_id", options.pair_id == PairId{} ? json() : json(format_pair_id(options.pair_id))},
       {"name", options.node_name},
       {"role", get_role_name(status.role)},
       {"activity", status.activity},
-      {"needs_operator", status.needs_operator},
+      {"needs_operator", status.operator_action != OperatorAction::kNone},
+      {"operator_command", format_operator_command(status.operator_action, options.pair_name)},
       {"epoch", status.epoch},
       {"in_sync", status.is_in_sync},
       {"ready", status.is_ready},
-      {"etcd_writable", status.is_store_writable},
+      {"has_quorum", status.has_quorum},
+      {"voters", format_voters(status.voters)},
       {"role_change_count", status.role_change_count},
       {"has_volatile_state", status.has_volatile_state},
       {"primary", format_optional(status.primary_name)},
@@ -67,7 +89,7 @@ json format_status(const ReplicaOptions& options, const ReplicaStatus& status,
         {"published_lsn", status.published_lsn},
         {"checkpoint_lsn", status.checkpoint_lsn},
         {"byte_count", status.stream_byte_count}}},
-      {"log", format_log(status.log, status.stored_record)},
+      {"log", format_log(status.log, status.record)},
       {"verification_count", status.verification_count},
       {"engine",
        {{"session_count", status.engine.session_count},

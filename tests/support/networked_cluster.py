@@ -1,12 +1,14 @@
-"""A pair, two gateways and a three-member etcd, with each process on its own Network host."""
+"""A pair, two gateways and three hosts of etcd members and arbiters, on a Network."""
 
-import base64
 import json
 import secrets
+import shutil
 import signal
 import subprocess
+import tempfile
 import time
 from contextlib import closing, contextmanager, suppress
+from pathlib import Path
 
 import psycopg
 from holdfast_tools.cluster import (
@@ -21,6 +23,7 @@ from holdfast_tools.cluster import (
 from network_namespaces import Network, list_two_way_links
 
 ETCD_MEMBERS = ["etcd1", "etcd2", "etcd3"]
+ARBITERS = [f"{host}.arbiter" for host in ETCD_MEMBERS]
 GATEWAYS = ["gateway1", "gateway2"]
 PAIR_NAME = "bookings"
 # Every host has its own ports.
@@ -36,14 +39,16 @@ def get_host(process_name):
 
 
 class NetworkedCluster(Cluster):
-    """A process has the name of its host. All connections between hosts use TLS."""
+    """A process's name starts with that of its host. All connections between hosts use TLS."""
 
-    def __init__(self, directory, spares):
+    def __init__(self, directory, spares, voter_count, runtime_directory):
         super().__init__(directory, GATEWAY_PORT)
         self.node_names = [f"node{number}" for number in range(1, 3 + spares)]
         self.hosts = ETCD_MEMBERS + self.node_names + GATEWAYS
         self.network = Network(self.hosts)
-        self.process_names = list(self.hosts)
+        self.arbiter_names = ARBITERS[: voter_count - len(self.node_names)]
+        self.process_names = ETCD_MEMBERS + self.arbiter_names + self.node_names + GATEWAYS
+        self.runtime_directory = runtime_directory
         self.buffer_pool = "32MB"
         self.processes = {}
         self.has_pair = False
@@ -62,7 +67,11 @@ class NetworkedCluster(Cluster):
 
     def create_certificates(self):
         options = [f"--output-directory={self.directory}/secrets/tls", "--administrators=local"]
-        flags = {"nodes": self.node_names, "gateways": GATEWAYS, "etcd-members": ETCD_MEMBERS}
+        flags = {
+            "nodes": self.node_names + ETCD_MEMBERS,
+            "gateways": GATEWAYS,
+            "etcd-members": ETCD_MEMBERS,
+        }
         for flag, names in flags.items():
             options += [
                 f"--{flag}={name}={self.network.get_address(name)},127.0.0.1" for name in names
@@ -131,16 +140,22 @@ class NetworkedCluster(Cluster):
             ]
             options.append(f"--etcd-tls-directory=secrets/tls/node-{self.node_names[0]}")
             return [HOLDFAST_PROGRAM, "gateway", *options]
+        (self.runtime_directory / name).mkdir(exist_ok=True)
+        options += [
+            f"--name={name.replace('.', '-')}",
+            f"--machine={host}",
+            f"--data-dir=data/{name}",
+            f"--runtime-directory={self.runtime_directory / name}",
+            f"--peer-address={self.get_address(host, PEER_PORT)}",
+            f"--status-address={self.get_address(host, STATUS_PORT)}",
+        ]
+        if name in ARBITERS:
+            return [HOLDFAST_PROGRAM, "arbiter", *options]
         return [
             HOLDFAST_PROGRAM,
             "node",
             *options,
-            f"--name={name}",
-            f"--machine={name}",
-            f"--data-dir=data/{name}",
             f"--client-address={self.get_address(name, CLIENT_PORT)}",
-            f"--peer-address={self.get_address(name, PEER_PORT)}",
-            f"--status-address={self.get_address(name, STATUS_PORT)}",
             "--password-file=secrets/password",
             f"--buffer-pool={self.buffer_pool}",
         ]
@@ -169,6 +184,13 @@ class NetworkedCluster(Cluster):
         for name in names:
             self.processes[name].wait()
 
+    def power_off(self, *names):
+        """Kill the processes, and erase their tmpfs."""
+        with self.pause_processes(*names):
+            self.kill_processes(*names)
+        for name in names:
+            shutil.rmtree(self.runtime_directory / name, ignore_errors=True)
+
     @contextmanager
     def pause_processes(self, *names):
         for name in names:
@@ -190,25 +212,29 @@ class NetworkedCluster(Cluster):
     def create_pair(self):
         for name in self.node_names:
             wait_until(lambda name=name: "pool" in self.fetch_node_status(name).get("activity", ""))
-        command = [HOLDFAST_PROGRAM, "pair", "create", PAIR_NAME]
-        command += self.list_common_options("administrator-local")
-        command.append(f"--spares={len(self.node_names) - 2}")
-        with self.network.enter_host(GATEWAYS[0]):
-            subprocess.run(command, cwd=self.directory, check=True, stdout=subprocess.DEVNULL)
+        for name in self.arbiter_names:
+            wait_until(lambda name=name: self.fetch_node_status(name).get("activity") == "voting")
+        spare_option = f"--spares={len(self.node_names) - 2}"
+        self.run_admin_command("pair", "create", PAIR_NAME, spare_option).check_returncode()
         self.has_pair = True
 
-    def force_promotion(self):
-        command = [HOLDFAST_PROGRAM, "promote", "--force", "--powered-off", *self.node_names]
-        command += self.list_common_options("administrator-local")
+    def run_admin_command(self, *arguments):
+        command = [HOLDFAST_PROGRAM, *arguments, *self.list_common_options("administrator-local")]
         with self.network.enter_host(GATEWAYS[0]):
-            subprocess.run(command, cwd=self.directory, check=True, timeout=30)
+            result = subprocess.run(
+                command, cwd=self.directory, capture_output=True, text=True, timeout=90
+            )
+        print(result.stdout, result.stderr)
+        return result
 
     def stop_processes(self):
         self.kill_processes(*self.processes)
 
     def fetch_node_status(self, name):
         """Return an empty document if the node does not answer."""
-        return self.request_json(self.get_address(name, STATUS_PORT), "GET", "/status") or {}
+        return (
+            self.request_json(self.get_address(get_host(name), STATUS_PORT), "GET", "/status") or {}
+        )
 
     def fetch_pair(self, pair_index=0):
         """A node that is cut off may report a role from an old epoch, which counts as spare."""
@@ -234,7 +260,12 @@ class NetworkedCluster(Cluster):
         """Wait until the pair is in sync, and its spare could become the standby at once."""
 
         def do_all_nodes_follow():
-            followers = self.fetch_node_status(self.find_node("primary").name).get("followers", [])
+            status = self.fetch_node_status(self.find_node("primary").name)
+            if any(
+                voter["reachable"] and not voter["continuous"] for voter in status.get("voters", [])
+            ):
+                return False
+            followers = status.get("followers", [])
             follower_count = sum(follower["has_volatile_state"] for follower in followers)
             return follower_count == len(self.node_names) - 1 and self.fetch_pair().in_sync
 
@@ -267,13 +298,6 @@ class NetworkedCluster(Cluster):
 
         return wait_until(find_member_that_leads)
 
-    def fetch_etcd_epoch(self, name):
-        """Return the epoch in the store of one member, which may lag."""
-        key = base64.b64encode(f"/holdfast/pairs/{PAIR_NAME}".encode()).decode()
-        request = {"key": key, "serializable": True}
-        [entry] = wait_until(lambda: self.call_etcd(name, "/v3/kv/range", request).get("kvs"))
-        return json.loads(base64.b64decode(entry["value"]))["epoch"]
-
     def list_isolating_links(self, name, reachable_hosts=()):
         return list_two_way_links([name], set(self.hosts) - set(reachable_hosts))
 
@@ -288,9 +312,10 @@ class NetworkedCluster(Cluster):
 
 
 @contextmanager
-def run_networked_cluster(directory, spares=1, is_started=True):
-    cluster = NetworkedCluster(directory, spares)
-    with cluster.network:
+def run_networked_cluster(directory, spares=1, is_started=True, voter_count=5):
+    runtime_directory = tempfile.TemporaryDirectory(prefix="holdfast-test-", dir="/dev/shm")
+    cluster = NetworkedCluster(directory, spares, voter_count, Path(runtime_directory.name))
+    with runtime_directory, cluster.network:
         try:
             if is_started:
                 cluster.start_processes()

@@ -1,0 +1,42 @@
+#include "coordination/directory_records.h"
+
+#include <limits>
+
+#include "fleet/registration.h"
+#include "io/system_random.h"
+
+namespace holdfast {
+
+PairId generate_pair_id() { return PairId{SystemRandom().generate_value<std::uint64_t>() | 1}; }
+
+void publish_record(FleetDirectory& directory, const Configuration& record) {
+  DirectoryPair pair{.name = record.name,
+                     .name_version = record.name_version,
+                     .spare_count = record.spare_count,
+                     .data_id = to_integer(record.data_id),
+                     .is_deleted = record.is_deleted,
+                     .record_id = {record.forced_epoch, record.version}};
+  for (const Voter& voter : record.voters) {
+    pair.voters.push_back({voter.node_name, voter.peer_address, voter.is_arbiter});
+  }
+  publish_pair(directory, record.pair_id, std::move(pair));
+}
+
+Configuration make_first_record(PairId pair_id, const DirectoryPair& pair) {
+  Configuration record{.pair_id = pair_id,
+                       .name = pair.name,
+                       .name_version = pair.name_version,
+                       .spare_count = pair.spare_count};
+  for (const DirectoryVoter& voter : pair.voters) {
+    record.voters.push_back({voter.node_name, voter.peer_address, voter.is_arbiter});
+  }
+  return record;
+}
+
+Configuration make_forced_deletion(Configuration record) {
+  record.is_deleted = true;
+  record.forced_epoch = Epoch{std::numeric_limits<std::uint64_t>::max()};
+  return record;
+}
+
+}  // namespace holdfast

@@ -1,0 +1,85 @@
+#include "fleet/registration.h"
+
+#include "fleet/placement.h"
+
+namespace holdfast {
+namespace {
+
+bool supersedes_entry(DirectoryPair pair, const DirectoryPair& entry) {
+  if (entry.is_deleted) return false;
+  if (pair.is_deleted) return true;
+  return std::exchange(pair.record_id, entry.record_id) > entry.record_id && pair != entry;
+}
+
+bool is_listed(const FleetDirectory& directory, PairId pair_id, const std::string& node_name) {
+  const DirectoryPair* pair = directory.find_pair(pair_id);
+  return pair != nullptr && pair->has_data_node(node_name);
+}
+
+// Returns 0 if no pair lists the node.
+PairId find_listing_pair(const FleetDirectory& directory, const std::string& node_name,
+                         PairId preferred_id) {
+  if (is_listed(directory, preferred_id, node_name)) return preferred_id;
+  for (const auto& [pair_id, pair] : directory.pairs) {
+    if (pair.has_data_node(node_name)) return pair_id;
+  }
+  return {};
+}
+
+}  // namespace
+
+void publish_pair(FleetDirectory& directory, PairId pair_id, DirectoryPair pair) {
+  const auto entry = directory.pairs.find(pair_id);
+  if (entry != directory.pairs.end() && !supersedes_entry(pair, entry->second)) return;
+  if (pair.is_deleted) pair.voters.clear();
+  for (auto& [name, node] : directory.nodes) {
+    if (pair.has_data_node(name)) {
+      if (node.state != NodeState::kAssigned) assign_node(directory, name, pair_id);
+    } else if (node.pair_id == pair_id) {
+      node.state = NodeState::kRetired;
+      if (pair.is_deleted) node.pair_id = {};
+    }
+  }
+  directory.pairs[pair_id] = std::move(pair);
+}
+
+void register_node(FleetDirectory& directory, const NodeRegistration& registration,
+                   const NodeHoldings& holdings) {
+  DirectoryNode node{registration};
+  const PairId pair_id = find_listing_pair(directory, node.name, holdings.pair_id);
+  if (node.is_dedicated_arbiter) {
+    node.state = NodeState::kArbiter;
+  } else if (pair_id != PairId{}) {
+    node = {registration, NodeState::kAssigned, pair_id};
+    const auto entry = directory.nodes.find(node.name);
+    if (entry != directory.nodes.end() &&
+        (node.machine != entry->second.machine || node.zone != entry->second.zone)) {
+      check_no_conflict(node, directory.list_data_nodes(pair_id));
+    }
+  } else if (holdings.has_data) {
+    node.state = NodeState::kRetired;
+    if (directory.find_pair(holdings.pair_id) != nullptr) node.pair_id = holdings.pair_id;
+  }
+  directory.nodes[registration.name] = std::move(node);
+}
+
+bool is_reserved(const FleetDirectory& directory, const DirectoryNode& node) {
+  return node.state == NodeState::kAssigned && !is_listed(directory, node.pair_id, node.name);
+}
+
+FleetDirectory merge_directories(const FleetDirectory& known, FleetDirectory fetched) {
+  for (const auto& [pair_id, pair] : known.pairs) {
+    if (fetched.pairs.contains(pair_id) || pair.is_deleted) publish_pair(fetched, pair_id, pair);
+  }
+  FleetDirectory merged = fetched;
+  for (const PairId pair_id : known.list_pairs()) {
+    const DirectoryPair& pair = known.pairs.at(pair_id);
+    if (fetched.list_pairs_named(pair.name).empty()) merged.pairs.emplace(pair_id, pair);
+  }
+  for (const auto& [name, node] : known.nodes) {
+    if (is_listed(merged, node.pair_id, name)) merged.nodes.emplace(name, node);
+  }
+  return merged;
+}
+
+}  // namespace holdfast
