@@ -18,6 +18,7 @@ from released_data import (
     COMPATIBILITY_DIRECTORY,
     DIRECTORY_KEY,
     PAIR_KEY,
+    call_etcd,
     fetch_probe_results,
     fetch_query_results,
     read_etcd_value,
@@ -25,6 +26,7 @@ from released_data import (
 )
 
 RELEASE_DIRECTORIES = sorted((COMPATIBILITY_DIRECTORY / "releases").iterdir())
+CURRENT_DIRECTORY_KEY = "/holdfast/fleet"
 CLUSTER_OPTIONS = {"spares": 0, "buffer_pool": "16MB"}
 INDEXED_EXPRESSIONS = [
     ("customers", "lower(email)"),
@@ -86,12 +88,15 @@ def relocate_members(nodes, directory, released_record):
     return json.dumps(record)
 
 
-def open_data_directories(create_cluster, release_directory, tmp_path):
-    records = json.loads((release_directory / "etcd.json").read_text())
+def install_released_cluster(create_cluster, release_directory, records):
+    """Return a stopped cluster with the release's data directories, and `records` in etcd."""
     directory = json.loads(records[DIRECTORY_KEY])
     cluster = create_cluster(**CLUSTER_OPTIONS | {"spares": len(directory["nodes"]) - 2})
     nodes = cluster.fetch_pair().nodes
-    kill_nodes(cluster, nodes)
+    kill_nodes(cluster, nodes + cluster.list_arbiters())
+    for arbiter in cluster.list_arbiters():
+        shutil.rmtree(arbiter.data_directory)
+        (cluster.directory / f"config/{arbiter.name}.toml").unlink()
     for node in nodes:
         if "directory_id" in records[PAIR_KEY]:
             # The directory itself stays, because the pair's record identifies it by its inode.
@@ -102,11 +107,19 @@ def open_data_directories(create_cluster, release_directory, tmp_path):
     with tarfile.open(release_directory / "data.tar.xz") as archive:
         archive.extractall(cluster.directory / "data")
 
-    for name, node in json.loads(read_etcd_value(cluster, DIRECTORY_KEY))["nodes"].items():
+    for name, node in json.loads(read_etcd_value(cluster, CURRENT_DIRECTORY_KEY))["nodes"].items():
         directory["nodes"][name] |= {key: node[key] for key in node if key.endswith("_address")}
     write_etcd_value(cluster, DIRECTORY_KEY, json.dumps(directory))
     write_etcd_value(cluster, PAIR_KEY, relocate_members(nodes, directory, records[PAIR_KEY]))
+    call_etcd(cluster, "deleterange", key=CURRENT_DIRECTORY_KEY)
     cluster.stop_processes()
+    (cluster.directory / "run/gateway1.directory.json").write_text(json.dumps(directory))
+    return cluster
+
+
+def open_data_directories(create_cluster, release_directory, tmp_path):
+    records = json.loads((release_directory / "etcd.json").read_text())
+    cluster = install_released_cluster(create_cluster, release_directory, records)
     cluster.start_processes()
     return cluster
 

@@ -1,52 +1,73 @@
-"""Block-level clones of both members start in another network with the same addresses."""
+"""Block-level clones of every voter start in another network with the same addresses."""
 
-import base64
-import json
 import shutil
+import time
 from contextlib import suppress
 
 import psycopg
 import pytest
-from networked_cluster import ETCD_MEMBERS, PAIR_NAME
-
-RECORD_KEY = base64.b64encode(f"/holdfast/pairs/{PAIR_NAME}".encode()).decode()
+from networked_cluster import OBSERVATION_S
 
 
-def read_record(cluster):
-    with cluster.network.enter_router():
-        response = cluster.call_etcd(ETCD_MEMBERS[0], "/v3/kv/range", {"key": RECORD_KEY})
-    return json.loads(base64.b64decode(response["kvs"][0]["value"]))
+def start_clones(cluster, has_other_hardware):
+    """Restart every voter as it would start from a clone of its disk."""
+    cluster.power_off(*cluster.node_names, *cluster.arbiter_names)
+    for name in cluster.arbiter_names:
+        cluster.start_process(name)
+    for name in cluster.node_names:
+        if has_other_hardware:
+            cluster.get_hardware_id_path(name).write_text(f"clone-of-{name}")
+        cluster.start_process(name)
 
 
-def start_clones(original, clone):
-    """Give `clone` the disks of `original`, and its etcd, which `original` no longer reaches."""
-    record, clone_record = read_record(original), read_record(clone)
-    original.kill_processes(*ETCD_MEMBERS)
-    clone.kill_processes(*[name for name in clone.process_names if name not in ETCD_MEMBERS])
-    # A block-level clone has the id of the original directory, which a copy of files lacks.
-    clone_members = [clone_record[role] for role in ("primary", "standby")]
-    ids_by_name = {member["node_name"]: member["directory_id"] for member in clone_members}
-    for role in "primary", "standby":
-        record[role]["directory_id"] = ids_by_name[record[role]["node_name"]]
-    value = base64.b64encode(json.dumps(record).encode()).decode()
-    clone.call_etcd(ETCD_MEMBERS[0], "/v3/kv/put", {"key": RECORD_KEY, "value": value})
-    with original.pause_processes(*original.node_names):
-        for name in original.node_names:
-            directory = clone.directory / "data" / name
-            for path in directory.iterdir():
-                path.unlink()
-            shutil.copytree(original.directory / "data" / name, directory, dirs_exist_ok=True)
-    clone.start_processes()
+@pytest.mark.parametrize(
+    "has_other_hardware",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, reason="an exact clone cannot be told from a reboot"
+            ),
+        ),
+    ],
+)
+def test_clones_do_not_commit_although_their_originals_are_silent(
+    create_networked_cluster, has_other_hardware
+):
+    """To the clones, stopped originals look like originals that commit in another network."""
+    cluster = create_networked_cluster(spares=0)
+    cluster.open_connection().execute("CREATE TABLE sales (seat int PRIMARY KEY)")
+    start_clones(cluster, has_other_hardware)
+    has_committed = False
+    with suppress(psycopg.OperationalError), cluster.open_connection(
+        connect_timeout=5
+    ) as connection:
+        connection.execute("INSERT INTO sales VALUES (1)")
+        has_committed = True
+    assert not has_committed
+    assert cluster.fetch_node_status(cluster.node_names[0])["needs_operator"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="an exact clone cannot be told from a reboot")
-def test_clones_and_their_originals_do_not_both_commit(create_networked_cluster):
-    clusters = [create_networked_cluster(spares=0) for _ in range(2)]
-    clusters[0].open_connection().execute("CREATE TABLE sales (seat int PRIMARY KEY)")
-    start_clones(*clusters)
-    sale_count = 0
-    for cluster in clusters:
-        with suppress(psycopg.OperationalError), cluster.open_connection() as connection:
-            connection.execute("INSERT INTO sales VALUES (1)")
-            sale_count += 1
-    assert sale_count <= 1
+def test_copies_of_both_members_do_not_disturb_the_originals(create_networked_cluster):
+    cluster = create_networked_cluster(spares=0)
+    connection = cluster.open_connection()
+    connection.execute("BEGIN; CREATE TABLE sales (seat int PRIMARY KEY)")
+    epoch = cluster.fetch_pair().epoch
+    addresses = []
+    for name in cluster.node_names:
+        shutil.copytree(
+            cluster.directory / "data" / name, cluster.directory / "data" / f"{name}.copy"
+        )
+        options = [f"--name={name}"]
+        for port, kind in enumerate(["client", "peer", "status"], 7451):
+            options.append(f"--{kind}-address={cluster.get_address(name, port)}")
+        addresses.append(cluster.get_address(name, port))
+        # The directory would refuse a second node with this name.
+        cluster.etcd_endpoints = [cluster.get_address(name, 7450)]
+        cluster.start_process(f"{name}.copy", *options)
+    time.sleep(2 * OBSERVATION_S)
+    for address in addresses:
+        assert cluster.request_json(address, "GET", "/status")["role"] == "spare"
+    assert cluster.fetch_pair().epoch == epoch
+    connection.execute("COMMIT")

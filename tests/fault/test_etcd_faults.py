@@ -1,25 +1,23 @@
-"""A healthy pair does not need etcd, and a role change needs only a majority of its members."""
+"""A pair serves, changes roles and restarts whatever happens to etcd."""
 
 import os
 import select
+import shutil
 import signal
-import subprocess
 import time
 from contextlib import ExitStack
 
 import pytest
 from etcd_proxy import run_etcd_proxy
 from history_checker import Allowances
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
+from holdfast_tools.cluster import wait_until
 from network_namespaces import list_two_way_links
-from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S
-from postgres_tools import start_call
+from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S, get_host
+from postgres_tools import query_column
 from recorded_workload import run_recorded_workload
 
-# More than the nodes' etcd_timeout of 250 ms.
-SLOW_ETCD_DELAY_S = 0.3
-# Longer than the interval of the progress writes.
-VERY_SLOW_ETCD_DELAY_S = 1.1
+# Twice the nodes' etcd_timeout.
+SLOW_ETCD_DELAY_S = 1.1
 
 
 @pytest.fixture
@@ -36,6 +34,40 @@ def create_proxied_cluster(create_networked_cluster):
         yield start_proxied_cluster
 
 
+def call_etcd(cluster, path, body):
+    response = cluster.call_etcd(cluster.find_etcd_leader(), path, body)
+    assert response and "error" not in response, response
+    return response
+
+
+def stop_etcd(cluster):
+    cluster.kill_processes(*ETCD_MEMBERS)
+
+
+def pause_etcd(cluster):
+    for member in ETCD_MEMBERS:
+        cluster.processes[member].send_signal(signal.SIGSTOP)
+
+
+def set_space_alarm(cluster, action="ACTIVATE"):
+    member_id = call_etcd(cluster, "/v3/cluster/member/list", {})["members"][0]["ID"]
+    alarm = {"action": action, "memberID": member_id, "alarm": "NOSPACE"}
+    call_etcd(cluster, "/v3/maintenance/alarm", alarm)
+
+
+def enable_authentication(cluster):
+    call_etcd(cluster, "/v3/auth/user/add", {"name": "root", "options": {"no_password": True}})
+    call_etcd(cluster, "/v3/auth/user/grant", {"user": "root", "role": "root"})
+    call_etcd(cluster, "/v3/auth/enable", {})
+
+
+def erase_etcd(cluster):
+    stop_etcd(cluster)
+    for member in ETCD_MEMBERS:
+        shutil.rmtree(cluster.directory / "data" / member)
+        cluster.start_process(member)
+
+
 def test_healthy_pair_commits_while_etcd_is_electing_paused_or_down(networked_cluster):
     cluster = networked_cluster
     epoch = cluster.fetch_pair().epoch
@@ -47,7 +79,7 @@ def test_healthy_pair_commits_while_etcd_is_electing_paused_or_down(networked_cl
         with cluster.pause_processes(*ETCD_MEMBERS):
             time.sleep(OBSERVATION_S)
             workload.wait_for_progress()
-        cluster.kill_processes(*ETCD_MEMBERS)
+        stop_etcd(cluster)
         time.sleep(OBSERVATION_S)
         workload.wait_for_progress()
         with cluster.open_connection() as connection:
@@ -58,44 +90,112 @@ def test_healthy_pair_commits_while_etcd_is_electing_paused_or_down(networked_cl
         cluster.kill_processes(cluster.find_node("primary").name)
 
 
-def test_pair_commits_and_takes_over_while_every_etcd_request_is_slow(create_proxied_cluster):
-    cluster, proxies = create_proxied_cluster()
-    epoch = cluster.fetch_pair().epoch
+@pytest.mark.parametrize(
+    "break_etcd, voter_count",
+    [
+        (stop_etcd, 3),
+        (pause_etcd, 5),
+        (set_space_alarm, 5),
+        (enable_authentication, 3),
+        (erase_etcd, 5),
+    ],
+)
+def test_every_node_fails_and_rejoins_without_etcd(
+    create_networked_cluster, break_etcd, voter_count
+):
+    cluster = create_networked_cluster(voter_count=voter_count)
     with run_recorded_workload(cluster.open_connection) as workload:
-        for proxy in proxies:
-            proxy.delay_s = SLOW_ETCD_DELAY_S
-        time.sleep(OBSERVATION_S)
+        break_etcd(cluster)
+        for role in "primary", "standby", "spare":
+            name = cluster.find_node(role).name
+            cluster.kill_processes(name)
+            workload.wait_for_progress()
+            cluster.start_process(name)
+            cluster.wait_until_all_nodes_follow()
+
+
+@pytest.mark.parametrize("break_etcd", [stop_etcd, erase_etcd])
+def test_members_commit_without_any_other_process(create_networked_cluster, break_etcd):
+    cluster = create_networked_cluster()
+    with run_recorded_workload(cluster.open_connection) as workload:
+        cluster.kill_processes(cluster.find_node("spare").name, *cluster.arbiter_names)
+        break_etcd(cluster)
+        time.sleep(3 * OBSERVATION_S)
         workload.wait_for_progress()
-        assert cluster.fetch_pair().epoch == epoch
-        cluster.kill_processes(cluster.find_node("primary").name)
+    status = cluster.find_node("primary").fetch_status()
+    assert (status["in_sync"], status["has_quorum"], status["ready"]) == (True, False, False)
 
 
-@pytest.mark.parametrize("member", ["first endpoint", "leader"])
-def test_takeover_succeeds_when_an_etcd_member_is_lost_with_the_primary(networked_cluster, member):
+def test_nodes_report_whether_etcd_takes_writes(networked_cluster):
     cluster = networked_cluster
     primary = cluster.find_node("primary")
     with run_recorded_workload(cluster.open_connection):
-        lost_member = cluster.find_etcd_leader() if member == "leader" else ETCD_MEMBERS[0]
-        cluster.network.set_dropped_links(
-            list_two_way_links([primary.name, lost_member], cluster.hosts)
-        )
+        set_space_alarm(cluster)
+        wait_until(lambda: not primary.fetch_status()["etcd_writable"])
+        assert primary.fetch_status()["ready"]
+        set_space_alarm(cluster, "DEACTIVATE")
+        wait_until(lambda: primary.fetch_status()["etcd_writable"])
+
+
+def test_running_nodes_rebuild_an_erased_directory(networked_cluster):
+    cluster = networked_cluster
+    with run_recorded_workload(cluster.open_connection):
+        erase_etcd(cluster)
+        wait_until(lambda: "1 of 1 pairs in sync" in cluster.run_admin_command("status").stdout)
+        cluster.run_admin_command("switchover", "--all").check_returncode()
+    # A gateway without a cache depends on the directory.
+    cluster.kill_processes(GATEWAYS[1])
+    (cluster.directory / f"data/{GATEWAYS[1]}.json").unlink()
+    cluster.start_process(GATEWAYS[1])
+    cluster.open_connection(GATEWAYS[1]).execute("CREATE TABLE sales (sale_id int)")
+
+
+@pytest.mark.parametrize("role", ["primary", "spare"])
+def test_pair_serves_when_a_node_is_lost_with_the_etcd_leader(networked_cluster, role):
+    cluster = networked_cluster
+    with run_recorded_workload(cluster.open_connection) as workload:
+        lost_hosts = [cluster.find_node(role).name, cluster.find_etcd_leader()]
+        cluster.network.set_dropped_links(list_two_way_links(lost_hosts, cluster.hosts))
+        time.sleep(2 * OBSERVATION_S)
+        workload.wait_for_progress()
+
+
+def test_commands_and_handovers_work_while_etcd_is_slow(create_proxied_cluster):
+    cluster, proxies = create_proxied_cluster()
+    primary = cluster.find_node("primary").name
+    with run_recorded_workload(cluster.open_connection):
+        for proxy in proxies:
+            proxy.delay_s = SLOW_ETCD_DELAY_S
+        cluster.run_admin_command("switchover", "--all").check_returncode()
+        successor = cluster.find_node("primary")
+        assert successor.name != primary
+        cluster.processes[successor.name].terminate()
+        cluster.processes[successor.name].wait()
+        assert "stopping as primary" not in cluster.get_log_path(successor).read_text()
 
 
 def make_first_member_lag(cluster, proxy):
-    """Return the links that keep the member's record as it is now."""
-    wait_until(lambda: cluster.fetch_etcd_epoch(ETCD_MEMBERS[0]) == cluster.fetch_pair().epoch)
+    """Return the links that keep the member's store as it is now."""
     links = list_two_way_links(ETCD_MEMBERS[:1], ETCD_MEMBERS[1:])
     cluster.network.set_dropped_links(links)
     proxy.is_stale = True
     wait_until(lambda: cluster.find_etcd_leader() != ETCD_MEMBERS[0])
+    # Its arbiter would pass on later records.
+    cluster.kill_processes(cluster.arbiter_names[0])
+    cluster.process_names.remove(cluster.arbiter_names[0])
     return links
 
 
-def check_stale_reads_cause_no_promotion(cluster, proxy, name):
+def check_stale_voter_and_etcd_cause_no_promotion(cluster, proxy, name):
+    cluster.start_process(cluster.arbiter_names[0])
     initial_count = proxy.stale_read_count
+    wait_until(lambda: proxy.stale_read_count > initial_count)
     cluster.check_never_primary(name)
-    assert proxy.stale_read_count > initial_count
-    assert cluster.fetch_etcd_epoch(ETCD_MEMBERS[0]) < cluster.fetch_pair().epoch
+
+
+def isolate_with_first_member(cluster, name):
+    others = set(cluster.hosts) - {name, ETCD_MEMBERS[0], *GATEWAYS}
+    return cluster.network.drop_links(list_two_way_links([name, ETCD_MEMBERS[0]], others))
 
 
 def test_evicted_standby_does_not_take_over_on_a_stale_record(create_proxied_cluster):
@@ -107,9 +207,8 @@ def test_evicted_standby_does_not_take_over_on_a_stale_record(create_proxied_clu
         wait_until(lambda: cluster.fetch_node_status(spare.name).get("role") == "standby")
         workload.wait_for_progress()
         # The stale record still names this node as the standby of a primary that is silent.
-        links += cluster.list_isolating_links(standby.name, [ETCD_MEMBERS[0], *GATEWAYS])
-        with cluster.network.drop_links(links):
-            check_stale_reads_cause_no_promotion(cluster, proxy, standby.name)
+        with isolate_with_first_member(cluster, standby.name):
+            check_stale_voter_and_etcd_cause_no_promotion(cluster, proxy, standby.name)
         cluster.wait_until_all_nodes_follow()
 
 
@@ -118,76 +217,16 @@ def test_former_sole_member_does_not_recover_on_a_stale_record(create_proxied_cl
     primary, standby = cluster.find_node("primary"), cluster.find_node("standby")
     cluster.kill_processes(standby.name)
     wait_until(lambda: cluster.fetch_node_status(primary.name).get("standby", "") is None)
-    links = make_first_member_lag(cluster, proxy)
+    make_first_member_lag(cluster, proxy)
     cluster.start_processes()
     with run_recorded_workload(cluster.open_connection, Allowances(missing_standby=True)):
         cluster.kill_processes(primary.name)
         # The stale record names this node as the only member, which may recover by itself.
-        links += cluster.list_isolating_links(primary.name, [ETCD_MEMBERS[0], *GATEWAYS])
-        with cluster.network.drop_links(links):
+        with isolate_with_first_member(cluster, primary.name):
             cluster.start_process(primary.name)
-            check_stale_reads_cause_no_promotion(cluster, proxy, primary.name)
+            check_stale_voter_and_etcd_cause_no_promotion(cluster, proxy, primary.name)
         cluster.wait_until_all_nodes_follow()
         assert cluster.find_node("primary").name == standby.name
-
-
-def test_primary_hands_over_while_etcd_is_very_slow(create_proxied_cluster):
-    cluster, proxies = create_proxied_cluster()
-    primary = cluster.find_node("primary").name
-    with run_recorded_workload(cluster.open_connection, Allowances(missing_standby=True)):
-        for proxy in proxies:
-            proxy.delay_s = VERY_SLOW_ETCD_DELAY_S
-        # Two periodic probes measure the delay.
-        time.sleep(2 * (OBSERVATION_S + VERY_SLOW_ETCD_DELAY_S) + 1)
-        command = [HOLDFAST_PROGRAM, "switchover", "--all"]
-        command += cluster.list_common_options("administrator-local")
-        with cluster.network.enter_host(GATEWAYS[0]):
-            subprocess.run(command, cwd=cluster.directory, check=True, timeout=60)
-        successor = cluster.find_node("primary").name
-        assert successor != primary
-        cluster.processes[successor].terminate()
-        cluster.processes[successor].wait()
-        assert (
-            "stopping as primary" not in (cluster.directory / f"logs/{successor}.log").read_text()
-        )
-        for proxy in proxies:
-            proxy.delay_s = 0
-
-
-def test_pair_keeps_serving_when_the_spare_is_lost_with_the_etcd_leader(networked_cluster):
-    cluster = networked_cluster
-    with run_recorded_workload(cluster.open_connection) as workload:
-        lost_hosts = [cluster.find_node("spare").name, cluster.find_etcd_leader()]
-        cluster.network.set_dropped_links(list_two_way_links(lost_hosts, cluster.hosts))
-        time.sleep(2 * OBSERVATION_S)
-        workload.wait_for_progress()
-
-
-def test_pair_keeps_serving_without_the_spare_while_etcd_makes_no_progress(networked_cluster):
-    """A slow link of the machine with the spare and etcd's leader has this effect."""
-    cluster = networked_cluster
-    with run_recorded_workload(cluster.open_connection) as workload:
-        lost_hosts = [cluster.find_node("spare").name, ETCD_MEMBERS[0]]
-        links = list_two_way_links(lost_hosts, cluster.hosts)
-        with cluster.network.drop_links(links + list_two_way_links(ETCD_MEMBERS, ETCD_MEMBERS)):
-            time.sleep(3 * OBSERVATION_S)
-            workload.wait_for_progress()
-
-
-def test_late_answers_from_etcd_do_not_extend_the_lease(create_proxied_cluster):
-    """An answer that is older than the lease may precede a forced promotion of the spare."""
-    cluster, proxies = create_proxied_cluster()
-    connection = cluster.open_connection()
-    cluster.kill_node("spare")
-    for proxy in proxies:
-        proxy.delay_s = 4
-    time.sleep(8)
-    query = start_call(connection.execute, "SELECT 1")
-    time.sleep(5)
-    assert not query.done()
-    for proxy in proxies:
-        proxy.delay_s = 0
-    query.result(timeout=20)
 
 
 def test_pair_with_a_long_failure_timeout_serves_without_etcd(create_cluster):
@@ -203,45 +242,7 @@ def test_pair_with_a_long_failure_timeout_serves_without_etcd(create_cluster):
     assert is_readable
 
 
-def wait_for_lease_expiry(cluster, primary):
-    wait_until(lambda: not cluster.fetch_node_status(primary)["in_sync"], timeout_s=10)
-    assert "holds all replies" in cluster.fetch_node_status(primary)["activity"]
-
-
-def test_primary_is_not_in_sync_while_a_paused_spare_renews_no_lease(networked_cluster):
-    cluster = networked_cluster
-    primary, spare = (cluster.find_node(role).name for role in ("primary", "spare"))
-    cluster.kill_processes(*ETCD_MEMBERS)
-    with cluster.pause_processes(spare):
-        wait_for_lease_expiry(cluster, primary)
-    wait_until(lambda: cluster.fetch_node_status(primary)["in_sync"])
-
-
-@pytest.mark.parametrize(
-    "does_etcd_return",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                raises=TimeoutError, reason="a node learns its pair only from etcd"
-            ),
-        ),
-    ],
-)
-def test_primary_without_a_lease_is_not_in_sync(networked_cluster, does_etcd_return):
-    cluster = networked_cluster
-    primary, spare = (cluster.find_node(role).name for role in ("primary", "spare"))
-    cluster.kill_processes(*ETCD_MEMBERS, spare)
-    wait_for_lease_expiry(cluster, primary)
-    cluster.start_process(spare)
-    if does_etcd_return:
-        cluster.start_processes()
-    wait_until(lambda: cluster.fetch_node_status(primary)["in_sync"])
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a forced cluster looks like a restart of etcd")
-def test_member_that_keeps_running_does_not_continue_from_an_outdated_record(networked_cluster):
+def test_running_member_does_not_continue_with_a_forced_etcd_cluster(networked_cluster):
     cluster = networked_cluster
     standby = cluster.find_node("standby").name
     survivors = [standby, ETCD_MEMBERS[0]]
@@ -252,9 +253,39 @@ def test_member_that_keeps_running_does_not_continue_from_an_outdated_record(net
     )
     with cluster.open_connection() as connection:
         connection.execute("CREATE TABLE sales (sale_id int)")
-    cluster.kill_processes(ETCD_MEMBERS[0], *other_hosts)
+    lost_names = [name for name in cluster.process_names if get_host(name) in other_hosts]
+    cluster.kill_processes(ETCD_MEMBERS[0], *lost_names)
     cluster.start_process(ETCD_MEMBERS[0], "--force-new-cluster")
     end_time = time.monotonic() + 30
     while time.monotonic() < end_time:
         assert cluster.fetch_node_status(standby).get("role") != "primary"
         time.sleep(0.1)
+    assert cluster.fetch_node_status(standby)["etcd_writable"]
+
+
+@pytest.mark.parametrize("voter_count", [3, 5])
+def test_empty_and_outdated_machines_do_not_serve_together(create_networked_cluster, voter_count):
+    """Their etcd members elect the outdated one, and their voters are a plain majority."""
+    cluster = create_networked_cluster(voter_count=voter_count)
+    primary, standby = (cluster.find_node(role).name for role in ("primary", "standby"))
+    emptied_names = [ETCD_MEMBERS[0], primary, *cluster.arbiter_names[:1]]
+    outdated_names = [ETCD_MEMBERS[1], standby, *cluster.arbiter_names[1:]]
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE sales (seat int)")
+    cluster.power_off(*outdated_names)
+    connection.execute("INSERT INTO sales VALUES (1)")
+    cluster.power_off(*cluster.process_names)
+    # With five voters, a second empty one would also prevent the recovery below.
+    for name in emptied_names[:2]:
+        shutil.rmtree(cluster.directory / "data" / name)
+    for name in emptied_names + outdated_names:
+        cluster.start_process(name)
+    cluster.find_etcd_leader()
+    for name in primary, standby:
+        cluster.check_never_primary(name)
+
+    [spare] = set(cluster.node_names) - {primary, standby}
+    for name in spare, GATEWAYS[0]:
+        cluster.start_process(name)
+    cluster.wait_until_all_nodes_follow()
+    assert query_column(cluster.open_connection(), "TABLE sales") == [1]

@@ -11,7 +11,6 @@ from networked_cluster import ETCD_MEMBERS
 from recorded_workload import run_recorded_workload
 
 FIRST_MEMBER, LOST_MEMBER, LAST_MEMBER = ETCD_MEMBERS
-# Longer than the lease of a pair that reaches neither etcd nor its spare.
 START_DELAY_S = 4
 
 

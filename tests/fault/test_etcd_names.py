@@ -7,7 +7,7 @@ import pytest
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, run_holdfast, wait_until
 from holdfast_tools.ports import HOST, reserve_ports
 from node_tools import kill_nodes
-from recovery_tools import run_command, wait_for_activity
+from recovery_tools import wait_for_activity
 
 # The resolver refuses a label of this length without a query.
 UNRESOLVED_NAME = "x" * 64
@@ -45,15 +45,11 @@ def test_node_uses_an_endpoint_once_its_name_resolves(cluster, tmp_path):
         )
         with subprocess.Popen(command) as process:
             try:
-                wait_for_activity(spare, "registering")
+                wait_for_activity(spare, "following")
+                wait_until(lambda: not spare.fetch_status()["etcd_writable"])
                 # Several lookups fail meanwhile.
                 time.sleep(2)
                 hosts_path.write_text(f"{HOST} {UNRESOLVED_NAME}\n")
-                wait_for_activity(spare, "following")
-                # A rename creates new clients of etcd, which must not need another lookup.
-                hosts_path.write_text("")
-                run_command(cluster, "pair", "rename", "pair1", "sales", "--force")
-                wait_until(lambda: spare.fetch_status()["pair"] == "sales")
-                wait_for_activity(spare, "following", "mirroring")
+                wait_until(lambda: spare.fetch_status()["etcd_writable"])
             finally:
                 process.kill()

@@ -279,7 +279,7 @@ def test_replaced_node_exits_when_it_resumes_beside_its_namesake(cluster, tmp_pa
         options += [f"--status-address={status}", f"--data-dir={tmp_path / 'data'}"]
         with run_nodes(cluster, [spare], *options):
             wait_for_activity(Node(spare.name, "spare", None, "", client, status), "following")
-            with expect_log_text(cluster, spare, "another node has registered"):
+            with expect_log_text(cluster, spare, "is already running at"):
                 spare.send_signal(signal.SIGCONT)
             run_admin_command(cluster, "status", "--wait", "30s")
 

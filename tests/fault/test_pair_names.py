@@ -133,17 +133,13 @@ def test_deletion_needs_force_while_sessions_are_unknown(create_cluster, paused_
 
 @pytest.mark.parametrize("role", ["primary", "standby"])
 def test_rename_survives_the_loss_of_a_member(cluster, role):
+    # No node reacts to the loss before the record has its new name.
+    cluster.restart_with_node_options(failure_timeout="3s")
     commit_sale(cluster, 1)
     lost_node = cluster.find_node(role)
-    nodes = cluster.fetch_pair().nodes
-    # No node reacts to the loss before the record has its new key.
-    for node in nodes:
-        node.send_signal(signal.SIGSTOP)
-    lost_node.send_signal(signal.SIGKILL)
+    lost_node.send_signal(signal.SIGSTOP)
     change_directory(cluster, "rename", "pair1", "sales")
-    for node in nodes:
-        if node != lost_node:
-            node.send_signal(signal.SIGCONT)
+    lost_node.send_signal(signal.SIGKILL)
 
     wait_until(lambda: run_holdfast("status", "--data-dir", cluster.directory).returncode == 0)
     assert [pair["name"] for pair in cluster.fetch_status()["pairs"] if pair["in_sync"]] == [
@@ -162,9 +158,6 @@ def test_status_waits_for_the_new_name(cluster):
 
 def test_nodes_of_a_deleted_pair_ignore_the_next_pair_with_its_name(create_cluster):
     cluster = create_cluster(pairs=2, spares=0, buffer_pool="16MB")
-    # A node reads only records with a later epoch than its own.
-    while cluster.fetch_pair(1).epoch <= cluster.fetch_pair(0).epoch:
-        run_command(cluster, "switchover", "--pair", "pair2")
     nodes = cluster.fetch_pair().nodes
     for node in nodes:
         node.send_signal(signal.SIGSTOP)
@@ -189,7 +182,6 @@ def test_node_that_missed_a_rename_rejoins_after_a_regrouping(cluster):
         run_command(cluster, "status", "--wait", "30s")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only its name identifies data without a record")
 def test_deleted_pair_is_promoted_beside_its_successor(create_cluster):
     cluster = create_cluster(spares=0, pool_nodes=2)
     commit_sale(cluster, 1)
@@ -199,7 +191,8 @@ def test_deleted_pair_is_promoted_beside_its_successor(create_cluster):
     for node in cluster.fetch_status()["pool"]:
         wait_for_activity(Node(**node), "retired")
     run_command(cluster, "pair", "create", "former", "--nodes", *node_names)
-    assert "pair rename" not in run_promote(cluster, "--pair", "former", "--force").stderr
+    run_command(cluster, "promote", "--pair", "former", "--force")
+    assert query_column(cluster.open_connection(dbname="former"), "TABLE sales") == [1]
 
 
 def test_promotion_refuses_data_with_another_name(create_cluster):

@@ -4,14 +4,15 @@ import json
 import os
 import shutil
 import signal
-import subprocess
 import time
 from pathlib import Path
 
 import psycopg
 import pytest
 from disk_faults import STALL, Operation, inject_disk_fault, preload_injector
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, run_holdfast, wait_until
+from holdfast_tools.cluster import run_holdfast, wait_until
+from network_namespaces import list_two_way_links
+from networked_cluster import GATEWAYS
 from node_tools import (
     expect_log_text,
     kill_nodes,
@@ -22,27 +23,27 @@ from node_tools import (
 from postgres_tools import start_call
 from recovery_tools import (
     commit_sale,
+    erase_records,
     find_nodes,
     list_sales,
-    restore_snapshots,
+    power_off,
     run_command,
     run_nodes,
     run_promote,
-    take_etcd_snapshot,
     wait_for_activity,
     wait_for_last_commit,
     wait_for_promotion,
 )
-from released_data import PAIR_KEY, call_etcd, read_etcd_value, write_etcd_value
+from released_data import read_etcd_value
 
 
-def promote_after_etcd_loss(cluster):
-    """Start the stopped cluster with an empty etcd, and return the output of the promotion."""
-    shutil.rmtree(cluster.directory / "data/etcd")
+def promote_without_records(cluster, *options):
+    """Start the stopped cluster without any record, and return the output of the promotion."""
+    erase_records(cluster)
     with start_without_waiting(cluster) as start_command:
-        result = wait_for_promotion(cluster)
+        result = wait_for_promotion(cluster, *options)
         assert start_command.wait(30) == 0
-    assert "etcd has no record" in result.stdout
+    assert "No record names" in result.stdout
     return result.stdout
 
 
@@ -94,7 +95,8 @@ def test_superseded_members_keep_their_history_aside(create_cluster):
     # The old primary finds this request in its socket when it resumes.
     connection.pgconn.send_query(b"COMMIT")
 
-    result = run_promote(cluster, "--force")
+    # The statement is false, but the paused members learn of the promotion from the other nodes.
+    result = run_promote(cluster, "--force", "--powered-off", primary.name, standby.name)
     assert result.returncode == 0, result.stderr
     assert list_sales(cluster) == [1]
     with expect_log_text(cluster, primary, "kept the old files"):
@@ -116,7 +118,7 @@ def test_superseded_members_keep_their_history_aside(create_cluster):
     directory.mkdir()
     for path in Path(primary.data_directory).glob("superseded-*"):
         shutil.copy(path, directory / path.name.split(".", 1)[1])
-    promote_after_etcd_loss(scratch)
+    promote_without_records(scratch, "--in-doubt=keep")
     # The old primary may have logged the unacknowledged commit before it stepped down.
     assert list_sales(scratch) in ([1, 2], [1, 2, 3])
 
@@ -125,7 +127,7 @@ def test_members_with_old_disks_wait_for_the_operator(create_cluster, tmp_path):
     cluster = create_cluster(spares=0)
     cluster.restart_with_node_options(progress_interval="10ms")
     commit_sale(cluster, 1)
-    nodes = cluster.fetch_pair().nodes
+    nodes = cluster.fetch_pair().nodes + cluster.list_arbiters()
     for node in nodes:
         node.send_signal(signal.SIGSTOP)
     for node in nodes:
@@ -133,9 +135,13 @@ def test_members_with_old_disks_wait_for_the_operator(create_cluster, tmp_path):
     for node in nodes:
         node.send_signal(signal.SIGCONT)
     commit_sale(cluster, 2)
+    # etcd is the only witness.
+    power_off(cluster, cluster.list_arbiters())
     lsn = cluster.find_node("primary").fetch_status()["stream"]["published_lsn"]
-    wait_until(lambda: f"/{lsn} or later" in run_promote(cluster).stdout)
-    kill_nodes(cluster, nodes)
+    key = f"/holdfast/witnesses/{nodes[0].fetch_status()['pair_id']}"
+    wait_until(lambda: json.loads(read_etcd_value(cluster, key))["last_commit"][1] >= lsn)
+    os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
+    power_off(cluster, cluster.fetch_pair().nodes)
     for node in nodes:
         shutil.rmtree(node.data_directory)
         shutil.move(tmp_path / node.name, node.data_directory)
@@ -147,11 +153,11 @@ def test_members_with_old_disks_wait_for_the_operator(create_cluster, tmp_path):
     assert list_sales(cluster) == [1]
 
 
-def test_lost_record_is_recreated_without_loss(cluster):
+def test_data_without_any_record_is_promoted(cluster):
     commit_sale(cluster, 1)
     kill_nodes(cluster, cluster.fetch_pair().nodes)
     cluster.stop_processes()
-    assert "No acknowledged commit is lost" in promote_after_etcd_loss(cluster)
+    assert "MAY BE LOST" in promote_without_records(cluster, "--in-doubt=keep")
     commit_sale(cluster, 2)
     assert list_sales(cluster) == [1, 2]
     assert not list(cluster.directory.glob("data/*/superseded-*"))
@@ -196,59 +202,55 @@ def test_restored_pair_in_a_fleet_survives_the_loss_of_etcd(create_cluster, tmp_
     shutil.rmtree(cluster.directory / "data/etcd")
     cluster.start_processes()
     cluster.uris = uris
-    result = run_holdfast(*create_arguments)
-    assert result.returncode == 0, result.stderr
-    assert "see `holdfast promote`" in result.stderr
-    assert "etcd has no record" in wait_for_promotion(cluster).stdout
+    wait_until(lambda: "2 of 2 pairs in sync" in run_holdfast("status", *options).stdout)
+    wait_until(lambda: "has 2 pairs" in (cluster.directory / "logs/gateway1.log").read_text())
     assert list_sales(cluster) == [1, 2]
 
 
-def test_report_names_its_trust_in_the_record(cluster):
+@pytest.mark.parametrize("has_quorum", [False, True])
+def test_report_trusts_a_record_only_if_a_quorum_has_no_later_one(cluster, has_quorum):
     commit_sale(cluster, 1)
     nodes = find_nodes(cluster)
-    kill_nodes(cluster, nodes)
+    kill_nodes(cluster, nodes + ([] if has_quorum else cluster.list_arbiters()[:1]))
     with run_nodes(cluster, [nodes[1]]):
-        wait_for_activity(nodes[1], "to continue alone")
+        wait_for_activity(nodes[1], "waiting")
         report = run_command(cluster, "promote")
-        assert "No acknowledged commit is lost" in report and "add --restored-etcd" in report
-        report = run_command(cluster, "promote", "--restored-etcd")
-        assert "No acknowledged commit is lost" not in report and "MAY BE LOST" in report
+    assert ("No acknowledged commit is lost" in report) == has_quorum
+    assert ("MAY BE LOST" in report) != has_quorum
 
 
-@pytest.mark.parametrize("is_key_deleted", [False, True])
-def test_earlier_record_in_a_running_etcd_is_not_trusted(cluster, is_key_deleted):
+def test_evicted_standby_does_not_pass_for_a_member(cluster):
     commit_sale(cluster, 1)
     primary, standby, spare = find_nodes(cluster)
-    earlier_record = read_etcd_value(cluster, PAIR_KEY)
     kill_nodes(cluster, [standby])
     commit_sale(cluster, 2)
     # The gateway would be a witness.
     os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
-    kill_nodes(cluster, [primary, spare])
-    if is_key_deleted:
-        call_etcd(cluster, "deleterange", key=PAIR_KEY)
-    for _ in range(2):
-        write_etcd_value(cluster, PAIR_KEY, earlier_record)
+    kill_nodes(cluster, [primary, spare, *cluster.list_arbiters()])
 
     with run_nodes(cluster, [standby]):
-        wait_for_activity(standby, "to continue alone")
-        result = run_promote(cluster)
-    assert "MAY BE LOST" in result.stdout or "may have been refused" in result.stderr
-    assert is_key_deleted or "has overwritten a later one" in result.stdout
+        wait_for_activity(standby, "waiting")
+        assert "LOST" in run_command(cluster, "promote")
 
 
-def test_record_from_a_clock_that_is_ahead_is_not_trusted(cluster):
-    """Its write time would follow any restart of etcd."""
-    commit_sale(cluster, 1)
-    nodes = find_nodes(cluster)
-    kill_nodes(cluster, nodes)
-    record = json.loads(read_etcd_value(cluster, PAIR_KEY))
-    record["write_time"] += 3600
-    write_etcd_value(cluster, PAIR_KEY, json.dumps(record))
-    with run_nodes(cluster, [nodes[1]]):
-        wait_for_activity(nodes[1], "to continue alone")
-        result = run_promote(cluster)
-    assert "MAY BE LOST" in result.stdout or "may have been refused" in result.stderr
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_members_that_are_cut_off_are_not_replaced(create_networked_cluster, is_paused):
+    """They may still commit, and a paused machine's clocks show no elapsed time."""
+    cluster = create_networked_cluster(voter_count=3)
+    primary, standby, spare = (node.name for node in find_nodes(cluster))
+    connection = cluster.open_connection(GATEWAYS[1])
+    hosts = {primary, standby, GATEWAYS[1]}
+    with cluster.network.drop_links(list_two_way_links(hosts, set(cluster.hosts) - hosts)):
+        wait_until(lambda: cluster.fetch_node_status(spare)["activity"] == "waiting for a primary")
+        with cluster.pause_processes(*(hosts if is_paused else [])):
+            result = cluster.run_admin_command("promote", "--force")
+        assert result.returncode == 1 and "add: --powered-off" in result.stderr
+        cluster.check_never_primary(spare)
+        if not is_paused:
+            connection.execute("CREATE TABLE refunds (seat int)")
+    connection.execute("CREATE TABLE sales (seat int)")
+    cluster.promote_node(spare)
+    cluster.open_connection().execute("INSERT INTO sales VALUES (1)")
 
 
 @pytest.mark.parametrize("role", ["primary", "standby"])
@@ -259,12 +261,12 @@ def test_each_last_member_keeps_the_last_commit(create_cluster, role):
     commit_sale(cluster, 1)
     kill_nodes(cluster, nodes)
     cluster.stop_processes()
-    shutil.rmtree(cluster.directory / "data/etcd")
+    erase_records(cluster)
 
     with start_without_waiting(cluster):
         for node in nodes:
-            wait_for_activity(node, "no record")
-        assert "LOST" not in run_command(cluster, "promote", "--force", "--node", name)
+            wait_for_activity(node, "record of a new pair")
+        run_command(cluster, "promote", "--force", "--node", name, "--in-doubt=keep")
         assert list_sales(cluster) == [1]
 
 
@@ -295,24 +297,15 @@ def test_retired_node_keeps_commits_that_a_promotion_gave_up(create_cluster, has
             assert "keep the data directory" in primary.fetch_status()["activity"]
 
 
-def test_role_change_during_the_survey_is_not_taken_for_a_lost_record(cluster):
-    primary = cluster.find_node("primary")
-    # The command waits for this node.
-    with cluster.pause_node("spare"):
-        command = [HOLDFAST_PROGRAM, "promote", "--data-dir", cluster.directory]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
-            assert process.stdout.readline().startswith(b"Record of epoch")
-            primary.send_signal(signal.SIGKILL)
-            assert b"changing its roles" in process.communicate()[1]
-
-
-def test_member_publishes_no_commit_that_a_lost_epoch_refused(create_cluster, monkeypatch):
+@pytest.mark.parametrize("has_records", [False, True])
+def test_member_publishes_no_commit_that_a_lost_epoch_refused(
+    create_cluster, monkeypatch, has_records
+):
     preload_injector(monkeypatch)
     cluster = create_cluster(spares=0)
     cluster.restart_with_node_options(disk_timeout="60s")
     commit_sale(cluster, 1)
     primary, standby = (cluster.find_node(role) for role in ("primary", "standby"))
-    take_etcd_snapshot(cluster)
     connection = cluster.open_connection()
     connection.execute("BEGIN; INSERT INTO sales VALUES (2)")
     with inject_disk_fault(primary, Operation.WRITE | Operation.SYNC, STALL):
@@ -323,49 +316,43 @@ def test_member_publishes_no_commit_that_a_lost_epoch_refused(create_cluster, mo
     with pytest.raises(psycopg.errors.TransactionRollback):
         commit.result()
     cluster.stop_processes()
-    restore_snapshots(cluster)
     shutil.rmtree(primary.data_directory)
+    if not has_records:
+        erase_records(cluster)
     # The primary's machine is lost, so no node may have its name.
     config_path = cluster.directory / f"config/{primary.name}.toml"
     config_path.write_text(config_path.read_text().replace(f'"{primary.name}"', '"other"'))
 
     with start_without_waiting(cluster):
-        wait_for_activity(standby, "to continue alone")
-        run_command(cluster, "promote", "--force", expected_error="may have been refused")
-        run_command(cluster, "promote", "--force", "--restored-etcd")
+        wait_for_activity(standby, "waiting for a primary", "record of a new pair")
+        arguments = ["promote", "--force", "--powered-off", primary.name]
+        if not has_records:
+            run_command(cluster, *arguments, expected_error="are in doubt")
+            arguments.append("--in-doubt=discard")
+        run_command(cluster, *arguments)
         assert list_sales(cluster) == [1]
 
 
-@pytest.mark.parametrize("has_etcd_restarted", [False, True])
-def test_one_member_keeps_its_last_commit(create_cluster, has_etcd_restarted):
+@pytest.mark.parametrize("has_rebooted", [False, True])
+def test_one_member_keeps_its_last_commit(create_cluster, has_rebooted):
     cluster = create_cluster(spares=0)
     cluster.restart_with_node_options(progress_interval="60m")
     primary, standby = (cluster.find_node(role) for role in ("primary", "standby"))
+    survivors = [*cluster.list_arbiters(), standby]
     commit_sale(cluster, 1)
-    kill_nodes(cluster, [standby, primary])
-    options = []
-    if has_etcd_restarted:
-        cluster.stop_processes()
-        # The start time of etcd and the write time of the record each have an error of 1 s.
-        time.sleep(2)
-        options = ["--intact-etcd"]
-    shutil.rmtree(primary.data_directory)
-    config_path = cluster.directory / f"config/{primary.name}.toml"
-    config_path.write_text(config_path.read_text().replace(f'"{primary.name}"', '"other"'))
+    (power_off if has_rebooted else kill_nodes)(cluster, [*survivors, primary])
 
-    with start_without_waiting(cluster):
-        wait_for_activity(standby, "to continue alone")
-        if has_etcd_restarted:
-            assert "No acknowledged commit is lost" not in run_promote(cluster).stdout
-        report = run_command(cluster, "promote", "--force", *options)
-        assert "No acknowledged commit is lost" in report
+    with run_nodes(cluster, survivors):
+        for node in survivors:
+            wait_for_activity(node, "to continue alone", "voting")
+        assert "No acknowledged commit is lost" in run_command(cluster, "promote", "--force")
         assert list_sales(cluster) == [1]
 
 
 def promote_former_members(cluster, tmp_path):
     """Promote the spare, commit sale 2, and keep only the former members' disks from before that.
 
-    Return the report of their promotion with an empty etcd.
+    Return the report of their promotion without any record.
     """
     commit_sale(cluster, 1)
     primary, standby, spare = find_nodes(cluster)
@@ -382,12 +369,10 @@ def promote_former_members(cluster, tmp_path):
         shutil.rmtree(node.data_directory)
     for node in primary, standby:
         shutil.move(tmp_path / node.name, node.data_directory)
-    return promote_after_etcd_loss(cluster)
+    return promote_without_records(cluster)
 
 
-def test_former_members_detect_a_later_promotion(cluster, tmp_path):
-    spare = cluster.find_node("spare")
+def test_former_members_do_not_rule_out_a_later_promotion(cluster, tmp_path):
     report = promote_former_members(cluster, tmp_path)
     assert "No acknowledged commit is lost" not in report
-    assert f"MAY BE LOST, if any of the nodes {spare.name} served later" in report
-    assert "was promoted with --force since" in report
+    assert "MAY BE LOST" in report

@@ -1,6 +1,5 @@
 """A pair does not serve without a commit that etcd, a node or a gateway has seen."""
 
-import json
 import os
 import shutil
 import signal
@@ -13,18 +12,20 @@ from holdfast_tools.ports import HOST, reserve_ports
 from node_tools import kill_nodes, start_without_waiting, wait_until_settled
 from recovery_tools import (
     commit_sale,
+    erase_records,
     find_nodes,
     list_sales,
+    power_off,
     restore_snapshots,
+    run_command,
     run_nodes,
     run_promote,
     take_disk_snapshots,
     take_etcd_snapshot,
     wait_for_activity,
-    wait_for_last_commit,
+    wait_for_durable_commit,
     wait_for_promotion,
 )
-from released_data import PAIR_KEY, read_etcd_value, write_etcd_value
 
 
 def expect_refusal(node):
@@ -38,7 +39,7 @@ def replace_members_after_snapshots(cluster):
     commit_sale(cluster, 1)
     old_nodes = [cluster.find_node(role) for role in ("primary", "standby")]
     take_etcd_snapshot(cluster)
-    take_disk_snapshots(old_nodes)
+    take_disk_snapshots(old_nodes + cluster.list_arbiters())
     for node in old_nodes:
         node.send_signal(signal.SIGKILL)
         wait_until(
@@ -51,33 +52,19 @@ def replace_members_after_snapshots(cluster):
     return old_nodes, new_nodes
 
 
-def check_report_during_return(cluster, new_nodes):
-    """Return whether all `new_nodes` are in the pair. No report may overlook their commits."""
-    report = run_promote(cluster).stdout
-    if "No acknowledged commit is lost" in report:
-        assert any(f"Node {node.name} has the longest log" in report for node in new_nodes), report
-    return {node.name for node in new_nodes} <= {node.name for node in cluster.fetch_pair().nodes}
-
-
 @pytest.mark.parametrize("has_old_disks", [False, True])
 def test_restored_etcd_leads_to_the_nodes_that_it_has_in_the_pool(create_cluster, has_old_disks):
     cluster = create_cluster(spares=0, pool_nodes=2)
     old_nodes, new_nodes = replace_members_after_snapshots(cluster)
-    if not has_old_disks:
-        for node in old_nodes:
-            shutil.rmtree(f"{node.data_directory}.snapshot")
+    for node in cluster.list_arbiters() + ([] if has_old_disks else old_nodes):
+        shutil.rmtree(f"{node.data_directory}.snapshot")
     restore_snapshots(cluster)
 
-    with start_without_waiting(cluster):
-        expect_refusal(old_nodes[0])
-        # wait_for_promotion() waits only for the nodes that are in the pair.
-        wait_until(lambda: check_report_during_return(cluster, new_nodes))
-        assert "No acknowledged commit is lost" in wait_for_promotion(cluster).stdout
-        assert list_sales(cluster) == [1, 2]
-        commit_sale(cluster, 3)
+    cluster.start_processes()
+    commit_sale(cluster, 3)
+    assert list_sales(cluster) == [1, 2, 3]
     for node in new_nodes:
-        log_before_promotion = cluster.get_log_path(node).read_text().rsplit("in pair", 1)[0]
-        assert "empty the data directory" not in log_before_promotion
+        assert "empty the data directory" not in cluster.get_log_path(node).read_text()
 
 
 def test_retired_node_keeps_its_data_while_the_primary_has_no_standby(create_cluster):
@@ -116,10 +103,9 @@ def test_retired_node_stops_a_pair_that_resumed_without_its_commits(create_clust
         assert list_sales(cluster) == [1, 2]
 
 
-def test_no_epoch_starts_on_a_log_of_a_later_epoch(create_cluster):
+def test_restored_etcd_needs_no_operator(create_cluster):
     cluster = create_cluster(spares=0)
     commit_sale(cluster, 1)
-    primary = cluster.find_node("primary")
     take_etcd_snapshot(cluster)
     for sale_id in 2, 3:
         result = run_holdfast("switchover", "--data-dir", cluster.directory, "--all")
@@ -128,10 +114,8 @@ def test_no_epoch_starts_on_a_log_of_a_later_epoch(create_cluster):
     cluster.stop_processes()
     restore_snapshots(cluster)
 
-    with start_without_waiting(cluster):
-        expect_refusal(primary)
-        assert "No acknowledged commit is lost" in wait_for_promotion(cluster).stdout
-        assert list_sales(cluster) == [1, 2, 3]
+    cluster.start_processes()
+    assert list_sales(cluster) == [1, 2, 3]
 
 
 def leave_only_member(cluster):
@@ -178,19 +162,24 @@ def test_node_with_the_name_of_an_unreachable_only_member_needs_force(create_clu
             assert list_sales(cluster) == [1]
 
 
-def commit_around_member_snapshots(cluster):
-    """Commit sale 1, and sale 2 after the snapshots. etcd records neither. Return the members."""
+def commit_around_snapshots(cluster):
+    """Commit sale 1, and sale 2 after snapshots of the members and arbiters. Return those nodes.
+
+    etcd does not record sale 2.
+    """
     cluster.restart_with_node_options(progress_interval="60m")
     commit_sale(cluster, 1)
-    members = [cluster.find_node(role) for role in ("primary", "standby")]
-    take_disk_snapshots(members)
+    nodes = [cluster.find_node(role) for role in ("primary", "standby")] + cluster.list_arbiters()
+    take_disk_snapshots(nodes)
+    # The primary writes to etcd within a second after each record.
+    time.sleep(2)
     commit_sale(cluster, 2)
-    return members
+    return nodes
 
 
 def test_orderly_stop_records_the_last_commit(create_cluster):
     cluster = create_cluster(spares=0)
-    nodes = commit_around_member_snapshots(cluster)
+    nodes = commit_around_snapshots(cluster)
     cluster.stop_processes()
     restore_snapshots(cluster)
 
@@ -201,8 +190,7 @@ def test_orderly_stop_records_the_last_commit(create_cluster):
 
 def test_gateway_refuses_a_primary_without_a_commit_that_it_saw(create_cluster):
     cluster = create_cluster(spares=0)
-    nodes = commit_around_member_snapshots(cluster)
-    kill_nodes(cluster, nodes)
+    power_off(cluster, commit_around_snapshots(cluster))
     restore_snapshots(cluster)
 
     gateway_process_id = cluster.fetch_status()["gateways"][0]["pid"]
@@ -211,48 +199,44 @@ def test_gateway_refuses_a_primary_without_a_commit_that_it_saw(create_cluster):
     os.kill(gateway_process_id, signal.SIGCONT)
     with pytest.raises(psycopg.OperationalError):
         cluster.open_connection(connect_timeout=2)
-    assert "which a client has seen" in wait_for_promotion(cluster).stdout
+    assert "which a client has seen" in wait_for_promotion(cluster, "--in-doubt=keep").stdout
     assert list_sales(cluster) == [1]
 
 
-def test_gateway_is_a_witness_after_a_return_to_a_record_without_a_key(create_cluster):
-    cluster = create_cluster(spares=0)
-    nodes = commit_around_member_snapshots(cluster)
-    kill_nodes(cluster, nodes)
+@pytest.mark.parametrize("witness", ["tmpfs", "arbiters"])
+def test_members_on_old_disks_do_not_serve_without_a_spare_or_a_gateway(cluster, witness):
+    primary, standby, *arbiters = commit_around_snapshots(cluster)
+    os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
+    data_nodes = [primary, standby, cluster.find_node("spare")]
+    if witness == "tmpfs":
+        power_off(cluster, arbiters)
+        kill_nodes(cluster, data_nodes)
+    else:
+        # An arbiter syncs the last commit within its progress_interval of 1 s.
+        time.sleep(2)
+        power_off(cluster, data_nodes + arbiters)
+        for node in arbiters:
+            shutil.rmtree(f"{node.data_directory}.snapshot")
     restore_snapshots(cluster)
-    record = json.loads(read_etcd_value(cluster, PAIR_KEY))
-    del record["notice_key"]
-    write_etcd_value(cluster, PAIR_KEY, json.dumps(record))
+
+    with run_nodes(cluster, [*arbiters, primary, standby]):
+        expect_refusal(primary)
+
+
+def test_late_spare_keeps_the_last_copy_after_a_wrong_confirmation(cluster):
+    nodes = commit_around_snapshots(cluster)
+    spare = cluster.find_node("spare")
+    wait_for_durable_commit(cluster, spare)
+    os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
+    power_off(cluster, [*nodes, spare])
+    restore_snapshots(cluster)
 
     with run_nodes(cluster, nodes):
-        wait_until(lambda: "which a client has seen" in run_promote(cluster).stdout, timeout_s=15)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="no running process has seen the last commit")
-def test_members_on_old_disks_do_not_serve_while_every_witness_is_silent(cluster):
-    members = commit_around_member_snapshots(cluster)
-    os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
-    kill_nodes(cluster, [*members, cluster.find_node("spare")])
-    restore_snapshots(cluster)
-
-    with run_nodes(cluster, members):
-        expect_refusal(members[0])
-
-
-def test_late_spare_keeps_the_last_copy(cluster):
-    members = commit_around_member_snapshots(cluster)
-    spare = cluster.find_node("spare")
-    wait_for_last_commit(cluster, spare)
-    end_lsn = spare.fetch_status()["stream"]["end_lsn"]
-    wait_until(lambda: spare.fetch_status()["stream"]["durable_lsn"] >= end_lsn)
-    os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
-    kill_nodes(cluster, [*members, spare])
-    restore_snapshots(cluster)
-
-    with run_nodes(cluster, members):
-        wait_for_activity(members[0], "serving", "mirroring")
+        wait_for_activity(nodes[0], "waiting for every spare")
+        run_command(cluster, "confirm-recovery")
+        wait_for_activity(nodes[0], "serving", "mirroring")
         with run_nodes(cluster, [spare]):
-            wait_for_activity(members[0], "cannot recover")
+            wait_for_activity(nodes[0], "cannot recover")
             assert f"Node {spare.name} has the longest log" in wait_for_promotion(cluster).stdout
     cluster.start_processes()
     assert list_sales(cluster) == [1, 2]
@@ -262,13 +246,12 @@ def test_empty_nodes_create_no_pair_while_a_node_is_silent(cluster):
     commit_sale(cluster, 1)
     node_with_data, *empty_nodes = find_nodes(cluster)
     cluster.stop_processes()
-    for directory in cluster.directory / "data/etcd", *(
-        node.data_directory for node in empty_nodes
-    ):
-        shutil.rmtree(directory)
+    erase_records(cluster)
+    for node in empty_nodes:
+        shutil.rmtree(node.data_directory)
 
     with start_without_waiting(cluster):
-        wait_for_activity(node_with_data, "no record")
+        wait_for_activity(node_with_data, "record of a new pair")
         [silent_node] = [
             node for node in cluster.fetch_pair().nodes if node.name == node_with_data.name
         ]

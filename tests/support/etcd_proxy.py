@@ -23,7 +23,6 @@ class RequestHandler(BaseHTTPRequestHandler):
         if is_stale_read:
             body["serializable"], headers = True, {}
         time.sleep(proxy.delay_s)
-        proxy.handle_request_body(body)
         upstream = create_http_connection(
             proxy.upstream_address, proxy.tls_directory, UPSTREAM_TIMEOUT_S
         )
@@ -55,9 +54,6 @@ class EtcdProxy(ThreadingHTTPServer):
         self.tls_directory = tls_directory
         self.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self.tls_context.load_cert_chain(tls_directory / "tls.crt", tls_directory / "tls.key")
-
-    def handle_request_body(self, body):
-        """A test may replace this, to hold a request back."""
 
     def finish_request(self, request, client_address):
         """Runs on the connection's own thread, so that a handshake delays no other connection."""

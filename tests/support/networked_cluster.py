@@ -56,6 +56,8 @@ class NetworkedCluster(Cluster):
         self.etcd_endpoints = [self.get_address(name, ETCD_CLIENT_PORT) for name in ETCD_MEMBERS]
         for name in ["data", "logs", "secrets"]:
             (directory / name).mkdir(mode=0o700)
+        for name in self.node_names:
+            self.get_hardware_id_path(name).write_text(name)
         self.create_certificates()
         self.write_secret("cluster_secret")
         password = self.write_secret("password")
@@ -91,6 +93,9 @@ class NetworkedCluster(Cluster):
         path.touch(mode=0o600)
         path.write_text(secret)
         return secret
+
+    def get_hardware_id_path(self, host):
+        return self.directory / f"data/{host}.uuid"
 
     def get_address(self, host, port):
         return f"{self.network.get_address(host)}:{port}"
@@ -155,7 +160,8 @@ class NetworkedCluster(Cluster):
             HOLDFAST_PROGRAM,
             "node",
             *options,
-            f"--client-address={self.get_address(name, CLIENT_PORT)}",
+            f"--client-address={self.get_address(host, CLIENT_PORT)}",
+            f"--hardware-id-file={self.get_hardware_id_path(host)}",
             "--password-file=secrets/password",
             f"--buffer-pool={self.buffer_pool}",
         ]
@@ -164,13 +170,20 @@ class NetworkedCluster(Cluster):
         return name in self.processes and self.processes[name].poll() is None
 
     def start_process(self, name, *options):
+        """Each of `options` replaces the default one with its name."""
+        replaced_flags = {option.partition("=")[0] for option in options}
+        command = [
+            item
+            for item in self.build_command(name)
+            if str(item).partition("=")[0] not in replaced_flags
+        ]
         ready_path = self.directory / f"data/{name}.ready"
         ready_path.unlink(missing_ok=True)
         log_name = "etcd" if name in ETCD_MEMBERS else name
         with (self.directory / f"logs/{log_name}.log").open("a") as log:
             with self.network.enter_host(get_host(name)):
                 self.processes[name] = subprocess.Popen(
-                    self.build_command(name) + list(options),
+                    command + list(options),
                     cwd=self.directory,
                     stdout=log,
                     stderr=log,

@@ -23,9 +23,14 @@ def make_case(*values, is_default):
     return pytest.param(*values, marks=[] if is_default else FULL_SUITE_ONLY)
 
 
+def list_all_nodes(cluster):
+    status = cluster.fetch_status()
+    nodes = [fields for pair in status["pairs"] for fields in pair["nodes"]]
+    return cluster.make_nodes(nodes + status["pool"] + status.get("arbiters", []))
+
+
 def fetch_role(cluster, node):
-    nodes = [fields for pair in cluster.fetch_status()["pairs"] for fields in pair["nodes"]]
-    return next(fields["role"] for fields in nodes if fields["name"] == node.name)
+    return next(other.role for other in list_all_nodes(cluster) if other.name == node.name)
 
 
 @contextmanager

@@ -1,19 +1,20 @@
 """Commits rows to a table of sales, takes and restores snapshots, and runs `holdfast promote`."""
 
+import hmac
 import os
 import shutil
 import signal
 import subprocess
+import tomllib
 from contextlib import ExitStack, contextmanager
 
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, run_holdfast, wait_until
+from node_tools import kill_nodes, list_all_nodes
 
 
 def list_fencing_options(cluster):
     """Return the options that declare the nodes without a process as powered off."""
-    status = cluster.fetch_status()
-    nodes = status["pool"] + [node for pair in status["pairs"] for node in pair["nodes"]]
-    return [f"--powered-off={node['name']}" for node in nodes if node["pid"] is None]
+    return [f"--powered-off={node.name}" for node in list_all_nodes(cluster) if node.pid is None]
 
 
 def run_command(cluster, *arguments, expected_error=None):
@@ -50,7 +51,34 @@ def wait_for_last_commit(cluster, node):
     wait_until(lambda: node.fetch_status()["stream"]["published_lsn"] >= lsn)
 
 
-def wait_for_promotion(cluster):
+def wait_for_durable_commit(cluster, node):
+    wait_for_last_commit(cluster, node)
+    end_lsn = node.fetch_status()["stream"]["end_lsn"]
+    wait_until(lambda: node.fetch_status()["stream"]["durable_lsn"] >= end_lsn)
+
+
+def get_continuity_directory(cluster, node):
+    config = tomllib.loads((cluster.directory / f"config/{node.name}.toml").read_text())
+    secret = (cluster.directory / "secrets/cluster_secret").read_bytes().strip()
+    identity = f"continuity {config['peer_address']} {node.data_directory}/"
+    return f"/dev/shm/holdfast-{hmac.digest(secret, identity.encode(), 'sha256')[:16].hex()}"
+
+
+def power_off(cluster, nodes):
+    """Kill `nodes`, and erase their tmpfs."""
+    kill_nodes(cluster, nodes)
+    for node in nodes:
+        shutil.rmtree(get_continuity_directory(cluster, node))
+
+
+def erase_records(cluster):
+    """Leave only the data files and WALs of a stopped cluster."""
+    shutil.rmtree(cluster.directory / "data/etcd")
+    for path in cluster.directory.glob("data/*/voter-*"):
+        path.unlink()
+
+
+def wait_for_promotion(cluster, *options):
     """Force a promotion once every node of the pair has started and has opened its data."""
 
     def is_plan_complete():
@@ -58,7 +86,7 @@ def wait_for_promotion(cluster):
         return result.returncode == 0 and "no reply" not in result.stdout
 
     wait_until(is_plan_complete)
-    result = run_promote(cluster, "--force")
+    result = run_promote(cluster, "--force", *options)
     assert result.returncode == 0, result.stderr
     return result
 
@@ -70,14 +98,8 @@ def run_nodes(cluster, nodes, *options):
         for node in nodes:
             config_path = cluster.directory / f"config/{node.name}.toml"
             log = stack.enter_context(cluster.get_log_path(node).open("a"))
-            arguments = [
-                HOLDFAST_PROGRAM,
-                "node",
-                "--config",
-                config_path,
-                "--buffer-pool=16MB",
-                *options,
-            ]
+            command = ["node", "--buffer-pool=16MB"] if node.client_address else ["arbiter"]
+            arguments = [HOLDFAST_PROGRAM, *command, "--config", config_path, *options]
             stack.callback(stack.enter_context(subprocess.Popen(arguments, stderr=log)).kill)
         yield
 

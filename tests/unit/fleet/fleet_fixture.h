@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <functional>
+
 #include "fleet/placement.h"
+#include "fleet/registration.h"
 
 namespace holdfast {
 
@@ -11,12 +14,33 @@ class FleetTest : public ::testing::Test {
   // The machine is the node's own unless `node` names one.
   void add_node(NodeRegistration node) {
     if (node.machine.empty()) node.machine = node.name;
-    register_node(directory, node, /*has_data=*/false);
+    register_node(directory, node, {});
     live_nodes.insert(node.name);
   }
 
   void add_nodes(std::initializer_list<std::string> names) {
     for (const std::string& name : names) add_node({.name = name});
+  }
+
+  PairId add_pair(const std::string& name, std::size_t spare_count) {
+    const PairId pair_id{directory.pairs.size() + 1};
+    create_pair(directory, pair_id, name,
+                choose_data_nodes(directory, name, spare_count, live_nodes), live_nodes);
+    return pair_id;
+  }
+
+  // Publishes the next record of the pair.
+  void change_pair(PairId pair_id, const std::function<void(DirectoryPair&)>& change) {
+    DirectoryPair pair = directory.pairs.at(pair_id);
+    change(pair);
+    ++pair.record_id.second;
+    publish_pair(directory, pair_id, pair);
+  }
+
+  void retire_node(PairId pair_id, const std::string& name) {
+    change_pair(pair_id, [&](DirectoryPair& pair) {
+      std::erase_if(pair.voters, [&](const auto& voter) { return voter.node_name == name; });
+    });
   }
 
   static std::vector<std::string> list_names(const std::vector<DirectoryNode>& nodes) {
@@ -27,7 +51,7 @@ class FleetTest : public ::testing::Test {
   }
 
   [[nodiscard]] std::vector<std::string> list_pair(const std::string& pair_name) const {
-    return list_names(directory.list_pair_nodes(pair_name));
+    return list_names(directory.list_data_nodes(directory.resolve_pair_name(pair_name)));
   }
 
   FleetDirectory directory;

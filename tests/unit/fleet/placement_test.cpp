@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "unit/fleet/fleet_fixture.h"
 
 namespace holdfast {
@@ -11,6 +13,16 @@ using testing::IsEmpty;
 
 class PlacementTest : public FleetTest {
  protected:
+  PlacementTest() { add_node({.name = "x", .is_dedicated_arbiter = true}); }
+
+  std::vector<std::string> choose_arbiters(PairId pair_id) {
+    change_pair(pair_id, [&](DirectoryPair& pair) {
+      pair.voters =
+          choose_voters(directory, pair_id, directory.list_data_nodes(pair_id), live_nodes).value();
+    });
+    return list_names(directory.list_arbiters(pair_id));
+  }
+
   void expect_refusal(const std::function<void()>& change, const std::string& expected_text) {
     const FleetDirectory initial_directory = directory;
     EXPECT_THAT(change, testing::ThrowsMessage<std::runtime_error>(HasSubstr(expected_text)));
@@ -21,8 +33,8 @@ class PlacementTest : public FleetTest {
 TEST_F(PlacementTest, StoredFormKeepsEveryField) {
   add_node({"a", "client:1", "peer:2", "status:3", "machine", "zone", true});
   add_nodes({"b", "c", "d"});
-  create_pair(directory, "sales", 1, live_nodes);
-  retire_node(directory, "b");
+  add_pair("sales", 1);
+  retire_node(PairId{1}, "b");
   EXPECT_EQ(parse_directory(format_directory(directory)), directory);
   expect_refusal([] { parse_directory(R"({"format_version": 9})"); }, "format version 9");
   expect_refusal([] { parse_directory("[]"); }, "the fleet directory is invalid");
@@ -31,11 +43,11 @@ TEST_F(PlacementTest, StoredFormKeepsEveryField) {
 TEST_F(PlacementTest, CreatesPairsFromLiveNodesUntilThePoolIsEmpty) {
   add_nodes({"a", "b", "c", "d", "e", "f"});
   live_nodes.erase("b");
-  create_pair(directory, "first", 1, live_nodes);
+  add_pair("first", 1);
   EXPECT_THAT(list_pair("first"), ElementsAre("a", "c", "d"));
-  expect_refusal([&] { create_pair(directory, "first", 0, live_nodes); }, "already exists");
-  expect_refusal([&] { create_pair(directory, "second", 1, live_nodes); }, "the pool has 2");
-  create_pair(directory, "second", 0, live_nodes);
+  expect_refusal([&] { add_pair("first", 0); }, "already exists");
+  expect_refusal([&] { add_pair("second", 1); }, "the pool has 2");
+  add_pair("second", 0);
   EXPECT_THAT(list_pair("second"), ElementsAre("e", "f"));
 }
 
@@ -43,9 +55,9 @@ TEST_F(PlacementTest, RefusesNodesThatShareAMachineOrAZone) {
   add_node({.name = "a", .machine = "m1", .zone = "east"});
   add_node({.name = "b", .machine = "m1", .zone = "east"});
   add_node({.name = "c", .machine = "m2", .zone = "east"});
-  expect_refusal([&] { create_pair(directory, "sales", 0, live_nodes); }, "the pool has 1");
+  expect_refusal([&] { add_pair("sales", 0); }, "the pool has 1");
   const auto create_from = [&](const std::vector<std::string>& names) {
-    return [this, names] { create_pair_from_nodes(directory, "sales", names); };
+    return [this, names] { create_pair(directory, PairId{1}, "sales", names, live_nodes); };
   };
   expect_refusal(create_from({"a", "b"}), "share machine \"m1\"");
   expect_refusal(create_from({"a", "c"}), "share zone \"east\"");
@@ -55,7 +67,7 @@ TEST_F(PlacementTest, RefusesNodesThatShareAMachineOrAZone) {
 
 TEST_F(PlacementTest, RefusesToMoveANodeToTheMachineOfItsPeer) {
   add_nodes({"a", "b"});
-  create_pair(directory, "sales", 0, live_nodes);
+  add_pair("sales", 0);
   expect_refusal([&] { add_node({.name = "b", .machine = "a"}); }, "share machine \"a\"");
   add_node({.name = "b", .machine = "new"});
   EXPECT_THAT(list_pair("sales"), ElementsAre("a", "b"));
@@ -76,28 +88,58 @@ TEST_F(PlacementTest, UsesEveryNodeOfAFleetWithSharedSpareHosts) {
   }
   for (int index = 0; index < kPairCount; ++index) {
     const std::string name = fmt::format("pair{}", index);
-    create_pair(directory, name, 1, live_nodes);
-    const std::vector<DirectoryNode> nodes = directory.list_pair_nodes(name);
+    const PairId pair_id = add_pair(name, 1);
+    const std::vector<DirectoryNode> nodes = directory.list_data_nodes(pair_id);
     EXPECT_EQ(std::ranges::count(nodes, true, &DirectoryNode::is_spare_host), 1) << name;
     EXPECT_EQ(std::set({nodes[0].zone, nodes[1].zone, nodes[2].zone}).size(), 3) << name;
+    EXPECT_EQ(directory.list_arbiters(pair_id).size(), 2) << name;
   }
-  EXPECT_THAT(directory.list_unassigned_nodes(), IsEmpty());
+  EXPECT_EQ(
+      std::ranges::count(directory.list_nodes(), NodeState::kUnassigned, &DirectoryNode::state), 0);
+}
+
+TEST_F(PlacementTest, RefusesAPairOnTwoMachines) {
+  add_nodes({"a", "b"});
+  add_node({.name = "x", .machine = "a", .is_dedicated_arbiter = true});
+  expect_refusal([&] { add_pair("sales", 0); }, "needs a voter on a third machine");
+}
+
+TEST_F(PlacementTest, ChoosesFiveVotersOrThree) {
+  add_nodes({"a", "b", "c", "d", "e"});
+  const PairId pair_id = add_pair("sales", 0);
+  EXPECT_THAT(choose_arbiters(pair_id), ElementsAre("c", "d", "x"));
+  live_nodes.erase("c");
+  EXPECT_THAT(choose_arbiters(pair_id), ElementsAre("d", "e", "x"));
+  live_nodes.insert("c");
+  EXPECT_THAT(choose_arbiters(pair_id), ElementsAre("d", "e", "x"));
+  live_nodes = {"e", "x"};
+  EXPECT_THAT(choose_arbiters(pair_id), ElementsAre("x"));
+}
+
+TEST_F(PlacementTest, PutsAtMostTwoVotersIntoAZone) {
+  for (const std::string name : {"a", "b", "c"}) add_node({.name = name, .zone = name});
+  for (const char* name : {"x", "y"})
+    add_node({.name = name, .zone = "a", .is_dedicated_arbiter = true});
+  const PairId pair_id = add_pair("sales", 1);
+  EXPECT_THAT(choose_arbiters(pair_id), IsEmpty());
+  add_node({.name = "z", .zone = "b"});
+  EXPECT_THAT(choose_arbiters(pair_id), ElementsAre("x", "z"));
 }
 
 TEST_F(PlacementTest, NodeWithDataReturnsOnlyToItsOwnPairUntilItIsEmptied) {
   add_nodes({"a", "b", "c", "d"});
-  create_pair(directory, "first", 0, live_nodes);
-  create_pair(directory, "second", 0, live_nodes);
-  retire_node(directory, "b");
-  register_node(directory, {.name = "b", .machine = "b"}, /*has_data=*/true);
-  register_node(directory, {.name = "unknown", .machine = "unknown"}, /*has_data=*/true);
-  EXPECT_THAT(list_names(list_candidates(directory, "first", {})), ElementsAre("b"));
-  EXPECT_THAT(list_candidates(directory, "second", "d"), IsEmpty());
-  expect_refusal([&] { create_pair_from_nodes(directory, "third", {"b", "unknown"}); },
+  add_pair("first", 0);
+  add_pair("second", 0);
+  retire_node(PairId{1}, "b");
+  register_node(directory, {.name = "b", .machine = "b"}, {.has_data = true, .pair_id = PairId{1}});
+  register_node(directory, {.name = "unknown", .machine = "unknown"}, {.has_data = true});
+  EXPECT_THAT(list_names(list_candidates(directory, PairId{1}, {})), ElementsAre("b"));
+  EXPECT_THAT(list_candidates(directory, PairId{2}, "d"), IsEmpty());
+  expect_refusal([&] { create_pair(directory, PairId{3}, "third", {"b", "unknown"}, live_nodes); },
                  "holds the data of pair \"first\"");
 
   add_nodes({"b"});
-  EXPECT_THAT(list_names(list_candidates(directory, "second", "d")), ElementsAre("b"));
+  EXPECT_THAT(list_names(list_candidates(directory, PairId{2}, "d")), ElementsAre("b"));
 }
 
 }  // namespace

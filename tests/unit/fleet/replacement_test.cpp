@@ -10,6 +10,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 constexpr Duration kReplacementDelay = 60s;
+constexpr PairId kPairId{1};
 
 class ReplacementTest : public FleetTest {
  protected:
@@ -17,28 +18,39 @@ class ReplacementTest : public FleetTest {
     add_node({.name = "a", .zone = "1"});
     add_node({.name = "b", .zone = "2"});
     add_node({.name = "c", .zone = "3", .is_spare_host = true});
-    create_pair(directory, "sales", 1, live_nodes);
+    add_pair("sales", 1);
+  }
+
+  void add_data_node(const std::string& name) {
+    change_pair(kPairId, [&](DirectoryPair& pair) { pair.voters.push_back({name}); });
   }
 
   void repair_pair(const PairView& view) {
-    if (const auto repair = select_repair(directory, view, kReplacementDelay)) {
-      apply_repair(directory, view.pair_name, *repair, live_nodes);
+    const std::optional<Repair> repair = select_repair(directory, view, kReplacementDelay);
+    if (!repair) return;
+    if (repair->needs_node) {
+      const auto node = choose_replacement(directory, kPairId, *repair, live_nodes);
+      if (!node) return;
+      add_data_node(node->name);
     }
+    if (repair->node_to_retire) retire_node(kPairId, *repair->node_to_retire);
   }
 };
 
 TEST_F(ReplacementTest, ReinstatedNodeNeverStaysInTheZoneOfAnother) {
-  reinstate_node(directory, {.name = "d", .machine = "d", .zone = "1"}, "sales");
-  EXPECT_THAT(list_names(list_preferred_members(directory, {"sales", "a", "d"}, "d")),
+  add_node({.name = "d", .zone = "1"});
+  add_data_node("d");
+  EXPECT_THAT(list_names(list_preferred_members(directory, {kPairId, "a", "d"}, "d")),
               ElementsAre("b", "c"));
-  repair_pair({"sales", "a", "b", {{"b", 0s}, {"c", 1s}, {"d", 0s}}});
+  repair_pair({kPairId, "a", "b", {{"b", 0s}, {"c", 1s}, {"d", 0s}}});
   EXPECT_THAT(list_pair("sales"), ElementsAre("a", "b", "c"));
 }
 
 TEST_F(ReplacementTest, SurplusIsRetiredOnlyWhenEverySpareHasBeenWatched) {
-  reinstate_node(directory, {.name = "d", .machine = "d"}, "sales");
-  repair_pair({"sales", "a", "b", {{"b", 0s}, {"c", 10ms}}});
-  repair_pair({"sales", "a", "b", {{"b", 0s}, {"c", 10ms}, {"d", 1s}}});
+  add_nodes({"d"});
+  add_data_node("d");
+  repair_pair({kPairId, "a", "b", {{"b", 0s}, {"c", 10ms}}});
+  repair_pair({kPairId, "a", "b", {{"b", 0s}, {"c", 10ms}, {"d", 1s}}});
   EXPECT_THAT(list_pair("sales"), ElementsAre("a", "b", "c"));
 }
 
@@ -59,14 +71,14 @@ TEST_F(ReplacementTest, SelectsOnlyNonMembersThatWereSilentLongEnough) {
       {"no standby", {}, {{"b", 5s}, {"c", 9s}}, Repair{"c", true}},
   };
   for (const TestCase& test_case : test_cases) {
-    const PairView view{"sales", "a", test_case.standby_name, test_case.silences_by_peer};
+    const PairView view{kPairId, "a", test_case.standby_name, test_case.silences_by_peer};
     EXPECT_EQ(select_repair(directory, view, kReplacementDelay), test_case.expected_repair)
         << test_case.name;
   }
 }
 
 TEST_F(ReplacementTest, KeepsALostNodeUntilALiveOneFitsTheZones) {
-  const PairView view{"sales", "a", "b", {{"c", 60s}}};
+  const PairView view{kPairId, "a", "b", {{"c", 60s}}};
   add_node({.name = "conflicting", .zone = "2"});
   add_node({.name = "d", .zone = "3"});
   live_nodes.erase("d");
@@ -83,24 +95,24 @@ TEST_F(ReplacementTest, KeepsALostNodeUntilALiveOneFitsTheZones) {
 TEST_F(ReplacementTest, ReplacesANodeWithOneOfTheSameKind) {
   add_node({.name = "d", .is_spare_host = true});
   add_node({.name = "e"});
-  EXPECT_THAT(list_names(list_candidates(directory, "sales", "b")), ElementsAre("e", "d"));
-  EXPECT_THAT(list_names(list_candidates(directory, "sales", "c")), ElementsAre("d", "e"));
+  EXPECT_THAT(list_names(list_candidates(directory, kPairId, "b")), ElementsAre("e", "d"));
+  EXPECT_THAT(list_names(list_candidates(directory, kPairId, "c")), ElementsAre("d", "e"));
 }
 
 TEST_F(ReplacementTest, FillsThePlaceOfARemovedNodeAtOnce) {
   add_nodes({"d"});
   directory.nodes.erase("c");
-  repair_pair({"sales", "a", "b"});
+  repair_pair({kPairId, "a", "b"});
   EXPECT_THAT(list_pair("sales"), ElementsAre("a", "b", "d"));
 }
 
 TEST_F(ReplacementTest, RetiresTheSurplusAfterAReplacedNodeWasAdmitted) {
   add_nodes({"d"});
-  repair_pair({"sales", "a", "b", {{"c", 60s}}});
-  reinstate_node(directory, directory.get_node("c"), "sales");
-  repair_pair({"sales", "b", {}, {{"a", 1s}}});
+  repair_pair({kPairId, "a", "b", {{"c", 60s}}});
+  add_data_node("c");
+  repair_pair({kPairId, "b", {}, {{"a", 1s}}});
   EXPECT_THAT(list_pair("sales"), ElementsAre("a", "b", "c", "d"));
-  repair_pair({"sales", "b", "c", {{"a", 1s}}});
+  repair_pair({kPairId, "b", "c", {{"a", 1s}}});
   EXPECT_THAT(list_pair("sales"), ElementsAre("b", "c", "d"));
 }
 
@@ -108,15 +120,15 @@ TEST_F(ReplacementTest, OneMemberOnASpareHostAtATimeGivesUpItsRole) {
   const auto list_preferred = [&](const PairView& view, const std::string& node_name) {
     return list_names(list_preferred_members(directory, view, node_name));
   };
-  EXPECT_THAT(list_preferred({"sales", "a", "b"}, "c"), IsEmpty());
-  EXPECT_THAT(list_preferred({"sales", "a", "c"}, "a"), IsEmpty());
-  EXPECT_THAT(list_preferred({"sales", "c", {}}, "c"), IsEmpty());
-  EXPECT_THAT(list_preferred({"sales", "a", "c"}, "c"), ElementsAre("b"));
-  EXPECT_THAT(list_preferred({"sales", "c", "a"}, "c"), ElementsAre("b"));
+  EXPECT_THAT(list_preferred({kPairId, "a", "b"}, "c"), IsEmpty());
+  EXPECT_THAT(list_preferred({kPairId, "a", "c"}, "a"), IsEmpty());
+  EXPECT_THAT(list_preferred({kPairId, "c", {}}, "c"), IsEmpty());
+  EXPECT_THAT(list_preferred({kPairId, "a", "c"}, "c"), ElementsAre("b"));
+  EXPECT_THAT(list_preferred({kPairId, "c", "a"}, "c"), ElementsAre("b"));
 
   add_node({.name = "a", .zone = "1", .is_spare_host = true});
-  EXPECT_THAT(list_preferred({"sales", "c", "a"}, "c"), IsEmpty());
-  EXPECT_THAT(list_preferred({"sales", "c", "a"}, "a"), ElementsAre("b"));
+  EXPECT_THAT(list_preferred({kPairId, "c", "a"}, "c"), IsEmpty());
+  EXPECT_THAT(list_preferred({kPairId, "c", "a"}, "a"), ElementsAre("b"));
 }
 
 }  // namespace

@@ -26,7 +26,9 @@ GatewayOptions make_options(Duration startup_timeout = 60s) {
   return {.cluster_secret = "secret", .startup_timeout = startup_timeout};
 }
 
-PairAddresses make_pairs() { return {{"main", FakePair::make_client_options().node_addresses}}; }
+PairRoutes make_pairs() {
+  return {{"main", {.addresses = FakePair::make_client_options().node_addresses}}};
+}
 
 class GatewayTest : public ::testing::Test {
  protected:

@@ -1,0 +1,80 @@
+"""The record that a released version kept in etcd moves to the pair's voters."""
+
+import json
+import shutil
+
+import pytest
+from holdfast_tools.cluster import wait_until
+from node_tools import start_without_waiting
+from postgres_tools import query_value
+from recovery_tools import run_command, wait_for_activity, wait_for_promotion
+from released_data import COMPATIBILITY_DIRECTORY, PAIR_KEY, read_etcd_value
+from test_released_data import RELEASE_DIRECTORIES, install_released_cluster
+
+RELEASES = pytest.mark.parametrize("release", RELEASE_DIRECTORIES, ids=lambda path: path.name)
+
+
+@pytest.fixture
+def records(release):
+    return json.loads((release / "etcd.json").read_text())
+
+
+def check_seats(cluster):
+    assert query_value(cluster.open_connection(), "SELECT count(*) FROM seats") == 1760
+
+
+@RELEASES
+@pytest.mark.parametrize("has_snapshot", [False, True])
+def test_upgraded_pair_no_longer_depends_on_etcd(
+    create_cluster, release, records, has_snapshot, tmp_path
+):
+    cluster = install_released_cluster(create_cluster, release, records)
+    shutil.copytree(cluster.directory / "data/etcd", tmp_path / "etcd")
+    cluster.start_processes()
+    record = json.loads(read_etcd_value(cluster, PAIR_KEY))
+    assert (record["format_version"], len(record["voters"])) == (2, 5)
+    [pair] = json.loads(run_command(cluster, "status", "--json"))["pairs"]
+    assert pair["pending_voters"] == []
+    cluster.open_connection().execute("CREATE TABLE upgrades AS SELECT 1 AS count")
+
+    cluster.stop_processes()
+    shutil.rmtree(cluster.directory / "data/etcd")
+    if has_snapshot:
+        shutil.move(tmp_path / "etcd", cluster.directory / "data/etcd")
+    cluster.start_processes()
+    assert query_value(cluster.open_connection(), "TABLE upgrades") == 1
+    check_seats(cluster)
+
+
+def test_record_that_is_older_than_the_logs_gives_no_role(create_cluster):
+    release = COMPATIBILITY_DIRECTORY / "catalogs/13ff551"  # Its pair has had a takeover.
+    records = json.loads((release / "etcd.json").read_text())
+    outdated_fields = {"epoch": 2, "start_epoch": 1, "start_lsn": 1, "published_lsn": 0}
+    records[PAIR_KEY] = json.dumps(json.loads(records[PAIR_KEY]) | outdated_fields)
+    cluster = install_released_cluster(create_cluster, release, records)
+    with start_without_waiting(cluster) as start_command:
+        wait_for_activity(cluster.fetch_pair().nodes[1], "cannot recover")
+        wait_for_promotion(cluster, "--in-doubt=keep")
+        assert start_command.wait(30) == 0
+
+
+@RELEASES
+def test_upgrade_on_two_machines_waits_and_changes_nothing(create_cluster, release, records):
+    cluster = install_released_cluster(create_cluster, release, records)
+    template = (
+        (cluster.directory / "config/admin.toml").read_text().replace("administrator", "node")
+    )
+    for number, arbiter in enumerate(cluster.list_arbiters(), 2):
+        options = {
+            "name": f"other{number}",
+            "machine": "pair1-node1",
+            "data_dir": arbiter.data_directory,
+            "peer_address": f"127.0.0.{number}:{cluster.port + 1}",
+            "status_address": arbiter.status_address,
+        }
+        lines = "".join(f'{key} = "{value}"\n' for key, value in options.items())
+        (cluster.directory / f"config/{arbiter.name}.toml").write_text(template + lines)
+    with start_without_waiting(cluster):
+        log_path = cluster.directory / "logs/pair1-node1.log"
+        wait_until(lambda: "waits for a voter on a third machine" in log_path.read_text())
+        assert json.loads(read_etcd_value(cluster, PAIR_KEY))["format_version"] == 1

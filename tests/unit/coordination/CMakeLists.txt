@@ -1,0 +1,1 @@
+holdfast_add_test(coordination holdfast_coordination holdfast_cli)

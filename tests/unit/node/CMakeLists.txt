@@ -1,1 +1,0 @@
-holdfast_add_test(node holdfast_node holdfast_cli)
