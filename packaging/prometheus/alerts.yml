@@ -25,12 +25,35 @@ groups:
           summary: "Gateway {{ $labels.instance }} reaches no primary of pair {{ $labels.pair }}"
 
       - alert: HoldfastFailoverImpossible
-        expr: holdfast_etcd_writable == 0
+        expr: holdfast_has_quorum{pair!=""} == 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Node {{ $labels.node }} cannot write the record of pair {{ $labels.pair }} in etcd"
-          description: "The next failure would stop the pair. Check etcd's majority, alarms, authentication and data."
+          summary: "Node {{ $labels.node }} reaches no quorum of the voters of pair {{ $labels.pair }}"
+          description: "The next failure of a member would stop the pair. `holdfast status` names the unreachable voters."
+
+      - alert: HoldfastOperatorNeeded
+        expr: holdfast_needs_operator == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Node {{ $labels.node }} of pair {{ $labels.pair }} cannot continue by itself"
+          description: "`holdfast status` shows what it waits for, and the command that ends the wait."
+
+      - alert: HoldfastVoterMissing
+        expr: max by (pair, voter) (holdfast_voter_ready) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Pair {{ $labels.pair }} has found no replacement for its voter {{ $labels.voter }}"
+
+      - alert: HoldfastEtcdUnavailable
+        expr: holdfast_etcd_writable == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The requests of node {{ $labels.node }} to etcd fail"
+          description: "No lost node is replaced. Check etcd's majority, alarms and authentication."
 
       - alert: HoldfastCommitsRefused
         expr: sum by (pair) (increase(holdfast_refused_commits_total[5m])) > 0

@@ -14,4 +14,4 @@ scrape_configs:
       cert_file: /etc/prometheus/holdfast-tls/tls.crt
       key_file: /etc/prometheus/holdfast-tls/tls.key
     static_configs:
-      - targets: ["db1:7413", "db2:7413", "db3:7413", "db4:7413", "app1:7403"]
+      - targets: ["db1:7413", "db2:7413", "db3:7413", "db4:7413", "db5:7433", "app1:7403"]

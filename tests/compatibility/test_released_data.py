@@ -107,8 +107,9 @@ def install_released_cluster(create_cluster, release_directory, records):
     with tarfile.open(release_directory / "data.tar.xz") as archive:
         archive.extractall(cluster.directory / "data")
 
-    for name, node in json.loads(read_etcd_value(cluster, CURRENT_DIRECTORY_KEY))["nodes"].items():
-        directory["nodes"][name] |= {key: node[key] for key in node if key.endswith("_address")}
+    current_nodes = json.loads(read_etcd_value(cluster, CURRENT_DIRECTORY_KEY))["nodes"]
+    for name, node in directory["nodes"].items():
+        node |= {key: current_nodes[name][key] for key in node if key.endswith("_address")}
     write_etcd_value(cluster, DIRECTORY_KEY, json.dumps(directory))
     write_etcd_value(cluster, PAIR_KEY, relocate_members(nodes, directory, records[PAIR_KEY]))
     call_etcd(cluster, "deleterange", key=CURRENT_DIRECTORY_KEY)

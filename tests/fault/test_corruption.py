@@ -133,21 +133,24 @@ def test_verification_finds_damage_that_no_statement_reads(create_table, role, d
     table.check_content()
 
 
-def test_repair_of_a_member_waits_for_etcd(create_table):
+def test_repair_of_a_member_waits_for_a_quorum(create_table):
     table = create_table(verification_interval="100ms")
     cluster = table.cluster
     node = cluster.find_node("standby")
-    etcd_pid = cluster.fetch_status()["etcd"]["pid"]
+    other_voters = [cluster.find_node("spare"), *cluster.list_arbiters()]
     with cluster.open_connection() as connection, expect_log_text(cluster, node, COPY_MESSAGE):
-        os.kill(etcd_pid, signal.SIGSTOP)
+        for voter in other_voters:
+            voter.send_signal(signal.SIGSTOP)
         try:
+            wait_until(lambda: not node.fetch_status()["has_quorum"])
             with expect_log_text(cluster, node, VERIFICATION_MESSAGE):
                 damage_cold_page(Path(node.data_directory))
             time.sleep(1)
             assert node.fetch_status()["role"] == "standby"
             connection.execute("CREATE TABLE sales (sale_id int)")
         finally:
-            os.kill(etcd_pid, signal.SIGCONT)
+            for voter in other_voters:
+                voter.send_signal(signal.SIGCONT)
     table.check_content()
 
 

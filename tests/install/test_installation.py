@@ -61,11 +61,11 @@ def test_units_are_valid(prefix, tmp_path):
     units = sorted(tmp_path.glob("units/*.service"))
     for unit in units:
         unit.write_text(unit.read_text().replace("=holdfast ", f"={prefix}/bin/holdfast "))
-    assert len(units) == 3
+    assert len(units) == 4
     assert run_program("systemd-analyze", "verify", *units) == ""
 
 
-@pytest.mark.parametrize("command", ["node", "gateway", "etcd-proxy"])
+@pytest.mark.parametrize("command", ["node", "arbiter", "gateway", "etcd-proxy"])
 def test_example_configuration_is_valid(prefix, configuration_directory, command):
     path = configuration_directory / f"{command}.toml"
     assert run_program(prefix / "bin/holdfast", command, "--config", path, "--check") == ""
