@@ -44,6 +44,8 @@ Member parse_member(const Json& json) {
 Configuration parse_roles(const Json& json) {
   const Json& standby = json.at("standby");
   return {.forced_epoch = json.at("forced_epoch"),
+          .first_binding_epoch =
+              json.value("first_binding_epoch", json.at("forced_epoch").get<Epoch>()),
           .epoch = json.at("epoch"),
           .data_id = json.at("data_id"),
           .primary = parse_member(json.at("primary")),
@@ -117,6 +119,7 @@ std::string format_configuration(const Configuration& configuration) {
             {"published_lsn", configuration.published_lsn},
             {"published_epoch", configuration.published_epoch},
             {"forced_epoch", configuration.forced_epoch},
+            {"first_binding_epoch", configuration.first_binding_epoch},
             {"write_time", configuration.write_time.time_since_epoch() / std::chrono::seconds(1)}};
   if (configuration.voided_epoch != Epoch{}) json["voided_epoch"] = configuration.voided_epoch;
   if (configuration.candidate) json["candidate"] = format_member(*configuration.candidate);

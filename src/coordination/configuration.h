@@ -79,6 +79,9 @@ struct Configuration {
   // The lineage id: the epoch of the last forced promotion, or 0. A record of a later lineage
   // supersedes every record of an earlier one, and an older log that diverges is kept aside.
   Epoch forced_epoch{};
+  // That promotion gave up the missing commits of the epochs before this one. The commits of a
+  // lineage that it did not know of are in later epochs, so they stop the pair instead.
+  Epoch first_binding_epoch{};
   std::uint64_t version = 0;  // One more than that of the preceding record.
 
   // The roles. Every change of members raises the epoch, which is 0 until the pair has a primary.
@@ -117,7 +120,7 @@ std::optional<std::string> find_record_error(const Configuration& record);
 std::string format_configuration(const Configuration& configuration);
 
 // Ignores unknown keys. Also reads format version 1, which earlier releases kept in etcd: the
-// result then has only the roles and forced_epoch. Throws std::runtime_error for any other `text`.
+// result then has only the roles and the lineage. Throws std::runtime_error for any other `text`.
 Configuration parse_configuration(std::string_view text);
 
 }  // namespace holdfast

@@ -18,7 +18,6 @@ using Inspections = std::vector<NodeInspection>;
 
 // No record proves that it is current, so an absent node may have seen any number of epochs that
 // the others have not. Logs and clients order primaries by epoch, so the new one must exceed those.
-// Up to as many more are skipped at random, so that unrelated promotions start different lineages.
 constexpr std::uint64_t kUnseenEpochAllowance = 1'000'000'000'000;
 
 // Returns the known records of the pair, the newest first.
@@ -85,7 +84,7 @@ std::vector<WitnessedCommit> list_witnessed_commits(const Configuration& record,
     std::ranges::copy(inspection.witnessed_commits, std::back_inserter(commits));
   }
   std::erase_if(commits, [&](const auto& commit) { return !is_binding(commit, record); });
-  std::ranges::stable_sort(commits, {}, &WitnessedCommit::position);
+  std::ranges::stable_sort(commits, {}, &WitnessedCommit::get_rank);
   return commits;
 }
 
@@ -323,8 +322,8 @@ std::vector<Voter> list_new_voters(const Configuration& record, const Inspection
   return voters;
 }
 
-Epoch choose_forced_epoch(const Evidence& evidence, const Inspections& inspections,
-                          Random& random) {
+void start_lineage(Configuration& record, const Evidence& evidence, const Inspections& inspections,
+                   Random& random) {
   Epoch last_epoch =
       std::max(evidence.records.front().epoch, evidence.nodes.front().log.end_position.epoch);
   if (!evidence.commits.empty())
@@ -332,8 +331,12 @@ Epoch choose_forced_epoch(const Evidence& evidence, const Inspections& inspectio
   // A node serves only under a record that includes every promotion that it has heard of.
   for (const NodeInspection& inspection : inspections)
     last_epoch = std::max(last_epoch, inspection.status.forced_epoch);
-  return Epoch{to_integer(last_epoch) + kUnseenEpochAllowance +
-               random.generate_value<std::uint64_t>() % kUnseenEpochAllowance};
+  record.first_binding_epoch = Epoch{to_integer(last_epoch) + kUnseenEpochAllowance};
+  // Two promotions that do not know of each other get different ids, each binding for the other.
+  record.epoch = Epoch{to_integer(record.first_binding_epoch) + kUnseenEpochAllowance +
+                       random.generate_value<std::uint64_t>() % kUnseenEpochAllowance};
+  record.forced_epoch = record.epoch;
+  ++record.version;
 }
 
 }  // namespace
@@ -362,9 +365,7 @@ PromotionPlan plan_forced_promotion(const PromotionInput& input, Random& random)
       latest, {node.member.node_name, Incarnation{}, node.member.resources}, log.end_position,
       outcome == InDoubtChoice::kKeep ? log.end_position.lsn : confirmed_lsn);
   plan.record.voters = list_new_voters(latest, input.inspections, node.member.node_name);
-  plan.record.epoch = choose_forced_epoch(evidence, input.inspections, random);
-  plan.record.forced_epoch = plan.record.epoch;
-  plan.record.version = latest.version + 1;
+  start_lineage(plan.record, evidence, input.inspections, random);
   plan.record.published_epoch = log.history.get_position(plan.record.published_lsn).epoch;
   return plan;
 }

@@ -18,7 +18,7 @@ void LocalVoter::complete_inspection(NodeInspection& inspection) const {
   inspection.is_empty_voter = state.is_empty();
   if (state.accepted_proposal) inspection.accepted_record = state.accepted_proposal->successor;
   inspection.witnessed_commits.push_back(
-      {state.record.data_id, get_last_commit(), "voter " + context_.self.node_name});
+      make_voter_commit(state.record.data_id, get_last_commit(), context_.self.node_name));
 }
 
 void LocalVoter::adopt_record(const Configuration& record) {

@@ -57,6 +57,8 @@ struct Vote {
 struct VoterCondition {
   ContinuityId continuity_id{};
   bool is_empty = true;
+
+  friend bool operator==(const VoterCondition&, const VoterCondition&) = default;
 };
 
 using VoterConditions = std::map<std::string, VoterCondition>;  // By node name.
@@ -111,6 +113,8 @@ class Proposer {
   [[nodiscard]] const Configuration& get_chosen_record() const { return successor_; }
   // Returns whether a voter has promised a higher ballot, so that this one may never finish.
   [[nodiscard]] bool is_preempted() const { return highest_ballot_ > ballot_; }
+
+  friend bool operator==(const Proposer&, const Proposer&) = default;
 
  private:
   std::uint64_t proposer_id_;

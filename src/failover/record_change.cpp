@@ -29,6 +29,8 @@ void change_voters(Configuration& record, const VoterChange& change) {
 std::optional<std::string> find_change_error(const Configuration& record,
                                              const Configuration& next) {
   if (record.is_deleted) return "it is deleted";
+  if (next.name != record.name && next.name_version == record.name_version)
+    return "it was renamed meanwhile";
   // rebase_role_change() may need one more.
   if (next.voters.size() >= kMaxVoterCount && next.voters != record.voters)
     return fmt::format("it would have more than {} voters", kMaxVoterCount - 1);
@@ -42,7 +44,7 @@ std::optional<std::string> find_change_error(const Configuration& record,
 Configuration apply_record_change(const Configuration& record, const RecordChange& change) {
   Configuration next = record;
   std::visit(Overloaded{[&](const PairRename& rename) {
-                          if (rename.name_version <= record.name_version) return;
+                          if (rename.name_version < record.name_version) return;
                           next.name = rename.name;
                           next.name_version = rename.name_version;
                         },

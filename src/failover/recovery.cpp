@@ -56,7 +56,7 @@ Remain refuse_source(const PeerStatus& source, Position commit_position) {
 
 std::string describe_missing_commit(const PeerStatus& node) {
   const WitnessedCommit commit =
-      std::ranges::max(node.missing_commits, {}, &WitnessedCommit::position);
+      std::ranges::max(node.missing_commits, {}, &WitnessedCommit::get_rank);
   return fmt::format("the log ends at {} without the commit at {}, which {} has seen",
                      format_position(node.log.end_position), format_position(commit.position),
                      commit.witness);
@@ -231,6 +231,31 @@ bool is_awaiting_witnesses(const Observation& observation, const FailoverTimeout
   return observation.uptime < (is_any_opening ? timeouts.opening_witness : timeouts.silent_witness);
 }
 
+bool has_rebooted(const PeerStatus& node, const Member& member) {
+  return node.member.continuity_id != member.continuity_id;
+}
+
+// For a recovery after every member has rebooted, and so has lost the exact position of its last
+// commit. Only a spare can then show that the disks are old, because an arbiter learns of a commit
+// after its client. A spare may also have been promoted while the members were powered off.
+std::optional<Remain> check_other_data_nodes(const Observation& observation) {
+  const Configuration& record = observation.self.configuration;
+  if (!record.has_spare() || observation.is_recovery_confirmed) return std::nullopt;
+  for (const Voter& voter : record.voters) {
+    const PeerStatus* peer = find_node(observation.live_peers, voter.node_name);
+    if (voter.is_arbiter || voter.node_name == observation.self.member.node_name ||
+        (!voter.has_vote() && record.version > 0) ||
+        (peer != nullptr && peer->log.condition != DataCondition::kClosed)) {
+      continue;
+    }
+    return wait_for_operator(
+        fmt::format("the members have rebooted; waiting for node {}, which may have later commits",
+                    voter.node_name),
+        OperatorAction::kConfirmRecovery);
+  }
+  return std::nullopt;
+}
+
 Remain wait_for_witnesses() {
   return wait_for("waiting for nodes and clients that may have seen later commits");
 }
@@ -282,9 +307,12 @@ Transition select_solo_recovery(const Observation& observation, const Configurat
     if (!observation.self.missing_commits.empty())
       return refuse_recovery(describe_missing_commit(observation.self));
     // A forced promotion has already examined the nodes.
-    if (configuration.epoch != configuration.forced_epoch &&
-        is_awaiting_witnesses(observation, timeouts))
-      return wait_for_witnesses();
+    if (configuration.epoch == configuration.forced_epoch)
+      return Recover{configuration.published_lsn};
+    if (is_awaiting_witnesses(observation, timeouts)) return wait_for_witnesses();
+    if (has_rebooted(observation.self, configuration.primary)) {
+      if (auto remain = check_other_data_nodes(observation)) return std::move(*remain);
+    }
     return Recover{configuration.published_lsn};
   }
   for (const PeerStatus& peer : observation.live_peers) {
@@ -363,14 +391,8 @@ Transition select_pair_recovery(const Observation& observation, const Configurat
         "running");
   }
   if (is_awaiting_witnesses(observation, timeouts)) return wait_for_witnesses();
-  // A member that has not rebooted knows its last commit from continuity memory. Otherwise only a
-  // spare can show that both disks are old, because an arbiter learns of a commit after its client.
-  if (observation.self.member.continuity_id != own_member.continuity_id &&
-      peer->member.continuity_id != partner.continuity_id && !has_examined_all_peers(observation) &&
-      !observation.is_recovery_confirmed) {
-    return wait_for_operator(
-        "both members have rebooted; waiting for every spare, which may have later commits",
-        OperatorAction::kConfirmRecovery);
+  if (has_rebooted(observation.self, own_member) && has_rebooted(*peer, partner)) {
+    if (auto remain = check_other_data_nodes(observation)) return std::move(*remain);
   }
   if (was_primary && peer->log.end_position == log.end_position &&
       peer->log.durable_lsn >= log.end_position.lsn) {

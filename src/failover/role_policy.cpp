@@ -222,10 +222,8 @@ bool has_possible_candidate(const Observation& observation) {
 bool may_continue_alone(const Observation& observation, const FailoverTimeouts& timeouts) {
   const SearchProgress& search = observation.search;
   const bool is_partner_dead = observation.partner.is_known_dead;
-  const LinkRating rating = observation.loss.link_rating;
-  const bool may_have_lossy_link = observation.self.configuration.has_spare()
-                                       ? rating != LinkRating::kGood
-                                       : rating == LinkRating::kWorse;
+  const bool may_have_lossy_link = observation.self.configuration.has_spare() &&
+                                   observation.loss.link_rating != LinkRating::kGood;
   // The search starts when a quorum answers, which the same fault may delay for both members.
   if (may_have_lossy_link && !is_partner_dead)
     return search.duration >= timeouts.candidate_on_lossy_link;

@@ -29,6 +29,13 @@ std::string_view take_line(std::string_view& text) {
   return line;
 }
 
+Configuration parse_record(std::string_view line) {
+  Configuration record = parse_configuration(line);
+  if (const std::optional<std::string> error = find_record_error(record))
+    throw std::runtime_error("a voter's file is invalid: " + *error);
+  return record;
+}
+
 Json format_ballot(const Ballot& ballot) { return {ballot.round, ballot.proposer_id}; }
 
 Ballot parse_ballot(const Json& json) { return {json.at(0), json.at(1)}; }
@@ -76,12 +83,12 @@ std::optional<StoredVoter> parse_voter_slot(std::string_view slot) try {
         fmt::format("a voter's file has format version {}, expected {}", version, kFormatVersion));
   }
   StoredVoter voter{.sequence_number = header.at("sequence_number"),
-                    .state = {.record = parse_configuration(take_line(text)),
+                    .state = {.record = parse_record(take_line(text)),
                               .promised_ballot = parse_ballot(header.at("promised_ballot")),
                               .creation_id = header.at("creation_id")},
                     .last_commit = {header.at("last_commit_epoch"), header.at("last_commit_lsn")}};
   if (const Json& ballot = header.at("accepted_ballot"); !ballot.is_null())
-    voter.state.accepted_proposal = {parse_ballot(ballot), parse_configuration(take_line(text))};
+    voter.state.accepted_proposal = {parse_ballot(ballot), parse_record(take_line(text))};
   return voter;
 } catch (const Json::exception& error) {
   throw std::runtime_error(fmt::format("a voter's file is invalid: {}", error.what()));

@@ -49,7 +49,7 @@ void VoterLink::handle_tick() {
 }
 
 bool VoterLink::is_reachable(Duration max_age) const {
-  return is_established() && last_reply_ && last_reply_->is_disk_working &&
+  return is_established() && echo_time_ && last_reply_->is_disk_working &&
          !last_reply_->is_sender_rejected && get_silence() <= max_age;
 }
 
@@ -66,8 +66,8 @@ void VoterLink::handle_reply(VoterReply reply) {
   }
   const TimePoint now = context_.loop.get_time();
   known_address_ = attempted_address_;
-  if (reply.is_disk_working) working_time_ = now;
   if (reply.request_time) {
+    if (reply.is_disk_working) working_time_ = now;
     echo_time_ = reply.request_time;
     if (context_.clock.get_time_since(*echo_time_) >= context_.timeouts.tick) delay_time_ = now;
   }

@@ -15,12 +15,19 @@ bool has_binding_commits(const LogDescription& log, const Configuration& record)
 
 bool is_binding(const WitnessedCommit& commit, const Configuration& record) {
   return commit.data_id == record.data_id && commit.position.epoch != Epoch{} &&
-         commit.position.epoch >= record.forced_epoch &&
+         commit.position.epoch >= record.first_binding_epoch &&
          (!commit.is_publication_unknown || commit.position.epoch > record.voided_epoch);
 }
 
 WitnessedCommit get_last_commit(const LogDescription& log, const std::string& node_name) {
   return {log.data_id, log.get_published_position(), "node " + node_name};
+}
+
+WitnessedCommit make_voter_commit(DataId data_id, Position position, const std::string& node_name) {
+  return {.data_id = data_id,
+          .position = position,
+          .witness = "voter " + node_name,
+          .is_direct = false};
 }
 
 bool has_commits_beyond(const LogDescription& log, const LogDescription& other,

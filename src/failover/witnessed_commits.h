@@ -6,6 +6,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "coordination/configuration.h"
@@ -14,10 +15,14 @@
 namespace holdfast {
 
 struct WitnessedCommit {
+  // A message names the commit with the highest rank.
+  [[nodiscard]] std::pair<Position, bool> get_rank() const { return {position, is_direct}; }
+
   DataId data_id{};
   Position position;                    // The stream up to here is published.
   std::string witness;                  // For messages, such as "node a".
   bool is_publication_unknown = false;  // See find_bypassed_commit().
+  bool is_direct = true;                // False for a voter, which may have been told by any node.
 };
 
 // Returns whether the pair with `record` must have `commit`.
@@ -25,6 +30,8 @@ bool is_binding(const WitnessedCommit& commit, const Configuration& record);
 
 // Returns the last commit that the log of node `node_name` shows as published.
 WitnessedCommit get_last_commit(const LogDescription& log, const std::string& node_name);
+
+WitnessedCommit make_voter_commit(DataId data_id, Position position, const std::string& node_name);
 
 // Returns whether `log` has published commits which the pair with `record` must have, and `other`
 // lacks.

@@ -33,10 +33,11 @@ void Witnesses::add_notice(const PromotionNotice& notice) {
 void Witnesses::add_voter_commits() {
   const DataId data_id = register_.get_record().data_id;
   commits_.add_commit(
-      {data_id, register_.get_voter().get_last_commit(), "voter " + context_.self.node_name});
+      make_voter_commit(data_id, register_.get_voter().get_last_commit(), context_.self.node_name));
   for (const auto& [node_name, link] : register_.get_links()) {
     if (link.get_last_reply())
-      commits_.add_commit({data_id, link.get_last_reply()->last_commit, "voter " + node_name});
+      commits_.add_commit(
+          make_voter_commit(data_id, link.get_last_reply()->last_commit, node_name));
   }
 }
 

@@ -29,7 +29,7 @@ struct InspectionRequest {
   Epoch forced_epoch{};
 };
 
-// Has no effect unless `name_version` exceeds that of the record.
+// Has no effect if the record has a higher `name_version`, and fails if it has another name for it.
 struct PairRename {
   std::string name;
   NameVersion name_version{};

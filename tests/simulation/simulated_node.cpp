@@ -169,18 +169,21 @@ void SimulatedNode::cut_power() {
   ++options_.resources.socket_id;
 }
 
+void SimulatedNode::replace_hardware() {
+  cut_power();
+  ++options_.resources.hardware_id;
+}
+
 void SimulatedNode::replace_machine() {
   cut_power();
   ++options_.resources.directory_id;
 }
 
-std::unique_ptr<SimulatedNode> SimulatedNode::make_clone(const std::string& host,
-                                                         std::uint64_t hardware_id) const {
+std::unique_ptr<SimulatedNode> SimulatedNode::make_clone(const std::string& host) const {
   ReplicaOptions options = options_;
   options.client_address = host + ":1";
   options.peer_address = host + ":2";
   options.resources.socket_id = world_.generate_seed();
-  options.resources.hardware_id = hardware_id;
   auto clone = std::make_unique<SimulatedNode>(world_, options, first_record_);
   clone->disk_content = disk_content;
   return clone;

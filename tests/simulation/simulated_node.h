@@ -27,11 +27,12 @@ class SimulatedNode {
   void cut_power();
   // Cuts the power. The next process runs on another machine, with a copy of disk_content.
   void replace_machine();
+  // Likewise with a block-level copy, so that only the hardware id shows it.
+  void replace_hardware();
 
   // Returns a machine on `host` with a copy of the disk and the ids of this one. Only its listen
-  // addresses differ, and `hardware_id`.
-  [[nodiscard]] std::unique_ptr<SimulatedNode> make_clone(const std::string& host,
-                                                          std::uint64_t hardware_id) const;
+  // addresses differ.
+  [[nodiscard]] std::unique_ptr<SimulatedNode> make_clone(const std::string& host) const;
   // Applies only to later processes.
   void set_frame_buffer_size(std::size_t size) { options_.frame_buffer_size = size; }
 

@@ -34,7 +34,9 @@ class FaultyConnection final : public Connection {
 
   void set_handlers(ConnectionHandlers handlers) override {
     handlers.on_message = [this, on_message = handlers.on_message](std::string_view message) {
-      if (!is_to_voter_ || !source_.drops_message()) on_message(message);
+      // The voter's first reply belongs to the opening of the connection.
+      if (!is_to_voter_ || !std::exchange(has_first_reply_, true) || !source_.drops_message())
+        on_message(message);
     };
     connection_->set_handlers(std::move(handlers));
   }
@@ -74,6 +76,7 @@ class FaultyConnection final : public Connection {
   const FaultSource& source_;
   std::int64_t sent_count_ = 0;
   bool is_to_voter_ = false;
+  bool has_first_reply_ = false;
   std::list<Timer> timers_;
 };
 

@@ -8,7 +8,7 @@
 
 #include "failover/continuity_memory.h"
 
-namespace holdfast {
+namespace holdfast::testing {
 
 // The tmpfs of one machine. A reboot is `regions.clear()`.
 struct SimulatedMemory final : ContinuityMemory {
@@ -19,4 +19,4 @@ struct SimulatedMemory final : ContinuityMemory {
   std::map<std::string, std::vector<std::byte>> regions;
 };
 
-}  // namespace holdfast
+}  // namespace holdfast::testing

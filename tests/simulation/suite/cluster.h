@@ -1,22 +1,43 @@
 #pragma once
 
-// A simulated pair and a client for scripted schedules.
+// A simulated pair and a client for scripted schedules. Set HOLDFAST_SIMULATION_LOG to see the log.
 
 #include <string>
 #include <utility>
 #include <vector>
 
-#include "simulation/simulated_node.h"
+#include <cstdlib>
+#include <future>
+
+#include "simulation/simulated_operator.h"
 #include "simulation/sql_connection.h"
 
 namespace holdfast::testing {
 
 struct Cluster {
-  Cluster(std::uint64_t seed, std::size_t node_count)
-      : world(seed, false), pair(world, node_count) {}
+  Cluster(std::uint64_t seed, std::size_t node_count, std::size_t voter_count = 5)
+      : world(seed, std::getenv("HOLDFAST_SIMULATION_LOG") != nullptr),
+        pair(world, node_count, voter_count) {}
 
   void start_nodes() {
-    for (const auto& node : pair.nodes) node->start_process();
+    for (SimulatedNode* node : pair.list_voters()) node->start_process();
+  }
+
+  // Runs `command` with the operator while the clock advances, and returns its result.
+  template <typename Command>
+  auto run_command(Command command) {
+    SimulatedOperator simulated_operator(world, pair);
+    std::packaged_task<decltype(command(simulated_operator))()> call(
+        [&] { return command(simulated_operator); });
+    const Task task = world.scheduler.start_task([&] { call(); });
+    world.clock.run_until([&] { return !task.is_active(); });
+    return call.get_future().get();
+  }
+
+  AdminReply change_record(const SimulatedNode& node, const RecordChange& change) {
+    return run_command([&](SimulatedOperator& admin) {
+      return admin.send_request(node, RecordChangeRequest{change});
+    });
   }
 
   bool wait_until_healthy() {

@@ -27,13 +27,6 @@ class LossyLinkTest : public SalesFixture {
     run_monitored(milliseconds(500));
   }
 
-  void remove_spare() {
-    spare->kill_process();
-    for (const auto& [node, partner] : {std::pair(primary, standby), std::pair(standby, primary)}) {
-      node->set_peers({{partner->get_name(), partner->get_name() + ":2"}});
-    }
-  }
-
   // Afterwards the link works again, but `member` still reports lossy clients.
   void cause_packet_loss(const SimulatedNode& member) {
     cluster.world.voter_faults.isolates_all_hosts = true;  // The roles stay during the loss.
@@ -44,7 +37,7 @@ class LossyLinkTest : public SalesFixture {
     cluster.world.voter_faults.isolates_all_hosts = false;
   }
 
-  // The members lose each other, and `member` reaches etcd only after `delay`.
+  // The members lose each other, and `member` reaches the voters only after `delay`.
   void cut_members_with_late_write(const SimulatedNode& member, Duration delay) {
     network.cut_two_way(primary->get_name(), standby->get_name());
     cluster.world.voter_faults.isolated_hosts = {member.get_name()};
@@ -123,8 +116,8 @@ TEST_P(LossyLinkTest, MemberThatLosesBothNodesLeavesTimeToASlowPartner) {
   EXPECT_EQ(get_configuration().primary.node_name, standby->get_name());
 }
 
-// The faulty machine also has the leader of etcd. The healthy link has a delay by chance.
-TEST_P(LossyLinkTest, MemberThatLosesBothNodesLeavesTimeAfterAnElection) {
+// No quorum answers at first. The healthy link has a delay by chance.
+TEST_P(LossyLinkTest, MemberThatLosesBothNodesLeavesTimeAfterAQuorumOutage) {
   network.cut_two_way(standby->get_name(), spare->get_name());
   run_monitored(milliseconds(80));
   network.heal_all();
@@ -205,7 +198,7 @@ TEST_P(LossyLinkTest, PrimaryWithLossyClientsSoonEvictsASilentStandbyInAPairWith
   expect_read_within(seconds(1));
 }
 
-TEST_P(LossyLinkTest, StandbyWithLossyClientsTakesOverSoonAfterAnElectionInAPairWithoutASpare) {
+TEST_P(LossyLinkTest, StandbyWithLossyClientsTakesOverSoonAfterAQuorumOutageInAPairWithoutASpare) {
   remove_spare();
   cause_packet_loss(*standby);
   primary->set_paused(true);
@@ -215,7 +208,7 @@ TEST_P(LossyLinkTest, StandbyWithLossyClientsTakesOverSoonAfterAnElectionInAPair
   expect_read_within(seconds(1));
 }
 
-TEST_P(LossyLinkTest, MemberWithoutClientsLeavesTimeForAnElectionInAPairWithoutASpare) {
+TEST_P(LossyLinkTest, MemberWithoutClientsLeavesTimeForAQuorumOutageInAPairWithoutASpare) {
   remove_spare();
   network.cut_two_way(standby->get_name(), "agent");
   cut_members_with_late_write(*primary, seconds(2));
@@ -245,9 +238,10 @@ TEST_P(LossyLinkTest, MemberThatLosesAClientWithItsPartnerGivesWayInAPairWithout
   }
 }
 
-TEST_P(LossyLinkTest, EarlierLossDoesNotDelayAStandbyInAPairWithoutASpare) {
+TEST_P(LossyLinkTest, ForgottenLossDoesNotDelayAStandbyInAPairWithoutASpare) {
   remove_spare();
   cause_packet_loss(*standby);
+  cluster.world.clock.run_for(seconds(10));
   network.cut_one_way(primary->get_name(), standby->get_name());
   network.cut_one_way(primary->get_name(), "agent");
   run_monitored(seconds(2));
@@ -261,6 +255,19 @@ TEST_P(LossyLinkTest, StandbyWithoutClientsTakesOverWhenOneReturnsInAPairWithout
   run_monitored(milliseconds(600));
   network.heal_all();
   expect_read_within(seconds(1));
+}
+
+TEST_P(LossyLinkTest, LossyStandbyDoesNotReplaceThePrimaryInAPairWithoutASpare) {
+  remove_spare();
+  const Epoch epoch = get_configuration().epoch;
+  network.set_link_faults(standby->get_name(),
+                          {.loss_probability = 0.07 * static_cast<double>(GetParam())});
+  for (int count = 0; count < 600; ++count) {
+    expect_read_within(seconds(3));
+    cluster.world.clock.run_for(milliseconds(50));
+    ASSERT_EQ(get_configuration().primary.node_name, primary->get_name());
+  }
+  EXPECT_GT(get_configuration().epoch, epoch);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LossyLinkTest, ::testing::Range<std::uint64_t>(1, 5));

@@ -1,4 +1,4 @@
-// Both members restart from snapshots of their disks that were taken after the last admission.
+// Both members reboot with snapshots of their disks that were taken after the last admission.
 
 #include "simulation/suite/sales_fixture.h"
 
@@ -13,68 +13,92 @@ class OldDisksTest : public SalesFixture {
  protected:
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(SalesFixture::SetUp());
-    // The start position then stays where it is until a test commits again.
     run_monitored(seconds(2));
-    old_primary_disk = primary->disk_content;
-    old_standby_disk = standby->disk_content;
+    for (SimulatedNode* node : cluster.pair.list_voters()) old_disks[node] = node->disk_content;
+  }
+
+  void restore_disk(SimulatedNode& node) {
+    node.cut_power();
+    node.disk_content = old_disks.at(&node);
   }
 
   void restore_member_disks() {
-    primary->kill_process();
-    standby->kill_process();
-    primary->disk_content = old_primary_disk;
-    standby->disk_content = old_standby_disk;
+    restore_disk(*primary);
+    restore_disk(*standby);
   }
 
-  // Commits sale 2 so that etcd does not learn of it.
-  void commit_without_etcd() {
-    cluster.world.voter_faults.isolates_all_hosts = true;
+  // Leaves no voter but the spare that knows of a later commit or record.
+  void restore_other_voters() {
+    restore_member_disks();
+    for (const auto& arbiter : cluster.pair.arbiters) restore_disk(*arbiter);
+    cluster.world.records.forget_records();
+  }
+
+  void start_other_voters() {
+    for (SimulatedNode* node : cluster.pair.list_voters()) {
+      if (node != spare) node->start_process();
+    }
+  }
+
+  // Commits sale 2 so that the spare is its only witness.
+  void commit_and_restore_voters() {
+    cluster.world.etcd.is_down = true;
     commit_sale(2);
     run_monitored(milliseconds(300));
-    restore_member_disks();
-    cluster.world.voter_faults.isolates_all_hosts = false;
+    restore_other_voters();
   }
 
-  // The members resume without sale 2, whose only witness is the stopped spare.
+  // The operator wrongly confirms the old disks, while the spare is down.
   void recover_without_spare() {
-    commit_without_etcd();
     spare->cut_power();
-    primary->start_process();
-    standby->start_process();
-    run_monitored(seconds(3));
+    start_other_voters();
+    expect_wait_for_operator("the members have rebooted", OperatorAction::kConfirmRecovery);
+    confirm_recovery();
+    run_monitored(seconds(1));
     ASSERT_TRUE(cluster.pair.has_primary());
   }
 
-  DiskContent old_primary_disk;
-  DiskContent old_standby_disk;
+  std::map<SimulatedNode*, DiskContent> old_disks;
 };
 
 TEST_P(OldDisksTest, MembersCatchUpFromARunningSpare) {
-  commit_without_etcd();
+  commit_and_restore_voters();
   cluster.start_nodes();
   ASSERT_TRUE(cluster.wait_until_healthy());
   EXPECT_THAT(list_sales(), ElementsAre(1, 2));
 }
 
-TEST_P(OldDisksTest, MembersWaitForASpareThatRestartsWithThem) {
-  commit_without_etcd();
+TEST_P(OldDisksTest, MembersWaitForTheSpareWithoutLimit) {
+  commit_and_restore_voters();
   spare->cut_power();
-  primary->start_process();
-  standby->start_process();
-  run_monitored(milliseconds(500));
+  start_other_voters();
+  cluster.world.clock.run_for(seconds(60));
+  ASSERT_FALSE(cluster.pair.has_primary());
   spare->start_process();
   ASSERT_TRUE(cluster.wait_until_healthy());
   EXPECT_THAT(list_sales(), ElementsAre(1, 2));
 }
 
-TEST_P(OldDisksTest, PairServesNothingThatIsOlderThanTheRecord) {
+TEST_P(OldDisksTest, EachWitnessAlonePreventsTheRecovery) {
+  enum Witness : std::uint8_t {
+    kEtcd,
+    kArbiterDisk,
+    kPrimaryMemory,
+    kStandbyMemory,
+    kWitnessCount
+  };
+  const std::uint64_t witness = GetParam() % kWitnessCount;
   spare->kill_process();
+  cluster.world.etcd.is_down = witness != kEtcd;
   commit_sale(2);
-  run_monitored(seconds(2));
+  if (witness != kPrimaryMemory) run_monitored(seconds(2));
   const DiskContent current_disk = standby->disk_content;
-  restore_member_disks();
-  // The members first read the record as the admission wrote it, which their logs satisfy.
-  cluster.world.etcd.faults.lagging_epoch = get_configuration().epoch;
+  SimulatedNode& arbiter = *cluster.pair.arbiters.front();
+  if (witness == kArbiterDisk) old_disks[&arbiter] = arbiter.disk_content;
+  SimulatedNode& member = witness == kPrimaryMemory ? *primary : *standby;
+  const SimulatedMemory memory = member.memory;
+  restore_other_voters();
+  if (witness >= kPrimaryMemory) member.memory = memory;
   expect_wait_for_disk(*standby, current_disk);
 }
 
@@ -97,44 +121,35 @@ TEST_P(OldDisksTest, ShutdownRecordsTheLastCommit) {
   commit_sale(2);
   primary->start_shutdown();
   standby->start_shutdown();
+  cluster.world.etcd.is_down = true;
   run_monitored(milliseconds(200));
+  for (const auto& arbiter : cluster.pair.arbiters) arbiter->cut_power();
   const DiskContent current_disk = standby->disk_content;
   restore_member_disks();
   primary = cluster.pair.find_node(Role::kPrimary);
   expect_wait_for_disk(*standby, current_disk);
 }
 
-TEST_P(OldDisksTest, RecordAdvancesWhileEtcdIsSlow) {
-  cluster.world.etcd.faults.answer_delay = milliseconds(300) * GetParam();
-  for (int id = 2; id < 6; ++id) {
-    commit_sale(id);
-    run_monitored(milliseconds(1100) + 2 * cluster.world.etcd.faults.answer_delay);
-    EXPECT_EQ(get_configuration().start_position.lsn, primary->get_status()->published_lsn);
-  }
-}
-
 TEST_P(OldDisksTest, ClientThatSawALostCommitPreventsTheRecovery) {
   spare->kill_process();
-  cluster.world.voter_faults.isolates_all_hosts = true;
+  cluster.world.etcd.is_down = true;
   BlockingClient witness(cluster, "witness");
   ASSERT_EQ(witness.run_query("INSERT INTO sales VALUES (2)").command_tag, "INSERT 0 1");
   const DiskContent current_disk = standby->disk_content;
-  restore_member_disks();
-  cluster.world.voter_faults.isolates_all_hosts = false;
+  restore_other_voters();
   expect_wait_for_disk(*standby, current_disk);
 }
 
 TEST_P(OldDisksTest, LateClientIsNotServedAndStopsThePrimary) {
   spare->kill_process();
   BlockingClient witness(cluster, "witness");
-  cluster.world.voter_faults.isolates_all_hosts = true;
+  cluster.world.etcd.is_down = true;
   commit_sale(2);
   ASSERT_EQ(witness.run_query("SELECT id FROM sales").command_tag, "SELECT 2");
   for (const auto& node : cluster.pair.nodes) {
     cluster.world.network.cut_one_way("witness", node->get_name(), CutMode::kLoss);
   }
-  restore_member_disks();
-  cluster.world.voter_faults.isolates_all_hosts = false;
+  restore_other_voters();
   cluster.start_nodes();
   ASSERT_TRUE(cluster.wait_until_healthy());
   for (int id = 3; id < 10; ++id) commit_sale(id);
@@ -148,94 +163,45 @@ TEST_P(OldDisksTest, LateClientIsNotServedAndStopsThePrimary) {
 }
 
 TEST_P(OldDisksTest, LateSpareKeepsItsCommitsAndStopsThePrimary) {
+  commit_and_restore_voters();
   recover_without_spare();
   spare->start_process();
   expect_wait_for_operator(spare->get_name() + " has seen");
   const PromotionPlan plan = force_promotion();
   EXPECT_FALSE(plan.lost_commit);
-  EXPECT_EQ(plan.loss_risk, LossRisk::kOnlyIfDiskIsOld);
   EXPECT_THAT(list_sales(), ElementsAre(1, 2));
 }
 
 TEST_P(OldDisksTest, OperatorChoosesBetweenTwoHistoriesWithCommits) {
+  commit_and_restore_voters();
   recover_without_spare();
   commit_sale(3);
   spare->start_process();
   expect_wait_for_operator(spare->get_name() + " has seen");
-  EXPECT_THAT([&] { return cluster.pair.plan_promotion(); },
+  EXPECT_THAT([&] { return try_promotion(); },
               ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("--node")));
-  EXPECT_TRUE(force_promotion(primary->get_name()).lost_commit);
+  EXPECT_TRUE(force_promotion({.node_name = primary->get_name()}).lost_commit);
   EXPECT_THAT(list_sales(), ElementsAre(1, 3));
   EXPECT_THAT(spare->disk_content.list_files(),
               ::testing::Contains(::testing::StartsWith("superseded-")));
 }
 
 // The lost takeover and the recovery both continue the same record and the same log.
-TEST_P(OldDisksTest, RecoveryOnARestoredEtcdDoesNotRepeatALostEpoch) {
-  const SimulatedEtcd::Snapshot snapshot = cluster.world.etcd.take_snapshot();
+TEST_P(OldDisksTest, RecoveryDoesNotRepeatALostEpoch) {
+  cluster.world.etcd.is_down = true;
   primary->kill_process();
-  commit_sale(2);
-  run_monitored(milliseconds(300));
-  spare->kill_process();
-  restore_member_disks();
-  cluster.world.etcd.restore_snapshot(snapshot);
-  primary->start_process();
-  standby->start_process();
+  commit_and_restore_voters();
+  recover_without_spare();
   for (int id = 3; id < 10; ++id) commit_sale(id);
-
+  cluster.world.records.forget_records();
   spare->start_process();
-  expect_wait_for_operator(spare->get_name() + " has seen");
+  cluster.world.clock.run_for(seconds(3));
+  EXPECT_FALSE(cluster.pair.has_primary());
+  EXPECT_THAT(primary->get_status()->activity,
+              ::testing::HasSubstr(spare->get_name() + " has seen"));
 }
 
-// The primary has missed a takeover, and finds the record as it knew it. The standby dies before it
-// has synced the publication of its commit.
-TEST_P(OldDisksTest, EvictionOnARestoredEtcdDoesNotRepeatALostEpoch) {
-  run_monitored(seconds(1));
-  const SimulatedEtcd::Snapshot snapshot = cluster.world.etcd.take_snapshot();
-  const Epoch lost_epoch = get_successor(get_configuration().epoch);
-  cluster.world.network.isolate_host(primary->get_name(), CutMode::kLoss);
-  cluster.world.voter_faults.isolated_hosts = {primary->get_name()};
-  commit_sale(2);
-  standby->kill_process();
-  spare->kill_process();
-  run_monitored(milliseconds(300));
-  cluster.world.etcd.restore_snapshot(snapshot);
-  cluster.world.voter_faults.isolated_hosts.clear();
-  cluster.world.network.heal_all();
-  spare->disk_content = {};
-  spare->start_process();
-  for (int id = 3; id < 10; ++id) commit_sale(id);
-  // Every eviction skips some epochs, but too few for a longer lost history.
-  EXPECT_GE(to_integer(primary->get_status()->end_position.epoch),
-            to_integer(lost_epoch) + 1'000'000);
-
-  standby->start_process();
-  expect_wait_for_operator(standby->get_name() + " has seen");
-  EXPECT_TRUE(force_promotion(primary->get_name()).lost_commit);
-  EXPECT_THAT(standby->disk_content.list_files(),
-              ::testing::Contains(::testing::StartsWith("superseded-")));
-}
-
-TEST_P(OldDisksTest, EvictionRightAfterARestoreDoesNotRepeatALostEpoch) {
-  run_monitored(seconds(1));
-  const SimulatedEtcd::Snapshot snapshot = cluster.world.etcd.take_snapshot();
-  const Epoch epoch = get_configuration().epoch;
-  cluster.world.network.isolate_host(primary->get_name(), CutMode::kLoss);
-  cluster.world.voter_faults.isolated_hosts = {primary->get_name()};
-  const auto has_new_epoch = [&] { return get_configuration().epoch > epoch; };
-  ASSERT_TRUE(cluster.world.clock.run_until(has_new_epoch, seconds(1)));
-  const Epoch lost_epoch = get_configuration().epoch;
-  standby->kill_process();
-  spare->kill_process();
-  cluster.world.etcd.restore_snapshot(snapshot);
-  cluster.world.voter_faults.isolated_hosts.clear();
-  cluster.world.network.heal_all();
-  ASSERT_TRUE(cluster.world.clock.run_until(has_new_epoch, seconds(5)));
-  EXPECT_EQ(get_configuration().primary.node_name, primary->get_name());
-  EXPECT_GT(get_configuration().epoch, get_successor(lost_epoch));
-}
-
-TEST_P(OldDisksTest, OrdinaryRoleChangesSkipFewEpochs) {
+TEST_P(OldDisksTest, OrdinaryRoleChangesSkipNoEpoch) {
   for (const Role role : {Role::kPrimary, Role::kStandby}) {
     const Epoch epoch = get_configuration().epoch;
     SimulatedNode& member = *cluster.pair.find_node(role);
@@ -244,8 +210,7 @@ TEST_P(OldDisksTest, OrdinaryRoleChangesSkipFewEpochs) {
     member.set_paused(false);
     ASSERT_TRUE(cluster.wait_until_healthy());
     EXPECT_EQ(cluster.world.records.count_epochs_after(epoch), 2);
-    EXPECT_LE(to_integer(get_configuration().epoch) - to_integer(epoch),
-              role == Role::kPrimary ? 2 : 10'100);
+    EXPECT_EQ(to_integer(get_configuration().epoch) - to_integer(epoch), 2);
     run_monitored(seconds(1));
   }
 }
@@ -260,7 +225,7 @@ TEST_P(OldDisksTest, MembersMoveToOtherMachinesOnlyAfterAShutdown) {
   primary = cluster.pair.find_node(Role::kPrimary);
   for (const auto& node : cluster.pair.nodes) node->replace_machine();
   cluster.start_nodes();
-  expect_wait_for_operator("other data directories");
+  expect_wait_for_operator("other machines");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OldDisksTest, ::testing::Range<std::uint64_t>(1, 9));

@@ -49,31 +49,6 @@ TEST_P(OnlyMemberTest, IsRepairedWithEveryAcknowledgedCommitAndNoRefusedOne) {
   EXPECT_EQ(list_sales(), expected_ids);
 }
 
-// The repair abandons the start position of the record, and the spare still satisfies that record.
-// When etcd serves it again, the primary must not replace its own log with the spare's.
-TEST_P(OnlyMemberTest, KeepsItsCommitsWhenEtcdServesTheRecordFromBeforeARepair) {
-  standby->set_disk_stalled(true);
-  ASSERT_FALSE(kill_standby_during_commit(milliseconds(100)));
-  const Configuration old_configuration = get_configuration();
-  remove_primary_disk();
-  primary->start_process();
-  standby->start_process();
-  run_monitored(seconds(3));
-  commit_sale(2);
-  standby->kill_process();
-  run_monitored(seconds(1));
-
-  primary->kill_process();
-  cluster.world.etcd.faults.lagging_epoch = old_configuration.epoch;
-  spare->start_process();
-  primary->start_process();
-  run_monitored(seconds(3));
-  cluster.world.etcd.faults.lagging_epoch.reset();
-  run_monitored(seconds(3));
-  ASSERT_EQ(primary->get_status()->role, Role::kPrimary) << primary->get_status()->activity;
-  EXPECT_THAT(list_sales(), ElementsAre(1, 2));
-}
-
 // The repair bypasses the epoch of the standby's commit record, which an eviction has voided.
 TEST_P(OnlyMemberTest, StandbyWithARefusedCommitFollowsARepairFromAnOlderEpoch) {
   spare->start_process();
@@ -123,7 +98,7 @@ TEST_P(OnlyMemberTest, AnotherMachineWithItsNameNeedsAForcedPromotion) {
   if (GetParam() % 2 == 0) primary->disk_content = {};
 
   cluster.start_nodes();
-  expect_wait_for_operator("another data directory");
+  expect_wait_for_operator("another machine");
   EXPECT_EQ(force_promotion().loss_risk, LossRisk::kNone);
   EXPECT_THAT(list_sales(), ElementsAre(1));
 }

@@ -82,22 +82,20 @@ TEST_P(PartnerLossTest, PrimaryLosesTheStandbyAndItsIdleDisk) {
   expect_commit_after_death(*primary);
 }
 
-TEST_P(PartnerLossTest, PrimaryReachesOnlyEtcd) {
+TEST_P(PartnerLossTest, PrimaryReachesOnlyTheArbiters) {
   spare->kill_process();
-  cluster.world.network.isolate_host(primary->get_name());
+  cut_link(*primary, *standby);
+  cut_link(*primary, *spare);
+  cluster.world.network.cut_two_way(primary->get_name(), "agent");
   run_monitored(seconds(1));
   spare->start_process();
   expect_commit_after_death(*primary);
 }
 
-TEST_P(PartnerLossTest, PrimaryWithoutASpareLosesTheStandbyAndThePool) {
-  spare->kill_process();
-  for (const auto& [node, partner] : {std::pair(primary, standby), std::pair(standby, primary)}) {
-    node->set_peers({{partner->get_name(), partner->get_name() + ":2"}});
-    node->set_pool_addresses({spare->get_name() + ":2"});
-  }
+TEST_P(PartnerLossTest, PrimaryWithoutASpareLosesTheStandbyAndTheArbiters) {
+  remove_spare();
   cut_link(*primary, *standby);
-  cut_link(*primary, *spare);
+  for (const auto& arbiter : cluster.pair.arbiters) cut_link(*primary, *arbiter);
   run_monitored(seconds(1));
   primary->kill_process();
   EXPECT_THAT(client->run_query("SELECT max(id) FROM sales").rows, ElementsAre(ElementsAre(2)));
@@ -122,57 +120,51 @@ TEST_P(PartnerLossTest, SpareWithAnUnappliedBacklogDoesNotThrottleTheNewPrimary)
   }
 }
 
-TEST_P(PartnerLossTest, RetiredNodeThatStillFollowsIsNotAdmitted) {
-  primary->set_peers({{standby->get_name(), standby->get_name() + ":2"}});
+TEST_P(PartnerLossTest, RetiredNodeIsNotAdmitted) {
+  cluster.change_record(*primary, VoterChange{.removed_node_names = {spare->get_name()}});
   standby->kill_process();
   run_monitored(seconds(2));
   EXPECT_FALSE(get_configuration().get_mirror().has_value());
 }
 
-TEST_P(PartnerLossTest, PairContinuesAfterAPauseWhileEtcdRefusesWrites) {
+TEST_P(PartnerLossTest, PairContinuesAfterAPauseWithoutAQuorum) {
   cluster.world.voter_faults.isolates_all_hosts = true;
   expect_commit_after_pauses();
 }
 
-TEST_P(PartnerLossTest, PairContinuesAfterAPauseWhileEtcdIsEmpty) {
-  cluster.world.etcd.restore_snapshot({StoredValue{}});
-  expect_commit_after_pauses();
-}
-
-TEST_P(PartnerLossTest, ReplacementOfADeadMemberWaitsForOnlyTwoRequestsToASlowEtcd) {
-  constexpr Duration kDelay = milliseconds(200);
-  cluster.world.etcd.faults.answer_delay = kDelay;
-  run_monitored(seconds(3));
+TEST_P(PartnerLossTest, MemberIsReplacedWhileEtcdIsDownOrEmpty) {
+  cluster.world.etcd = {.is_down = GetParam() > 4};
   (GetParam() % 2 == 0 ? primary : standby)->kill_process();
   const TimePoint start_time = cluster.world.clock.get_time();
   ASSERT_EQ(client->run_query("COMMIT").command_tag, "COMMIT");
-  EXPECT_LT(cluster.world.clock.get_time() - start_time, 3 * kDelay);
+  EXPECT_LT(cluster.world.clock.get_time() - start_time, milliseconds(150));
 }
 
-// An election drops the request, after slow answers have raised the timeout of the check.
-TEST_P(PartnerLossTest, LostCheckOfEtcdIsRepeatedBeforeItsTimeout) {
-  EtcdFaults& faults = cluster.world.etcd.faults;
-  faults.answer_delay = seconds(1);
-  run_monitored(seconds(7));
-  faults = {.is_dropping_writes = true};
+TEST_P(PartnerLossTest, MembersServeWithoutAnyOtherVoterAndEtcd) {
+  cluster.world.etcd.is_down = true;
+  spare->cut_power();
+  for (const auto& arbiter : cluster.pair.arbiters) arbiter->cut_power();
+  cluster.world.clock.run_for(seconds(20));
+  EXPECT_EQ(client->run_query("COMMIT").command_tag, "COMMIT");
+}
+
+TEST_P(PartnerLossTest, LostCheckOfTheQuorumIsRepeated) {
+  cluster.world.voter_faults.isolates_all_hosts = true;
   (GetParam() % 2 == 0 ? primary : standby)->set_paused(true);
   run_monitored(milliseconds(500));
-  faults = {};
+  cluster.world.voter_faults = {};
   const TimePoint start_time = cluster.world.clock.get_time();
   ASSERT_EQ(client->run_query("COMMIT").command_tag, "COMMIT");
   EXPECT_LT(cluster.world.clock.get_time() - start_time, milliseconds(500));
 }
 
-TEST_P(PartnerLossTest, MemberDiesDuringTheCheckOfASlowEtcd) {
-  EtcdFaults& faults = cluster.world.etcd.faults;
-  faults.answer_delay = seconds(1);
-  run_monitored(seconds(7));
-  faults = {.is_dropping_writes = true};
+TEST_P(PartnerLossTest, MemberDiesDuringTheCheckOfTheQuorum) {
+  cluster.world.voter_faults.isolates_all_hosts = true;
   standby->set_paused(true);
   run_monitored(milliseconds(500));
   primary->kill_process();
   standby->set_paused(false);
-  faults = {};
+  cluster.world.voter_faults = {};
   EXPECT_EQ(client->run_query("COMMIT").command_tag, "COMMIT");
 }
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "failover/voter_format.h"
 #include "simulation/suite/cluster.h"
 
 namespace holdfast::testing {
@@ -18,7 +19,11 @@ DiskContent make_used_disk() {
   Cluster cluster(100, 2);
   cluster.start_nodes();
   EXPECT_TRUE(cluster.wait_until_healthy());
-  return cluster.pair.nodes.front()->disk_content;
+  // Another cluster has another pair id, so its voter's file would be ignored.
+  DiskContent content = cluster.pair.nodes.front()->disk_content;
+  SimulatedDisk disk(cluster.world.scheduler, content);
+  cluster.run_command([&](SimulatedOperator&) { disk.remove_file(make_voter_file_name(kPairId)); });
+  return content;
 }
 
 TEST(ReplicaTest, StopsOnTheDataOfAnotherCluster) {
@@ -40,8 +45,9 @@ TEST(ReplicaTest, DoesNotBootstrapBesideANodeWithData) {
   cluster.pair.nodes.back()->disk_content = used_disk;
   cluster.start_nodes();
   cluster.world.clock.run_for(seconds(10));
-  EXPECT_FALSE(cluster.world.etcd.get_configuration());
-  EXPECT_THAT(cluster.pair.nodes.back()->get_status()->activity, HasSubstr("has no record"));
+  EXPECT_EQ(cluster.world.records.get_latest().epoch, Epoch{});
+  EXPECT_THAT(cluster.pair.nodes.back()->get_status()->activity,
+              HasSubstr("the record of a new pair"));
 }
 
 // The pause falls on each step of a request, including the one at which the standby's
@@ -75,7 +81,7 @@ TEST(ReplicaTest, PausedPrimarySendsNoReplyAfterTheTakeover) {
 
 // A member that began a takeover or an eviction could not finish it, and the pair would stand
 // still.
-TEST(ReplicaTest, PairContinuesAfterAPauseWhileEtcdIsDown) {
+TEST(ReplicaTest, PairContinuesAfterAPauseWithoutAQuorum) {
   Cluster cluster(1, 3);
   BlockingClient client(cluster, "app");
   cluster.start_nodes();
@@ -102,17 +108,17 @@ TEST(ReplicaTest, FollowerTakesOverWithoutHavingHeardOfItsAdmission) {
   follower.kill_process();
   cluster.world.clock.run_for(seconds(1));
   follower.start_process();
-  // A starting node polls etcd. The write lands after it has stopped doing so.
-  cluster.world.voter_faults.max_request_delay = std::chrono::milliseconds(200);
-  ASSERT_TRUE(cluster.world.clock.run_until(
-      [&] { return pair.find_node(Role::kStandby) == &follower; }, seconds(5)));
+  SimulatedNode& primary = *pair.find_node(Role::kPrimary);
+  bool is_admitted = false;
+  cluster.world.on_mark = [&](const std::string&, CoverageMark mark) {
+    is_admitted |= mark == CoverageMark::kRecordChosen;
+  };
+  ASSERT_TRUE(cluster.world.clock.run_until([&] { return is_admitted; }, seconds(5)));
+  cluster.world.on_mark = nullptr;
+  primary.cut_power();
+  cluster.world.clock.run_for(milliseconds(100));
   ASSERT_EQ(follower.get_status()->role, Role::kSpare);
-  pair.find_node(Role::kPrimary)->cut_power();
-  const Epoch admission_epoch = cluster.world.records.get_latest().epoch;
-  // failure_timeout ends before the next of the reads of etcd that each node makes once a second.
-  cluster.world.clock.run_for(milliseconds(250));
-  EXPECT_EQ(follower.get_status()->epoch, admission_epoch);
-  cluster.world.clock.run_for(milliseconds(1750));
+  cluster.world.clock.run_for(milliseconds(400));
   EXPECT_EQ(follower.get_status()->role, Role::kPrimary);
 }
 

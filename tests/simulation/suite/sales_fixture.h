@@ -13,6 +13,8 @@ namespace holdfast::testing {
 // spare.
 class SalesFixture : public ::testing::TestWithParam<std::uint64_t> {
  protected:
+  explicit SalesFixture(std::size_t voter_count = 5) : cluster(GetParam(), 3, voter_count) {}
+
   void SetUp() override {
     cluster.start_nodes();
     ASSERT_TRUE(cluster.wait_until_healthy());
@@ -88,16 +90,31 @@ class SalesFixture : public ::testing::TestWithParam<std::uint64_t> {
     EXPECT_THAT(list_sales(), ::testing::ElementsAre(1, 2));
   }
 
-  void expect_wait_for_operator(const std::string& expected_cause) {
+  void expect_wait_for_operator(const std::string& expected_cause,
+                                OperatorAction expected_action = OperatorAction::kPromote) {
     run_monitored(std::chrono::seconds(3));
     EXPECT_FALSE(cluster.pair.has_primary());
-    EXPECT_TRUE(primary->get_status()->needs_operator);
+    EXPECT_EQ(primary->get_status()->operator_action, expected_action);
     EXPECT_THAT(primary->get_status()->activity, ::testing::HasSubstr(expected_cause));
   }
 
-  PromotionPlan force_promotion(const std::optional<std::string>& node_name = {}) {
-    PromotionPlan plan = cluster.pair.plan_promotion(node_name);
-    cluster.world.etcd.write_configuration(plan.record);
+  void remove_spare() {
+    spare->kill_process();
+    const VoterChange change{.removed_node_names = {spare->get_name()}};
+    ASSERT_TRUE(std::holds_alternative<RecordReply>(cluster.change_record(*primary, change)));
+  }
+
+  void confirm_recovery() {
+    cluster.run_command([](SimulatedOperator& admin) { admin.confirm_recovery(); });
+  }
+
+  PromotionPlan try_promotion(const PromotionInput& input = {}) {
+    return cluster.run_command(
+        [&](SimulatedOperator& admin) { return admin.force_promotion(input); });
+  }
+
+  PromotionPlan force_promotion(const PromotionInput& input = {}) {
+    PromotionPlan plan = try_promotion(input);
     EXPECT_TRUE(cluster.wait_until_healthy());
     return plan;
   }
@@ -106,7 +123,7 @@ class SalesFixture : public ::testing::TestWithParam<std::uint64_t> {
     return cluster.world.records.get_latest();
   }
 
-  Cluster cluster{GetParam(), 3};
+  Cluster cluster;
   InvariantMonitor monitor{cluster.world, cluster.pair};
   SimulatedNode* primary = nullptr;
   SimulatedNode* standby = nullptr;

@@ -65,6 +65,10 @@ TEST(SimulationTest, RestoresLoseNoCommitThatHasAWitness) {
   expect_no_violations(Scenario::kRestores, 20);
 }
 
+TEST(SimulationTest, PromisesHoldUnderARandomPolicy) {
+  expect_no_violations(Scenario::kRandomPolicy, 30);
+}
+
 TEST(SimulationTest, SeedDeterminesTheRun) {
   const std::uint64_t log_hash = run_simulation({.seed = 1}).log_hash;
   EXPECT_EQ(run_simulation({.seed = 1}).log_hash, log_hash);

@@ -90,7 +90,7 @@ TEST_F(SwitchoverTest, StoppingPrimaryWaitsWhileClientsConnectToTheStandby) {
   expect_commit_within(milliseconds(100));
 }
 
-TEST_F(SwitchoverTest, PrimaryResumesIfTheStandbyCannotReachEtcd) {
+TEST_F(SwitchoverTest, PrimaryResumesIfTheStandbyCannotReachAQuorum) {
   cluster.world.voter_faults.isolated_hosts.insert(standby->get_name());
   ASSERT_TRUE(primary->start_switchover());
   cluster.world.clock.run_for(milliseconds(10));
@@ -99,7 +99,7 @@ TEST_F(SwitchoverTest, PrimaryResumesIfTheStandbyCannotReachEtcd) {
   EXPECT_THAT(role_lines[primary->get_name()], IsEmpty());
 }
 
-TEST_F(SwitchoverTest, PrimaryKeepsServingIfItCannotReachEtcd) {
+TEST_F(SwitchoverTest, PrimaryKeepsServingIfItCannotReachAQuorum) {
   cluster.world.voter_faults.isolated_hosts.insert(primary->get_name());
   cluster.world.clock.run_for(seconds(1));
   ASSERT_TRUE(primary->start_switchover());
@@ -110,7 +110,7 @@ TEST_F(SwitchoverTest, PrimaryKeepsServingIfItCannotReachEtcd) {
   EXPECT_THAT(role_lines, IsEmpty());
 }
 
-TEST_F(SwitchoverTest, RequestSurvivesOneUnansweredCheckOfEtcd) {
+TEST_F(SwitchoverTest, RequestSurvivesOneUnansweredCheckOfTheQuorum) {
   cluster.world.voter_faults.isolates_all_hosts = true;
   cluster.world.clock.run_for(milliseconds(100));
   ASSERT_TRUE(primary->start_switchover());
@@ -145,7 +145,7 @@ TEST_F(SwitchoverTest, NodesThatAllStopDoNotWaitForEachOther) {
   EXPECT_FALSE(primary->is_running() || standby->is_running() || spare->is_running());
 }
 
-TEST_F(SwitchoverTest, StoppingPrimaryExitsAtItsTimeoutWhileEtcdIsDown) {
+TEST_F(SwitchoverTest, StoppingPrimaryExitsAtItsTimeoutWithoutAQuorum) {
   cluster.world.voter_faults.isolated_hosts.insert(primary->get_name());
   cluster.world.clock.run_for(seconds(1));
   primary->start_shutdown();
@@ -166,7 +166,7 @@ TEST_F(SwitchoverTest, ClientThatLosesOnlyThePrimaryCausesOneHandover) {
               ElementsAre(HasSubstr("because the standby heard 2 clients and the primary 1")));
 }
 
-TEST_F(SwitchoverTest, StandbyReplacesAPrimaryThatLosesTheClientsAndEtcd) {
+TEST_F(SwitchoverTest, StandbyReplacesAPrimaryThatLosesTheClientsAndTheVoters) {
   cluster.world.clock.run_for(seconds(1));
   cluster.world.voter_faults.isolated_hosts.insert(primary->get_name());
   cut_link("app", primary->get_name());
@@ -218,7 +218,9 @@ TEST_F(SwitchoverTest, ClientWithPacketLossThatLosesThePrimaryKeepsItsSession) {
 TEST_F(SwitchoverTest, LossyClientWithRecurringSilencesThatLosesThePrimaryGetsAHandover) {
   cluster.world.network.set_link_faults("app", {.loss_probability = 0.02});
   const BlockingClient other_client(cluster, "other");
+  cluster.world.voter_faults.isolates_all_hosts = true;  // The primary keeps its role.
   cluster.world.clock.run_for(seconds(20));
+  cluster.world.voter_faults = {};
   ASSERT_EQ(cluster.pair.find_node(Role::kPrimary), primary);
   for (int count = 0; count < 3; ++count) {
     for (const SimulatedNode* node : {primary, standby, spare}) cut_link("app", node->get_name());

@@ -3,177 +3,224 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-namespace holdfast {
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "support/seeded_random.h"
+
+namespace holdfast::testing {
 namespace {
 
+using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
 constexpr DataId kDataId{77};
+constexpr ContinuityId kContinuityId{1};
 
-NodeInspection make_node(std::string name, std::uint64_t epoch, std::uint64_t lsn) {
-  return {.status = {.member = {std::move(name), Incarnation{2}},
-                     .log = {.condition = DataCondition::kIntact,
-                             .data_id = kDataId,
-                             .end_position = {Epoch{epoch}, Lsn{lsn}}}}};
+// "a" and "b" are the members, "c" is the spare, and "x" and "y" are arbiters.
+Configuration make_first_record() {
+  return {
+      .pair_id = PairId{1},
+      .name = "main",
+      .voters = {{"a", "a:2"}, {"b", "b:2"}, {"c", "c:2"}, {"x", "x:2", true}, {"y", "y:2", true}}};
 }
 
-Configuration make_record(bool has_standby) {
-  return {.epoch = Epoch{5},
-          .data_id = kDataId,
-          .primary = {"a", Incarnation{1}},
-          .standby = has_standby ? std::optional(Member{"b", Incarnation{1}}) : std::nullopt,
-          .start_position = {Epoch{4}, Lsn{50}},
-          .published_lsn = Lsn{40}};
+// Epoch 4 began after LSN 40, and its standby was admitted at LSN 50.
+Configuration make_pair_record() {
+  Configuration record = make_first_record();
+  for (Voter& voter : record.voters) voter.continuity_id = kContinuityId;
+  record.version = 5;
+  record.epoch = Epoch{5};
+  record.data_id = kDataId;
+  record.primary = {"a", Incarnation{1}};
+  record.standby = {"b", Incarnation{1}};
+  record.start_position = {Epoch{4}, Lsn{50}};
+  record.published_lsn = Lsn{40};
+  record.published_epoch = Epoch{2};
+  return record;
 }
 
-TEST(ForcedPromotionTest, PublishesOnlyCommitsThatCannotHaveBeenRefused) {
+// The eviction has published the commit at LSN 60, and voided that at LSN 85.
+Configuration make_eviction_record() {
+  Configuration record = make_pair_record();
+  record.version = 6;
+  record.epoch = Epoch{6};
+  record.standby.reset();
+  record.start_position = {Epoch{4}, Lsn{95}};
+  record.published_lsn = Lsn{70};
+  record.published_epoch = Epoch{4};
+  return record;
+}
+
+NodeInspection make_voter(const std::string& name, const Configuration& record) {
+  return {.status = {.member = {name, Incarnation{2}, {}, kContinuityId}, .configuration = record},
+          .peer_address = name + ":2",
+          .is_empty_voter = false};
+}
+
+// The log has commit records at LSNs 60 and 85, if it is that long, and shows no publication.
+NodeInspection make_node(const std::string& name, const Configuration& record,
+                         std::uint64_t epoch = 4, std::uint64_t lsn = 90) {
+  NodeInspection node = make_voter(name, record);
+  node.status.log = {.condition = DataCondition::kIntact,
+                     .data_id = kDataId,
+                     .history = {{{Epoch{2}, Lsn{1}}}},
+                     .end_position = {Epoch{epoch}, Lsn{lsn}}};
+  node.status.log.history.record_frame({Epoch{epoch}, Lsn{41}});
+  node.pending_commit_lsns = {Lsn{60}, Lsn{85}};
+  std::erase_if(*node.pending_commit_lsns, [&](Lsn commit_lsn) { return commit_lsn > Lsn{lsn}; });
+  return node;
+}
+
+class ForcedPromotionTest : public ::testing::Test {
+ protected:
+  PromotionPlan make_plan() { return plan_forced_promotion(input, random); }
+
+  const Configuration first = make_first_record();
+  const Configuration pair = make_pair_record();
+  const Configuration eviction = make_eviction_record();
+  PromotionInput input{.known_record = first,
+                       .inspections = {make_node("b", pair)},
+                       .fenced_node_names = {"a", "b", "c"}};
+  SeededRandom random{1};
+};
+
+TEST_F(ForcedPromotionTest, SettlesOnlyTheCommitsWhoseOutcomeIsProved) {
   struct TestCase {
     std::string name;
-    std::optional<Configuration> record;
-    NodeInspection node;
-    std::size_t absent_node_count;
+    std::vector<NodeInspection> inspections;
     std::uint64_t expected_published_lsn;
+    std::size_t expected_doubt_count;
     LossRisk expected_risk;
   };
-  const Configuration pair = make_record(true);
-  const Configuration solo = make_record(false);
+  NodeInspection rebooted_arbiter = make_voter("y", pair);
+  rebooted_arbiter.status.member.continuity_id = ContinuityId{2};
+  NodeInspection accepting_arbiter = make_voter("y", pair);
+  accepting_arbiter.accepted_record = eviction;
+  NodeInspection witness = make_voter("x", pair);
+  witness.witnessed_commits = {{kDataId, {Epoch{4}, Lsn{60}}, "voter x"}};
+  using enum LossRisk;
   const std::vector<TestCase> test_cases = {
-      {"member", pair, make_node("b", 4, 90), 1, 90, LossRisk::kOnlyIfDiskIsOld},
-      {"spare", pair, make_node("c", 4, 90), 2, 50, LossRisk::kAfterRecord},
-      {"lagging spare", pair, make_node("c", 4, 45), 2, 45, LossRisk::kBeforeRecord},
-      {"earlier epoch", pair, make_node("c", 2, 90), 2, 0, LossRisk::kBeforeRecord},
-      {"evicted member", solo, make_node("b", 4, 45), 1, 40, LossRisk::kNone},
-      {"short log", solo, make_node("c", 4, 30), 2, 30, LossRisk::kBeforeRecord},
-      {"no record", std::nullopt, make_node("c", 4, 90), 0, 90, LossRisk::kUnknown},
-      {"no record, absent node", std::nullopt, make_node("c", 4, 90), 1, 0, LossRisk::kUnknown},
-      {"restored etcd", solo, make_node("c", 9, 90), 1, 0, LossRisk::kUnknown},
+      {"member and a quorum",
+       {make_node("b", pair), make_voter("x", pair), make_voter("y", pair)},
+       90,
+       0,
+       kOnlyIfDiskIsOld},
+      {"spare and a quorum",
+       {make_node("c", pair), make_voter("x", pair), make_voter("y", pair)},
+       90,
+       0,
+       kAfterRecord},
+      {"member alone", {make_node("b", pair)}, 50, 2, kAfterRecord},
+      {"member and a witness", {make_node("b", pair), witness}, 60, 1, kAfterRecord},
+      {"rebooted arbiter",
+       {make_node("b", pair), make_voter("x", pair), rebooted_arbiter},
+       50,
+       2,
+       kAfterRecord},
+      {"undecided eviction",
+       {make_node("b", pair), make_voter("x", pair), accepting_arbiter},
+       50,
+       2,
+       kAfterRecord},
+      {"evicted member", {make_node("b", pair), make_voter("x", eviction)}, 70, 0, kAfterRecord},
+      {"evicted member and a quorum",
+       {make_node("b", pair), make_voter("x", eviction), make_voter("y", pair)},
+       70,
+       0,
+       kNone},
+      {"lagging spare", {make_node("c", pair, 4, 45)}, 45, 0, kBeforeRecord},
+      {"earlier epoch", {make_node("c", pair, 2)}, 40, 0, kBeforeRecord},
+      {"epoch that no record settles", {make_node("c", eviction, 2)}, 0, 2, kBeforeRecord},
+      {"no record",
+       {make_node("a", first), make_node("b", first), make_node("c", first)},
+       0,
+       2,
+       kUnknown},
+      {"log after the record", {make_node("c", eviction, 9)}, 0, 2, kUnknown},
   };
   for (const TestCase& test_case : test_cases) {
     SCOPED_TRACE(test_case.name);
-    const PromotionPlan plan =
-        plan_forced_promotion(test_case.record, {test_case.node}, test_case.absent_node_count);
+    input.inspections = test_case.inspections;
+    const PromotionPlan plan = make_plan();
     EXPECT_EQ(plan.record.published_lsn, Lsn{test_case.expected_published_lsn});
+    EXPECT_EQ(plan.commits_in_doubt.size(), test_case.expected_doubt_count);
+    EXPECT_EQ(plan.is_executable(), test_case.expected_doubt_count == 0);
     EXPECT_EQ(plan.loss_risk, test_case.expected_risk);
-    EXPECT_EQ(plan.record.start_position, test_case.node.status.log.end_position);
-    EXPECT_GT(plan.record.epoch, std::max(pair.epoch, plan.record.start_position.epoch));
+    EXPECT_EQ(plan.record.start_position, input.inspections.front().status.log.end_position);
+    EXPECT_GT(plan.record.epoch, std::max(eviction.epoch, plan.record.start_position.epoch));
     EXPECT_EQ(plan.record.forced_epoch, plan.record.epoch);
+    EXPECT_EQ(find_record_error(plan.record), std::nullopt);
   }
 }
 
-TEST(ForcedPromotionTest, PrefersTheLaterEpochAndSkipsCorruptData) {
-  std::vector nodes{make_node("a", 4, 99), make_node("b", 2, 90), make_node("c", 4, 60)};
-  nodes[0].status.log.condition = DataCondition::kLogOnly;
-  EXPECT_EQ(plan_forced_promotion(make_record(true), nodes, 0).record.primary.node_name, "c");
-}
-
-TEST(ForcedPromotionTest, PublishesTheEndOfTheLogIfItsLastMembersAnswer) {
-  std::vector nodes{make_node("a", 4, 90), make_node("b", 4, 88)};
-  nodes[0].status.log.published_lsn = Lsn{80};
-  EXPECT_EQ(plan_forced_promotion(std::nullopt, nodes, 3).record.published_lsn, Lsn{80});
-  nodes[1].stored_record = make_record(true);
-  EXPECT_EQ(plan_forced_promotion(std::nullopt, nodes, 3).record.published_lsn, Lsn{90});
-  nodes[1].status.member.node_name = "c";
-  EXPECT_EQ(plan_forced_promotion(std::nullopt, nodes, 3).record.published_lsn, Lsn{80});
-}
-
-TEST(ForcedPromotionTest, StoredRecordsDecideAlthoughEveryRegisteredNodeAnswers) {
-  std::vector nodes{make_node("b", 4, 90), make_node("c", 4, 90)};
-  nodes[1].stored_record = make_record(true);
-  PromotionPlan plan = plan_forced_promotion(std::nullopt, nodes, 0);
-  EXPECT_EQ(plan.record.published_lsn, Lsn{});
-  EXPECT_EQ(plan.loss_risk, LossRisk::kUnknown);
-
-  nodes[1].stored_record = make_record(false);
-  plan = plan_forced_promotion(std::nullopt, nodes, 0);
-  EXPECT_EQ(plan.record.published_lsn, Lsn{40});
-  EXPECT_EQ(plan.loss_risk, LossRisk::kUnknown);
-}
-
-TEST(ForcedPromotionTest, EachLastMemberHasEveryCommit) {
-  std::vector nodes{make_node("a", 4, 90), make_node("b", 4, 88), make_node("c", 4, 80)};
-  nodes[0].stored_record = make_record(true);
-  const PromotionPlan plan = plan_forced_promotion(std::nullopt, nodes, 0, "b");
-  EXPECT_EQ(plan.record.published_lsn, Lsn{88});
-  EXPECT_EQ(plan.loss_risk, LossRisk::kOnlyIfDiskIsOld);
-  EXPECT_EQ(plan_forced_promotion(std::nullopt, nodes, 0, "c").loss_risk, LossRisk::kUnknown);
-}
-
-TEST(ForcedPromotionTest, FilesWithoutARecordKeepTheirLastCommitsAsUnconfirmed) {
-  std::vector nodes{make_node("a", 4, 90), make_node("b", 0, 0)};
-  nodes[1].status.log = {DataCondition::kEmpty};
-  const PromotionPlan plan = plan_forced_promotion(std::nullopt, nodes, 0);
-  EXPECT_EQ(plan.record.published_lsn, Lsn{90});
-  EXPECT_TRUE(plan.unconfirmed_position.has_value());
-}
-
-TEST(ForcedPromotionTest, RestoredDataKeepsTheCommitsOfItsBackup) {
-  NodeInspection node = make_node("a", 4, 90);
-  node.status.log.restore_point = {node.status.log.end_position, Lsn{85}};
-  for (const std::size_t absent_node_count : {0, 1}) {
-    EXPECT_EQ(plan_forced_promotion(std::nullopt, {node}, absent_node_count).record.published_lsn,
-              Lsn{85});
+TEST_F(ForcedPromotionTest, OperatorChoosesTheOutcomeOfCommitsInDoubt) {
+  EXPECT_THAT(make_plan().commits_in_doubt,
+              ElementsAre(Position{Epoch{4}, Lsn{60}}, Position{Epoch{4}, Lsn{85}}));
+  for (const auto& [choice, expected_lsn] :
+       {std::pair(InDoubtChoice::kKeep, Lsn{90}), {InDoubtChoice::kDiscard, Lsn{50}}}) {
+    input.in_doubt_choice = choice;
+    EXPECT_TRUE(make_plan().is_executable());
+    EXPECT_EQ(make_plan().record.published_lsn, expected_lsn);
   }
 }
 
-TEST(ForcedPromotionTest, OneMemberProvesNothingUnderARestoredRecord) {
-  const std::vector nodes{make_node("b", 4, 90)};
-  EXPECT_TRUE(plan_forced_promotion(make_record(true), nodes, 1).assumes_current_record);
-  const PromotionPlan plan =
-      plan_forced_promotion(make_record(true), nodes, 1, {}, RecordRecency::kRestored);
-  EXPECT_LT(plan.record.published_lsn, Lsn{90});
-  EXPECT_EQ(plan.loss_risk, LossRisk::kUnknown);
+TEST_F(ForcedPromotionTest, UnreadCheckpointMayHoldACommitInDoubt) {
+  NodeInspection& node = input.inspections.front();
+  node.pending_commit_lsns.reset();
+  EXPECT_FALSE(make_plan().needs_choice);
+  node.status.log.checkpoint_lsn = Lsn{85};
+  EXPECT_TRUE(make_plan().needs_choice);
 }
 
-TEST(ForcedPromotionTest, LastCommitsOfOneMemberAreUndecidedAfterARestartOfEtcd) {
-  std::vector nodes{make_node("b", 4, 90)};
-  LogDescription& log = nodes[0].status.log;
-  log.published_lsn = Lsn{80};
-  const auto is_undecided = [&] {
-    return plan_forced_promotion(make_record(true), nodes, 1, {}, RecordRecency::kUnknown)
-        .undecided_position.has_value();
-  };
-  log.last_commit_lsn = Lsn{80};
-  EXPECT_FALSE(is_undecided());
-  // The checkpoint may hold a commit record.
-  log.checkpoint_lsn = Lsn{85};
-  EXPECT_TRUE(is_undecided());
-  log.checkpoint_lsn = Lsn{70};
-  log.last_commit_lsn = Lsn{85};
-  EXPECT_TRUE(is_undecided());
-  nodes.push_back(make_node("a", 4, 90));
-  EXPECT_FALSE(is_undecided());
+TEST_F(ForcedPromotionTest, NeedsEverySilentDataNodeFenced) {
+  input.in_doubt_choice = InDoubtChoice::kKeep;
+  input.fenced_node_names = {"a"};
+  Configuration& successor = input.inspections.front().accepted_record.emplace(eviction);
+  successor.voters.push_back({"d", "d:2"});
+  EXPECT_THAT(make_plan().unfenced_node_names, ElementsAre("c", "d"));
+  EXPECT_FALSE(make_plan().is_executable());
 }
 
-TEST(ForcedPromotionTest, NamesTheFormerNodesThatShowNoLog) {
-  std::vector nodes{make_node("a", 4, 90), make_node("b", 4, 90)};
-  const auto list_unexamined_nodes = [&] {
-    return plan_forced_promotion(std::nullopt, nodes, 0).unexamined_node_names;
-  };
-  nodes[0].stored_record = make_record(true);
-  EXPECT_EQ(list_unexamined_nodes(), std::vector<std::string>{});
-  nodes[0].stored_record->node_names = {"a", "b", "c"};
-  EXPECT_EQ(list_unexamined_nodes(), std::vector<std::string>{"c"});
-  nodes.push_back(make_node("c", 4, 80));
-  EXPECT_EQ(list_unexamined_nodes(), std::nullopt);
+TEST_F(ForcedPromotionTest, GivesAVoteOnlyToTheNodesThatAnswer) {
+  const PromotionPlan plan = make_plan();
+  ASSERT_EQ(plan.record.voters.size(), pair.voters.size());
+  for (const Voter& voter : plan.record.voters) EXPECT_EQ(voter.has_vote(), voter.node_name == "b");
 }
 
-TEST(ForcedPromotionTest, RefusesWhileThePairCanStillAct) {
-  const auto expect_refusal = [](const auto& change_node, const std::string& expected_text) {
-    NodeInspection node = make_node("b", 4, 90);
-    change_node(node);
-    EXPECT_THAT([&] { plan_forced_promotion(make_record(true), {node}, 0); },
-                ThrowsMessage<std::runtime_error>(HasSubstr(expected_text)));
+TEST_F(ForcedPromotionTest, PrefersTheLaterEpochAndSkipsCorruptData) {
+  input.inspections = {make_node("a", pair, 4, 99), make_node("b", pair, 2),
+                       make_node("c", pair, 4, 60)};
+  input.inspections.front().status.log.condition = DataCondition::kLogOnly;
+  EXPECT_EQ(make_plan().record.primary.node_name, "c");
+}
+
+TEST_F(ForcedPromotionTest, RestoredDataKeepsTheCommitsOfItsBackup) {
+  input.inspections = {make_node("a", first)};
+  LogDescription& log = input.inspections.front().status.log;
+  log.restore_point = {log.end_position, Lsn{70}};
+  EXPECT_EQ(make_plan().record.published_lsn, Lsn{70});
+  EXPECT_TRUE(make_plan().is_executable());
+}
+
+TEST_F(ForcedPromotionTest, RefusesWhileThePairCanStillAct) {
+  const auto expect_refusal = [&](const std::function<void(NodeInspection&)>& change_node,
+                                  const std::string& expected_text) {
+    input.inspections = {make_node("b", pair)};
+    change_node(input.inspections.front());
+    EXPECT_THAT([&] { make_plan(); }, ThrowsMessage<std::runtime_error>(HasSubstr(expected_text)));
   };
-  expect_refusal([](auto& node) { node.status.is_primary = true; }, "is a running primary");
+  expect_refusal([](auto& node) { node.is_working_member = node.status.is_primary = true; },
+                 "is a running primary");
   expect_refusal([](auto& node) { node.hears_primary = true; }, "hears from a running primary");
-  expect_refusal([](auto& node) { node.status.member.incarnation = Incarnation{1}; }, "takes over");
+  expect_refusal([](auto& node) { node.is_working_member = true; }, "takes over");
   expect_refusal([](auto& node) { node.status.log = {}; }, "still opening");
   expect_refusal([](auto& node) { node.status.log = {DataCondition::kEmpty}; }, "no running node");
   expect_refusal([](auto& node) { node.status.log.data_id = DataId{78}; }, "data id 78");
-  expect_refusal([](auto& node) { node.status.configuration = {{.epoch = Epoch{6}}, 1}; },
-                 "etcd has lost");
+  expect_refusal([](auto& node) { node.status.configuration.is_deleted = true; }, "deleted");
 }
 
 }  // namespace
-}  // namespace holdfast
+}  // namespace holdfast::testing

@@ -1,4 +1,6 @@
-#include "failover/transitions.h"
+#include "failover/role_policy.h"
+
+#include "failover/record_change.h"
 
 #include <gtest/gtest.h>
 
@@ -8,8 +10,7 @@ namespace {
 using namespace transition;
 using std::chrono::milliseconds;
 
-constexpr Timeouts kTimeouts{.failure_timeout = milliseconds(250),
-                             .disk_timeout = milliseconds(2000)};
+constexpr FailoverTimeouts kTimeouts{.failure = milliseconds(250), .disk = milliseconds(2000)};
 constexpr DataId kDataId{77};
 
 Member make_member(const std::string& node_name) { return {node_name, Incarnation{1}}; }
@@ -24,12 +25,12 @@ LogDescription make_log(std::uint64_t end_lsn, Epoch epoch = Epoch{2}) {
 }
 
 // The record names "a" as primary and "b" as standby, from LSN 50.
-class TransitionsTest : public ::testing::Test {
+class RolePolicyTest : public ::testing::Test {
  protected:
   [[nodiscard]] PeerStatus make_status(Member member, LogDescription log = make_log(100)) const {
     const bool is_primary = member == configuration.primary;
     return {.member = std::move(member),
-            .configuration = VersionedConfiguration{configuration, 9},
+            .configuration = configuration,
             .is_primary = is_primary,
             .log = std::move(log)};
   }
@@ -42,46 +43,52 @@ class TransitionsTest : public ::testing::Test {
     return step != nullptr ? std::optional(*step) : std::nullopt;
   }
 
-  Configuration configuration{.epoch = Epoch{3},
+  [[nodiscard]] bool needs_promotion() const {
+    return select_step<Remain>().value().operator_action == OperatorAction::kPromote;
+  }
+
+  void remove_spare() {
+    configuration.voters.back().is_arbiter = true;
+    observation.self.configuration = configuration;
+  }
+
+  Configuration configuration{.voters = {{"a", "a:2"}, {"b", "b:2"}, {"c", "c:2"}},
+                              .epoch = Epoch{3},
                               .data_id = kDataId,
                               .primary = make_member("a"),
                               .standby = make_member("b"),
                               .start_position = {Epoch{2}, Lsn{50}},
                               .published_lsn = Lsn{40}};
-  Observation observation{
-      .has_store_answered = true, .configured_peer_count = 2, .uptime = milliseconds(1000)};
+  Observation observation{.uptime = milliseconds(1000)};
   const LogDescription empty_log{.condition = DataCondition::kEmpty};
 };
 
-TEST_F(TransitionsTest, MemberThatCannotFormAPairWaitsLonger) {
-  struct TestCase {
-    PartnerLoss loss;  // Its duration is the expected delay.
-    std::size_t peer_count = 2;
-  };
-  const std::vector<TestCase> test_cases = {
-      {{.has_reached_spare = true, .has_synced_disk = true}},
-      {{.duration = milliseconds(500), .has_reached_spare = true, .hears_client = true}},
-      {{.duration = milliseconds(500), .has_synced_disk = true, .hears_client = true}},
-      {{.duration = milliseconds(750), .has_synced_disk = true}},
-      {{.hears_client = true}, 1},
-      {{.duration = milliseconds(250)}, 1},
+TEST_F(RolePolicyTest, MemberThatCannotFormAPairWaitsLonger) {
+  // The duration is the expected delay.
+  const std::vector<PartnerLoss> losses = {
+      {.has_reached_third_node = true, .has_synced_disk = true},
+      {.duration = milliseconds(500), .has_reached_third_node = true, .hears_client = true},
+      {.duration = milliseconds(500), .has_synced_disk = true, .hears_client = true},
+      {.duration = milliseconds(750), .has_synced_disk = true},
   };
   observation.self = make_status(make_member("b"));
   observation.partner.silence = milliseconds(250);
-  for (const TestCase& test_case : test_cases) {
-    observation.loss = test_case.loss;
-    observation.configured_peer_count = test_case.peer_count;
-    EXPECT_TRUE(select_step<TakeOver>());
-    observation.loss.duration -= milliseconds(1);
-    EXPECT_TRUE(observation.loss.duration < Duration{} || select_step<Remain>());
+  for (const bool has_spare : {true, false}) {
+    if (!has_spare) remove_spare();
+    for (const PartnerLoss& loss : losses) {
+      observation.loss = loss;
+      EXPECT_TRUE(select_step<TakeOver>());
+      observation.loss.duration -= milliseconds(1);
+      EXPECT_TRUE(observation.loss.duration < Duration{} || select_step<Remain>());
+    }
   }
 }
 
-TEST_F(TransitionsTest, MemberWithoutASpareWaitsIfItHearsFewerClientsThanItsPartnerDid) {
+TEST_F(RolePolicyTest, MemberWithoutASpareWaitsIfItHearsFewerClientsThanItsPartnerDid) {
   observation.self = make_status(make_member("b"));
   observation.partner.silence = milliseconds(250);
-  observation.configured_peer_count = 1;
-  observation.loss = {.has_reached_spare = true,
+  remove_spare();
+  observation.loss = {.has_reached_third_node = true,
                       .has_synced_disk = true,
                       .hears_client = true,
                       .partner_client_count = 1001};
@@ -95,7 +102,7 @@ TEST_F(TransitionsTest, MemberWithoutASpareWaitsIfItHearsFewerClientsThanItsPart
   }
 }
 
-TEST_F(TransitionsTest, StandbyAcceptsOnlyAHandoverOfTheCurrentEpoch) {
+TEST_F(RolePolicyTest, StandbyAcceptsOnlyAHandoverOfTheCurrentEpoch) {
   observation.self = make_status(make_member("b"));
   observation.live_peers = {make_status(make_member("a"))};
   observation.search = {.duration = milliseconds(1), .has_candidate = true};
@@ -105,21 +112,21 @@ TEST_F(TransitionsTest, StandbyAcceptsOnlyAHandoverOfTheCurrentEpoch) {
   EXPECT_EQ(select_step<TakeOver>().value().cause, "a switchover");
 }
 
-TEST_F(TransitionsTest, StandbyAcceptsAHandoverAloneOnlyFromAStoppingPrimary) {
+TEST_F(RolePolicyTest, StandbyAcceptsAHandoverAloneOnlyFromAStoppingPrimary) {
   observation.self = make_status(make_member("b"));
   PeerStatus& primary = observation.live_peers.emplace_back(make_status(make_member("a")));
   primary.handover = {configuration.epoch, "a switchover"};
-  observation.search = {.duration = milliseconds(5000), .has_follower = true};
+  observation.search = {.duration = milliseconds(5000), .follower_duration = milliseconds(5000)};
   EXPECT_TRUE(select_step<SeekCandidate>());
   primary.is_stopping = true;
   EXPECT_TRUE(select_step<TakeOver>());
-  observation.search.has_follower = false;
+  observation.search.follower_duration.reset();
   EXPECT_TRUE(select_step<SeekCandidate>());
   primary.handover->has_no_candidate = true;
   EXPECT_TRUE(select_step<TakeOver>());
 }
 
-TEST_F(TransitionsTest, StoppingStandbyIsEvictedAndGetsNoHandover) {
+TEST_F(RolePolicyTest, StoppingStandbyIsEvictedAndGetsNoHandover) {
   observation.self = make_status(make_member("a"));
   observation.switchover_cause = "a switchover";
   observation.live_peers = {make_status(make_member("b"))};
@@ -128,8 +135,8 @@ TEST_F(TransitionsTest, StoppingStandbyIsEvictedAndGetsNoHandover) {
   EXPECT_TRUE(select_step<Evict>());
 }
 
-TEST_F(TransitionsTest, OnlyTheNamedIncarnationTakesOver) {
-  observation.loss.has_reached_spare = true;
+TEST_F(RolePolicyTest, OnlyTheNamedIncarnationTakesOver) {
+  observation.loss.has_reached_third_node = true;
   observation.partner.is_known_dead = true;
   observation.self = make_status(make_member("b"));
   EXPECT_TRUE(select_step<TakeOver>());
@@ -139,9 +146,8 @@ TEST_F(TransitionsTest, OnlyTheNamedIncarnationTakesOver) {
   EXPECT_TRUE(select_step<Remain>());
 }
 
-TEST_F(TransitionsTest, ReplacesADeadPartnerWithinHalfASecondIfTheSpareIsDown) {
+TEST_F(RolePolicyTest, ReplacesADeadPartnerWithinHalfASecondIfTheSpareIsDown) {
   observation.self = make_status(make_member("b"));
-  observation.configured_peer_count = 2;
   observation.partner.is_known_dead = true;
   observation.loss = {.duration = milliseconds(350)};
   EXPECT_TRUE(select_step<Remain>());
@@ -149,36 +155,38 @@ TEST_F(TransitionsTest, ReplacesADeadPartnerWithinHalfASecondIfTheSpareIsDown) {
   EXPECT_TRUE(select_step<TakeOver>());
 }
 
-TEST_F(TransitionsTest, MemberContinuesAloneOnlyAfterASearchForACandidate) {
+TEST_F(RolePolicyTest, MemberContinuesAloneOnlyAfterASearchForACandidate) {
   observation.self = make_status(make_member("b"));
   observation.partner.silence = milliseconds(250);
-  observation.loss = {.has_reached_spare = true, .has_synced_disk = true};
+  observation.loss = {.has_reached_third_node = true, .has_synced_disk = true};
   observation.live_peers = {make_status(make_member("c"), make_log(90))};
   EXPECT_TRUE(select_step<TakeOver>());
   observation.live_peers[0].has_volatile_state = true;
   EXPECT_TRUE(select_step<SeekCandidate>());
-  for (const SearchProgress& search :
-       {SearchProgress{milliseconds(1000)}, SearchProgress{milliseconds(250), true}}) {
-    observation.search = search;
-    EXPECT_TRUE(select_step<TakeOver>());
-    *observation.search.duration -= milliseconds(1);
-    EXPECT_TRUE(select_step<SeekCandidate>());
-  }
+  observation.search = {milliseconds(1000)};
+  EXPECT_TRUE(select_step<TakeOver>());
+  observation.search = {milliseconds(999)};
+  EXPECT_TRUE(select_step<SeekCandidate>());
+  observation.search = {milliseconds(250), milliseconds(250)};
+  EXPECT_TRUE(select_step<TakeOver>());
+  // A spare that begins to lag late in the search gets the same time to catch up.
+  observation.search = {milliseconds(900), milliseconds(249)};
+  EXPECT_TRUE(select_step<SeekCandidate>());
   observation.search.has_candidate = true;
   EXPECT_TRUE(select_step<TakeOver>());
 }
 
-TEST_F(TransitionsTest, MemberThatLosesASecondPartnerWaitsUnlessASpareCanJoin) {
+TEST_F(RolePolicyTest, MemberThatLosesASecondPartnerWaitsUnlessASpareCanJoin) {
   observation.self = make_status(make_member("a"));
   observation.partner.silence = milliseconds(250);
-  observation.loss = {.has_reached_spare = true, .has_synced_disk = true, .is_repeated = true};
+  observation.loss = {.has_reached_third_node = true, .has_synced_disk = true, .is_repeated = true};
   observation.live_peers = {make_status(make_member("c"), make_log(90))};
   EXPECT_TRUE(select_step<Remain>());
   observation.live_peers[0].has_volatile_state = true;
   EXPECT_TRUE(select_step<SeekCandidate>());
 }
 
-TEST_F(TransitionsTest, SpareFollowsASeekingStandbyOnlyWithoutTruncation) {
+TEST_F(RolePolicyTest, SpareFollowsASeekingStandbyOnlyWithoutTruncation) {
   observation.self = make_status(make_member("c"), make_log(101));
   observation.self.has_volatile_state = true;
   observation.source = make_member("a");
@@ -189,7 +197,7 @@ TEST_F(TransitionsTest, SpareFollowsASeekingStandbyOnlyWithoutTruncation) {
   EXPECT_EQ(select_step<Follow>().value().source, make_member("b"));
 }
 
-TEST_F(TransitionsTest, SpareLeavesASeekingMemberOnlyIfItsStreamIsSilent) {
+TEST_F(RolePolicyTest, SpareLeavesASeekingMemberOnlyIfItsStreamIsSilent) {
   observation.self = make_status(make_member("c"));
   observation.self.has_volatile_state = true;
   observation.live_peers = {make_status(make_member("a")), make_status(make_member("b"))};
@@ -203,7 +211,7 @@ TEST_F(TransitionsTest, SpareLeavesASeekingMemberOnlyIfItsStreamIsSilent) {
   }
 }
 
-TEST_F(TransitionsTest, CandidateFollowsItsPrimaryUnlessItHasLostTheSessions) {
+TEST_F(RolePolicyTest, CandidateFollowsItsPrimaryUnlessItHasLostTheSessions) {
   configuration.candidate = make_member("c");
   configuration.standby.reset();
   observation.self = make_status(make_member("c"));
@@ -213,7 +221,7 @@ TEST_F(TransitionsTest, CandidateFollowsItsPrimaryUnlessItHasLostTheSessions) {
   EXPECT_EQ(select_step<Follow>().value().source, make_member("a"));
 }
 
-TEST_F(TransitionsTest, StalledDiskCountsOnlyIfTheOtherWorks) {
+TEST_F(RolePolicyTest, StalledDiskCountsOnlyIfTheOtherWorks) {
   observation.self = make_status(make_member("a"));
   observation.disk_wait_time = milliseconds(2100);
   EXPECT_TRUE(select_step<Stop>());
@@ -223,7 +231,7 @@ TEST_F(TransitionsTest, StalledDiskCountsOnlyIfTheOtherWorks) {
   EXPECT_TRUE(select_step<Evict>());
 }
 
-TEST_F(TransitionsTest, OnlyMemberRecoversOnlyWithEveryPublishedCommit) {
+TEST_F(RolePolicyTest, OnlyMemberRecoversOnlyWithEveryPublishedCommit) {
   configuration.standby.reset();
   observation.self = make_status(make_restarted("a"));
   EXPECT_EQ(select_step<Recover>().value().published_lsn, Lsn{40});
@@ -231,11 +239,11 @@ TEST_F(TransitionsTest, OnlyMemberRecoversOnlyWithEveryPublishedCommit) {
   EXPECT_EQ(select_step<Recover>().value().published_lsn, Lsn{40});
   for (const LogDescription& log : {make_log(39), make_log(100, Epoch{1}), empty_log}) {
     observation.self.log = log;
-    EXPECT_TRUE(select_step<Remain>().value().needs_operator);
+    EXPECT_TRUE(needs_promotion());
   }
 }
 
-TEST_F(TransitionsTest, OnlyMemberIsRepairedOnlyFromALogWithEveryPublishedCommit) {
+TEST_F(RolePolicyTest, OnlyMemberIsRepairedOnlyFromALogWithEveryPublishedCommit) {
   configuration.standby.reset();
   observation.self = make_status(make_restarted("a"), make_log(30));
   observation.live_peers = {make_status(make_member("b"), make_log(40))};
@@ -243,32 +251,39 @@ TEST_F(TransitionsTest, OnlyMemberIsRepairedOnlyFromALogWithEveryPublishedCommit
   observation.self.log = {.condition = DataCondition::kCorrupt};
   EXPECT_EQ(select_step<CopyData>().value().source, make_member("b"));
   observation.live_peers[0].log = make_log(39);
-  EXPECT_TRUE(select_step<Remain>().value().needs_operator);
+  EXPECT_TRUE(needs_promotion());
   observation.live_peers.push_back(make_status(make_member("c"), make_log(100, Epoch{1})));
   EXPECT_TRUE(select_step<Stop>());
 }
 
-TEST_F(TransitionsTest, CloneOfTheDataDirectoryAtAnotherAddressNeedsAForcedPromotion) {
+TEST_F(RolePolicyTest, CloneOfTheDataDirectoryOnAnotherMachineNeedsAForcedPromotion) {
   configuration.standby.reset();
   configuration.primary.resources = {.directory_id = 1, .socket_id = 1, .address_id = 1};
   observation.self = make_status(make_restarted("a"));
   observation.self.member.resources = {.directory_id = 1, .socket_id = 2, .address_id = 1};
   EXPECT_TRUE(select_step<Recover>());
   observation.self.member.resources.address_id = 2;
-  EXPECT_TRUE(select_step<Remain>().value().needs_operator);
-  // An earlier release has recorded no address.
-  observation.self.configuration->configuration.primary.resources.address_id = 0;
+  EXPECT_TRUE(needs_promotion());
+  observation.self.member.resources.address_id = 1;
+  observation.self.member.resources.hardware_id = 2;
+  observation.self.configuration.primary.resources.hardware_id = 1;
+  EXPECT_TRUE(needs_promotion());
+
+  // An earlier release has recorded no address and no hardware.
+  observation.self.member.resources.address_id = 2;
+  observation.self.configuration.primary.resources.hardware_id = 0;
+  observation.self.configuration.primary.resources.address_id = 0;
   EXPECT_TRUE(select_step<Recover>());
 }
 
-TEST_F(TransitionsTest, OnlyMemberKeepsALogThatIsNewerThanTheRecord) {
+TEST_F(RolePolicyTest, OnlyMemberKeepsALogThatIsNewerThanTheRecord) {
   configuration.standby.reset();
   observation.self = make_status(make_restarted("a"), make_log(100, Epoch{4}));
   observation.live_peers = {make_status(make_member("b"), make_log(40))};
-  EXPECT_TRUE(select_step<Remain>().value().needs_polling);
+  EXPECT_TRUE(select_step<Remain>().value().is_waiting);
 }
 
-TEST_F(TransitionsTest, CorruptOnlyMemberOffersItsLogUntilAPeerHasSyncedEveryCommit) {
+TEST_F(RolePolicyTest, CorruptOnlyMemberOffersItsLogUntilAPeerHasSyncedEveryCommit) {
   configuration.standby.reset();
   observation.self = make_status(make_restarted("a"), {.condition = DataCondition::kCorrupt});
   observation.live_peers = {make_status(make_member("b"), make_log(30)),
@@ -278,7 +293,7 @@ TEST_F(TransitionsTest, CorruptOnlyMemberOffersItsLogUntilAPeerHasSyncedEveryCom
   observation.can_open_log = false;
   observation.self.log = make_log(100);
   observation.self.log.condition = DataCondition::kLogOnly;
-  EXPECT_FALSE(select_step<Remain>().value().needs_operator);
+  EXPECT_FALSE(needs_promotion());
   std::swap(observation.self, observation.live_peers[0]);
   EXPECT_EQ(select_step<Follow>().value().source, make_restarted("a"));
   std::swap(observation.self, observation.live_peers[0]);
@@ -288,7 +303,7 @@ TEST_F(TransitionsTest, CorruptOnlyMemberOffersItsLogUntilAPeerHasSyncedEveryCom
   EXPECT_EQ(select_step<CopyData>().value().source, make_member("b"));
 }
 
-TEST_F(TransitionsTest, RestartedPairUsesASpareOnlyToExtendTheSharedStream) {
+TEST_F(RolePolicyTest, RestartedPairUsesASpareOnlyToExtendTheSharedStream) {
   observation.self = make_status(make_restarted("a"));
   observation.live_peers = {make_status(make_restarted("b"))};
   // An absent spare delays the recovery by four failure timeouts.
@@ -305,11 +320,49 @@ TEST_F(TransitionsTest, RestartedPairUsesASpareOnlyToExtendTheSharedStream) {
   observation.live_peers[1].log = make_log(120);
   EXPECT_EQ(select_step<Follow>().value().source, make_member("c"));
   observation.self.log = observation.live_peers[0].log = make_log(49);
-  EXPECT_TRUE(select_step<Remain>().value().needs_operator);
+  EXPECT_TRUE(needs_promotion());
 }
 
-TEST_F(TransitionsTest, RestartedPairEqualizesItsLogsBeforeRecovery) {
-  observation.configured_peer_count = 1;
+TEST_F(RolePolicyTest, RebootedPairWaitsForTheSpareOrAConfirmation) {
+  observation.self = make_status(make_restarted("a"));
+  observation.live_peers = {make_status(make_restarted("b"))};
+  observation.self.member.continuity_id = ContinuityId{1};
+  EXPECT_TRUE(select_step<Recover>());
+  observation.live_peers[0].member.continuity_id = ContinuityId{2};
+  EXPECT_EQ(select_step<Remain>().value().operator_action, OperatorAction::kConfirmRecovery);
+  observation.is_recovery_confirmed = true;
+  EXPECT_TRUE(select_step<Recover>());
+  observation.is_recovery_confirmed = false;
+  observation.live_peers.push_back(make_status(make_member("c")));
+  EXPECT_TRUE(select_step<Recover>());
+}
+
+TEST_F(RolePolicyTest, RestartedMemberChangesNoDataWithoutAQuorum) {
+  configuration.standby.reset();
+  observation.self = make_status(make_restarted("a"), make_log(30));
+  observation.live_peers = {make_status(make_member("b"), make_log(40))};
+  for (const auto& [quorum, expected_action] :
+       {std::pair(QuorumState::kUnreachable, OperatorAction::kNone),
+        {QuorumState::kRejected, OperatorAction::kNone},
+        {QuorumState::kUnconfirmedMajority, OperatorAction::kConfirmRecovery}}) {
+    observation.quorum = quorum;
+    EXPECT_EQ(select_step<Remain>().value().operator_action, expected_action);
+  }
+}
+
+TEST_F(RolePolicyTest, MemberStopsForALaterLineageOrADeletion) {
+  for (const char* node_name : {"a", "b"}) {
+    observation.self = make_status(make_member(node_name));
+    observation.self.forced_epoch = Epoch{9};
+    EXPECT_TRUE(select_step<StopServing>());
+    observation.self.forced_epoch = {};
+    observation.self.configuration.is_deleted = true;
+    EXPECT_TRUE(select_step<StopServing>());
+  }
+}
+
+TEST_F(RolePolicyTest, RestartedPairEqualizesItsLogsBeforeRecovery) {
+  remove_spare();
   observation.self = make_status(make_restarted("a"));
   observation.live_peers = {make_status(make_restarted("b"), make_log(120))};
   EXPECT_EQ(select_step<Follow>().value().source, make_restarted("b"));
@@ -323,8 +376,8 @@ TEST_F(TransitionsTest, RestartedPairEqualizesItsLogsBeforeRecovery) {
   EXPECT_TRUE(select_step<Remain>());
 }
 
-TEST_F(TransitionsTest, RestartedPairRepairsAMemberWithOnlyAReadableLog) {
-  observation.configured_peer_count = 1;
+TEST_F(RolePolicyTest, RestartedPairRepairsAMemberWithOnlyAReadableLog) {
+  remove_spare();
   for (const std::uint64_t end_lsn : {110, 120, 130}) {
     observation.self = make_status(make_restarted("a"), make_log(end_lsn));
     observation.self.log.condition = DataCondition::kLogOnly;
@@ -335,7 +388,7 @@ TEST_F(TransitionsTest, RestartedPairRepairsAMemberWithOnlyAReadableLog) {
   }
 }
 
-TEST_F(TransitionsTest, RestartedPairPrefersTheLaterEpochToTheLongerLog) {
+TEST_F(RolePolicyTest, RestartedPairPrefersTheLaterEpochToTheLongerLog) {
   LogDescription later_log = make_log(91);
   later_log.end_position.epoch = Epoch{3};
   later_log.history.record_frame(later_log.end_position);
@@ -346,7 +399,7 @@ TEST_F(TransitionsTest, RestartedPairPrefersTheLaterEpochToTheLongerLog) {
   EXPECT_TRUE(select_step<Remain>());
 }
 
-TEST_F(TransitionsTest, SpareTruncatesCopiesOrRefusesAnOlderPrimary) {
+TEST_F(RolePolicyTest, SpareTruncatesCopiesOrRefusesAnOlderPrimary) {
   observation.self = make_status(make_member("c"));
   observation.live_peers = {make_status(make_member("a"))};
   LogDescription& source_log = observation.live_peers[0].log;
@@ -359,14 +412,16 @@ TEST_F(TransitionsTest, SpareTruncatesCopiesOrRefusesAnOlderPrimary) {
   EXPECT_TRUE(select_step<Remain>());
 }
 
-TEST_F(TransitionsTest, DataOfAnotherClusterStopsTheNode) {
+TEST_F(RolePolicyTest, DataOfAnotherClusterStopsTheNode) {
   observation.self = make_status(make_member("c"));
   observation.self.log.data_id = DataId{78};
   EXPECT_TRUE(select_step<Stop>());
 }
 
-TEST_F(TransitionsTest, BootstrapNeedsEveryNodeToAnswerAndBeEmpty) {
-  observation.self = {.member = make_member("a"), .log = empty_log};
+TEST_F(RolePolicyTest, BootstrapNeedsEveryNodeToAnswerAndBeEmpty) {
+  observation.self = {.member = make_member("a"),
+                      .configuration = {.voters = configuration.voters},
+                      .log = empty_log};
   observation.uptime = milliseconds(5000);
   EXPECT_TRUE(select_step<Remain>());
   observation.live_peers = {{.member = make_member("b"), .log = empty_log}};
@@ -377,24 +432,26 @@ TEST_F(TransitionsTest, BootstrapNeedsEveryNodeToAnswerAndBeEmpty) {
   EXPECT_TRUE(select_step<Bootstrap>());
 }
 
-TEST_F(TransitionsTest, PublishedLsnNeverExceedsTheWal) {
+TEST_F(RolePolicyTest, PublishedLsnNeverExceedsTheWal) {
   const Configuration next =
       make_solo_configuration(configuration, make_member("b"), {Epoch{2}, Lsn{90}}, Lsn{100});
   EXPECT_EQ(next.published_lsn, Lsn{90});
 }
 
-TEST_F(TransitionsTest, OnlyMemberRecoversWithARecordOfTheFirstRelease) {
+TEST_F(RolePolicyTest, OnlyMemberRecoversWithARecordOfTheFirstRelease) {
+  const std::vector<Voter> voters = configuration.voters;
   configuration = parse_configuration(
       R"({"format_version":1,"epoch":3,"data_id":77,"primary":{"node_name":"a","incarnation":1},)"
       R"("standby":null,"start_epoch":2,"start_lsn":50,"published_lsn":40,"forced_epoch":0,)"
       R"("write_time":1799380000})");
+  configuration.voters = voters;
   observation.self = make_status({"a", Incarnation{2}, {5, 6}});
   EXPECT_EQ(select_step<Recover>().value().published_lsn, Lsn{40});
   observation.self.log = make_log(100, Epoch{1});
-  EXPECT_TRUE(select_step<Remain>().value().needs_operator);
+  EXPECT_TRUE(needs_promotion());
 }
 
-TEST_F(TransitionsTest, ConfigurationSurvivesItsStoredForm) {
+TEST_F(RolePolicyTest, ConfigurationSurvivesItsStoredForm) {
   configuration.primary.incarnation = Incarnation{~std::uint64_t{0}};
   configuration.primary.resources = {~std::uint64_t{0}, 7};
   configuration.published_epoch = Epoch{2};
