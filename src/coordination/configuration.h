@@ -107,11 +107,6 @@ struct Configuration {
   friend bool operator==(const Configuration&, const Configuration&) = default;
 };
 
-struct VersionedConfiguration {
-  Configuration configuration;
-  std::int64_t revision = 0;
-};
-
 // Returns why no voter may store `record`: no pair id, an invalid list of voters, a member that is
 // not a data node, or a name or an address that is too long.
 std::optional<std::string> find_record_error(const Configuration& record);

@@ -374,6 +374,8 @@ bool RoleController::propose_roles(Configuration next) {
         (current.standby && next.start_position < current.start_position)) {
       return std::nullopt;
     }
+    if (const QuorumState state = register_.get_quorum_state(); state != QuorumState::kReachable)
+      report_step(wait_for_quorum(state));
     return rebase_role_change(next, current);
   });
   return register_.get_epoch() == next.epoch && register_.get_record().primary == context_.self;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <stdexcept>
 #include <utility>
 
@@ -18,6 +19,7 @@ class VoterHost::Implementation {
   Implementation(VoterEnvironment environment, ReplicaOptions options);
 
   [[nodiscard]] std::vector<Configuration> list_records() const;
+  [[nodiscard]] bool is_continuous() const;
   LocalVoter& install_record(const Configuration& record);
   AdminReply change_record(PairId pair_id, const RecordChange& change, Duration timeout);
   void set_address_hints(AddressHints addresses) { address_hints_ = std::move(addresses); }
@@ -99,6 +101,14 @@ std::vector<Configuration> VoterHost::Implementation::list_records() const {
     if (pair_register.get_voter().has_record()) records.push_back(pair_register.get_record());
   }
   return records;
+}
+
+bool VoterHost::Implementation::is_continuous() const {
+  return std::ranges::all_of(list_records(), [&](const Configuration& record) {
+    const Voter* self = record.find_voter(options_.node_name);
+    return record.is_deleted || self == nullptr ||
+           self->continuity_id == context_.self.continuity_id;
+  });
 }
 
 LocalVoter& VoterHost::Implementation::install_record(const Configuration& record) {
@@ -219,6 +229,8 @@ VoterHost::~VoterHost() = default;
 std::vector<Configuration> VoterHost::list_records() const {
   return implementation_->list_records();
 }
+
+bool VoterHost::is_continuous() const { return implementation_->is_continuous(); }
 
 void VoterHost::install_record(const Configuration& record) {
   implementation_->install_record(record);

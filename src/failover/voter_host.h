@@ -56,6 +56,10 @@ class VoterHost {
   // Returns the newest known record of each pair, including those that no longer name this node.
   [[nodiscard]] std::vector<Configuration> list_records() const;
 
+  // Returns whether every record that lists this node, and is not deleted, names its continuity id.
+  // After a reboot, the node is not ready before that, because it could not stand in for another.
+  [[nodiscard]] bool is_continuous() const;
+
   // Adopts `record` unless a later one is known. It must be a pair's only first record, a record
   // that the voters chose, or that of a forced promotion. Data nodes pass it on to the other
   // voters. Does not suspend. Throws std::runtime_error with the result of find_record_error().

@@ -2,13 +2,17 @@
 
 #include <algorithm>
 
+#include <ranges>
+
+#include "coordination/directory_records.h"
+#include "fleet/registration.h"
+
 namespace holdfast::testing {
 
 SimulatedFleet::SimulatedFleet(SimulatedWorld& world, SimulatedPair& pair)
     : world_(world), pair_(pair) {
-  std::vector<std::string> names;
   for (const auto& node : pair.nodes) {
-    const std::string& name = names.emplace_back(node->get_name());
+    const std::string& name = node->get_name();
     const bool is_spare_host =
         node.get() == pair.find_node(Role::kSpare) || world.random.generate_bool(0.2);
     register_node(directory_,
@@ -16,15 +20,15 @@ SimulatedFleet::SimulatedFleet(SimulatedWorld& world, SimulatedPair& pair)
                    .peer_address = name + ":2",
                    .machine = name,
                    .is_spare_host = is_spare_host},
-                  false);
+                  {});
   }
-  create_pair_from_nodes(directory_, kPairName, names);
-  directory_.pairs.at(kPairName).spare_count = 1;
+  publish_record(directory_, world.records.get_latest());
   // The agents take turns, so the nodes learn of a change at different times.
   task_ = world.scheduler.start_task([this] {
     for (std::size_t step_count = 0;; ++step_count) {
       world_.scheduler.sleep_for(std::chrono::milliseconds(330));
       run_agent_step(*pair_.nodes[step_count % pair_.nodes.size()]);
+      publish_record(directory_, world_.records.get_latest());
       move_nodes();
     }
   });
@@ -33,17 +37,10 @@ SimulatedFleet::SimulatedFleet(SimulatedWorld& world, SimulatedPair& pair)
 void SimulatedFleet::run_agent_step(SimulatedNode& node) {
   const std::optional<ReplicaStatus> status = node.get_status();
   if (!status) return;
-  const PairView view{kPairName, status->primary_name, status->standby_name,
+  const PairView view{kPairId, status->primary_name, status->standby_name,
                       node.get_peer_activity().silences_by_peer};
   const std::optional<Repair> repair = select_repair(directory_, view, kReplacementDelay);
-  if (repair && status->role == Role::kPrimary) {
-    NodeNames live_nodes;
-    for (const auto& [name, pool_node] : pool_nodes_by_name_) {
-      live_nodes.insert(name);
-    }
-    apply_repair(directory_, kPairName, *repair, live_nodes);
-  }
-  if (status->role == Role::kPrimary) update_voters(node, *status->record);
+  if (repair && status->role == Role::kPrimary) repair_pair(node, *repair);
   std::vector<std::string> successor_names;
   for (const DirectoryNode& preferred : list_preferred_members(directory_, view, node.get_name())) {
     successor_names.push_back(preferred.name);
@@ -52,16 +49,16 @@ void SimulatedFleet::run_agent_step(SimulatedNode& node) {
   if (status->is_in_sync && !successor_names.empty()) node.start_resignation(successor_names);
 }
 
-void SimulatedFleet::update_voters(const SimulatedNode& primary, const Configuration& record) {
+void SimulatedFleet::repair_pair(const SimulatedNode& primary, const Repair& repair) {
   VoterChange change;
-  for (const auto& [name, entry] : directory_.nodes) {
-    const bool is_assigned = entry.state == NodeState::kAssigned;
-    if (is_assigned && !record.has_data_node(name))
-      change.added_voters.push_back({name, entry.peer_address});
-    if (!is_assigned && record.has_data_node(name)) change.removed_node_names.push_back(name);
+  if (repair.node_to_retire) change.removed_node_names = {*repair.node_to_retire};
+  if (repair.needs_node) {
+    const auto names = std::views::keys(pool_nodes_by_name_);
+    const auto node = choose_replacement(directory_, kPairId, repair, {names.begin(), names.end()});
+    if (!node) return;
+    change.added_voters = {{node->name, node->peer_address}};
   }
-  if (!change.added_voters.empty() || !change.removed_node_names.empty())
-    operator_.send_request(primary, RecordChangeRequest{change});
+  operator_.send_request(primary, RecordChangeRequest{change});
 }
 
 void SimulatedFleet::move_nodes() {
@@ -73,15 +70,13 @@ void SimulatedFleet::move_nodes() {
       SimulatedNode& node =
           *pair_.nodes.emplace_back(std::move(pool_nodes_by_name_.extract(name).mapped()));
       node.start_process();
-    } else if (world_.records.get_latest().has_member(name)) {
-      reinstate_node(directory_, DirectoryNode(entry), kPairName);
     } else {
       world_.write_log("fleet", name + " is retired");
       const auto node = std::ranges::find(pair_.nodes, name, &SimulatedNode::get_name);
       (*node)->kill_process();
       if (world_.random.generate_bool(0.5)) {
         (*node)->disk_content = {};
-        register_node(directory_, DirectoryNode(entry), false);
+        register_node(directory_, DirectoryNode(entry), {});
       }
       pool_nodes_by_name_[name] = std::move(*node);
       pair_.nodes.erase(node);

@@ -23,7 +23,7 @@ class SimulatedFleet {
 
  private:
   void run_agent_step(SimulatedNode& node);
-  void update_voters(const SimulatedNode& primary, const Configuration& record);
+  void repair_pair(const SimulatedNode& primary, const Repair& repair);
   void move_nodes();
 
   SimulatedWorld& world_;

@@ -225,6 +225,11 @@ void SimulatedNode::start_resignation(std::vector<std::string> successor_names) 
   if (Replica* replica = get_replica()) replica->start_resignation(std::move(successor_names));
 }
 
+bool SimulatedNode::is_continuous() const {
+  return process_ && !process_->voter_host.list_records().empty() &&
+         process_->voter_host.is_continuous();
+}
+
 PeerActivity SimulatedNode::get_peer_activity() const {
   return get_replica() != nullptr ? get_replica()->get_peer_activity() : PeerActivity{};
 }
@@ -311,7 +316,7 @@ bool SimulatedPair::is_healthy() const {
   for (const VoterStatus& voter : primary_status.voters) {
     const auto node = std::ranges::find(voters, voter.node_name, &SimulatedNode::get_name);
     if (node != voters.end() && (*node)->is_running() &&
-        !(voter.is_reachable && voter.is_continuous && voter.has_record))
+        !(voter.is_reachable && (*node)->is_continuous() && voter.has_record))
       return false;
   }
   return member_count == 2 && std::ranges::min(log_epochs) == std::ranges::max(log_epochs);

@@ -56,6 +56,7 @@ class SimulatedNode {
   [[nodiscard]] std::uint64_t get_start_count() const { return start_count_; }
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
   [[nodiscard]] std::optional<ReplicaStatus> get_status() const;
+  [[nodiscard]] bool is_continuous() const;
   [[nodiscard]] PeerActivity get_peer_activity() const;
 
   DiskContent disk_content;
@@ -99,7 +100,7 @@ class SimulatedPair {
 
  private:
   SimulatedWorld& world_;
-  Configuration first_record_{.pair_id = kPairId, .name = kPairName};
+  Configuration first_record_{.pair_id = kPairId, .name = kPairName, .spare_count = 1};
 };
 
 }  // namespace holdfast::testing

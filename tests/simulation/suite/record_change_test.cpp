@@ -49,6 +49,7 @@ TEST_P(RecordChangeTest, AddedVotersTakePartInATakeover) {
     removal.removed_node_names.push_back(arbiter->get_name());
     addition.added_voters.push_back({arbiter->get_name(), arbiter->get_peer_address(), true});
   }
+  run_monitored(seconds(1));
   ASSERT_TRUE(change_record(*primary, removal));
   ASSERT_TRUE(change_record(*primary, addition));
   // Until they answer, they do not raise the quorum.

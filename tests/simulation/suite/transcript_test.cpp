@@ -52,7 +52,7 @@ class TakeoverRunner final : public TranscriptRunner {
   TakeoverRunner(SimulatedWorld& world, std::size_t node_count, RoleChange role_change)
       : world_(world),
         role_change_(role_change),
-        pair_(world, node_count),
+        pair_(world, node_count, 3),
         process_(world, "app", list_client_addresses(pair_)) {
     start_nodes();
   }
@@ -93,7 +93,7 @@ class TakeoverRunner final : public TranscriptRunner {
   }
 
   void start_nodes() {
-    for (const auto& node : pair_.nodes) node->start_process();
+    for (SimulatedNode* node : pair_.list_voters()) node->start_process();
     wait_until([this] { return pair_.is_healthy(); }, "the pair is healthy");
   }
 

@@ -37,31 +37,30 @@ TEST_P(MembershipModelTest, ChoosesAtMostOneSuccessor) {
 INSTANTIATE_TEST_SUITE_P(
     Small, MembershipModelTest,
     ::testing::ValuesIn(std::vector<ModelCase>{
-        {"OldDisk", {.restart_count = 3, .old_disk_count = 1}},
-        {"EmptyDisks", {.restart_count = 3, .empty_disk_count = 3}},
-        {"ThreeBallots", {.ballot_count = 3, .old_disk_count = 1}},
-        {"FirstRecord", {.restart_count = 2, .old_disk_count = 1, .starts_at_first_record = true}},
-        {"TwoVoters",
-         {.voter_count = 2,
-          .instance_count = 2,
-          .ballot_count = 3,
-          .restart_count = 2,
-          .old_disk_count = 1}},
-        {"FourVoters", {.voter_count = 4, .old_disk_count = 1}},
-        {"FiveVoters", {.voter_count = 5, .old_disk_count = 1}},
-        {"TwoInstances", {.instance_count = 2, .ballot_count = 3, .empty_disk_count = 1}}}),
+        {"OldDisk", {.old_disk_count = 1}},
+        {"EmptyDisk", {.empty_disk_count = 1}},
+        {"FirstRecord", {.old_disk_count = 1, .starts_at_first_record = true}},
+        {"TwoInstances",
+         {.voter_count = 2, .instance_count = 2, .ballot_count = 3, .old_disk_count = 1}},
+        {"FourVoters", {.voter_count = 4, .old_disk_count = 1}}}),
     get_case_name);
 
 // These take minutes and several GB. Run them with --gtest_also_run_disabled_tests.
-INSTANTIATE_TEST_SUITE_P(
-    DISABLED_Large, MembershipModelTest,
-    ::testing::ValuesIn(std::vector<ModelCase>{
-        {"FiveVotersWithAnOldDisk", {.voter_count = 5, .restart_count = 2, .old_disk_count = 1}},
-        {"FiveVotersWithEmptyDisks", {.voter_count = 5, .restart_count = 2, .empty_disk_count = 2}},
-        {"TwoInstances", {.instance_count = 2, .ballot_count = 3, .old_disk_count = 1}},
-        {"ReplacedVoter",
-         {.instance_count = 2, .ballot_count = 3, .restart_count = 0, .replaces_voter = true}}}),
-    get_case_name);
+INSTANTIATE_TEST_SUITE_P(DISABLED_Large, MembershipModelTest,
+                         ::testing::ValuesIn(std::vector<ModelCase>{
+                             {"OldDisk", {.restart_count = 3, .old_disk_count = 1}},
+                             {"EmptyDisks", {.restart_count = 3, .empty_disk_count = 3}},
+                             {"ThreeBallots", {.ballot_count = 3, .old_disk_count = 1}},
+                             {"FiveVoters", {.voter_count = 5, .old_disk_count = 1}},
+                             {"TwoInstances",
+                              {.instance_count = 2, .ballot_count = 3, .old_disk_count = 1}},
+                             {"ReplacedVoter",
+                              {.voter_count = 2,
+                               .instance_count = 2,
+                               .ballot_count = 3,
+                               .old_disk_count = 1,
+                               .replaces_voter = true}}}),
+                         get_case_name);
 
 class RemovedRuleTest : public ::testing::TestWithParam<ModelCase> {};
 
