@@ -288,9 +288,7 @@ NodeInspection Replica::Implementation::inspect_node() const {
   if (const ReplicatedState* state = get_state();
       state != nullptr &&
       resources_.get_data()->get_applied_lsn() == inspection.status.log.end_position.lsn) {
-    inspection.pending_commit_lsns.emplace();
-    if (const auto lsn = state->get_oldest_pending_commit())
-      inspection.pending_commit_lsns->push_back(*lsn);
+    inspection.pending_commit_lsns = state->list_pending_commits();
   }
   return inspection;
 }

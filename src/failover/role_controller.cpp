@@ -357,6 +357,7 @@ bool RoleController::start_epoch(Position start_position, Lsn published_lsn, Epo
     return false;
   }
   if (candidate) context_.record_mark(CoverageMark::kCandidateNamed);
+  context_.forced_epoch = next.forced_epoch;
   resources_.start_epoch(register_.get_epoch(), kind, next.published_lsn, candidate);
   return true;
 }

@@ -60,7 +60,7 @@ struct NodeContext {
   // By node name. Former peers stay, because a stream or a copy from one may still be in progress.
   std::map<std::string, std::string> peer_addresses;
   SkippedWrites skipped_writes;
-  Epoch forced_epoch{};  // That of the latest record.
+  Epoch forced_epoch{};  // The lineage in which this node last became the primary.
 };
 
 // Starts a new incarnation. The arguments must outlive the result.
