@@ -32,7 +32,9 @@ std::vector<Configuration> list_records(const PromotionInput& input) {
   return records;
 }
 
-void check_nodes(const Configuration& record, const Inspections& inspections) {
+void check_nodes(const Configuration& record, Inspections inspections) {
+  // A running primary is the most useful cause.
+  std::ranges::stable_partition(inspections, &PeerStatus::is_primary, &NodeInspection::status);
   const bool has_inspected_primary =
       std::ranges::any_of(inspections, &PeerStatus::is_primary, &NodeInspection::status);
   for (const NodeInspection& inspection : inspections) {

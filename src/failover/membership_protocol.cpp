@@ -26,11 +26,12 @@ std::optional<std::string> find_role_change_error(const Configuration& previous,
     return "the primary is neither the previous one nor its standby or candidate";
   if (next.standby && (previous.standby || next.primary != previous.primary))
     return "a standby is admitted without an epoch that settles the pending commits";
-  if (next.published_lsn < previous.published_lsn) return "published_lsn decreases";
-  // The record of a forced promotion may leave published_lsn to the promoted log.
-  if (!previous.standby && previous.epoch != previous.forced_epoch &&
-      next.published_lsn != previous.published_lsn) {
-    return "commits are published without a standby";
+  // The record of a forced promotion may leave published_lsn to the promoted log, or end in frames
+  // that have no WAL entry.
+  if (previous.epoch != previous.forced_epoch) {
+    if (next.published_lsn < previous.published_lsn) return "published_lsn decreases";
+    if (!previous.standby && next.published_lsn > previous.published_lsn)
+      return "commits are published without a standby";
   }
   if (is_same_node && !previous.standby && previous.start_position != Position{} &&
       next.primary.resources.has_other_hardware(previous.primary.resources)) {

@@ -15,6 +15,8 @@ std::optional<std::string> check_transition(const Configuration& previous,
       next.epoch == previous.epoch) {
     return std::nullopt;
   }
+  // The log that a forced promotion has inspected may end in frames without a WAL entry.
+  if (previous.epoch == previous.forced_epoch) return std::nullopt;
   // The only member may recover from a log that lacks only frames after the published LSN.
   const Position min_position = previous.standby || next.standby
                                     ? previous.start_position

@@ -68,6 +68,16 @@ TEST_P(ForcedPromotionTest, OneArbiterSettlesARefusedCommit) {
   EXPECT_THAT(list_sales(), ElementsAre(1));
 }
 
+TEST_P(ForcedPromotionTest, RunningSpareWhoseLogEndsInVolatileFramesIsPromoted) {
+  list_sales();
+  run_monitored(milliseconds(100));
+  primary->kill_process();
+  standby->kill_process();
+  cluster.world.clock.run_for(seconds(1));
+  ASSERT_TRUE(try_promotion().is_executable());
+  EXPECT_THAT(list_sales(), ElementsAre(1));
+}
+
 TEST_P(ForcedPromotionTest, RunningMemberWithoutAQuorumIsPromoted) {
   leave_only(GetParam() % 2 == 0 ? *primary : *standby);
   EXPECT_TRUE(try_promotion().is_executable());
