@@ -146,9 +146,10 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
   NodeOptions& node = command.options;
   ReplicaOptions& replica = node.replica;
   std::vector<OptionDefinition> definitions = define_voter_options(node);
+  definitions.insert(std::ranges::find(definitions, "peer_address", &OptionDefinition::key),
+                     define_node_address("client_address", "Listen address for gateways",
+                                         replica.client_address, node));
   const std::vector<OptionDefinition> data_definitions = {
-      define_node_address("client_address", "Listen address for gateways", replica.client_address,
-                          node),
       define_path("hardware_id_file",
                   append_default("File that differs in a clone of the machine",
                                  node.hardware_id_file.string()),

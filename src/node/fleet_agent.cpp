@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "coordination/directory_records.h"
@@ -133,16 +134,29 @@ void FleetAgent::update_entries(const AgentInput& input) {
   });
 }
 
+// A node may move to another address, but not while a process answers at the old one. If that is a
+// clone which registered first, the process that does more for the pair keeps the name.
+void FleetAgent::check_namesake(const DirectoryNode& namesake, const AgentInput& input) {
+  const nlohmann::json other =
+      fleet_.fetch_statuses({namesake}, FleetClient::kLivenessTimeout).front();
+  if (other.is_null()) return;
+  if (input.replica) {
+    const ReplicaStatus& own = input.replica->status;
+    if (std::tuple(own.epoch, own.role != Role::kSpare, own.has_volatile_state) >
+        std::tuple(other.at("epoch").get<Epoch>(), other.at("role") != "spare",
+                   other.at("has_volatile_state") == true)) {
+      return;
+    }
+  }
+  throw RegistrationError(
+      fmt::format("a node named \"{}\" is already running at {}; give this one another name",
+                  namesake.name, namesake.status_address));
+}
+
 void FleetAgent::register_self(FleetDirectory& directory, const AgentInput& input) {
   if (const auto entry = directory.nodes.find(get_name()); entry != directory.nodes.end()) {
-    // A node may move to another address, but not while a process answers at the old one.
     const DirectoryNode& node = entry->second;
-    if (node.status_address != options_.registration.status_address &&
-        !fleet_.list_live_nodes({node}).empty()) {
-      throw RegistrationError(
-          fmt::format("a node named \"{}\" is already running at {}; give this one another name",
-                      node.name, node.status_address));
-    }
+    if (node.status_address != options_.registration.status_address) check_namesake(node, input);
     if (!input.replica && is_reserved(directory, node)) {
       if (!reservation_time_) reservation_time_ = Clock::now();
       if (Clock::now() - *reservation_time_ < kReservationTimeout) return;
@@ -185,7 +199,9 @@ void FleetAgent::follow_directory(const AgentInput& input) {
     const auto& pairs = fleet_.get_directory().pairs;
     const auto entry = pairs.find(record.pair_id);
     if (entry != pairs.end() && entry->second.is_deleted && !record.is_deleted) {
-      handlers_.on_record(make_forced_deletion(record));
+      Configuration deletion = make_forced_deletion(record);
+      deletion.name = entry->second.name;
+      handlers_.on_record(std::move(deletion));
     }
   }
   if (input.replica || input.stored_log.condition == DataCondition::kClosed) return;

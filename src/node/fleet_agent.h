@@ -86,6 +86,7 @@ class FleetAgent {
   void consult_witnesses(const ReplicaReport& report);
   void maintain_pair(const ReplicaReport& report);
   void update_entries(const AgentInput& input);
+  void check_namesake(const DirectoryNode& namesake, const AgentInput& input);
   void register_self(FleetDirectory& directory, const AgentInput& input);
   [[nodiscard]] NodeHoldings get_holdings(const FleetDirectory& directory,
                                           const AgentInput& input) const;

@@ -1,7 +1,6 @@
 #include "node/record_migration.h"
 
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
 
 #include "fleet/placement.h"
 
@@ -21,6 +20,7 @@ std::vector<DirectoryNode> list_released_nodes(const json& directory, const Conf
         (node.at("state") == "assigned" && node.at("pair") == record.name)) {
       nodes.push_back({{.name = name,
                         .peer_address = node.at("peer_address"),
+                        .status_address = node.at("status_address"),
                         .machine = node.at("machine"),
                         .zone = node.at("zone")}});
     }
@@ -33,15 +33,24 @@ Configuration add_voters(FleetClient& fleet, const json& released_directory,
   record.pair_id = PairId{to_integer(record.data_id)};
   record.name = pair_name;
   record.spare_count = released_directory.at("pairs").at(pair_name).at("spare_count");
+  const std::vector<DirectoryNode> nodes = list_released_nodes(released_directory, record);
+  // The swap would stop such a node, even if it serves.
+  for (const json& status : fleet.fetch_statuses(nodes, FleetClient::kLivenessTimeout)) {
+    if (status.is_object() && !status.contains("pair_id")) {
+      throw MigrationDelayedError(
+          fmt::format("the upgrade waits for node {} to stop, which runs an earlier release",
+                      status.at("name").get<std::string>()),
+          pair_name);
+    }
+  }
   const FleetDirectory& directory = fleet.fetch_directory();
-  const auto voters =
-      choose_voters(directory, record.pair_id, list_released_nodes(released_directory, record),
-                    fleet.list_live_nodes(directory.list_nodes()));
+  const auto voters = choose_voters(directory, record.pair_id, nodes,
+                                    fleet.list_live_nodes(directory.list_nodes()));
   if (!voters) {
-    throw std::runtime_error(fmt::format(
-        "the upgrade of pair {} waits for a voter on a third machine; start `holdfast arbiter` or "
-        "another node there",
-        pair_name));
+    throw MigrationDelayedError(
+        "the upgrade waits for a voter on a third machine; start `holdfast arbiter` or another "
+        "node there",
+        pair_name);
   }
   for (const DirectoryVoter& voter : *voters) {
     record.voters.push_back({voter.node_name, voter.peer_address, voter.is_arbiter});

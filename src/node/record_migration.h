@@ -6,7 +6,9 @@
 // record, earlier swaps in flight fail, and the earlier releases reject the format.
 
 #include <optional>
+#include <stdexcept>
 #include <string>
+#include <utility>
 
 #include "coordination/configuration.h"
 #include "coordination/fleet_client.h"
@@ -14,9 +16,17 @@
 
 namespace holdfast {
 
+// The operator must first stop or start other processes.
+struct MigrationDelayedError : std::runtime_error {
+  MigrationDelayedError(const std::string& message, std::string name)
+      : std::runtime_error(message), pair_name(std::move(name)) {}
+
+  std::string pair_name;
+};
+
 // Returns the first record of the pair to which an earlier release assigned `node_name`, whose data
 // is `log`. Returns nothing if there is no such pair, if it has other data, or if the fleet
-// directory has a later record of it. Throws std::runtime_error while the pair lacks a third voter.
+// directory has a later record of it. Throws MigrationDelayedError.
 std::optional<Configuration> migrate_record(FleetClient& fleet, const std::string& node_name,
                                             const LogDescription& log);
 

@@ -1,33 +1,16 @@
 """Opens the data directories, etcd records and backups that released versions wrote."""
 
-import ctypes
-import functools
 import json
 import lzma
-import shutil
-import subprocess
-import tarfile
-from pathlib import Path
 
 import psycopg
 import pytest
-from node_tools import kill_and_restart, kill_nodes
+from node_tools import kill_and_restart
 from dump_tools import DumpTools, read_contents
 from postgres_server import BINARY_DIRECTORY, run_postgres
-from released_data import (
-    COMPATIBILITY_DIRECTORY,
-    DIRECTORY_KEY,
-    PAIR_KEY,
-    call_etcd,
-    fetch_probe_results,
-    fetch_query_results,
-    read_etcd_value,
-    write_etcd_value,
-)
+from released_cluster import CLUSTER_OPTIONS, RELEASE_DIRECTORIES, install_released_cluster
+from released_data import COMPATIBILITY_DIRECTORY, fetch_probe_results, fetch_query_results
 
-RELEASE_DIRECTORIES = sorted((COMPATIBILITY_DIRECTORY / "releases").iterdir())
-CURRENT_DIRECTORY_KEY = "/holdfast/fleet"
-CLUSTER_OPTIONS = {"spares": 0, "buffer_pool": "16MB"}
 INDEXED_EXPRESSIONS = [
     ("customers", "lower(email)"),
     ("customers", "upper(name)"),
@@ -47,75 +30,6 @@ SQLSTATES_BY_STATEMENT = {
     "SELECT * FROM uncommitted": "42P01",
     "SELECT * FROM dropped": "42P01",
 }
-
-
-def encode_varint(value):
-    return bytes([value]) if value < 128 else bytes([value % 128 + 128]) + encode_varint(value >> 7)
-
-
-def encode_string(text):
-    return encode_varint(len(text)) + text.encode()
-
-
-def compute_digest(*inputs):
-    compute_hash = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
-    compute_hash.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
-    compute_hash.restype = ctypes.c_uint64
-    return functools.reduce(lambda seed, data: compute_hash(data, len(data), seed), inputs, 0)
-
-
-def compute_directory_id(node):
-    """Return the releases' hash of the machine name, and the directory's inode and birth time."""
-    output = subprocess.check_output(["stat", "--format=%i.%.9W", node.data_directory], text=True)
-    inode, seconds, nanoseconds = map(int, output.split("."))
-    inputs = [encode_string(node.name) + encode_varint(inode)]
-    if seconds:
-        inputs.append(encode_varint(2 * seconds) + encode_varint(nanoseconds))
-    return compute_digest(*inputs)
-
-
-def relocate_members(nodes, directory, released_record):
-    """Return the record with the ids of the data directories and peer addresses of `nodes`."""
-    record = json.loads(released_record)
-    nodes_by_name = {node.name: node for node in nodes}
-    for member in (record["primary"], record["standby"]):
-        name = member["node_name"]
-        ids = {
-            "directory_id": compute_directory_id(nodes_by_name[name]),
-            "address_id": compute_digest(encode_string(directory["nodes"][name]["peer_address"])),
-        }
-        member |= {key: ids[key] for key in ids.keys() & member.keys()}
-    return json.dumps(record)
-
-
-def install_released_cluster(create_cluster, release_directory, records):
-    """Return a stopped cluster with the release's data directories, and `records` in etcd."""
-    directory = json.loads(records[DIRECTORY_KEY])
-    cluster = create_cluster(**CLUSTER_OPTIONS | {"spares": len(directory["nodes"]) - 2})
-    nodes = cluster.fetch_pair().nodes
-    kill_nodes(cluster, nodes + cluster.list_arbiters())
-    for arbiter in cluster.list_arbiters():
-        shutil.rmtree(arbiter.data_directory)
-        (cluster.directory / f"config/{arbiter.name}.toml").unlink()
-    for node in nodes:
-        if "directory_id" in records[PAIR_KEY]:
-            # The directory itself stays, because the pair's record identifies it by its inode.
-            for path in Path(node.data_directory).iterdir():
-                path.unlink()
-        else:
-            shutil.rmtree(node.data_directory)
-    with tarfile.open(release_directory / "data.tar.xz") as archive:
-        archive.extractall(cluster.directory / "data")
-
-    current_nodes = json.loads(read_etcd_value(cluster, CURRENT_DIRECTORY_KEY))["nodes"]
-    for name, node in directory["nodes"].items():
-        node |= {key: current_nodes[name][key] for key in node if key.endswith("_address")}
-    write_etcd_value(cluster, DIRECTORY_KEY, json.dumps(directory))
-    write_etcd_value(cluster, PAIR_KEY, relocate_members(nodes, directory, records[PAIR_KEY]))
-    call_etcd(cluster, "deleterange", key=CURRENT_DIRECTORY_KEY)
-    cluster.stop_processes()
-    (cluster.directory / "run/gateway1.directory.json").write_text(json.dumps(directory))
-    return cluster
 
 
 def open_data_directories(create_cluster, release_directory, tmp_path):

@@ -2,14 +2,18 @@
 
 import json
 import shutil
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
+from false_notices import check_false_notice_is_ignored
 from holdfast_tools.cluster import wait_until
+from holdfast_tools.ports import HOST, reserve_ports
 from node_tools import start_without_waiting
 from postgres_tools import query_value
 from recovery_tools import run_command, wait_for_activity, wait_for_promotion
-from released_data import COMPATIBILITY_DIRECTORY, PAIR_KEY, read_etcd_value
-from test_released_data import RELEASE_DIRECTORIES, install_released_cluster
+from released_cluster import RELEASE_DIRECTORIES, install_released_cluster
+from released_data import COMPATIBILITY_DIRECTORY, DIRECTORY_KEY, PAIR_KEY, read_etcd_value
 
 RELEASES = pytest.mark.parametrize("release", RELEASE_DIRECTORIES, ids=lambda path: path.name)
 
@@ -44,6 +48,43 @@ def test_upgraded_pair_no_longer_depends_on_etcd(
     cluster.start_processes()
     assert query_value(cluster.open_connection(), "TABLE upgrades") == 1
     check_seats(cluster)
+
+
+@RELEASES
+def test_unsigned_notice_does_not_stop_an_upgraded_pair(create_cluster, release, records):
+    cluster = install_released_cluster(create_cluster, release, records)
+    cluster.start_processes()
+    check_false_notice_is_ignored(cluster, is_promotion=False)
+
+
+class ReleasedStatusHandler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b'{"name": "other", "release": "0.2.0", "role": "spare"}')
+
+
+@RELEASES
+def test_upgrade_waits_until_every_released_node_has_stopped(create_cluster, release, records):
+    with reserve_ports(1) as port:
+        directory = json.loads(records[DIRECTORY_KEY])
+        address = f"{HOST}:{port}"
+        other_fields = {"machine": "other", "peer_address": address, "status_address": address}
+        directory["nodes"]["other"] = directory["nodes"]["pair1-node1"] | other_fields
+        records[DIRECTORY_KEY] = json.dumps(directory)
+        cluster = install_released_cluster(create_cluster, release, records)
+        server = ThreadingHTTPServer((HOST, port), ReleasedStatusHandler)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with start_without_waiting(cluster):
+            with server:
+                for node in cluster.fetch_pair().nodes:
+                    wait_for_activity(node, "waits for node other to stop")
+                assert json.loads(read_etcd_value(cluster, PAIR_KEY))["format_version"] == 1
+                server.shutdown()
+            for node in cluster.fetch_pair().nodes:
+                wait_for_activity(node, "waiting for every spare")
+            run_command(cluster, "confirm-recovery")
+            check_seats(cluster)
 
 
 def test_record_that_is_older_than_the_logs_gives_no_role(create_cluster):

@@ -6,7 +6,9 @@ from contextlib import suppress
 
 import psycopg
 import pytest
-from networked_cluster import OBSERVATION_S
+from holdfast_tools.cluster import wait_until
+from network_namespaces import list_two_way_links
+from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S
 
 
 def start_clones(cluster, has_other_hardware):
@@ -49,25 +51,32 @@ def test_clones_do_not_commit_although_their_originals_are_silent(
     assert cluster.fetch_node_status(cluster.node_names[0])["needs_operator"]
 
 
-def test_copies_of_both_members_do_not_disturb_the_originals(create_networked_cluster):
+def start_copy(cluster, name):
+    """Start a copy of the node's data directory on the host of a gateway. Return its process."""
+    index = cluster.node_names.index(name)
+    copy_name = f"{name}.copy"
+    shutil.copytree(cluster.directory / "data" / name, cluster.directory / "data" / copy_name)
+    ports = enumerate(["client", "peer", "status"], 7451 + 3 * index)
+    options = [f"--{kind}-address={cluster.get_address(GATEWAYS[1], port)}" for port, kind in ports]
+    cluster.start_process(copy_name, f"--name={name}", *options, host=GATEWAYS[1])
+    return cluster.processes[copy_name]
+
+
+def test_copies_that_register_first_do_not_stop_the_originals(create_networked_cluster):
     cluster = create_networked_cluster(spares=0)
     connection = cluster.open_connection()
     connection.execute("BEGIN; CREATE TABLE sales (seat int PRIMARY KEY)")
     epoch = cluster.fetch_pair().epoch
-    addresses = []
-    for name in cluster.node_names:
-        shutil.copytree(
-            cluster.directory / "data" / name, cluster.directory / "data" / f"{name}.copy"
+    with cluster.network.drop_links(
+        list_two_way_links(cluster.node_names, [*ETCD_MEMBERS, GATEWAYS[1]])
+    ):
+        copies = [start_copy(cluster, name) for name in cluster.node_names]
+        copy_host = cluster.network.get_address(GATEWAYS[1])
+        wait_until(
+            lambda: cluster.run_admin_command("pair", "list", "--json").stdout.count(copy_host) == 2
         )
-        options = [f"--name={name}"]
-        for port, kind in enumerate(["client", "peer", "status"], 7451):
-            options.append(f"--{kind}-address={cluster.get_address(name, port)}")
-        addresses.append(cluster.get_address(name, port))
-        # The directory would refuse a second node with this name.
-        cluster.etcd_endpoints = [cluster.get_address(name, 7450)]
-        cluster.start_process(f"{name}.copy", *options)
-    time.sleep(2 * OBSERVATION_S)
-    for address in addresses:
-        assert cluster.request_json(address, "GET", "/status")["role"] == "spare"
+        time.sleep(OBSERVATION_S)
+        assert cluster.run_admin_command("pair", "list").stdout.count("spare") == 2
+    assert [process.wait(30) for process in copies] == [1, 1]
     assert cluster.fetch_pair().epoch == epoch
     connection.execute("COMMIT")

@@ -1,7 +1,6 @@
 """Nodes that lose their tmpfs recover by themselves, unless an absent node may know more."""
 
 import os
-import shutil
 import signal
 import time
 
@@ -71,7 +70,7 @@ def test_takeover_follows_the_restart_of_each_voter(
         for name in cluster.arbiter_names + cluster.node_names:
             cluster.processes[name].send_signal(stop_signal)
             cluster.processes[name].wait()
-            shutil.rmtree(cluster.runtime_directory / name)
+            cluster.power_off(name)
             cluster.start_process(name)
             wait_until_ready(cluster)
             check_takeover_keeps_a_transaction(cluster)

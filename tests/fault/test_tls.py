@@ -6,12 +6,11 @@ import socket
 import ssl
 import struct
 import subprocess
-import time
 from contextlib import closing, contextmanager
-from dataclasses import replace
 
 import psycopg
 import pytest
+from false_notices import check_false_notice_is_ignored
 from holdfast_tools.cluster import (
     HOLDFAST_PROGRAM,
     create_http_connection,
@@ -19,11 +18,8 @@ from holdfast_tools.cluster import (
     wait_until,
 )
 from holdfast_tools.ports import reserve_ports
-from node_tools import kill_nodes
 from postgres_tools import query_value
 from psycopg.conninfo import conninfo_to_dict
-from released_data import PAIR_KEY, read_etcd_value, write_etcd_value
-from session_client import SessionClient, encode_uint
 
 TIMEOUT_S = 20
 SSL_REQUEST = struct.pack(">II", 8, 80877103)
@@ -142,7 +138,7 @@ def test_administrative_commands_need_an_administrator_certificate(cluster, tmp_
 
 
 def test_etcd_proxy_lets_a_gateway_read_the_directory_and_nothing_else(cluster, proxy_port):
-    directory_key = {"key": encode_key("/holdfast/directory")}
+    directory_key = {"key": encode_key("/holdfast/fleet")}
     status, body = call_etcd(cluster, proxy_port, "gateway", RANGE_PATH, directory_key)
     assert status == 200
     assert b"pair1-node1" in base64.b64decode(json.loads(body)["kvs"][0]["value"])
@@ -249,41 +245,6 @@ def test_certificates_are_private_valid_and_never_overwritten(tmp_path):
         subprocess.run(verify_command + arguments, cwd=tmp_path, check=True)
 
 
-@pytest.mark.parametrize(
-    "is_promotion, is_upgraded",
-    [
-        (False, False),
-        (True, False),
-        pytest.param(
-            False,
-            True,
-            marks=pytest.mark.xfail(raises=AssertionError, reason="old notices have no signature"),
-        ),
-    ],
-)
-def test_gateway_credentials_cannot_stop_the_pair_with_a_false_notice(
-    cluster, is_promotion, is_upgraded
-):
-    if is_upgraded:
-        kill_nodes(cluster, cluster.fetch_pair().nodes)
-        record = json.loads(read_etcd_value(cluster, PAIR_KEY))
-        del record["notice_key"]
-        write_etcd_value(cluster, PAIR_KEY, json.dumps(record))
-        cluster.start_processes()
-    primary = cluster.find_node("primary")
-    status = wait_until(lambda: (status := primary.fetch_status())["log"]["record"] and status)
-    assert "notice_key" not in status["log"]["record"]
-    client = SessionClient(cluster)
-    client.connect_to_node(replace(primary, tls_directory=cluster.get_tls_directory("gateway")))
-    data_id, epoch = int(status["log"]["data_id"]) % 2**64, status["epoch"]
-    tag, *fields = (
-        (b"\4", data_id, epoch + 1000) if is_promotion else (b"\3", data_id, epoch, 10**9)
-    )
-    with closing(cluster.open_connection()) as connection:
-        connection.execute("BEGIN; CREATE TABLE seats (seat int)")
-        client.send_message(tag, *map(encode_uint, fields))
-        time.sleep(1)
-        client.close_connection()
-        assert primary.fetch_status()["role"] == "primary"
-        connection.execute("ROLLBACK")
-    assert primary.fetch_status()["role"] == "primary"
+@pytest.mark.parametrize("is_promotion", [False, True])
+def test_gateway_credentials_cannot_stop_the_pair_with_a_false_notice(cluster, is_promotion):
+    check_false_notice_is_ignored(cluster, is_promotion)

@@ -88,6 +88,8 @@ def test_retired_node_stops_a_pair_that_resumed_without_its_commits(create_clust
     restore_snapshots(cluster)
     for node in new_nodes:
         shutil.move(node.data_directory, tmp_path / node.name)
+    # The gateway would keep its route to the new nodes.
+    (cluster.directory / "run/gateway1.directory.json").unlink()
     cluster.start_processes()
     assert list_sales(cluster) == [1]
 
@@ -98,8 +100,7 @@ def test_retired_node_stops_a_pair_that_resumed_without_its_commits(create_clust
     shutil.move(tmp_path / late_node.name, late_node.data_directory)
     with run_nodes(cluster, [late_node]):
         for node in old_nodes:
-            wait_for_activity(node, "cannot recover")
-        assert f"Node {late_node.name} has the longest log" in wait_for_promotion(cluster).stdout
+            wait_for_activity(node, "retired")
         assert list_sales(cluster) == [1, 2]
 
 
@@ -155,7 +156,7 @@ def test_node_with_the_name_of_an_unreachable_only_member_needs_force(create_clu
         ]
         with run_nodes(cluster, [member], *options), run_nodes(cluster, [former_member]):
             successor = Node(member.name, "spare", None, "", client, status)
-            assert wait_for_activity(successor, "another data directory", "serving")[
+            assert wait_for_activity(successor, "another machine, data directory", "serving")[
                 "needs_operator"
             ]
             assert "No acknowledged commit is lost." in wait_for_promotion(cluster).stdout

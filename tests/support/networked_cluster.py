@@ -169,7 +169,7 @@ class NetworkedCluster(Cluster):
     def is_running(self, name):
         return name in self.processes and self.processes[name].poll() is None
 
-    def start_process(self, name, *options):
+    def start_process(self, name, *options, host=None):
         """Each of `options` replaces the default one with its name."""
         replaced_flags = {option.partition("=")[0] for option in options}
         command = [
@@ -177,11 +177,14 @@ class NetworkedCluster(Cluster):
             for item in self.build_command(name)
             if str(item).partition("=")[0] not in replaced_flags
         ]
+        if (boot_id_path := self.directory / f"data/{name}.boot_id").exists():
+            script = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
+            command = ["unshare", "--mount", "sh", "-c", script, boot_id_path, *command]
         ready_path = self.directory / f"data/{name}.ready"
         ready_path.unlink(missing_ok=True)
         log_name = "etcd" if name in ETCD_MEMBERS else name
         with (self.directory / f"logs/{log_name}.log").open("a") as log:
-            with self.network.enter_host(get_host(name)):
+            with self.network.enter_host(host or get_host(name)):
                 self.processes[name] = subprocess.Popen(
                     command + list(options),
                     cwd=self.directory,
@@ -198,11 +201,12 @@ class NetworkedCluster(Cluster):
             self.processes[name].wait()
 
     def power_off(self, *names):
-        """Kill the processes, and erase their tmpfs."""
+        """Kill the processes, erase their tmpfs, and give them another boot id."""
         with self.pause_processes(*names):
             self.kill_processes(*names)
         for name in names:
             shutil.rmtree(self.runtime_directory / name, ignore_errors=True)
+            (self.directory / f"data/{name}.boot_id").write_text(secrets.token_hex(16))
 
     @contextmanager
     def pause_processes(self, *names):

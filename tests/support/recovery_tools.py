@@ -83,6 +83,7 @@ def wait_for_promotion(cluster, *options):
 
     def is_plan_complete():
         result = run_promote(cluster)
+        print(result.stderr, end="")
         return result.returncode == 0 and "no reply" not in result.stdout
 
     wait_until(is_plan_complete)
