@@ -40,7 +40,6 @@ def test_gateways_that_each_lose_another_member_are_served(create_networked_clus
         expect_reply(connection)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only a write to etcd replaces an incarnation")
 def test_replies_resume_when_a_member_restarts_while_etcd_is_down(networked_cluster):
     cluster = networked_cluster
     standby = cluster.find_node("standby").name

@@ -1,12 +1,12 @@
-"""Members that are cut off from some machines, but still reach etcd, give up their roles."""
+"""Members that are cut off from some machines, but still reach the arbiters, give up their roles."""
 
-import select
 import time
 
+import psycopg
 import pytest
 from holdfast_tools.cluster import wait_until
 from network_namespaces import list_one_way_links, list_two_way_links
-from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S, PEER_PORT
+from networked_cluster import ETCD_MEMBERS, GATEWAYS, PEER_PORT
 from recorded_workload import run_recorded_workload
 
 
@@ -28,39 +28,52 @@ def wait_for_lost_primary(cluster, spare):
     wait_until(lambda: cluster.fetch_node_status(spare).get("activity") == "waiting for a primary")
 
 
-def test_primary_stops_before_a_forced_promotion_finishes(networked_cluster):
-    cluster = networked_cluster
-    primary, standby, spare = (
-        cluster.find_node(role).name for role in ("primary", "standby", "spare")
-    )
-    cluster.network.set_dropped_links(list_two_way_links([primary, standby], [spare, *GATEWAYS]))
-    wait_for_lost_primary(cluster, spare)
-    assert cluster.fetch_node_status(primary)["in_sync"]
-
-    cluster.force_promotion()
-    assert cluster.fetch_node_status(primary)["role"] == "spare"
-    assert cluster.fetch_node_status(spare)["role"] == "primary"
-
-
-@pytest.mark.parametrize("etcd_member_count", [0, 1])
-def test_pair_that_is_cut_off_acknowledges_nothing_after_a_forced_promotion(
-    networked_cluster, etcd_member_count
+@pytest.mark.parametrize("arbiter_host_count", [0, 1, 3])
+def test_promotion_is_refused_while_members_that_are_cut_off_can_commit(
+    networked_cluster, arbiter_host_count
 ):
     cluster = networked_cluster
     primary, standby, spare = (
         cluster.find_node(role).name for role in ("primary", "standby", "spare")
     )
-    followers = [name for name in ETCD_MEMBERS[::-1] if name != cluster.find_etcd_leader()]
-    cut_off_hosts = [primary, standby, GATEWAYS[1], *followers[:etcd_member_count]]
+    cut_off_hosts = [primary, standby, GATEWAYS[1]]
+    other_hosts = set(cluster.hosts) - {*cut_off_hosts, *ETCD_MEMBERS[:arbiter_host_count]}
     with cluster.open_connection(GATEWAYS[1]) as connection:
         connection.execute("CREATE TABLE sales (sale_id int)")
-        other_hosts = set(cluster.hosts) - set(cut_off_hosts)
         cluster.network.set_dropped_links(list_two_way_links(cut_off_hosts, other_hosts))
         wait_for_lost_primary(cluster, spare)
-        cluster.force_promotion()
-        connection.pgconn.send_query(b"INSERT INTO sales VALUES (1)")
-        assert not select.select([connection], [], [], OBSERVATION_S)[0]
-        connection.close()
+        for options in ([], ["--powered-off", primary], ["--powered-off", standby]):
+            assert cluster.run_admin_command("promote", "--force", *options).returncode == 1
+        cluster.check_never_primary(spare)
+        connection.execute("INSERT INTO sales VALUES (1)")
+    cluster.network.set_dropped_links([])
+    with cluster.open_connection(GATEWAYS[0]) as connection:
+        assert connection.execute("TABLE sales").fetchall() == [(1,)]
+
+
+def test_replaced_members_acknowledge_nothing_when_they_return_behind_a_cut(networked_cluster):
+    cluster = networked_cluster
+    primary, standby, spare = (
+        cluster.find_node(role).name for role in ("primary", "standby", "spare")
+    )
+    with cluster.open_connection(GATEWAYS[1]) as connection:
+        connection.execute("CREATE TABLE sales (sale_id int)")
+    cut_off_hosts = [primary, standby, GATEWAYS[1], ETCD_MEMBERS[0]]
+    other_hosts = set(cluster.hosts) - set(cut_off_hosts)
+    cluster.network.set_dropped_links(list_two_way_links(cut_off_hosts, other_hosts))
+    cluster.power_off(primary, standby)
+    wait_for_lost_primary(cluster, spare)
+    cluster.run_admin_command(
+        "promote", "--force", "--in-doubt=keep", "--powered-off", primary, standby
+    ).check_returncode()
+    assert cluster.fetch_node_status(spare)["role"] == "primary"
+
+    for name in (primary, standby):
+        cluster.start_process(name)
+    for name in (primary, standby):
+        cluster.check_never_primary(name)
+    with pytest.raises(psycopg.OperationalError):
+        cluster.open_connection(GATEWAYS[1])
 
 
 def test_data_directory_at_another_address_does_not_replace_the_only_member(

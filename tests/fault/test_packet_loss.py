@@ -69,7 +69,6 @@ def test_lossy_primary_stalls_no_statement_beyond_the_bound(networked_cluster):
     assert win_count <= trial_count // 2
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="etcd can keep a lossy leader")
 def test_lossy_machine_with_a_member_and_the_etcd_leader_is_replaced_in_time(networked_cluster):
     cluster = networked_cluster
     connection = cluster.open_connection()
