@@ -54,8 +54,19 @@ Configuration PairAccess::fetch_record() {
                              : inspections.front().status.configuration;
 }
 
-// A deposed primary that is cut off keeps its role, so the only node that could have replaced it
-// must confirm the epoch. Sets `node_errors` to the failed requests.
+// Every majority has a voter that accepted the successor of `record`, if one was chosen.
+bool PairAccess::is_last_epoch(const Configuration& record) {
+  const auto has_no_successor = [&](const NodeInspection& inspection) {
+    const Voter* voter = record.find_voter(inspection.status.member.node_name);
+    return voter != nullptr && voter->has_vote() && !inspection.is_empty_voter &&
+           inspection.status.configuration.get_id() == record.get_id() &&
+           !inspection.accepted_record;
+  };
+  return std::ranges::count_if(inspect_voters(), has_no_successor) > std::ssize(record.voters) / 2;
+}
+
+// A deposed primary that is cut off keeps its role, so the only node that could have replaced it,
+// or else the voters, must confirm the epoch. Sets `node_errors` to the failed requests.
 std::optional<ReplicaStatus> PairAccess::find_primary(std::string& node_errors) {
   node_errors.clear();
   const std::vector<AdminReply> replies = send_to_nodes(data_nodes_, StatusRequest{});
@@ -75,7 +86,8 @@ std::optional<ReplicaStatus> PairAccess::find_primary(std::string& node_errors) 
   }
   if (primary == nullptr || primary->epoch != last_epoch || !primary->record) return std::nullopt;
   const std::optional<Member>& mirror = primary->record->get_mirror();
-  if (mirror && epochs_by_node[mirror->node_name] != last_epoch) return std::nullopt;
+  if (mirror && epochs_by_node[mirror->node_name] != last_epoch && !is_last_epoch(*primary->record))
+    return std::nullopt;
   return *primary;
 }
 

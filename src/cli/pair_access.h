@@ -45,6 +45,7 @@ class PairAccess {
  private:
   // Returns the voters' inspections, with the newest record and then the primary first.
   std::vector<NodeInspection> inspect_voters();
+  bool is_last_epoch(const Configuration& record);
   std::optional<ReplicaStatus> find_primary(std::string& node_errors);
 
   FleetClient& fleet_;

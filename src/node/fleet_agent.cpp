@@ -207,10 +207,14 @@ void FleetAgent::follow_directory(const AgentInput& input) {
   if (input.replica || input.stored_log.condition == DataCondition::kClosed) return;
 
   if (!is_migration_checked_ && input.stored_log.condition != DataCondition::kEmpty) {
-    const std::optional<Configuration> record =
-        migrate_record(fleet_, get_name(), input.stored_log);
-    is_migration_checked_ = true;
-    if (record) return handlers_.on_record(*record);
+    try {
+      const std::optional<Configuration> record =
+          migrate_record(fleet_, get_name(), input.stored_log);
+      is_migration_checked_ = true;
+      if (record) return handlers_.on_record(*record);
+    } catch (const MigrationDelayedError& error) {
+      return handlers_.on_idle_state({error.what(), error.pair_name});
+    }
   }
   const DirectoryNode self = fleet_.get_directory().get_node(get_name());
   const DirectoryPair* pair = fleet_.get_directory().find_pair(self.pair_id);

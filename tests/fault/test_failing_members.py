@@ -1,4 +1,4 @@
-"""Members that are cut off from some machines, but still reach the arbiters, give up their roles."""
+"""Members that are cut off from some machines, but reach the arbiters, give up their roles."""
 
 import time
 

@@ -85,7 +85,8 @@ def install_released_cluster(create_cluster, release_directory, records):
 
     current_nodes = json.loads(read_etcd_value(cluster, CURRENT_DIRECTORY_KEY))["nodes"]
     for name, node in directory["nodes"].items():
-        node |= {key: current_nodes[name][key] for key in node if key.endswith("_address")}
+        current_node = current_nodes.get(name, node)
+        node |= {key: current_node[key] for key in node if key.endswith("_address")}
     write_etcd_value(cluster, DIRECTORY_KEY, json.dumps(directory))
     write_etcd_value(cluster, PAIR_KEY, relocate_members(nodes, directory, records[PAIR_KEY]))
     call_etcd(cluster, "deleterange", key=CURRENT_DIRECTORY_KEY)
