@@ -3,8 +3,12 @@
 #include <absl/strings/escaping.h>
 #include <xxhash.h>
 
+#include <xxhash.h>
+
 #include "failover/admin_messages.h"
 #include "failover/peer_status.h"
+#include "failover/voter_format.h"
+#include "failover/voter_messages.h"
 #include "fleet/directory.h"
 #include "fuzz/fuzz_target.h"
 #include "gateway/request_splitter.h"
@@ -274,8 +278,8 @@ Strings make_frame_seeds() {
 }
 
 void run_peer_messages(std::string_view input) {
-  check_encoding_round_trips<PeerRequest, SourceMessage, Acknowledgement, PeerStatus,
-                             NoticeOrMessage<StatusMessage>>(input);
+  check_encoding_round_trips<PeerRequest, SourceMessage, Acknowledgement, PeerStatus, VoterRequest,
+                             VoterReply, NoticeOrMessage<StatusMessage>>(input);
   run_allowing<std::runtime_error>([&] {
     const Configuration configuration = parse_configuration(input);
     check_property(parse_configuration(format_configuration(configuration)) == configuration,
@@ -285,14 +289,38 @@ void run_peer_messages(std::string_view input) {
 
 Strings make_peer_message_seeds() {
   const Member member{"node", Incarnation{7}};
-  const Configuration configuration{.epoch = Epoch{2}, .primary = member, .standby = member};
-  return {encode_value(PeerRequest{StreamRequest{member}}),
+  const Configuration configuration{
+      .voters = {{"node1", "host:1"}}, .epoch = Epoch{2}, .primary = member, .standby = member};
+  return {encode_value(PeerRequest{PairId{1}, StreamRequest{member}}),
           encode_value(SourceMessage{FrameBatch{.frames = {"first", "second"}}}),
           encode_value(Acknowledgement{}),
           encode_value(NoticeOrMessage<StatusMessage>{StatusMessage{}}),
           encode_value(NoticeOrMessage<StatusMessage>{CrashNotice{}}),
-          encode_value(PeerStatus{member, VersionedConfiguration{configuration, 3}}),
+          encode_value(PeerStatus{member, configuration}),
+          encode_value(VoterRequest{.record = configuration, .vote_request = VoteRequest{}}),
+          encode_value(VoterReply{.vote = Vote{}}),
           format_configuration(configuration)};
+}
+
+// The input is the text of a slot, which gets a valid checksum.
+void run_voter_slot(std::string_view input) {
+  std::optional<StoredVoter> voter;
+  try {
+    voter = parse_voter_slot(
+        fmt::format("{}{:016x}\n", input, XXH3_64bits(input.data(), input.size())));
+  } catch (const std::runtime_error&) {
+    return;
+  }
+  if (!voter) return;
+  const std::string slot = format_voter_slot(*voter);
+  check_property(format_voter_slot(parse_voter_slot(slot).value()) == slot,
+                 "a voter's state survives a round trip");
+}
+
+Strings make_voter_slot_seeds() {
+  const Configuration record{.pair_id = PairId{1}, .name = "main", .voters = {{"node1", "host:1"}}};
+  const std::string slot = format_voter_slot({1, {record, {1, 2}, Proposal{{1, 2}, record}}});
+  return {slot.substr(0, slot.rfind('}') + 2)};
 }
 
 Strings make_admin_message_seeds() {
@@ -311,10 +339,10 @@ void run_fleet_directory(std::string_view input) {
 Strings make_directory_seeds() {
   FleetDirectory directory;
   const std::string empty_text = format_directory(directory);
-  directory.pairs["main"] = {.name_time = std::chrono::microseconds(7)};
+  directory.pairs[PairId{7}] = {.name = "main", .voters = {{"node", "host:2"}}};
   directory.nodes["node"] = {
-      {"node", "host:1", "host:2", "host:3", "host", "zone"}, NodeState::kAssigned, "main"};
-  directory.release_counts["old"] = 1;
+      {"node", "host:1", "host:2", "host:3", "host", "zone"}, NodeState::kAssigned, PairId{7}};
+  directory.pairs[PairId{8}] = {.name = "old", .is_deleted = true};
   return {empty_text, format_directory(directory)};
 }
 
@@ -334,6 +362,7 @@ std::vector<FuzzTarget> make_protocol_targets() {
       {"handshake", run_handshake, make_handshake_seeds},
       {"frames", run_frames, make_frame_seeds},
       {"peer_messages", run_peer_messages, make_peer_message_seeds},
+      {"voter_slot", run_voter_slot, make_voter_slot_seeds},
       {"admin_messages", check_encoding_round_trips<AdminRequest, AdminReply>,
        make_admin_message_seeds},
       {"fleet_directory", run_fleet_directory, make_directory_seeds},

@@ -428,14 +428,18 @@ TEST(DurableFormatTest, ParsesThePairRecordOfEtcd) {
 
 TEST(DurableFormatTest, ParsesTheFleetDirectoryOfEtcd) {
   const FleetDirectory directory = parse_directory(
-      R"({"format_version":1,"nodes":{"a":{"client_address":"db1:1","machine":"db1","pair":"sales",)"
-      R"("peer_address":"db1:2","spare_host":true,"state":"assigned","status_address":"db1:3",)"
-      R"("zone":"east"}},"pairs":{"sales":{"spare_count":1}}})");
-  EXPECT_EQ(directory.get_pair("sales").spare_count, 1U);
+      R"({"format_version":2,"nodes":{"a":{"client_address":"db1:1","machine":"db1",)"
+      R"("pair_id":"00000000000000ab","peer_address":"db1:2","spare_host":true,"state":"assigned",)"
+      R"("status_address":"db1:3","zone":"east"}},"pairs":{"00000000000000ab":{"data_id":5,)"
+      R"("is_deleted":false,"name":"sales","name_version":2,"record_id":[3,4],"spare_count":1,)"
+      R"("voters":[{"is_arbiter":false,"node_name":"a","peer_address":"db1:2"}]}}})");
+  EXPECT_EQ(directory.pairs.at(PairId{0xab}),
+            (DirectoryPair{"sales", NameVersion{2}, 1, {{"a", "db1:2"}}, 5, false, {Epoch{3}, 4}}));
   const DirectoryNode& node = directory.get_node("a");
   EXPECT_EQ((std::vector{node.client_address, node.peer_address, node.status_address, node.machine,
-                         node.zone, node.pair_name}),
-            (std::vector<std::string>{"db1:1", "db1:2", "db1:3", "db1", "east", "sales"}));
+                         node.zone}),
+            (std::vector<std::string>{"db1:1", "db1:2", "db1:3", "db1", "east"}));
+  EXPECT_EQ(node.pair_id, PairId{0xab});
   EXPECT_TRUE(node.is_spare_host);
   EXPECT_EQ(node.state, NodeState::kAssigned);
 }
