@@ -338,7 +338,7 @@ bool RoleController::start_epoch(Position start_position, Lsn published_lsn, Epo
   Configuration next =
       make_solo_configuration(configuration_, context_.self, start_position, published_lsn);
   if (candidate) next.candidate = candidate->member;
-  next.stream_version = kReplicationVersions.written;
+  next.stream_version = kReplicationVersion;
   if (kind == EpochKind::kRecovery)
     next.epoch = choose_unused_epoch(configuration_, context_.random);
   if (kind == EpochKind::kRecovery &&
