@@ -202,7 +202,7 @@ ordered_json summarize_fleet(const FleetDirectory& directory,
   }
   for (const auto& [name, node] : directory.nodes) {
     if (node.is_dedicated_arbiter)
-      fleet["arbiters"].push_back(summarize_arbiter(node, statuses[name]));
+      fleet["arbiters"].push_back(summarize_node(node, "arbiter", statuses[name], json()));
     if (node.is_dedicated_arbiter || node.state == NodeState::kAssigned) continue;
     fleet["pool"].push_back(
         summarize_node(node, format_node_state(node.state), statuses.at(name), json()));
@@ -225,7 +225,10 @@ std::string format_fleet_table(const ordered_json& fleet) {
     }
     if (pair.at("nodes").empty()) rows.push_back({pair.at("name"), sync_state, "-"});
   }
-  for (const ordered_json& node : fleet.at("pool")) rows.push_back(format_node_row("-", "-", node));
+  for (const char* group : {"pool", "arbiters"}) {
+    for (const ordered_json& node : fleet.at(group))
+      rows.push_back(format_node_row("-", "-", node));
+  }
   return fmt::format("{}{}{} of {} pairs in sync\n", align_columns(rows), notes, in_sync_count,
                      fleet.at("pairs").size());
 }

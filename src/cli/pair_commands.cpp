@@ -89,6 +89,19 @@ void wait_for_registration(FleetClient& fleet, const std::vector<std::string>& n
   }
 }
 
+// Repeating `pair create --nodes` is harmless, also after the nodes have rebuilt the directory.
+std::optional<PairId> find_existing_pair(const FleetDirectory& directory,
+                                         const FleetCommand& command) {
+  for (const PairId pair_id : directory.list_pairs_named(command.names.front())) {
+    const auto is_of_pair = [&](const std::string& name) {
+      return directory.get_node(name).pair_id == pair_id;
+    };
+    if (!command.node_names.empty() && std::ranges::all_of(command.node_names, is_of_pair))
+      return pair_id;
+  }
+  return std::nullopt;
+}
+
 // Sessions are on the primary and survive on its mirror.
 void check_pair_is_unused(FleetClient& fleet, const PairAccess& pair, const Configuration& record) {
   const std::vector<DirectoryNode>& nodes = pair.get_data_nodes();
@@ -129,6 +142,11 @@ std::vector<PairId> create_pairs(const FleetCommand& command, FleetClient& fleet
     pair_ids.push_back(generate_pair_id());
   }
   wait_for_registration(fleet, command.node_names);
+  if (const std::optional<PairId> pair_id = find_existing_pair(fleet.fetch_directory(), command)) {
+    fmt::print(stderr, "holdfast: pair {} already exists with these nodes\n",
+               command.names.front());
+    return {*pair_id};
+  }
   const NodeNames live_nodes = fleet.list_live_nodes(fleet.fetch_directory().list_nodes());
   fleet.update_directory([&](FleetDirectory& directory) {
     // A write whose answer was lost may have taken effect.

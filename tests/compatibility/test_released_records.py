@@ -82,7 +82,7 @@ def test_upgrade_waits_until_every_released_node_has_stopped(create_cluster, rel
                 assert json.loads(read_etcd_value(cluster, PAIR_KEY))["format_version"] == 1
                 server.shutdown()
             for node in cluster.fetch_pair().nodes:
-                wait_for_activity(node, "waiting for every spare")
+                wait_for_activity(node, "which may have later commits")
             run_command(cluster, "confirm-recovery")
             check_seats(cluster)
 

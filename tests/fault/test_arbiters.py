@@ -43,6 +43,20 @@ def test_small_fleet_has_three_voters_and_grows_to_five(cluster):
     wait_until(lambda: list_arbiter_names(cluster) == ["arbiter1", "arbiter2"])
 
 
+def test_arbiters_of_the_pool_become_data_nodes_and_retired_nodes_arbiters(create_cluster):
+    cluster = create_cluster(pool_nodes=2, buffer_pool="16MB")
+    cluster.restart_with_node_options(replacement_delay="1s")
+    kill_nodes(cluster, cluster.list_arbiters())
+    wait_until(lambda: list_arbiter_names(cluster) == ["pool-node1", "pool-node2"])
+    with run_recorded_workload(cluster.open_connection):
+        for _ in range(2):
+            run_command(cluster, "status", "--wait", "30s")
+            with cluster.pause_node("primary") as node:
+                wait_until(lambda name=node.name: name in run_command(cluster, "pool", "list"))
+                run_command(cluster, "status", "--wait", "30s")
+            wait_until(lambda name=node.name: name in list_arbiter_names(cluster))
+
+
 def test_pair_on_two_machines_is_refused(create_cluster):
     cluster = create_cluster(spares=0, pool_nodes=2, buffer_pool="16MB")
     arbiters = cluster.list_arbiters()

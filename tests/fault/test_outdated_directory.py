@@ -78,6 +78,8 @@ def test_rename_is_kept(create_cluster, has_snapshot):
     add_label(cluster, "sales", "current")
     roll_back_etcd(cluster, has_snapshot)
     check_databases(cluster, {"sales": ["current"]})
+    run_command(cluster, "pair", "create", "sales", "--nodes", "pair1-node1", "pair1-node2")
+    assert list_labels(cluster, "sales") == ["current"]
 
 
 def test_swap_of_names_is_kept(create_cluster):

@@ -123,7 +123,7 @@ def test_members_on_old_disks_wait_for_the_only_node_that_has_seen_more(cluster)
     restore_snapshots(cluster)
 
     with run_nodes(cluster, old_voters):
-        wait_for_activity(members[0], "waiting for every spare")
+        wait_for_activity(members[0], "which may have later commits")
         time.sleep(OBSERVATION_S)
         assert [node.fetch_status()["role"] for node in members] == ["spare", "spare"]
     cluster.start_processes()

@@ -233,7 +233,7 @@ def test_late_spare_keeps_the_last_copy_after_a_wrong_confirmation(cluster):
     restore_snapshots(cluster)
 
     with run_nodes(cluster, nodes):
-        wait_for_activity(nodes[0], "waiting for every spare")
+        wait_for_activity(nodes[0], "which may have later commits")
         run_command(cluster, "confirm-recovery")
         wait_for_activity(nodes[0], "serving", "mirroring")
         with run_nodes(cluster, [spare]):
