@@ -52,7 +52,15 @@ The protocol is therefore the project's own: `membership_protocol.cpp` has under
 
 `tests/unit/failover/membership_model.cpp` explores the shipped functions breadth first. It has no time, so it covers any timeout and any policy. Two of the voters propose.
 
-@MODEL@
+| Voters | Instances | Ballots | Restarts | Disk faults | States, all safe |
+|---|---|---|---|---|---|
+| 3 | 1 | 2 | 3 | 1 old | 7,739,887 |
+| 3 | 1 | 2 | 3 | 3 erased | 21,025,602 |
+| 3 | 1 | 3 | 1 | 1 old | 9,641,422 |
+| 3 | 2 | 3 | 1 | 1 old | 11,219,337 |
+| 3, under a first record | 1 | 2 | 1 | 1 old | 143,195 |
+| 4 | 1 | 2 | 1 | 1 old | 2,148,290 |
+| 5 | 1 | 2 | 1 | 1 old | 29,894,819 |
 
 Each rule's removal has a counterexample:
 
