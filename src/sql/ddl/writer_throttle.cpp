@@ -60,8 +60,8 @@ void WriterThrottle::activate_if_backlog_grows(ChangeFeed& changes) {
 
 void WriterThrottle::pause_writers(ChangeFeed& changes) {
   backoff_.timeout = std::min(backoff_.timeout, kMaxAttemptTimeout);
-  if (!access_.try_lock_key_with_backoff(kTableLockSpace, make_table_lock_key(table_id_),
-                                         LockMode::kShare, backoff_)) {
+  if (!access_.get_locks().try_lock_key_with_backoff(
+          kTableLockSpace, make_table_lock_key(table_id_), LockMode::kShare, backoff_)) {
     round_.next_sample_time = loop_.get_time() + kAttemptInterval;
     return;
   }
@@ -79,7 +79,7 @@ void WriterThrottle::release_expired_lock() {
 }
 
 void WriterThrottle::release_lock() {
-  access_.release_provisional_lock();
+  access_.get_locks().release_provisional_lock();
   lock_deadline_.reset();
 }
 

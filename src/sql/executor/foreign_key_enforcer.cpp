@@ -293,7 +293,8 @@ void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check) {
   for (; scanner.read_next(); has_written = true) {
     if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTransactionSnapshot) {
       DataAccess& access = runtime_.get_access();
-      if (access.has_changed_since_snapshot(writable->table.tree_id, scanner.get_row_key()))
+      if (access.get_reader().has_changed_since_snapshot(writable->table.tree_id,
+                                                         scanner.get_row_key()))
         throw_concurrent_row_change(false);
       if (!has_written && !writable->referencing->read_set.is_current(access, ReadMode::kSnapshot))
         check_snapshot_definition(writable->table.id, runtime_.get_context());
@@ -353,7 +354,7 @@ void ForeignKeyEnforcer::check_referencing_row(const Constraint& constraint,
     return;
   }
   const std::optional<Entry> entry =
-      access.read_entry(check.tree_id, check.subject, ReadMode::kLatest);
+      access.get_reader().read_entry(check.tree_id, check.subject, ReadMode::kLatest);
   if (!entry) return;
   Row row(constraint.table.columns.size());
   constraint.referencing->format.decode_row(check.subject, entry->value, row);
@@ -391,8 +392,8 @@ void ForeignKeyEnforcer::validate_table(const TableDefinition& table,
   DataAccess& access = runtime_.get_access();
   // VALIDATE CONSTRAINT admits writers, so both tables are read as of one snapshot. That of a
   // transaction may have a referenced row that was deleted before the key was added.
-  access.keep_snapshot();
-  access.refresh_snapshot();
+  access.get_reader().keep_snapshot();
+  access.get_reader().refresh_snapshot();
   const bool has_old_snapshot =
       runtime_.get_context().concurrency_mode == ConcurrencyMode::kTransactionSnapshot;
   const ReadMode mode = has_old_snapshot ? ReadMode::kLatest : ReadMode::kSnapshot;
@@ -403,7 +404,7 @@ void ForeignKeyEnforcer::validate_table(const TableDefinition& table,
          has_referenced_row(referenced_table, foreign_key, key, access, mode))) {
       continue;
     }
-    const auto entry = access.read_entry(table.tree_id, scanner.get_key(), mode);
+    const auto entry = access.get_reader().read_entry(table.tree_id, scanner.get_key(), mode);
     if (has_old_snapshot && (!entry || entry->is_newer_than_snapshot)) {
       throw_concurrent_change(fmt::format("table \"{}\"", table.name));
     }

@@ -48,8 +48,8 @@ class TableChecker {
     const TableWriter::IndexEntry& expected_entry = writer_.make_index_entry(index, key, row);
     if (!expected_entry.is_present) return false;
     const IndexDefinition& definition = table_.indexes[index];
-    const std::optional<Entry> entry =
-        access_.read_entry(definition.tree_id, expected_entry.key, ReadMode::kSnapshot);
+    const std::optional<Entry> entry = access_.get_reader().read_entry(
+        definition.tree_id, expected_entry.key, ReadMode::kSnapshot);
     if (entry && entry->value == expected_entry.value) return true;
     throw_index_corrupted(
         table_, definition,
@@ -58,7 +58,7 @@ class TableChecker {
   }
 
   void check_entry_count(const IndexDefinition& index, std::uint64_t expected_count) {
-    Scanner entries(access_, index.tree_id, KeyRange{}, ScanDirection::kForward,
+    Scanner entries(access_.get_reader(), index.tree_id, KeyRange{}, ScanDirection::kForward,
                     ReadMode::kSnapshot);
     std::uint64_t entry_count = 0;
     while (entries.read_next() != nullptr) ++entry_count;
@@ -77,7 +77,7 @@ class TableChecker {
 
 Value check_table(std::int64_t oid, const CallContext& call) {
   ExecutionContext& context = *call.execution;
-  context.access.keep_snapshot();
+  context.access.get_reader().keep_snapshot();
   CatalogReader catalog(context.access, ReadMode::kSnapshot);
   const std::optional<RelationEntry> relation = catalog.find_relation(static_cast<ObjectId>(oid));
   if (!relation) {

@@ -29,7 +29,7 @@ bool LockCollector::register_scan(const ScanNode& scan) {
 }
 
 void LockCollector::add_row(std::string_view row_key, TreeId index_id, std::string_view index_key) {
-  const std::optional<Entry> row = evaluator_.get_runtime().get_access().read_entry(
+  const std::optional<Entry> row = evaluator_.get_runtime().get_access().get_reader().read_entry(
       target_.slots.table->tree_id, row_key, ReadMode::kLatest);
   if (!row) return;
   decoder_.decode_row(row_key, row->value, evaluator_.get_slots());
@@ -66,7 +66,8 @@ void LockCollector::lock_row_set(LockMode mode) {
   }
   const std::string set_key = std::string(lowest_key) + encode_value(set_hash);
   try {
-    if (set_key.size() <= kMaxKeySize) access.lock_key(target_.slots.table->tree_id, set_key, mode);
+    if (set_key.size() <= kMaxKeySize)
+      access.get_locks().lock_key(target_.slots.table->tree_id, set_key, mode);
   } catch (const SqlException& exception) {
     // Its holder waits for a row that this transaction has locked earlier.
     if (exception.get_error().sqlstate != sqlstate::kDeadlockDetected) throw;
@@ -81,8 +82,8 @@ void LockCollector::lock_rows() {
   for (std::size_t index = 0; index < sorter_.get_row_count(); ++index) {
     access.check_interrupts();
     const auto row = decode_value<CollectedRow>(sorter_.get_row(index));
-    if (!row.index_key.empty()) access.lock_entry(row.index_id, row.index_key, mode);
-    access.lock_entry(target_.slots.table->tree_id, row.row_key, mode);
+    if (!row.index_key.empty()) access.get_locks().lock_entry(row.index_id, row.index_key, mode);
+    access.get_locks().lock_entry(target_.slots.table->tree_id, row.row_key, mode);
   }
   clear();
 }

@@ -17,7 +17,7 @@ bool has_unchanged_keys(const TableDefinition& table, std::string_view key, Data
     return false;
   const RowFormat format(table);
   const auto encode_keys = [&](ReadMode mode) -> std::optional<std::string> {
-    const std::optional<Entry> entry = access.read_entry(table.tree_id, key, mode);
+    const std::optional<Entry> entry = access.get_reader().read_entry(table.tree_id, key, mode);
     if (!entry) return std::nullopt;
     Row row(table.columns.size());
     format.decode_row(key, entry->value, row);
@@ -58,7 +58,7 @@ std::optional<Entry> read_latest_row(const TableDefinition& table, std::string& 
       RowTracker(access, table.tree_id, key).follow_markers() == Change::kDeleted) {
     return std::nullopt;
   }
-  return access.read_entry(table.tree_id, key, ReadMode::kLatest);
+  return access.get_reader().read_entry(table.tree_id, key, ReadMode::kLatest);
 }
 
 std::optional<Entry> lock_tracked_row(DataAccess& snapshot, TreeId tree_id, std::string& key,
@@ -83,15 +83,15 @@ std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string& 
                             ? get_two_phase_mode(lock.mode)
                             : lock.mode;
   const auto lock_key = [&] {
-    if (access.lock_key(table.tree_id, key, mode, get_wait_policy(lock))) return true;
+    if (access.get_locks().lock_key(table.tree_id, key, mode, get_wait_policy(lock))) return true;
     if (lock.wait_action == WaitAction::kNoWait) throw_row_lock_unavailable(table);
     return false;
   };
   const auto read_row = [&](ReadMode read_mode) {
-    return access.read_entry(table.tree_id, key, read_mode);
+    return access.get_reader().read_entry(table.tree_id, key, read_mode);
   };
   const std::string snapshot_key = mode == LockMode::kForKeyShare ? key : std::string();
-  const std::uint64_t wait_count = access.get_lock_wait_count();
+  const std::uint64_t wait_count = access.get_locks().get_lock_wait_count();
 
   std::optional<Entry> entry;
   if (concurrency_mode == ConcurrencyMode::kStatementSnapshot) {
@@ -102,7 +102,7 @@ std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string& 
     return std::nullopt;
   }
   if (entry && entry->is_newer_than_snapshot && mode == LockMode::kForKeyShare &&
-      key == snapshot_key && access.get_lock_wait_count() == wait_count) {
+      key == snapshot_key && access.get_locks().get_lock_wait_count() == wait_count) {
     if (has_unchanged_keys(table, key, access)) return read_row(ReadMode::kSnapshot);
     entry = read_row(ReadMode::kLatest);
   }
@@ -116,14 +116,14 @@ std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string& 
 bool has_later_own_write(const TableDefinition& table, std::string_view key,
                          StatementRuntime& runtime) {
   DataAccess& access = runtime.get_access();
-  const WriteId first_write_id = access.get_write_id_limit();
+  const WriteId first_write_id = access.get_reader().get_write_id_limit();
   if (runtime.get_concurrency_mode() != ConcurrencyMode::kStatementSnapshot) {
-    return access.has_written_key(table.tree_id, key, first_write_id);
+    return access.get_reader().has_written_key(table.tree_id, key, first_write_id);
   }
   // The transaction may have written the row under a new key, or another row under the old one.
   std::string latest_key(key);
   return RowTracker(access, table.tree_id, latest_key).follow_markers() != Change::kDeleted &&
-         access.has_written_key(table.tree_id, latest_key, first_write_id);
+         access.get_reader().has_written_key(table.tree_id, latest_key, first_write_id);
 }
 
 RowDecoder make_slot_decoder(const TableDefinition& table, std::span<const ColumnSlot> columns) {

@@ -21,7 +21,7 @@ ScanPrefetcher::ScanPrefetcher(const ScanNode& scan, Evaluator& evaluator)
 }
 
 bool ScanPrefetcher::is_worth_prefetching(TreeId tree_id) const {
-  return evaluator_.get_runtime().get_access().estimate_entry_count(tree_id) >=
+  return evaluator_.get_runtime().get_access().get_reader().estimate_entry_count(tree_id) >=
          kMinPrefetchedEntryCount;
 }
 
@@ -82,7 +82,7 @@ void ScanPrefetcher::prefetch_batch(const Scanner& scanner, const Entry& first_e
       keys.push_back({lookup.tree_id, lookup.keys[index]});
     }
   }
-  if (keys.size() > 1) evaluator_.get_runtime().get_access().prefetch_entries(keys);
+  if (keys.size() > 1) evaluator_.get_runtime().get_access().get_reader().prefetch_entries(keys);
 }
 
 void ScanPrefetcher::predict_keys(std::size_t entry_index, std::string_view key,

@@ -14,14 +14,15 @@ constexpr std::uint64_t kSampleCount = 256;
 
 std::uint64_t estimate_tree_size(DataAccess& access, TreeId tree_id) {
   if (tree_id == kNoObject) return 0;
-  Scanner scanner(access, tree_id, KeyRange{}, ScanDirection::kForward, ReadMode::kLatest);
+  Scanner scanner(access.get_reader(), tree_id, KeyRange{}, ScanDirection::kForward,
+                  ReadMode::kLatest);
   std::uint64_t size = 0;
   for (std::uint64_t index = 0; index < kSampleCount; ++index) {
     const Entry* entry = scanner.read_next();
     if (entry == nullptr) return size;
     size += entry->key.size() + entry->value.size();
   }
-  return size * access.estimate_entry_count(tree_id) / kSampleCount;
+  return size * access.get_reader().estimate_entry_count(tree_id) / kSampleCount;
 }
 
 // The rows are stored in the primary key's tree, so that index has no size of its own.

@@ -31,9 +31,9 @@ class IndexCheckTest : public SqlTest {
         const TreeId tree_id =
             CatalogReader(context).get_table({.name = "bookings"})->indexes[1].tree_id;
         if (booking_id) {
-          context.access.put_entry(tree_id, encode_key(seat), encode_key(*booking_id));
+          context.access.get_writer().put_entry(tree_id, encode_key(seat), encode_key(*booking_id));
         } else {
-          context.access.erase_entry(tree_id, encode_key(seat));
+          context.access.get_writer().erase_entry(tree_id, encode_key(seat));
         }
       });
     });
