@@ -75,13 +75,16 @@ void ClientServer::send_message(ClientId client_id, EngineMessage&& message) {
                                });
 }
 
+void ClientServer::send_last_commit(Peer& peer) {
+  if (!peer.sent_commit || *peer.sent_commit == last_commit_) return;
+  peer.sent_commit = last_commit_;
+  append_encoded(encode_buffer_, NodeEnvelope{last_commit_});
+  peer.connection->send_message(encode_buffer_);
+  encode_buffer_.clear();
+}
+
 void ClientServer::send_whole_message(Peer& peer, Epoch epoch, const EngineMessage& message) {
-  if (peer.sent_commit && *peer.sent_commit != last_commit_) {
-    peer.sent_commit = last_commit_;
-    append_encoded(encode_buffer_, NodeEnvelope{last_commit_});
-    peer.connection->send_message(encode_buffer_);
-    encode_buffer_.clear();
-  }
+  send_last_commit(peer);
   const std::string_view rest = start_node_envelope(encode_buffer_, epoch, message);
   peer.connection->send_message_parts(std::array<std::string_view, 2>{encode_buffer_, rest});
   clear_encode_buffer(encode_buffer_);
@@ -236,6 +239,7 @@ void ClientServer::exchange_heartbeats(PeerList& peers, Duration interval, Durat
       remove_peer(peer);
     } else if (is_status_due) {
       peer.connection->send_message(envelope);
+      if (status_.state == ServingState::kServing) send_last_commit(peer);
     }
   }
 }

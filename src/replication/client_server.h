@@ -100,6 +100,7 @@ class ClientServer {
   };
   using PeerList = boost::intrusive::list<Peer, boost::intrusive::constant_time_size<false>>;
 
+  void send_last_commit(Peer& peer);
   void send_whole_message(Peer& peer, Epoch epoch, const EngineMessage& message);
   void accept_connection(std::unique_ptr<Connection> transport);
   void handle_envelope(Peer& peer, std::string_view bytes);
