@@ -89,6 +89,8 @@ every snapshot, because requests can be repeated; with that, and votes only for 
   A promotion now gives up only the epochs before `first_binding_epoch`, which precedes both ids, so the other lineage's commits stop the pair.
 - I let a rebooted only member recover with a quorum alone, since its record has the exact published position. The same tester powered it and the arbiters on again, cut off from the promoted spare, and it
   acknowledged commits. It now waits for every data node, as two rebooted members do.
+- I let a single voter with a vote, as after a forced promotion, recover from a reboot once all listed nodes answer. The model found two successors in 12 steps, after 28.9 million
+  states: it decides alone, and the others need not have heard. It now needs the operator's confirmation.
 - I asserted that `published_lsn` never decreases. A running spare's log can end in frames without a WAL entry, so its promotion aborted on real processes. The simulator had promoted only restarted nodes.
 
 ## What it costs

@@ -79,3 +79,12 @@ If the spare and a member fall silent together, the other member serves reads 1.
 
 `LossyLinkTest`, `PacketSizeLimitTest`, `SimulationTest.LossyMemberDoesNotBecomeTheOnlyMember` with the two seeds, the scenario `lossy`, and
 `test_lossy_primary_stalls_no_statement_beyond_the_bound`. `mutations.py` removes each rule.
+
+## Two later causes
+
+An independent tester (a model) traced the 2 failures among the 1,000 seeds from 780113000 of scenario `lossy` at 13ff551.
+
+1. A member gave a spare that "follows but lags" one `failure_timeout`, counted from the start of its search. After 522 ms of searching, a lag of under 1 ms
+   made the lossy member the only one. The time now counts from the start of the lag.
+2. A lossy primary that could not drain its stream in a switchover took the role back, twice, each time resetting the standby's evidence; a commit took 3.6 s.
+   With the worse link it now waits 500 ms longer, so the standby takes over first.

@@ -76,7 +76,7 @@ PartnerLoss FailureDetector::get_partner_loss() const {
           .client_count = count_clients(context_.timeouts.recent_client),
           .partner_client_count = partner != nullptr ? partner->heard_client_count : 0,
           .is_repeated = context_.loop.get_time() < suspicion_end_time_,
-          .link_rating = rate_own_link(list_link_reports(partner_name), context_.timeouts)};
+          .link_rating = get_link_rating(partner_name)};
 }
 
 std::vector<LinkReport> FailureDetector::list_link_reports(const std::string& partner_name) const {

@@ -27,6 +27,9 @@ class FailureDetector {
   [[nodiscard]] PartnerHealth get_partner_health() const;
   [[nodiscard]] bool has_lost_partner() const { return probe_.has_value(); }
   [[nodiscard]] PartnerLoss get_partner_loss() const;
+  [[nodiscard]] LinkRating get_link_rating(const std::string& partner_name) const {
+    return rate_own_link(list_link_reports(partner_name), context_.timeouts);
+  }
 
  private:
   [[nodiscard]] std::vector<LinkReport> list_link_reports(const std::string& partner_name) const;

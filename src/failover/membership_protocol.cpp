@@ -13,9 +13,10 @@ namespace {
 
 std::size_t get_majority(std::size_t voter_count) { return voter_count / 2 + 1; }
 
-// Returns the smallest size at which any two sets of voters share two, if there are two.
+// Returns the smallest size at which any two sets of voters share two. A single voter never
+// reaches it.
 std::size_t get_extended_majority(std::size_t voter_count) {
-  return std::min(get_majority(voter_count) + 1, voter_count);
+  return voter_count == 2 ? 2 : get_majority(voter_count) + 1;
 }
 
 std::optional<std::string> find_role_change_error(const Configuration& previous,
@@ -66,8 +67,6 @@ bool is_quorum(const Configuration& record, const VoterConditions& answers, Quor
            (is_confirmed ? get_majority(voter_count) : get_extended_majority(voter_count));
   }
   if ((is_confirmed ? nonempty_count : continuous_count) >= get_majority(vote_count)) return true;
-  // After a forced promotion, only the voters without a vote may know of a later record.
-  if (vote_count == 1) return nonempty_count == 1 && answer_count == record.voters.size();
   return nonempty_count + std::min<std::size_t>(empty_count, 1) >=
          get_extended_majority(vote_count);
 }

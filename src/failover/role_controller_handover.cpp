@@ -53,10 +53,14 @@ bool RoleController::offer_handover(const HandoverOffer& offer) {
   const auto wait_until = [&](Duration timeout, const auto& is_done) {
     const TimePoint start_time = context_.loop.get_time();
     context_.role_event.wait_until([&] {
+      if (is_done() || has_epoch_ended() || peers_.is_known_dead(standby)) return true;
+      const Duration elapsed_time = context_.clock.get_time_since(start_time);
+      // Otherwise a primary that loses packets would keep its role through each failed handover.
+      if (detector_.get_link_rating(standby.node_name) == LinkRating::kWorse)
+        return elapsed_time > timeout + context_.timeouts.suspect_member_delay;
       // A standby that has lost this node would take over alone, unless this node is first.
-      return is_done() || has_epoch_ended() || peers_.is_known_dead(standby) ||
-             is_partner_lost(detector_.get_partner_health(), context_.timeouts) ||
-             context_.clock.get_time_since(start_time) > timeout;
+      return elapsed_time > timeout ||
+             is_partner_lost(detector_.get_partner_health(), context_.timeouts);
     });
     return is_done();
   };

@@ -27,6 +27,8 @@ const char* get_fault_name(Fault fault) {
       "client cut",
       "voter cut",
       "unreliable voters",
+      "rename",
+      "arbiter removal",
       "slow network",
       "slow process",
       "slow disk",
@@ -151,6 +153,14 @@ void FaultInjector::run_fault(Fault fault, SimulatedNode& node, Duration duratio
       world_.scheduler.sleep_for(3 * duration);
       voter_faults = {.isolated_hosts = voter_faults.isolated_hosts};
       break;
+    case Fault::kRename:
+      operator_.send_request(
+          node, RecordChangeRequest{PairRename{
+                    kPairName, get_successor(world_.records.get_latest().name_version)}});
+      break;
+    case Fault::kArbiterRemoval:
+      if (!pair_.arbiters.empty()) remove_arbiter(node, duration);
+      break;
     case Fault::kSlowNetwork:
       world_.network.set_delay({.maximum = world_.generate_duration(
                                     std::chrono::milliseconds(2), std::chrono::milliseconds(300))});
@@ -232,6 +242,17 @@ void FaultInjector::throttle_process(SimulatedNode& node, Duration duration) {
     node.set_paused(false);
     world_.scheduler.sleep_for(period / 20);
   }
+}
+
+void FaultInjector::remove_arbiter(const SimulatedNode& proposer, Duration duration) {
+  const SimulatedNode& arbiter = *choose_element(pair_.arbiters);
+  operator_.send_request(
+      proposer, RecordChangeRequest{VoterChange{.removed_node_names = {arbiter.get_name()}}});
+  world_.scheduler.sleep_for(duration);
+  const Voter voter{.node_name = arbiter.get_name(),
+                    .peer_address = arbiter.get_peer_address(),
+                    .is_arbiter = true};
+  operator_.send_request(proposer, RecordChangeRequest{VoterChange{.added_voters = {voter}}});
 }
 
 void FaultInjector::stop_etcd(Duration duration) {

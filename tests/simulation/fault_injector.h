@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "simulation/simulated_node.h"
+#include "simulation/simulated_operator.h"
 
 namespace holdfast::testing {
 
@@ -31,6 +31,8 @@ enum class Fault : std::uint8_t {
   kClientCut,
   kVoterCut,
   kUnreliableVoters,
+  kRename,  // It restarts the replicas.
+  kArbiterRemoval,
   kSlowNetwork,
   kSlowProcess,  // Paused for 95% of the time.
   kSlowDisk,
@@ -74,6 +76,7 @@ class FaultInjector {
   void cut_links(const std::string& host, const std::vector<std::string>& other_hosts,
                  bool is_one_way, Duration duration);
   void throttle_process(SimulatedNode& node, Duration duration);
+  void remove_arbiter(const SimulatedNode& proposer, Duration duration);
   void stop_etcd(Duration duration);
   void impair_disk(SimulatedNode& node, const DiskFaults& faults, Duration duration);
   [[nodiscard]] std::vector<std::string> get_node_hosts() const;
@@ -84,6 +87,7 @@ class FaultInjector {
 
   SimulatedWorld& world_;
   SimulatedPair& pair_;
+  SimulatedOperator operator_{world_, pair_};
   std::vector<std::string> client_hosts_;
   std::map<std::string, DiskContent> old_disks_;
   EtcdCopy old_etcd_copy_;

@@ -74,10 +74,12 @@ struct SimulatedNode::Process : SimulatedProcess {
   void follow_records() {
     voter_host.install_record(node.first_record_);
     const Configuration record = report_record();
-    if (record.is_deleted || !record.has_data_node(node.get_name())) {
+    const bool needs_replica = !record.is_deleted && record.has_data_node(node.get_name());
+    if (std::exchange(name_version, record.name_version) != record.name_version || !needs_replica) {
       etcd_task = {};
       replica.reset();
-    } else if (!replica) {
+    }
+    if (needs_replica && !replica) {
       replica.emplace(
           ReplicaEnvironment{
               scheduler, *faulty_network, disk, random, voter_host,
@@ -127,6 +129,7 @@ struct SimulatedNode::Process : SimulatedProcess {
   SimulatedDisk disk;
   SimulatedWorkerThreads workers;
   VoterHost voter_host;
+  NameVersion name_version{};
   std::optional<Replica> replica;
   Task etcd_task;
 };

@@ -396,7 +396,8 @@ class Simulation {
     }
     if (point->fault_weight > 0 &&
         world_.random.generate_bool(trigger_probability_ * point->fault_weight)) {
-      const auto node = std::ranges::find(pair_.nodes, host, &SimulatedNode::get_name);
+      const std::vector<SimulatedNode*> voters = pair_.list_voters();
+      const auto node = std::ranges::find(voters, host, &SimulatedNode::get_name);
       start_fault(world_.random.generate_bool(0.5) ? **node : choose_node(),
                   world_.generate_duration(Duration(10), milliseconds(20)));
     }

@@ -152,6 +152,14 @@ TEST_P(LossyLinkTest, StandbyTakesOverWhenOnlyItsAcknowledgementsAreStuck) {
   EXPECT_EQ(get_configuration().primary.node_name, standby->get_name());
 }
 
+TEST_P(LossyLinkTest, PrimaryWithDelaysDoesNotReclaimAHandoverThatItCannotDrain) {
+  delay_link_to_spare(*primary);
+  network.stall_connections(standby->get_name(), primary->get_name(), standby->get_name());
+  ASSERT_TRUE(primary->start_switchover());
+  expect_commit_within(milliseconds(500));
+  EXPECT_EQ(get_configuration().primary.node_name, standby->get_name());
+}
+
 TEST_P(LossyLinkTest, StuckStatusesReplaceOnlyAPrimaryWithDelays) {
   network.stall_connections(primary->get_name(), standby->get_name(), standby->get_name());
   run_monitored(seconds(2));

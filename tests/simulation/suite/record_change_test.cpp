@@ -20,9 +20,17 @@ TEST_P(RecordChangeTest, RenameDuringATakeoverKeepsBoth) {
   cluster.world.voter_faults.max_request_delay = milliseconds(20);
   primary->kill_process();
   ASSERT_TRUE(change_record(*cluster.pair.arbiters.front(), PairRename{"other", NameVersion{1}}));
+  run_monitored(seconds(1));  // The rename ends the sessions.
   commit_sale(2);
   EXPECT_EQ(get_configuration().name, "other");
   EXPECT_EQ(get_configuration().primary.node_name, standby->get_name());
+}
+
+TEST_P(RecordChangeTest, MemberContinuesIfItsPartnerDiesDuringARename) {
+  (GetParam() % 2 == 0 ? primary : standby)->cut_power();
+  ASSERT_TRUE(change_record(*spare, PairRename{"other", NameVersion{1}}));
+  commit_sale(2);
+  EXPECT_THAT(list_sales(), ElementsAre(1, 2));
 }
 
 TEST_P(RecordChangeTest, PairThatWasDeletedWhileItsMembersWereDownNeverServes) {

@@ -36,10 +36,10 @@ bool forms_quorum(std::string_view voters, QuorumRule rule) {
 }
 
 TEST(QuorumTest, NeedsAContinuousMajorityOrOneVoterMore) {
-  for (const char* voters : {"CC-", "RRR", "RRE", "CCC--", "RRRE-", "RRREE", "RE", "CC...", "C..",
-                             "Rnn", "nnn", "nnnn."})
+  for (const char* voters :
+       {"CC-", "RRR", "RRE", "CCC--", "RRRE-", "RRREE", "RE", "CC...", "C..", "nnn", "nnnn."})
     EXPECT_TRUE(forms_quorum(voters, QuorumRule::kStandard)) << voters;
-  for (const char* voters : {"CR-", "RR-", "CCR--", "RRR--", "Rn.", "nn.", "nnn.."}) {
+  for (const char* voters : {"CR-", "RR-", "CCR--", "RRR--", "Rnn", "nn.", "nnn.."}) {
     EXPECT_FALSE(forms_quorum(voters, QuorumRule::kStandard)) << voters;
     EXPECT_TRUE(forms_quorum(voters, QuorumRule::kConfirmedDisks)) << voters;
   }
