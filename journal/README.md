@@ -16,6 +16,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 ## Failover and recovery
 
 - [Fencing](fencing.md)
+- [Roles without clocks or etcd](voters.md)
 - [Slow members](slow-members.md)
 - [One pair on separate machines](separate-machines.md)
 - [Switchover](switchover.md)
