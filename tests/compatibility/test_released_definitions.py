@@ -240,16 +240,18 @@ def test_computed_input_keeps_its_meaning(restore_backup, name):
     check_stored_results(connection, name)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="the release stored the zone's name, not its rules"
-)
-def test_default_keeps_its_instant_when_its_zone_changes(restore_backup, monkeypatch, tmp_path):
+def test_default_is_refused_if_its_zone_has_changed(restore_backup, monkeypatch, tmp_path):
     (tmp_path / "Europe").mkdir()
     shutil.copy("/usr/share/zoneinfo/Etc/GMT-5", tmp_path / "Europe/Moscow")
     monkeypatch.setenv("TZDIR", str(tmp_path))
     with restore_backup("c5539ba").open_connection() as connection:
-        connection.execute("INSERT INTO defaults DEFAULT VALUES")
-        assert query_value(connection, "SELECT count(DISTINCT moscow) FROM defaults") == 1
+        check_outcomes(
+            connection,
+            {
+                "INSERT INTO defaults DEFAULT VALUES": "55000",
+                "INSERT INTO defaults (moscow) SELECT moscow FROM defaults": "INSERT 0 1",
+            },
+        )
 
 
 def test_literal_keeps_its_value_through_a_length_and_an_array(restore_backup):
@@ -260,14 +262,19 @@ def test_relative_day_keeps_its_time(restore_backup):
     check_stored_results(restore_backup("ambiguous").open_connection(), "relative_time")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the release is unknown, or no literal is edited")
-@pytest.mark.parametrize(
-    "name", ["clock", "stored_pattern", "similar_pattern", "function_text", "exact_length"]
-)
-def test_ambiguous_input_keeps_its_meaning(restore_backup, name):
+@pytest.mark.parametrize("name", ["similar_pattern", "function_text", "exact_length"])
+def test_input_from_a_constant_expression_keeps_its_meaning(restore_backup, name):
+    check_stored_results(restore_backup("ambiguous").open_connection(), name)
+
+
+def test_ambiguous_view_is_refused_until_it_is_replaced(restore_backup):
     connection = restore_backup("ambiguous").open_connection()
-    assert get_outcome(connection, f"SELECT * FROM {name}").startswith("SELECT")
-    check_stored_results(connection, name)
+    query = "SELECT array_agg(name::text ORDER BY name) FROM holdfast_refused_definitions"
+    assert query_value(connection, query) == ["clock", "stored_pattern"]
+    check_outcomes(connection, {"TABLE clock": "55000", "TABLE stored_pattern": "55000"})
+    connection.execute("CREATE OR REPLACE VIEW clock AS SELECT time '10:30:00.5'")
+    check_stored_results(connection, "clock")
+    assert query_value(connection, query) == ["stored_pattern"]
 
 
 @pytest.mark.parametrize("release", ["4c65a43", "c5539ba"])

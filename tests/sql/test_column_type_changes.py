@@ -49,9 +49,12 @@ def test_type_change_matches_postgres(server_uris, old_type, new_type, literal):
     assert actual == expected
 
 
-def test_type_change_limits_the_repetition_of_nested_operands(server_uris):
+def test_type_change_does_not_repeat_nested_operands(server_uris):
     condition = "(" * 30 + "(value > 0)" + " BETWEEN false AND true)" * 30
     with psycopg.connect(server_uris[1]) as connection, connection.transaction(force_rollback=True):
         connection.execute(f"CREATE TABLE fares (value int CHECK {condition})")
-        with pytest.raises(psycopg.errors.StatementTooComplex):
-            connection.execute("ALTER TABLE fares ALTER value TYPE bigint")
+        connection.execute("ALTER TABLE fares ALTER value TYPE bigint")
+        [(text,)] = connection.execute(
+            "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'fares'::regclass"
+        )
+        assert len(text) < 2 * len(condition)

@@ -137,7 +137,6 @@ def test_errors_name_the_enum_type(server_uris):
         "CREATE TABLE seats (seat int, EXCLUDE (seat WITH =))",
         "CREATE TABLE seats (time timestamptz, day date GENERATED ALWAYS AS (time) STORED)",
         "CREATE TYPE deck AS ENUM ('a'); ALTER TYPE deck RENAME VALUE 'a' TO 'b'",
-        "CREATE TYPE deck AS ENUM (); CREATE VIEW types AS SELECT 'deck'::regtype",
         "CREATE SCHEMA north; ALTER SCHEMA north RENAME TO south",
         "DROP SCHEMA public",
         "SELECT pg_export_snapshot()",

@@ -179,7 +179,6 @@ struct BoundStatement {
   std::vector<TableLock> table_locks;
   // A view reads its tables with the privileges of their owner, so those are not listed.
   PrivilegesByRelation required_privileges;
-  std::vector<ViewDependency> named_relations;  // Not those that only its views name.
   bool changes_settings = false;  // So a stable function may give each row another value.
 
   Slot allocate_slot(SlotDescription description = {});

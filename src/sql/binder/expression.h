@@ -8,10 +8,10 @@
 
 #include <cstdint>
 #include <memory>
-#include <string>
 #include <vector>
 
 #include "sql/functions/function.h"
+#include "sql/functions/window_functions.h"
 #include "sql/types/value.h"
 
 namespace holdfast::sql {
@@ -58,15 +58,6 @@ struct LiteralUsage {
   bool is_compared = false;  // The plan is valid, but might be another, if its value were another.
 };
 
-// All collations order by code point, and differ only in their Locale. Of several operands, the
-// greatest value decides.
-enum class Collation : std::uint8_t { kDefault, kImplicitAscii, kExplicitUnicode, kExplicitAscii };
-
-struct RecordField {
-  std::string name;
-  TypeId type_id = TypeId::kUnspecified;
-};
-
 struct Expression {
   ExpressionKind kind = ExpressionKind::kConstant;
   TypeId type_id = TypeId::kUnknown;
@@ -78,14 +69,11 @@ struct Expression {
   std::vector<TypeId> argument_types;  // For the CallContext of `function`.
   int location = -1;                   // An ast::Location, for errors of the binder.
   std::shared_ptr<LiteralUsage> literal_usage;
-  // Binder state of a record. Null unless its fields are known (record_fields.h).
-  std::shared_ptr<const std::vector<RecordField>> record_fields;
   // For kSubquery: the index of the first subquery that is known to compute the same function.
   std::uint32_t subquery_class = 0;
 
   // Properties of the whole tree, computed by make_expression (expression_builder.h).
   Volatility volatility = Volatility::kImmutable;
-  Collation collation = Collation::kDefault;
   bool has_slot = false;
   bool has_subquery = false;
   std::size_t node_count = 1;
@@ -148,22 +136,9 @@ struct WindowFrameBound {
 };
 
 struct WindowCall {
-  enum class Kind : std::uint8_t {
-    kAggregate,
-    kRowNumber,
-    kRank,
-    kDenseRank,
-    kPercentRank,
-    kCumulativeDistribution,
-    kNtile,       // Arguments: bucket count (int4).
-    kLag,         // Arguments: value, offset (int4), default. All three are always present.
-    kLead,        // Like kLag.
-    kFirstValue,  // Arguments: value.
-    kLastValue,   // Arguments: value.
-    kNthValue,    // Arguments: value, 1-based index (int4).
-  };
+  using Kind = WindowFunctionKind;
   Kind kind = Kind::kAggregate;
-  ExpressionList arguments;    // Empty for kAggregate.
+  ExpressionList arguments;    // Empty for kAggregate. kLag and kLead have all three.
   ExpressionPtr aggregate;     // For kAggregate, like AggregateCall::call.
   ExpressionPtr filter;        // For kAggregate. May be null.
   bool is_rows_frame = false;  // Otherwise RANGE, where kCurrentRow includes the row's peers.

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "common/sql_error.h"
-#include "sql/types/type_info.h"
 
 namespace holdfast::sql {
 namespace {
@@ -43,13 +42,6 @@ ExpressionPtr make_expression(Expression expression) {
     expression.node_count += argument->node_count;
     expression.depth = std::max(expression.depth, argument->depth + 1);
   }
-  expression.collation = std::max(expression.collation, derive_collation(expression.arguments));
-  if (expression.type_id == TypeId::kName) {
-    expression.collation = std::max(expression.collation, Collation::kImplicitAscii);
-  } else if (expression.collation != Collation::kDefault &&
-             !is_collatable_type(expression.type_id)) {
-    expression.collation = Collation::kDefault;
-  }
   if (expression.depth > kMaxExpressionDepth) {
     throw_sql_error(
         sqlstate::kStatementTooComplex,
@@ -79,7 +71,7 @@ ExpressionPtr make_slot(Slot slot, TypeId type_id, TypeModifier modifier) {
 }
 
 ExpressionPtr make_slot_like(Slot slot, const Expression& value) {
-  return apply_collation(make_slot(slot, value.type_id, value.type_modifier), value.collation);
+  return make_slot(slot, value.type_id, value.type_modifier);
 }
 
 ExpressionPtr make_let(Slot slot, ExpressionPtr value, ExpressionPtr body) {
@@ -137,25 +129,6 @@ ExpressionPtr replace_arguments(const Expression& expression, ExpressionList arg
   Expression result = expression;
   result.arguments = std::move(arguments);
   return make_expression(std::move(result));
-}
-
-Collation derive_collation(const ExpressionList& operands) {
-  Collation collation = Collation::kDefault;
-  for (const ExpressionPtr& operand : operands) collation = std::max(collation, operand->collation);
-  return collation;
-}
-
-ExpressionPtr apply_collation(const ExpressionPtr& expression, Collation collation) {
-  if (collation == Collation::kDefault || !is_collatable_type(expression->type_id))
-    return expression;
-  Expression result = *expression;
-  result.collation = collation;
-  return std::make_shared<const Expression>(std::move(result));
-}
-
-bool is_collatable_type(TypeId type_id) {
-  if (is_array_type(type_id)) type_id = get_element_type(type_id);
-  return type_id == TypeId::kUnknown || get_type_info(type_id).category == TypeCategory::kString;
 }
 
 }  // namespace holdfast::sql

@@ -35,9 +35,4 @@ ExpressionPtr relabel_expression(const ExpressionPtr& expression, TypeId type_id
                                  TypeModifier modifier = kNoTypeModifier);
 ExpressionPtr replace_arguments(const Expression& expression, ExpressionList arguments);
 
-Collation derive_collation(const ExpressionList& operands);
-// Has no effect for Collation::kDefault, or on a type without collations.
-ExpressionPtr apply_collation(const ExpressionPtr& expression, Collation collation);
-bool is_collatable_type(TypeId type_id);
-
 }  // namespace holdfast::sql

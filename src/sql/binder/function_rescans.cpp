@@ -31,8 +31,7 @@ ExpressionPtr make_scalar_subquery(BoundStatement& statement, BoundQueryPtr quer
                           .index = index,
                           .arguments = std::move(arguments),
                           .subquery_class = index,
-                          .volatility = Volatility::kVolatile,
-                          .collation = value.collation});
+                          .volatility = Volatility::kVolatile});
 }
 
 // Returns `value`, an expression of `owner`, through a CTE that each run of `owner` computes once.

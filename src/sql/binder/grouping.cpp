@@ -93,7 +93,6 @@ void add_group_key(BoundStatement& statement, BoundQuery& query, const Expressio
 
 void apply_grouping(BinderState& state, BoundQuery& query) {
   BoundStatement& statement = state.statement;
-  BindingRecord* record = state.context.record;
   prepare_group_inputs(query);
   const SlotSet input_slots = get_assigned_slots(*query.from);
   SlotSet determined_slots;
@@ -101,7 +100,7 @@ void apply_grouping(BinderState& state, BoundQuery& query) {
 
   const ExpressionRewriter replace_input = [&](const ExpressionPtr& node) -> ExpressionPtr {
     if (!node->has_slot && !node->is_volatile()) return node;
-    state.context.execution.access.check_interrupts();
+    state.check_interrupts();
     if (const SlotAssignment* key = find_group_key(query, node)) {
       return make_slot_like(key->slot, *node);
     }
@@ -112,8 +111,9 @@ void apply_grouping(BinderState& state, BoundQuery& query) {
                                  "an aggregate function",
                                  statement.slots[node->index].name));
     }
-    if (record != nullptr)
-      record->grouped_table_ids.insert(ObjectId{statement.slots[node->index].table_oid});
+    if (state.open_view_ids.empty()) {
+      state.primary_key_table_ids.insert(ObjectId{statement.slots[node->index].table_oid});
+    }
     const SlotAssignment* value = find_assignment(query.dependent_values, node);
     if (value == nullptr) {
       value = &query.dependent_values.emplace_back(

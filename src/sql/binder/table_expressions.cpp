@@ -4,27 +4,11 @@
 
 #include <utility>
 
-#include "sql/binder/coercion.h"
-#include "sql/binder/expression_binder.h"
 #include "sql/binder/stored_expressions.h"
-#include "sql/catalog/enums.h"
-#include "sql/types/type_info.h"
+#include "sql/resolver/resolver.h"
 
 namespace holdfast::sql {
 namespace {
-
-ExpressionPtr coerce_to_target(BinderState& state, const ExpressionPtr& value,
-                               const ExpressionOptions& options, ast::Location location) {
-  if (options.target_type == TypeId::kUnspecified) return resolve_unknown_type(state, value);
-  if (options.target_column_name.empty() && options.target_modifier == kNoTypeModifier) {
-    std::string_view construct = options.construct;
-    if (construct == "check constraints") construct = "CHECK";
-    if (construct == "index predicates") construct = "WHERE";
-    return coerce_argument(state, value, options.target_type, construct, location);
-  }
-  return coerce_to_column(state, value, {options.target_type, options.target_modifier},
-                          options.target_column_name, location);
-}
 
 // Returns `table` itself for its own id, because the catalog may not hold that definition yet.
 TablePtr get_related_table(CatalogReader& catalog, const TablePtr& table, ObjectId id) {
@@ -38,45 +22,11 @@ TablePtr get_related_table(CatalogReader& catalog, const TablePtr& table, Object
 
 }  // namespace
 
-void BindingRecord::check_storable() const {
-  if (has_user_regtype) throw_unsupported("a regtype literal of an enum type in a definition");
-}
-
 StandaloneExpression bind_standalone_expression(const ast::Expression& expression,
                                                 const ExpressionOptions& options,
                                                 const BindingContext& context) {
-  BindingRecord record;
-  BindingContext recording_context = context;
-  recording_context.record = &record;
-  BinderState state{.context = recording_context,
-                    .has_exact_float_text = options.construct.starts_with("index") ||
-                                            options.construct == "column generation expressions"};
-  state.cast_recorder = options.cast_recorder;
-  Scope scope{.state = state, .clause = {options.construct}};
-  if (options.table != nullptr) {
-    const Slot first_slot = allocate_row_slots(state.statement, *options.table, {});
-    scope.relations.push_back(make_table_scope(*options.table, {}, first_slot));
-  }
-  StandaloneExpression result;
-  result.expression = coerce_to_target(state, bind_expression(scope, expression), options,
-                                       get_start_location(expression));
-  if (options.construct != "EXECUTE parameters") record.check_storable();
-  result.slot_count = static_cast<Slot>(state.statement.slots.size());
-  result.record = std::move(record);
-  result.volatility = result.expression->volatility;
-  for (const Slot slot : get_slots(*result.expression)) {
-    result.referenced_columns.push_back(static_cast<ColumnNumber>(slot + 1));
-  }
-  return result;
-}
-
-ResolvedType resolve_type_name(const ast::TypeName& name, CatalogReader& catalog) {
-  return call_with_location(name.location, [&] {
-    const TypeId type_id = get_type(name.schema, name.name, catalog);
-    return ResolvedType{
-        name.is_array ? get_array_type(type_id) : type_id,
-        name.modifiers.empty() ? kNoTypeModifier : pack_type_modifier(type_id, name.modifiers)};
-  });
+  return lower_standalone_expression(resolve_standalone_expression(expression, options, context),
+                                     options, context);
 }
 
 WritePlanPtr bind_write_plan(TablePtr table, const BindingContext& context) {

@@ -5,11 +5,11 @@
 
 #include "common/check.h"
 #include "common/overloaded.h"
-#include "sql/binder/coercion.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/planner/planner.h"
+#include "sql/resolver/literals.h"
 #include "sql/types/enum_type.h"
 #include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
@@ -77,10 +77,11 @@ bool wait_for_new_definitions(const CatalogReader& catalog, ExecutionContext& co
   DataAccess& access = context.access;
   if (context.pinned_catalog != nullptr) return false;
   for (const auto& [id, table] : catalog.get_found_tables()) {
-    if (access.is_key_contended(kTableLockSpace, make_table_lock_key(id), LockMode::kAccessShare))
+    if (access.get_locks().is_key_contended(kTableLockSpace, make_table_lock_key(id),
+                                            LockMode::kAccessShare))
       lock_table(access, id, LockMode::kAccessShare);
   }
-  access.refresh_snapshot();
+  access.get_reader().refresh_snapshot();
   return !catalog.get_read_set().is_current(access,
                                             get_catalog_read_mode(context.concurrency_mode));
 }
@@ -127,7 +128,6 @@ void PreparedPlan::plan_query(const StatementData& statement, const ast::Stateme
   const std::vector<ast::Location> locations =
       options.is_shared ? list_literal_locations(statement) : std::vector<ast::Location>();
 
-  BindingRecord record;
   plan_ = plan_statement(
       get_query(syntax),
       {.parameter_count = syntax.parameter_count,
@@ -138,7 +138,7 @@ void PreparedPlan::plan_query(const StatementData& statement, const ast::Stateme
        .is_for_cursor = session_statement != nullptr &&
                         std::holds_alternative<DeclareCursorCommand>(session_statement->command),
        .is_for_explain = std::holds_alternative<ast::Explain>(syntax.node)},
-      {get_function_registry(), catalog, context, &record});
+      {get_function_registry(), catalog, context});
   read_set_ = catalog.get_read_set();
   outdated_table_ids_ = find_outdated_tables(list_written_tables(*plan_), catalog);
   description_ = std::make_shared<const StatementDescription>(

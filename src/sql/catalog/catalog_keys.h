@@ -1,34 +1,42 @@
 #pragma once
 
-// The entries of kCatalogTree. Values use common/encoding.h.
-//
-//   'n' name   RelationEntry. Outside public, a zero byte and the schema's name follow `name`.
-//   'i' id     RelationEntry
-//   'd' id     StoredDefinition of a table, view or sequence. A table's includes its indexes.
-//   'c' id     The ColumnNumbers of a table's columns with COLLATE "C". Absent: none.
-//   'v' id     The function version with which an index was built (index_versions.h).
-//   'k' id     The id of a constraint's table. Version 0.1.0 wrote none.
-//   'u' id     The ReleaseTraces of a table that has since been upgraded or dropped.
-//   's' name   SchemaDefinition. That of public exists only if its comment was changed.
-//   'S'        Present once a schema has been created.
-//   't' name   The id of an enum type. The name is encoded as for 'n'.
-//   'e' id     EnumDefinition
-//   'r' name   RoleDefinition
-//   'g' ...    SessionDefaults (role_defaults.h)
-//   'p' ...    DefaultPrivileges (role_defaults.h)
-//   'o'        The RoleId of the schema's owner. Absent: the initial role.
-//   'x' name   The ObjectId of an extension (extensions.h).
+// The entries of kCatalogTree. A key is kCatalogKeyPrefix, a CatalogKeyKind, and a name or ids.
+// Values use catalog_encoding.h. The keys of earlier releases sort after these
+// (migration/released_format.h).
 
 #include <string>
 #include <string_view>
-#include <variant>
 
 #include "common/encoding.h"
 #include "sql/catalog/definitions.h"
 
 namespace holdfast::sql {
 
-using StoredDefinition = std::variant<TableDefinition, SequenceDefinition>;
+inline constexpr char kCatalogKeyPrefix = '2';
+
+enum class CatalogKeyKind : char {
+  kRelationName = 'n',       // Qualified name: RelationEntry.
+  kRelationId = 'i',         // Id: RelationEntry.
+  kDefinition = 'd',         // Id: StoredDefinition. That of a table includes its indexes.
+  kConstraint = 'k',         // Id of a constraint: the id of its table.
+  kDependency = 'D',         // DependencyEntry (dependency_entries.h).
+  kSchema = 's',             // Name: SchemaDefinition. That of public exists only once changed.
+  kSchemaMarker = 'S',       // Present once a schema has been created.
+  kTypeName = 't',           // Qualified name: the id of an enum type.
+  kEnum = 'e',               // Id: EnumDefinition.
+  kRole = 'r',               // Name: RoleDefinition.
+  kSessionDefaults = 'g',    // SessionDefaults (role_defaults.h).
+  kDefaultPrivileges = 'p',  // DefaultPrivileges (role_defaults.h).
+  kSchemaOwner = 'o',        // The RoleId of the schema's owner. Absent: the initial role.
+  kExtension = 'x',          // Name: the id of an extension (extensions.h).
+};
+
+// Without a `suffix`, returns the prefix of all keys of `kind`.
+inline std::string make_catalog_key(CatalogKeyKind kind, std::string_view suffix = {}) {
+  return std::string{kCatalogKeyPrefix, to_integer(kind)}.append(suffix);
+}
+inline CatalogKeyKind get_key_kind(std::string_view key) { return CatalogKeyKind{key[1]}; }
+inline std::string_view get_key_suffix(std::string_view key) { return key.substr(2); }
 
 inline std::string encode_qualified_name(std::string_view schema, std::string_view name) {
   return schema == kPublicSchema ? std::string(name)
@@ -36,22 +44,37 @@ inline std::string encode_qualified_name(std::string_view schema, std::string_vi
 }
 
 inline std::string make_name_key(std::string_view schema, std::string_view name) {
-  return 'n' + encode_qualified_name(schema, name);
+  return make_catalog_key(CatalogKeyKind::kRelationName, encode_qualified_name(schema, name));
 }
 inline std::string make_type_name_key(std::string_view schema, std::string_view name) {
-  return 't' + encode_qualified_name(schema, name);
+  return make_catalog_key(CatalogKeyKind::kTypeName, encode_qualified_name(schema, name));
 }
-inline std::string make_enum_key(ObjectId id) { return 'e' + encode_value(id); }
-inline std::string make_constraint_key(ObjectId id) { return 'k' + encode_value(id); }
-inline std::string make_release_traces_key(ObjectId id) { return 'u' + encode_value(id); }
-inline std::string make_schema_key(std::string_view name) { return 's' + std::string(name); }
-inline std::string make_id_key(ObjectId id) { return 'i' + encode_value(id); }
-inline std::string make_definition_key(ObjectId id) { return 'd' + encode_value(id); }
-inline std::string make_ascii_columns_key(ObjectId id) { return 'c' + encode_value(id); }
-inline std::string make_index_version_key(ObjectId id) { return 'v' + encode_value(id); }
-inline std::string make_role_key(std::string_view name) { return 'r' + std::string(name); }
-inline std::string make_extension_key(std::string_view name) { return 'x' + std::string(name); }
-inline constexpr std::string_view kSchemaOwnerKey = "o";
-inline constexpr std::string_view kSchemaMarkerKey = "S";
+inline std::string make_enum_key(ObjectId id) {
+  return make_catalog_key(CatalogKeyKind::kEnum, encode_value(id));
+}
+inline std::string make_constraint_key(ObjectId id) {
+  return make_catalog_key(CatalogKeyKind::kConstraint, encode_value(id));
+}
+inline std::string make_schema_key(std::string_view name) {
+  return make_catalog_key(CatalogKeyKind::kSchema, name);
+}
+inline std::string make_id_key(ObjectId id) {
+  return make_catalog_key(CatalogKeyKind::kRelationId, encode_value(id));
+}
+inline std::string make_definition_key(ObjectId id) {
+  return make_catalog_key(CatalogKeyKind::kDefinition, encode_value(id));
+}
+inline std::string make_role_key(std::string_view name) {
+  return make_catalog_key(CatalogKeyKind::kRole, name);
+}
+inline std::string make_extension_key(std::string_view name) {
+  return make_catalog_key(CatalogKeyKind::kExtension, name);
+}
+inline std::string make_schema_owner_key() {
+  return make_catalog_key(CatalogKeyKind::kSchemaOwner);
+}
+inline std::string make_schema_marker_key() {
+  return make_catalog_key(CatalogKeyKind::kSchemaMarker);
+}
 
 }  // namespace holdfast::sql

@@ -4,8 +4,6 @@
 
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_keys.h"
-#include "sql/catalog/catalog_scan.h"
-#include "sql/catalog/definition_upgrade.h"
 #include "sql/catalog/harmless_changes.h"
 #include "sql/catalog/virtual_tables.h"
 #include "sql/parser/name_text.h"
@@ -17,13 +15,13 @@ namespace {
 template <typename Value = RelationEntry>
 std::optional<Value> decode_entry(const std::optional<std::string>& value) {
   if (!value) return std::nullopt;
-  return decode_value<Value>(*value);
+  return decode_catalog_entry<Value>(*value);
 }
 
 template <typename Definition>
 std::shared_ptr<const Definition> decode_definition(const std::optional<std::string>& value) {
   if (!value) return nullptr;
-  auto stored = decode_value<StoredDefinition>(*value);
+  auto stored = decode_catalog_entry<StoredDefinition>(*value);
   auto* definition = std::get_if<Definition>(&stored);
   return definition ? std::make_shared<const Definition>(std::move(*definition)) : nullptr;
 }
@@ -31,13 +29,13 @@ std::shared_ptr<const Definition> decode_definition(const std::optional<std::str
 }  // namespace
 
 bool CatalogReadSet::is_current(DataAccess& access, ReadMode mode) const {
-  const std::optional<std::uint64_t> version = access.get_stable_catalog_version();
+  const std::optional<std::uint64_t> version = access.get_reader().get_stable_catalog_version();
   if (version && version == load_relaxed(validated_version_)) return true;
+  CatalogStore store(access, mode);
   for (const auto& [key, value] : values_by_key_) {
-    const std::optional<Entry> entry = access.read_entry(kCatalogTree, key, mode);
-    if (entry.has_value() != value.has_value() || (entry && entry->value != *value)) return false;
+    if (store.read_value(key) != value) return false;
   }
-  if (version && version == access.get_stable_catalog_version()) {
+  if (version && version == access.get_reader().get_stable_catalog_version()) {
     store_relaxed(validated_version_, *version);
   }
   return true;
@@ -51,8 +49,7 @@ void CatalogReadSet::merge_entries(const CatalogReadSet& other) {
 const std::optional<std::string>& CatalogReader::read_value(std::string key) {
   auto& values = read_set_.values_by_key_;
   if (const auto known = values.find(key); known != values.end()) return known->second;
-  std::optional<std::string> value;
-  if (const auto entry = access_.read_entry(kCatalogTree, key, mode_)) value = entry->value;
+  std::optional<std::string> value = store_.read_value(key);
   read_set_.validated_version_ = CatalogReadSet::kNoVersion;
   return values.emplace(std::move(key), std::move(value)).first->second;
 }
@@ -65,7 +62,7 @@ std::optional<SchemaDefinition> CatalogReader::find_schema(std::string_view name
 }
 
 std::vector<SchemaDefinition> CatalogReader::list_schemas() {
-  auto schemas = list_values<SchemaDefinition>(access_, make_schema_key(""), mode_);
+  auto schemas = store_.list_entries<SchemaDefinition>(make_schema_key(""));
   for (const SchemaDefinition& schema : get_builtin_schemas()) {
     if (std::ranges::count(schemas, schema.id, &SchemaDefinition::id) == 0)
       schemas.push_back(schema);
@@ -105,7 +102,7 @@ const std::vector<std::string>& CatalogReader::get_search_path() {
   for (std::string& name : parse_identifier_list(*read_set_.search_path_, ',').value_or(path)) {
     if (name == "$user") {
       // Without the marker, all roles share their plans.
-      if (!read_value(std::string(kSchemaMarkerKey))) continue;
+      if (!read_value(make_schema_marker_key())) continue;
       read_set_.role_id_ = context_->role_id;
       name = context_->user_name;
     }
@@ -158,16 +155,8 @@ TablePtr CatalogReader::get_table(const ast::RelationName& name) {
 TablePtr CatalogReader::find_table(ObjectId id) {
   if (id < kFirstUserTree) return find_virtual_table(id);
   if (const auto known = tables_by_id_.find(id); known != tables_by_id_.end()) return known->second;
-  TablePtr& table = tables_by_id_[id] =
-      decode_definition<TableDefinition>(read_value(make_definition_key(id)));
-  // The entry ends the recursion through a cycle of views.
-  if (table && context_ != nullptr && may_change_in_upgrade(*table)) {
-    auto upgraded_table = std::make_shared<TableDefinition>(*table);
-    ExecutionContext context = *context_;
-    upgrade_definition(*upgraded_table, *this, context);
-    table = std::move(upgraded_table);
-  }
-  return table;
+  TablePtr table = decode_definition<TableDefinition>(read_value(make_definition_key(id)));
+  return tables_by_id_[id] = std::move(table);
 }
 
 SequencePtr CatalogReader::find_sequence(ObjectId id) {
@@ -175,25 +164,12 @@ SequencePtr CatalogReader::find_sequence(ObjectId id) {
 }
 
 TablePtr CatalogReader::find_constraint_table(ObjectId id) {
-  if (const auto table_id = decode_entry<ObjectId>(read_value(make_constraint_key(id)))) {
-    return find_table(*table_id);
-  }
-  for (const TablePtr& table : list_tables()) {
-    for (const auto& [name, constraint_id] : table->list_constraints()) {
-      if (constraint_id == id) return table;
-    }
-  }
-  return nullptr;
+  const auto table_id = decode_entry<ObjectId>(read_value(make_constraint_key(id)));
+  return table_id ? find_table(*table_id) : nullptr;
 }
 
-std::vector<ColumnNumber> CatalogReader::list_ascii_columns(ObjectId table_id) {
-  using Numbers = std::vector<ColumnNumber>;
-  if (table_id < kFirstUserTree) return {};
-  return decode_entry<Numbers>(read_value(make_ascii_columns_key(table_id))).value_or(Numbers());
-}
-
-std::optional<std::string> CatalogReader::find_index_version(ObjectId index_id) {
-  return decode_entry<std::string>(read_value(make_index_version_key(index_id)));
+std::vector<DependencyEntry> CatalogReader::list_dependents(ObjectId referenced_id) {
+  return store_.list_entries<DependencyEntry>(make_dependents_prefix(referenced_id));
 }
 
 std::vector<TablePtr> CatalogReader::list_tables() {
@@ -215,7 +191,7 @@ std::vector<SequencePtr> CatalogReader::list_sequences() {
 }
 
 std::vector<RelationEntry> CatalogReader::list_relations() {
-  return list_values<RelationEntry>(access_, make_name_key(kPublicSchema, ""), mode_);
+  return store_.list_entries<RelationEntry>(make_name_key(kPublicSchema, ""));
 }
 
 std::optional<EnumDefinition> CatalogReader::find_enum(std::string_view schema,
@@ -235,7 +211,7 @@ std::optional<EnumDefinition> CatalogReader::find_enum(ObjectId id) {
 }
 
 std::vector<EnumDefinition> CatalogReader::list_enums() {
-  return list_values<EnumDefinition>(access_, make_enum_key(kNoObject).substr(0, 1), mode_);
+  return store_.list_entries<EnumDefinition>(make_catalog_key(CatalogKeyKind::kEnum));
 }
 
 std::optional<RoleDefinition> CatalogReader::find_role(std::string_view name) {
@@ -243,11 +219,11 @@ std::optional<RoleDefinition> CatalogReader::find_role(std::string_view name) {
 }
 
 std::vector<RoleDefinition> CatalogReader::list_roles() {
-  return list_values<RoleDefinition>(access_, make_role_key(""), mode_);
+  return store_.list_entries<RoleDefinition>(make_role_key(""));
 }
 
 RoleId CatalogReader::get_schema_owner_id() {
-  return decode_entry<RoleId>(read_value(std::string(kSchemaOwnerKey))).value_or(kInitialRoleId);
+  return decode_entry<RoleId>(read_value(make_schema_owner_key())).value_or(kInitialRoleId);
 }
 
 ast::RelationName qualify_stored_name(ast::RelationName name) {
@@ -306,7 +282,7 @@ void read_catalog_under_locks(ExecutionContext& context,
       read_and_lock(catalog);
       read_set = catalog.get_read_set();
     });
-    context.access.refresh_snapshot();
+    context.access.get_reader().refresh_snapshot();
     if (read_set.is_current(context.access, ReadMode::kLatest)) return;
     if (context.concurrency_mode == ConcurrencyMode::kTransactionSnapshot) {
       if (has_only_harmless_changes(read_set, context, is_written)) return;
@@ -316,7 +292,7 @@ void read_catalog_under_locks(ExecutionContext& context,
 }
 
 bool lock_table(DataAccess& access, ObjectId table_id, LockMode mode, WaitPolicy policy) {
-  return access.lock_key(kTableLockSpace, make_table_lock_key(table_id), mode, policy);
+  return access.get_locks().lock_key(kTableLockSpace, make_table_lock_key(table_id), mode, policy);
 }
 
 }  // namespace holdfast::sql

@@ -15,7 +15,9 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/catalog/catalog_store.h"
 #include "sql/catalog/definitions.h"
+#include "sql/catalog/dependency_entries.h"
 #include "sql/execution_context.h"
 #include "sql/types/format_settings.h"
 
@@ -72,13 +74,12 @@ class CatalogReadSet {
 // returned definitions outlive the reader. Any lookup may suspend.
 //
 // An empty `schema` stands for the search path, which is public in a reader without a context.
-// Such a reader does not upgrade definitions (definition_upgrade.h), so their text must not be
-// bound.
 class CatalogReader {
  public:
-  CatalogReader(DataAccess& access, ReadMode mode) : access_(access), mode_(mode) {}
+  CatalogReader(DataAccess& access, ReadMode mode) : store_(access, mode) {}
+  explicit CatalogReader(CatalogStore store) : store_(std::move(store)) {}
   CatalogReader(const ExecutionContext& context, ReadMode mode)
-      : access_(context.access), mode_(mode), context_(&context) {}
+      : store_(context.access, mode), context_(&context) {}
   explicit CatalogReader(const ExecutionContext& context)
       : CatalogReader(context, get_catalog_read_mode(context.concurrency_mode)) {}
 
@@ -111,9 +112,8 @@ class CatalogReader {
   SequencePtr find_sequence(ObjectId id);
   TablePtr find_constraint_table(ObjectId id);
 
-  // Returns the columns that were declared with COLLATE "C".
-  std::vector<ColumnNumber> list_ascii_columns(ObjectId table_id);
-  std::optional<std::string> find_index_version(ObjectId index_id);
+  // Returns the uses of a relation, an enum type or a schema. The read set does not cover this.
+  std::vector<DependencyEntry> list_dependents(ObjectId referenced_id);
 
   // Returns the stored tables and views in name order.
   std::vector<TablePtr> list_tables();
@@ -144,8 +144,7 @@ class CatalogReader {
  private:
   const std::optional<std::string>& read_value(std::string key);
 
-  DataAccess& access_;
-  ReadMode mode_;
+  CatalogStore store_;
   const ExecutionContext* context_ = nullptr;
   std::optional<std::vector<std::string>> search_path_;
   ObjectId excluded_id_ = kNoObject;

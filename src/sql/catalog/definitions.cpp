@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 
-#include <set>
 #include "common/sql_error.h"
 
 namespace holdfast::sql {
@@ -26,16 +25,10 @@ const ColumnDefinition& TableDefinition::get_column(std::string_view column_name
 
 const ColumnDefinition& TableDefinition::get_copyable_column(std::string_view column_name) const {
   const ColumnDefinition& column = get_column(column_name);
-  if (find_generated_column(column.number) == nullptr) return column;
+  if (!column.is_generated()) return column;
   throw SqlException({.sqlstate = sqlstate::kInvalidColumnReference,
                       .message = fmt::format("column \"{}\" is a generated column", column_name),
                       .detail = "Generated columns cannot be used in COPY."});
-}
-
-const GeneratedColumn* TableDefinition::find_generated_column(ColumnNumber number) const {
-  const auto column =
-      std::ranges::find(extension->generated_columns, number, &GeneratedColumn::number);
-  return column == extension->generated_columns.end() ? nullptr : &*column;
 }
 
 const IndexDefinition* TableDefinition::find_primary_key() const {
@@ -57,29 +50,6 @@ std::string_view get_kind_name(RelationKind kind) {
   return kNames[to_integer(kind)];
 }
 
-const std::string& TableDefinition::get_original_name(ObjectId table_id,
-                                                      const ColumnDefinition& column) const {
-  const auto names = extension->text->original_column_names.find(table_id);
-  if (names == extension->text->original_column_names.end()) return column.name;
-  const auto entry = names->second.find(column.number);
-  return entry == names->second.end() ? column.name : entry->second;
-}
-
-Annotations TableDefinition::get_annotations(ObjectId object_id) const {
-  const auto entry = extension->annotations.find(object_id);
-  return entry == extension->annotations.end() ? Annotations() : entry->second;
-}
-
-void TableDefinition::set_annotations(ObjectId object_id, Annotations annotations) {
-  extension->annotations[object_id] = std::move(annotations);
-  std::set<ObjectId> live_ids = {id};
-  for (const IndexDefinition& index : indexes) live_ids.insert(index.id);
-  for (const auto& constraint : list_constraints()) live_ids.insert(constraint.second);
-  std::erase_if(extension->annotations, [&](const auto& entry) {
-    return entry.second == Annotations() || !live_ids.contains(entry.first);
-  });
-}
-
 std::map<std::string_view, ObjectId> TableDefinition::list_constraints() const {
   std::map<std::string_view, ObjectId> ids_by_name;
   for (const CheckDefinition& check : checks) ids_by_name[check.name] = check.id;
@@ -91,19 +61,15 @@ std::map<std::string_view, ObjectId> TableDefinition::list_constraints() const {
 }
 
 RelationEntry make_relation_entry(const TableDefinition& table) {
-  return {table.kind, table.id, table.id, table.name, {{table.extension->schema}}};
+  return {table.kind, table.id, table.id, table.schema, table.name};
 }
 
 RelationEntry make_relation_entry(const TableDefinition& table, const IndexDefinition& index) {
-  return {RelationKind::kIndex, index.id, table.id, index.name, {{table.extension->schema}}};
+  return {RelationKind::kIndex, index.id, table.id, table.schema, index.name};
 }
 
 RelationEntry make_relation_entry(const SequenceDefinition& sequence) {
-  return {RelationKind::kSequence,
-          sequence.id,
-          sequence.id,
-          sequence.name,
-          {{sequence.extension->schema}}};
+  return {RelationKind::kSequence, sequence.id, sequence.id, sequence.schema, sequence.name};
 }
 
 }  // namespace holdfast::sql

@@ -1,7 +1,6 @@
 #pragma once
 
-// The objects of the catalog. They are stored with common/encoding.h, so field order is part of the
-// data format. Expressions are SQL text for parse_expression(), with unqualified column names.
+// The objects of the catalog. catalog_encoding.cpp numbers their fields.
 //
 // Storage of a table:
 //   rows            In `tree_id`, keyed by the primary key. Without one, keyed by a hidden row id
@@ -11,16 +10,18 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <variant>
 #include <vector>
 
-#include <map>
-#include "common/encoding.h"
 #include "common/ids.h"
 #include "sql/parser/ast_ddl.h"
 #include "sql/privilege.h"
+#include "sql/resolved/stored_tree.h"
+#include "sql/types/collation.h"
 #include "sql/types/value.h"
 
 namespace holdfast::sql {
@@ -49,21 +50,27 @@ struct ColumnDefinition {
   bool is_not_null = false;
   bool is_dropped = false;  // Invisible to SQL. Old rows may still hold a value of its type.
   // Empty: NULL. For a serial or identity column it is a call of nextval.
-  std::string default_expression;
+  StoredExpression default_expression;
+  // Each write computes a generated column, which has no default. It reads no generated column.
+  StoredExpression generation_expression;
   IdentityKind identity = IdentityKind::kNone;
   // The value of rows that were stored before the column was added, in the binary wire format of
   // get_representation_type().
   std::optional<std::string> missing_value;
-  ObjectId default_id = kNoObject;  // The OID of the default in pg_attrdef.
+  ObjectId default_id = kNoObject;  // The OID of either expression in pg_attrdef.
+  Collation collation = Collation::kDefault;
   std::string comment;
+
+  [[nodiscard]] bool is_generated() const { return !generation_expression.is_empty(); }
 };
 
 struct IndexKey {
   ColumnNumber column_number = 0;  // 0 for an expression.
-  std::string expression;
+  StoredExpression expression;
   TypeId type_id{};
   bool is_descending = false;
   bool is_nulls_first = false;
+  std::string clauses;  // Like ast::CreateIndex::key_clauses. They have no effect.
 };
 
 // Also stands for the PRIMARY KEY or UNIQUE constraint of the same name, which is never deferrable.
@@ -75,14 +82,20 @@ struct IndexDefinition {
   bool is_unique = false;
   ObjectId constraint_id = kNoObject;            // kNoObject if CREATE INDEX made it.
   std::vector<IndexKey> keys;                    // Ascending columns for a constraint.
-  std::string predicate;                         // Empty unless the index is partial.
+  StoredExpression predicate;                    // Empty unless the index is partial.
   std::vector<ColumnNumber> referenced_columns;  // Of the keys and the predicate, sorted.
   std::vector<ColumnNumber> included_columns;    // INCLUDE. They are not stored in the entries.
+  // That with which the entries were computed (index_versions.h). Empty: none.
+  std::string function_version;
+  bool needs_rebuild = false;  // The migration found that the entries may differ from the keys.
+  bool is_hash = false;  // This and `storage_parameters` have no effect, and are kept for dumps.
+  StorageParameters storage_parameters;
   std::string comment;
+  std::string constraint_comment;
 
   // Returns whether a foreign key can reference the keys, so that their change needs kForUpdate.
   [[nodiscard]] bool can_be_referenced() const {
-    return is_unique && predicate.empty() &&
+    return is_unique && predicate.is_empty() &&
            std::ranges::find(keys, 0, &IndexKey::column_number) == keys.end();
   }
 };
@@ -90,9 +103,12 @@ struct IndexDefinition {
 struct CheckDefinition {
   ObjectId id{};
   std::string name;
-  std::string expression;
+  StoredExpression expression;
   std::vector<ColumnNumber> referenced_columns;  // Sorted.
   bool is_validated = true;  // False if old rows may violate it. Writes are checked regardless.
+  // The migration found that its result may have changed. The table's next write validates it.
+  bool needs_revalidation = false;
+  std::string comment;
 };
 
 struct ForeignKeyDefinition {
@@ -109,6 +125,7 @@ struct ForeignKeyDefinition {
   bool is_deferrable = false;
   bool is_initially_deferred = false;
   bool is_validated = true;
+  std::string comment;
 };
 
 // Identifies a foreign key that references a table. It may belong to that same table.
@@ -117,63 +134,11 @@ struct ForeignKeyReference {
   ObjectId constraint_id{};
 };
 
-// A table or view that a view's query reads. In that query, columns numbered above `column_count`
-// are invisible, because they were added after the view was created.
-struct ViewDependency {
-  ObjectId table_id{};
-  ColumnNumber column_count = 0;
-  std::vector<ColumnNumber> referenced_columns;  // Unordered, and may repeat.
-};
-
-// The clauses of a table, an index or a constraint that have no effect, and are kept for dumps.
-struct Annotations {
-  std::string constraint_comment;
-  StorageParameters storage_parameters;
-  bool is_hash_index = false;
-  std::vector<std::string> index_key_clauses;  // Empty, or like ast::CreateIndex::key_clauses.
-
-  bool operator==(const Annotations&) const = default;
-};
-
-// A stored column that each write computes. Its ColumnDefinition has no default expression.
-struct GeneratedColumn {
-  ColumnNumber number = 0;
-  std::string expression;
-  std::vector<ColumnNumber> referenced_columns;  // None of them is generated.
-
-  bool operator==(const GeneratedColumn&) const = default;
-};
-
-// What became of the SQL text that a release stored (definition_upgrade.h).
-struct TextUpgrade {
-  bool is_complete = false;  // The text has its meaning under this program's rules.
-  // The indexes and CHECK constraints whose text changed, until they are rebuilt or validated.
-  std::vector<ObjectId> outdated_ids;
-
-  bool operator==(const TextUpgrade&) const = default;
-};
-
-struct TextExtension {
-  // For a view: the names that columns had when it was created, if they were renamed since.
-  std::map<ObjectId, std::map<ColumnNumber, std::string>> original_column_names;
-  Trailing<TextUpgrade> upgrade;
-
-  bool operator==(const TextExtension&) const = default;
-};
-
-struct TableExtension {
-  std::string schema{kPublicSchema};
-  std::map<ObjectId, Annotations> annotations;
-  std::vector<GeneratedColumn> generated_columns;
-  Trailing<TextExtension> text;
-
-  bool operator==(const TableExtension&) const = default;
-};
-
 // A table, a view, or a virtual table: a read-only relation of pg_catalog that has no tree, and
 // whose rows come from virtual_tables.h.
 struct TableDefinition {
   ObjectId id{};
+  std::string schema{kPublicSchema};
   std::string name;
   RelationKind kind = RelationKind::kTable;
   TreeId tree_id{};
@@ -183,20 +148,10 @@ struct TableDefinition {
   std::vector<ForeignKeyDefinition> foreign_keys;
   std::vector<ForeignKeyReference> referencing_foreign_keys;
   std::vector<ObjectId> owned_sequence_ids;
-  std::vector<ObjectId> dependent_view_ids;
-  std::string view_query;  // For parse_query(). `columns` names and types its output.
-  std::vector<ViewDependency> view_dependencies;
+  StoredQuery view_query;                // `columns` names and types its output.
+  StorageParameters storage_parameters;  // They have no effect, and are kept for dumps.
   std::string comment;
 
-  Trailing<TableExtension> extension;
-
-  [[nodiscard]] std::string_view get_schema_name() const { return extension->schema; }
-  // The name by which this view's query knows a column of the table `table_id`.
-  [[nodiscard]] const std::string& get_original_name(ObjectId table_id,
-                                                     const ColumnDefinition& column) const;
-  // `object_id` is that of the table, or of one of its indexes or constraints.
-  [[nodiscard]] Annotations get_annotations(ObjectId object_id) const;
-  void set_annotations(ObjectId object_id, Annotations annotations);
   // Returns the ids of the constraints by name.
   [[nodiscard]] std::map<std::string_view, ObjectId> list_constraints() const;
   [[nodiscard]] const ColumnDefinition& get_column(ColumnNumber number) const {
@@ -213,21 +168,14 @@ struct TableDefinition {
   [[nodiscard]] const ColumnDefinition& get_copyable_column(std::string_view column_name) const;
   // These return nullptr if there is no match. Dropped columns never match.
   [[nodiscard]] const ColumnDefinition* find_column(std::string_view column_name) const;
-  [[nodiscard]] const GeneratedColumn* find_generated_column(ColumnNumber number) const;
   [[nodiscard]] const IndexDefinition* find_primary_key() const;
   [[nodiscard]] const IndexDefinition* find_index(ObjectId index_id) const;
   [[nodiscard]] const ForeignKeyDefinition* find_foreign_key(ObjectId constraint_id) const;
 };
 
-struct SequenceExtension {
-  std::string schema{kPublicSchema};
-  std::int64_t cache_size = 1;  // Has no effect: values are consecutive, which any size permits.
-
-  bool operator==(const SequenceExtension&) const = default;
-};
-
 struct SequenceDefinition {
   ObjectId id{};
+  std::string schema{kPublicSchema};
   std::string name;
   // The counter `counter_id` holds the last value returned. While it is absent, the next value is
   // the counter `pending_counter_id` (set by setval), or else `first_value`. A restart allocates
@@ -243,12 +191,12 @@ struct SequenceDefinition {
   bool is_cyclic = false;
   ObjectId owner_table_id = kNoObject;
   ColumnNumber owner_column_number = 0;
-  bool is_identity = false;  // Part of an identity column, and so not droppable by itself.
+  bool is_identity = false;     // Part of an identity column, and so not droppable by itself.
+  std::int64_t cache_size = 1;  // Has no effect: values are consecutive, which any size permits.
   std::string comment;
-  Trailing<SequenceExtension> extension;
-
-  [[nodiscard]] std::string_view get_schema_name() const { return extension->schema; }
 };
+
+using StoredDefinition = std::variant<TableDefinition, SequenceDefinition>;
 
 struct EnumLabel {
   ObjectId id{};
@@ -278,21 +226,13 @@ struct RoleDefinition {
 // Returns "table", "index", "sequence" or "view".
 std::string_view get_kind_name(RelationKind kind);
 
-struct RelationExtension {
-  std::string schema{kPublicSchema};
-
-  bool operator==(const RelationExtension&) const = default;
-};
-
 // What a name refers to. The tables, views, indexes and sequences of a schema have distinct names.
 struct RelationEntry {
   RelationKind kind{};
   ObjectId id{};
   ObjectId table_id{};  // For an index, its table. Otherwise equal to `id`.
+  std::string schema;
   std::string name;
-  Trailing<RelationExtension> extension;
-
-  [[nodiscard]] std::string_view get_schema_name() const { return extension->schema; }
 };
 
 RelationEntry make_relation_entry(const TableDefinition& table);

@@ -187,37 +187,6 @@ std::optional<std::string> find_user_type_name(TypeId type, const CallContext& c
   return replace_enum_references(format_type_name(type), catalog);
 }
 
-ast::TypeName make_enum_reference(TypeId type, CatalogReader& catalog) {
-  return {.name = get_enum(type, catalog).name,
-          .is_array = is_array_type(type),
-          .schema = fmt::format("{}{}", kEnumReferencePrefix, to_integer(get_enum_id(type)))};
-}
-
-std::set<ObjectId> find_enum_references(std::string_view stored_text) {
-  std::set<ObjectId> ids;
-  for (const EnumReference& reference : scan_sql_references(stored_text)) ids.insert(reference.id);
-  return ids;
-}
-
-std::set<ObjectId> find_enum_references(const TableDefinition& table) {
-  std::set<ObjectId> ids = find_enum_references(table.view_query);
-  for (const ColumnDefinition& column : table.columns) {
-    if (!column.is_dropped && is_user_type(column.type_id)) ids.insert(get_enum_id(column.type_id));
-    ids.merge(find_enum_references(column.default_expression));
-  }
-  for (const GeneratedColumn& column : table.extension->generated_columns) {
-    ids.merge(find_enum_references(column.expression));
-  }
-  for (const CheckDefinition& check : table.checks) {
-    ids.merge(find_enum_references(check.expression));
-  }
-  for (const IndexDefinition& index : table.indexes) {
-    ids.merge(find_enum_references(index.predicate));
-    for (const IndexKey& key : index.keys) ids.merge(find_enum_references(key.expression));
-  }
-  return ids;
-}
-
 std::string replace_enum_references(std::string text, CatalogReader& catalog) {
   replace_references(text, scan_sql_references(text), catalog);
   return text;

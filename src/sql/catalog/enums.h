@@ -1,6 +1,5 @@
 #pragma once
 
-#include <set>
 #include "sql/catalog/catalog_reader.h"
 #include "sql/functions/large_values.h"
 #include "sql/types/enum_type.h"
@@ -20,11 +19,6 @@ std::optional<TypeId> parse_user_type_name(std::string_view text, CatalogReader&
 // The inverse. Returns nothing if the user type does not exist.
 std::optional<std::string> find_user_type_name(TypeId type, const CallContext& context);
 
-// Returns the name that stored SQL text uses. Precondition: is_user_type(type).
-ast::TypeName make_enum_reference(TypeId type, CatalogReader& catalog);
-std::set<ObjectId> find_enum_references(std::string_view stored_text);
-// Returns the enum types of the columns and stored texts of `table`.
-std::set<ObjectId> find_enum_references(const TableDefinition& table);
 // Replaces each reference with the type's name, which is qualified unless the search path finds it.
 std::string replace_enum_references(std::string text, CatalogReader& catalog);
 

@@ -5,7 +5,6 @@
 
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_keys.h"
-#include "txn/system_trees.h"
 
 namespace holdfast::sql {
 namespace {
@@ -18,16 +17,20 @@ void remove_additions(std::vector<Element>& latest, const std::vector<Element>& 
 void clear_descriptive_fields(TableDefinition& table) {
   table.comment.clear();
   for (ColumnDefinition& column : table.columns) column.comment.clear();
-  for (IndexDefinition& index : table.indexes) index.comment.clear();
-  table.dependent_view_ids.clear();
-  table.extension->annotations.clear();
-  table.extension->text->upgrade->is_complete = false;
+  table.storage_parameters.clear();
+  for (IndexDefinition& index : table.indexes) {
+    index.comment.clear();
+    index.constraint_comment.clear();
+    index.storage_parameters.clear();
+  }
+  for (CheckDefinition& check : table.checks) check.comment.clear();
+  for (ForeignKeyDefinition& key : table.foreign_keys) key.comment.clear();
 }
 
 bool is_table_change_harmless(std::string_view old_value, std::string_view latest_value,
                               absl::FunctionRef<bool(ObjectId)> is_written) {
-  auto old_definition = decode_value<StoredDefinition>(old_value);
-  auto latest_definition = decode_value<StoredDefinition>(latest_value);
+  auto old_definition = decode_catalog_entry<StoredDefinition>(old_value);
+  auto latest_definition = decode_catalog_entry<StoredDefinition>(latest_value);
   auto* old = std::get_if<TableDefinition>(&old_definition);
   auto* latest = std::get_if<TableDefinition>(&latest_definition);
   if (old == nullptr || latest == nullptr) return false;
@@ -41,7 +44,7 @@ bool is_table_change_harmless(std::string_view old_value, std::string_view lates
   }
   clear_descriptive_fields(*old);
   clear_descriptive_fields(*latest);
-  return encode_value(old_definition) == encode_value(latest_definition);
+  return encode_catalog_entry(old_definition) == encode_catalog_entry(latest_definition);
 }
 
 bool has_all_labels(const EnumDefinition& latest, const EnumDefinition& old) {
@@ -52,25 +55,21 @@ bool has_all_labels(const EnumDefinition& latest, const EnumDefinition& old) {
 
 bool has_only_harmless_changes(const CatalogReadSet& read_set, const ExecutionContext& context,
                                absl::FunctionRef<bool(ObjectId)> is_written) {
-  const auto read_latest_value = [&](std::string_view key) -> std::optional<std::string> {
-    const auto entry = context.access.read_entry(kCatalogTree, key, ReadMode::kLatest);
-    return entry ? std::optional(std::string(entry->value)) : std::nullopt;
-  };
+  CatalogStore latest_store(context.access, ReadMode::kLatest);
   const auto is_harmless = [&](const CatalogEntries::value_type& entry) {
     const auto& [key, old_value] = entry;
-    const std::optional<std::string> value = read_latest_value(key);
-    const auto has_kind_of = [&](std::string_view other_key) {
-      return entry.first.front() == other_key.front();
-    };
-    if (value == old_value || has_kind_of(make_role_key(""))) return true;
+    const std::optional<std::string> value = latest_store.read_value(key);
+    const CatalogKeyKind kind = get_key_kind(key);
+    if (value == old_value || kind == CatalogKeyKind::kRole) return true;
     // The marker only tells whether "$user" can name a schema.
-    if (key == kSchemaMarkerKey) return !read_latest_value(make_schema_key(context.user_name));
+    if (kind == CatalogKeyKind::kSchemaMarker)
+      return !latest_store.read_value(make_schema_key(context.user_name));
     if (!value || !old_value) return false;
-    if (has_kind_of(make_enum_key(kNoObject))) {
-      return has_all_labels(decode_value<EnumDefinition>(*value),
-                            decode_value<EnumDefinition>(*old_value));
+    if (kind == CatalogKeyKind::kEnum) {
+      return has_all_labels(decode_catalog_entry<EnumDefinition>(*value),
+                            decode_catalog_entry<EnumDefinition>(*old_value));
     }
-    return has_kind_of(make_definition_key(kNoObject)) &&
+    return kind == CatalogKeyKind::kDefinition &&
            is_table_change_harmless(*old_value, *value, is_written);
   };
   const auto is_usage_unchanged = [&](const std::pair<const ObjectId, bool>& usage) {

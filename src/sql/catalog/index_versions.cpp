@@ -1,18 +1,15 @@
 #include "sql/catalog/index_versions.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 #include <set>
 
-#include "common/overloaded.h"
-#include "sql/catalog/expression_upgrade.h"
-#include "sql/parser/parser.h"
-#include "sql/parser/sql_text.h"
+#include "sql/resolved/tree_encoding.h"
+#include "sql/resolved/tree_walk.h"
 #include "sql/types/time_zone_database.h"
+#include "sql/types/type_info.h"
 #include "sql/types/unicode.h"
 
 namespace holdfast::sql {
@@ -32,72 +29,57 @@ int get_name_revision(std::string_view name) {
   return std::ranges::count(kFirstRevisionNames, name) > 0 ? 1 : 0;
 }
 
-// The literal may be a time with a decimal point, with AM or PM, or in the zone MSK.
-int get_literal_revision(const ast::Literal& literal) {
-  const std::string text = absl::AsciiStrToLower(literal.text);
-  const auto has_part = [&](const char* part) { return absl::StrContains(text, part); };
-  const std::size_t colon_offset = text.find(':');
-  if (colon_offset != std::string::npos) {
-    const std::size_t end_offset = text.find_first_not_of("0123456789", colon_offset + 1);
-    const bool has_decimal_point = end_offset != std::string::npos && text[end_offset] == '.';
-    if (has_decimal_point || has_part("am") || has_part("pm")) return 2;
-  }
-  return has_part("msk") ? 1 : 0;
-}
-
 // Returns the argument that names the time zone of a call, without its casts, or null.
-const ast::Expression* find_zone_argument(const ast::Expression& expression) {
-  const auto* call = std::get_if<ast::FunctionCall>(&expression.node);
-  if (call == nullptr) return nullptr;
-  const ast::Expression* argument = nullptr;
-  if (call->name == "timezone" && call->arguments.size() == 2) argument = call->arguments[0].get();
-  if (call->name == "date_trunc" && call->arguments.size() == 3)
-    argument = call->arguments[2].get();
-  while (argument != nullptr && std::holds_alternative<ast::Cast>(argument->node))
-    argument = std::get<ast::Cast>(argument->node).operand.get();
+const ResolvedExpression* find_zone_argument(const ResolvedExpression& expression) {
+  if (!expression.has_node<resolved::Call>()) return nullptr;
+  const std::string_view name = get_callee(expression).name;
+  const ResolvedList& arguments = expression.arguments;
+  const ResolvedExpression* argument = nullptr;
+  if (name == "timezone" && arguments.size() == 2) argument = arguments[0].get();
+  if (name == "date_trunc" && arguments.size() == 3) argument = arguments[2].get();
+  while (argument != nullptr && argument->has_node<resolved::Cast>()) {
+    argument = argument->arguments[0].get();
+  }
   return argument;
 }
 
-int get_node_revision(const ast::Expression& expression) {
-  if (find_cross_type_nullif(expression) != nullptr) return 2;
-  if (const ast::Expression* zone = find_zone_argument(expression)) {
-    const auto* name = std::get_if<ast::Literal>(&zone->node);
-    if (name == nullptr || has_changing_offset(name->text)) return 3;
-  }
-  return std::visit(
-      Overloaded{
-          [](const ast::FunctionCall& node) { return get_name_revision(node.name); },
-          [](const ast::OperatorCall& node) { return get_name_revision(node.name); },
-          [](const ast::ArrayComparison& node) { return get_name_revision(node.operator_name); },
-          [](const ast::Subscript& node) { return node.is_next_dimension ? 2 : 1; },
-          [](const ast::Literal& node) { return get_literal_revision(node); },
-          [](const auto&) { return 0; }},
-      expression.node);
+// Returns nothing unless `argument` is a constant. An interval or NULL has an empty name.
+std::optional<std::string_view> find_zone_name(const ResolvedExpression& argument) {
+  const auto* constant = argument.find_node<resolved::Constant>();
+  if (constant == nullptr) return std::nullopt;
+  if (constant->value.is_null() ||
+      get_type_info(argument.type.id).category != TypeCategory::kString)
+    return "";
+  return constant->value.get_string();
 }
 
-std::string format_zone_versions(std::string_view text) {
-  std::string versions;
-  for (const absl::TimeZone zone : list_installed_zones(text))
-    versions += fmt::format(", {} {:x}", zone.name(), hash_zone_rules(zone));
-  return versions;
+int get_node_revision(const ResolvedExpression& expression) {
+  if (const ResolvedExpression* zone = find_zone_argument(expression)) {
+    const std::optional<std::string_view> name = find_zone_name(*zone);
+    if (!name || has_changing_offset(*name)) return 3;
+  }
+  if (expression.has_node<resolved::Call>()) return get_name_revision(get_callee(expression).name);
+  if (const auto* comparison = expression.find_node<resolved::ArrayComparison>()) {
+    return get_name_revision(get_function(comparison->function_id).name);
+  }
+  if (const auto* subscript = expression.find_node<resolved::Subscript>()) {
+    const bool is_nested = subscript->dimensions.size() > 1 ||
+                           expression.arguments[0]->has_node<resolved::Subscript>();
+    return is_nested ? 2 : 1;
+  }
+  return 0;
 }
 
 // Returns an empty string if `expression` reads no installed time zone.
-std::string format_zone_version(const ast::Expression& expression) {
-  // Earlier releases stored a timestamp as it was written, with the name of its zone.
-  if (const auto* literal = std::get_if<ast::Literal>(&expression.node)) {
-    const bool has_digit = std::ranges::any_of(literal->text, absl::ascii_isdigit);
-    return has_digit ? format_zone_versions(literal->text) : "";
-  }
-  const ast::Expression* argument = find_zone_argument(expression);
+std::string format_zone_version(const ResolvedExpression& expression) {
+  const ResolvedExpression* argument = find_zone_argument(expression);
   if (argument == nullptr) return "";
-  const auto* literal = std::get_if<ast::Literal>(&argument->node);
-  if (literal == nullptr) return fmt::format(", all zones {:x}", hash_all_zone_rules());
-  return format_zone_versions(literal->text);
-}
-
-bool has_upgraded_text(const TableDefinition& table, ObjectId object_id) {
-  return std::ranges::count(table.extension->text->upgrade->outdated_ids, object_id) > 0;
+  const std::optional<std::string_view> name = find_zone_name(*argument);
+  if (!name) return fmt::format(", all zones {:x}", hash_all_zone_rules());
+  std::string versions;
+  for (const absl::TimeZone zone : list_installed_zones(*name))
+    versions += fmt::format(", {} {:x}", zone.name(), hash_zone_rules(zone));
+  return versions;
 }
 
 bool is_writing_action(ReferentialAction action) {
@@ -109,13 +91,12 @@ bool is_writing_action(ReferentialAction action) {
 std::optional<std::string> find_function_version(const IndexDefinition& index) {
   int revision = 0;
   std::string zone_versions;
-  const auto add_expression = [&](const std::string& stored_text) {
-    if (stored_text.empty()) return;
-    format_expression(*parse_expression(stored_text), [&](const ast::Expression& node) {
-      revision = std::max(revision, get_node_revision(node));
-      zone_versions += format_zone_version(node);
-      return std::nullopt;
-    });
+  const auto add_node = [&](const ResolvedExpression& node, EnclosingQueries /*queries*/) {
+    revision = std::max(revision, get_node_revision(node));
+    zone_versions += format_zone_version(node);
+  };
+  const auto add_expression = [&](const StoredExpression& expression) {
+    if (!expression.bytes.empty()) visit_nodes(*decode_expression(expression), {add_node});
   };
   add_expression(index.predicate);
   for (const IndexKey& key : index.keys) add_expression(key.expression);
@@ -123,26 +104,19 @@ std::optional<std::string> find_function_version(const IndexDefinition& index) {
   return fmt::format("{}, Unicode {}{}", revision, get_unicode_version(), zone_versions);
 }
 
-bool is_check_outdated(const TableDefinition& table, const CheckDefinition& check,
-                       CatalogReader& catalog) {
-  return has_upgraded_text(table, check.id) ||
-         (may_need_upgrade(check.expression) && !catalog.find_index_version(check.id));
+void record_function_version(IndexDefinition& index) {
+  index.function_version = find_function_version(index).value_or("");
 }
 
-bool has_outdated_object(const TableDefinition& table, CatalogReader& catalog) {
-  return std::ranges::any_of(
-             table.indexes,
-             [&](const auto& index) { return is_index_outdated(table, index, catalog); }) ||
-         std::ranges::any_of(table.checks, [&](const auto& check) {
-           return is_check_outdated(table, check, catalog);
-         });
+bool has_outdated_object(const TableDefinition& table) {
+  return std::ranges::any_of(table.indexes, is_index_outdated) ||
+         std::ranges::any_of(table.checks, &CheckDefinition::needs_revalidation);
 }
 
-bool is_index_outdated(const TableDefinition& table, const IndexDefinition& index,
-                       CatalogReader& catalog) {
-  if (has_upgraded_text(table, index.id)) return true;
+bool is_index_outdated(const IndexDefinition& index) {
+  if (index.needs_rebuild) return true;
   const std::optional<std::string> version = find_function_version(index);
-  return version && catalog.find_index_version(index.id) != version;
+  return version && index.function_version != *version;
 }
 
 std::vector<ObjectId> find_outdated_tables(std::vector<ObjectId> table_ids,
@@ -153,7 +127,7 @@ std::vector<ObjectId> find_outdated_tables(std::vector<ObjectId> table_ids,
     const TablePtr table = catalog.find_table(table_ids.back());
     table_ids.pop_back();
     if (table == nullptr || !visited_ids.insert(table->id).second) continue;
-    if (has_outdated_object(*table, catalog)) outdated_ids.push_back(table->id);
+    if (has_outdated_object(*table)) outdated_ids.push_back(table->id);
     for (const ForeignKeyReference& reference : table->referencing_foreign_keys) {
       const TablePtr owner = catalog.find_table(reference.table_id);
       const ForeignKeyDefinition* key =

@@ -11,13 +11,11 @@ namespace holdfast::sql {
 
 // Returns nothing if no part of the index's expressions has ever changed its result.
 std::optional<std::string> find_function_version(const IndexDefinition& index);
-bool is_index_outdated(const TableDefinition& table, const IndexDefinition& index,
-                       CatalogReader& catalog);
-// A CHECK constraint for which may_need_upgrade() holds has a version entry too. One without it is
-// upgraded before its table is next written.
-bool is_check_outdated(const TableDefinition& table, const CheckDefinition& check,
-                       CatalogReader& catalog);
-bool has_outdated_object(const TableDefinition& table, CatalogReader& catalog);
+// Records that this program computed the entries of `index`.
+void record_function_version(IndexDefinition& index);
+bool is_index_outdated(const IndexDefinition& index);
+// Also considers CheckDefinition::needs_revalidation.
+bool has_outdated_object(const TableDefinition& table);
 
 // Returns the tables with an outdated object among `table_ids` and those that their referential
 // actions can write, in ascending order.

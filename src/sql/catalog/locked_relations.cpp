@@ -35,8 +35,8 @@ std::optional<LockedRelation> LockedRelationFinder::operator()(const LockRequest
   }
   const std::optional<RelationEntry> relation = catalog.find_relation(relation_id);
   if (!relation) return std::nullopt;
-  return LockedRelation{std::string(get_kind_name(relation->kind)),
-                        std::string(relation->get_schema_name()), relation->name};
+  return LockedRelation{std::string(get_kind_name(relation->kind)), std::string(relation->schema),
+                        relation->name};
 }
 
 }  // namespace holdfast::sql

@@ -1,29 +1,27 @@
 #include "sql/catalog/role_defaults.h"
 
-#include "sql/catalog/catalog_scan.h"
+#include "sql/catalog/catalog_keys.h"
+#include "sql/catalog/catalog_store.h"
 
 namespace holdfast::sql {
 namespace {
 
-constexpr const char* kSessionDefaultsPrefix = "g";
-constexpr const char* kDefaultPrivilegesPrefix = "p";
-
 template <typename Defaults>
 Defaults read_latest_entry(DataAccess& access, const Defaults& identity) {
-  const std::optional<Entry> entry =
-      access.read_entry(kCatalogTree, make_defaults_key(identity), ReadMode::kLatest);
-  return entry ? decode_value<Defaults>(entry->value) : identity;
+  return CatalogStore(access, ReadMode::kLatest)
+      .read_entry<Defaults>(make_defaults_key(identity))
+      .value_or(identity);
 }
 
 }  // namespace
 
 std::string make_defaults_key(const SessionDefaults& defaults) {
-  return kSessionDefaultsPrefix + encode_value(defaults.role_id) +
+  return make_catalog_key(CatalogKeyKind::kSessionDefaults) + encode_value(defaults.role_id) +
          encode_value(defaults.is_in_database);
 }
 
 std::string make_defaults_key(const DefaultPrivileges& defaults) {
-  return kDefaultPrivilegesPrefix + encode_value(defaults.creator_id) +
+  return make_catalog_key(CatalogKeyKind::kDefaultPrivileges) + encode_value(defaults.creator_id) +
          encode_value(defaults.schema_id) + encode_value(defaults.kind);
 }
 
@@ -36,11 +34,13 @@ DefaultPrivileges read_defaults(DataAccess& access, const DefaultPrivileges& ide
 }
 
 std::vector<SessionDefaults> list_session_defaults(DataAccess& access, ReadMode mode) {
-  return list_values<SessionDefaults>(access, kSessionDefaultsPrefix, mode);
+  return CatalogStore(access, mode)
+      .list_entries<SessionDefaults>(make_catalog_key(CatalogKeyKind::kSessionDefaults));
 }
 
 std::vector<DefaultPrivileges> list_default_privileges(DataAccess& access, ReadMode mode) {
-  return list_values<DefaultPrivileges>(access, kDefaultPrivilegesPrefix, mode);
+  return CatalogStore(access, mode)
+      .list_entries<DefaultPrivileges>(make_catalog_key(CatalogKeyKind::kDefaultPrivileges));
 }
 
 SettingValues read_login_settings(DataAccess& access, RoleId role_id) {

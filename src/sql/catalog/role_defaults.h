@@ -1,7 +1,6 @@
 #pragma once
 
-// What ALTER ROLE ... SET, ALTER DATABASE ... SET and ALTER DEFAULT PRIVILEGES store. Field order
-// is part of the data format.
+// What ALTER ROLE ... SET, ALTER DATABASE ... SET and ALTER DEFAULT PRIVILEGES store.
 
 #include <map>
 #include <string>

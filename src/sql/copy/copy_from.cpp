@@ -77,7 +77,7 @@ std::vector<FieldTarget> resolve_targets(const ast::CopyFrom& statement,
     targets.push_back({&table.get_copyable_column(column.name)});
   }
   for (const ColumnDefinition& column : table.columns) {
-    if (column.is_dropped || table.find_generated_column(column.number) != nullptr) continue;
+    if (column.is_dropped || column.is_generated()) continue;
     if (statement.columns.empty()) targets.push_back({&column});
   }
   const auto set_flags = [&](const std::vector<std::string>& names, bool FieldTarget::* flag,
@@ -116,7 +116,7 @@ class PieceLoader {
         targets_(resolve_targets(statement, writer.get_table())),
         row_(writer.get_table().columns.size()) {
     for (const ColumnDefinition& column : writer.get_table().columns) {
-      if (!column.default_expression.empty() &&
+      if (!column.default_expression.is_empty() &&
           std::ranges::count(targets_, &column, &FieldTarget::column) == 0) {
         defaulted_columns_.push_back(column.number);
       }
@@ -352,13 +352,13 @@ std::uint64_t load_copy_piece(ast::CopyFrom statement, std::string& state, std::
   // Each piece may run on another primary, for which other indexes are outdated.
   read_catalog(context, [&](CatalogReader& catalog) {
     const TablePtr table = resolve_table(statement, catalog, context);
-    if (has_outdated_object(*table, catalog)) rebuild_outdated_indexes({&table->id, 1}, context);
+    if (has_outdated_object(*table)) rebuild_outdated_indexes({&table->id, 1}, context);
   });
   StatementRuntime runtime(context);
   ForeignKeyEnforcer foreign_keys(runtime);
   foreign_keys.defer_self_references();
   TableWriter writer(open_table(statement, context), runtime, &foreign_keys);
-  copy_state.schema = writer.get_table().get_schema_name();
+  copy_state.schema = writer.get_table().schema;
   CopyReader reader(statement.options, copy_state.reader, data, is_last,
                     [&] { context.access.check_interrupts(); });
   PieceLoader(statement, copy_state, reader, writer, context).load_rows();

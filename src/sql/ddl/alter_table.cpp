@@ -9,8 +9,6 @@
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/table_actions.h"
 #include "sql/ddl/tuning_actions.h"
-#include "sql/ddl/view_dependencies.h"
-#include "sql/system_catalog/definition_text.h"
 
 namespace holdfast::sql {
 namespace {
@@ -46,53 +44,35 @@ std::optional<RelationEntry> lock_altered_relation(CatalogEditor& editor, Relati
   return entry;
 }
 
-// A view is stored as text, which names the relations and columns that it reads.
-[[noreturn]] void throw_rename_under_view(std::string_view view_name) {
-  throw SqlException(
-      {.sqlstate = sqlstate::kFeatureNotSupported,
-       .message = "renaming or moving a relation or column that a view reads is not supported",
-       .hint = fmt::format("Drop view \"{}\", and create it again after the rename.", view_name)});
-}
-
-void rename_column(CatalogEditor& editor, TableDefinition& table, const std::string& old_name,
+void rename_column(TableDefinition& table, const std::string& old_name,
                    const std::string& new_name) {
   ColumnDefinition& column = edit_column(table, old_name);
   check_column_name_unused(table, new_name);
-  for (const TablePtr& view : find_column_views(editor, table, column.number)) {
-    throw_rename_under_view(view->name);
-  }
-  // The new name could capture a reference to a column of another table, or change a NATURAL JOIN.
-  for (const ObjectId view_id : table.dependent_view_ids) {
-    TableDefinition& view = editor.edit_table(view_id, LockMode::kAccessShare);
-    view.extension->text->original_column_names[table.id].emplace(column.number, old_name);
-  }
   column.name = new_name;
-  const auto rename_in = [&](std::string& text) {
-    text = rename_expression_column(text, old_name, new_name);
-  };
-  for (GeneratedColumn& other : table.extension->generated_columns) rename_in(other.expression);
-  for (CheckDefinition& check : table.checks) rename_in(check.expression);
-  for (IndexDefinition& index : table.indexes) {
-    rename_in(index.predicate);
-    for (IndexKey& key : index.keys) rename_in(key.expression);
-  }
 }
 
-void reject_regclass_views(CatalogEditor& editor, ObjectId id, const std::string& name) {
-  for (const TablePtr& view : find_regclass_views(editor, id, name)) {
-    throw_rename_under_view(view->name);
+void set_constraint_comment(TableDefinition& table, const std::string& name,
+                            const std::string& text) {
+  if (!has_constraint(table, name)) throw_undefined_constraint(table, name);
+  for (CheckDefinition& check : table.checks) {
+    if (check.name == name) check.comment = text;
+  }
+  for (ForeignKeyDefinition& key : table.foreign_keys) {
+    if (key.name == name) key.comment = text;
+  }
+  for (IndexDefinition& index : table.indexes) {
+    if (index.constraint_id != kNoObject && index.name == name) index.constraint_comment = text;
   }
 }
 
 void rename_relation(CatalogEditor& editor, const RelationEntry& entry,
                      const ast::RelationName& new_name) {
   const std::string& name = new_name.name;
-  reject_regclass_views(editor, entry.id, entry.name);
   editor.rename_relation(entry, new_name);
   if (entry.kind == RelationKind::kSequence) {
     SequenceDefinition& sequence = editor.edit_sequence(entry.id);
     sequence.name = name;
-    sequence.extension->schema = new_name.schema;
+    sequence.schema = new_name.schema;
     return;
   }
   TableDefinition& table = editor.edit_table(entry.table_id);
@@ -104,11 +84,8 @@ void rename_relation(CatalogEditor& editor, const RelationEntry& entry,
     index.name = name;
     return;
   }
-  if (!table.dependent_view_ids.empty()) {
-    throw_rename_under_view(editor.edit_table(table.dependent_view_ids.front()).name);
-  }
   table.name = name;
-  table.extension->schema = new_name.schema;
+  table.schema = new_name.schema;
 }
 
 // A table's indexes and sequences move with it.
@@ -126,7 +103,7 @@ void move_relation(CatalogEditor& editor, const RelationEntry& entry, const std:
   } else if (editor.edit_sequence(entry.id).owner_table_id != kNoObject) {
     throw_unsupported("moving an owned sequence into another schema");
   }
-  if (schema == entry.get_schema_name()) return;
+  if (schema == entry.schema) return;
   for (const RelationEntry& moved : entries) {
     rename_relation(editor, moved, editor.qualify_new_name({schema, moved.name}));
   }
@@ -136,11 +113,11 @@ void set_storage_parameters(CatalogEditor& editor, const RelationEntry& entry,
                             const StorageParameters& changes, LockMode mode) {
   if (entry.kind != RelationKind::kTable && entry.kind != RelationKind::kIndex) return;
   TableDefinition& table = editor.edit_table(entry.table_id, mode);
-  Annotations annotations = table.get_annotations(entry.id);
-  for (const auto& [name, value] : changes) annotations.storage_parameters[name] = value;
-  std::erase_if(annotations.storage_parameters,
-                [](const auto& item) { return item.second.empty(); });
-  table.set_annotations(entry.id, std::move(annotations));
+  StorageParameters& parameters = entry.kind == RelationKind::kIndex
+                                      ? edit_index(table, entry.id).storage_parameters
+                                      : table.storage_parameters;
+  for (const auto& [name, value] : changes) parameters[name] = value;
+  std::erase_if(parameters, [](const auto& item) { return item.second.empty(); });
 }
 
 TableDefinition& edit_table_or_view(CatalogEditor& editor, const RelationEntry& entry,
@@ -178,7 +155,7 @@ void rename_object(CatalogEditor& editor, const ast::Rename& statement) {
       lock_altered_relation(editor, statement.kind, statement.relation, statement.if_exists);
   if (!entry) return;
   if (statement.target == ast::Rename::Target::kRelation) {
-    rename_relation(editor, *entry, {entry->extension->schema, statement.new_name});
+    rename_relation(editor, *entry, {entry->schema, statement.new_name});
     return;
   }
   if (statement.target == ast::Rename::Target::kSchema) {
@@ -187,11 +164,8 @@ void rename_object(CatalogEditor& editor, const ast::Rename& statement) {
   }
   TableDefinition& table = edit_table_or_view(editor, *entry, LockMode::kAccessExclusive);
   if (statement.target == ast::Rename::Target::kColumn) {
-    rename_column(editor, table, statement.old_name, statement.new_name);
+    rename_column(table, statement.old_name, statement.new_name);
   } else {
-    for (const IndexDefinition& index : table.indexes) {
-      if (index.name == statement.old_name) reject_regclass_views(editor, index.id, index.name);
-    }
     rename_constraint(editor, table, statement.old_name, statement.new_name);
   }
 }
@@ -203,11 +177,8 @@ void set_comment(CatalogEditor& editor, const ast::Comment& statement) {
     edit_column(edit_table_or_view(editor, entry, kMode), statement.column_name).comment =
         statement.text;
   } else if (!statement.constraint_name.empty()) {
-    TableDefinition& table = edit_table_or_view(editor, entry, kMode);
-    if (!has_constraint(table, statement.constraint_name))
-      throw_undefined_constraint(table, statement.constraint_name);
-    table.set_annotations(table.list_constraints().at(statement.constraint_name),
-                          {.constraint_comment = statement.text});
+    set_constraint_comment(edit_table_or_view(editor, entry, kMode), statement.constraint_name,
+                           statement.text);
   } else if (entry.kind != statement.kind) {
     throw_wrong_kind(entry.name, statement.kind);
   } else if (entry.kind == RelationKind::kSequence) {

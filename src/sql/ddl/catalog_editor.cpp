@@ -3,37 +3,36 @@
 #include <fmt/format.h>
 
 #include "sql/catalog/authorizer.h"
-#include "sql/catalog/enums.h"
-#include "sql/system_catalog/definition_text.h"
+#include "sql/migration/catalog_migration.h"
 
 namespace holdfast::sql {
 
 namespace {
 
-// `stored_value` is an encoded StoredDefinition, or is empty.
-std::set<ObjectId> decode_constraint_ids(std::string_view stored_value) {
-  std::set<ObjectId> ids;
-  if (stored_value.empty()) return ids;
-  const auto definition = decode_value<StoredDefinition>(stored_value);
-  if (const auto* table = std::get_if<TableDefinition>(&definition)) {
-    for (const auto& [name, id] : table->list_constraints()) ids.insert(id);
-  }
-  return ids;
+CatalogValues derive_entries(const StoredDefinition& definition) {
+  const auto* table = std::get_if<TableDefinition>(&definition);
+  return table != nullptr ? make_derived_entries(*table) : CatalogValues();
 }
 
-void update_constraint_entries(DataAccess& access, ObjectId table_id, std::string_view old_value,
-                               std::string_view new_value) {
-  std::set<ObjectId> old_ids = decode_constraint_ids(old_value);
-  for (const ObjectId id : decode_constraint_ids(new_value)) {
-    if (old_ids.erase(id) > 0) continue;
-    access.put_entry(kCatalogTree, make_constraint_key(id), encode_value(table_id));
-  }
-  for (const ObjectId id : old_ids) {
-    const std::string key = make_constraint_key(id);
-    if (access.read_entry(kCatalogTree, key, ReadMode::kLatest)) {
-      access.erase_entry(kCatalogTree, key);
-    }
-  }
+bool is_converted_value(DataAccess& access, std::string_view key, std::string_view value) {
+  return has_released_catalog(access, ReadMode::kSnapshot) &&
+         CatalogStore(access, ReadMode::kSnapshot).read_value(key) == value;
+}
+
+void lock_referenced_relation(DataAccess& access, ObjectId id) {
+  const auto find_relation = [&] {
+    return CatalogReader(access, ReadMode::kLatest).find_relation(id);
+  };
+  const std::optional<RelationEntry> relation = find_relation();
+  if (relation) lock_table(access, relation->table_id, LockMode::kAccessShare);
+  if (find_relation()) return;
+  throw_undefined_relation({.name = relation ? relation->name : std::to_string(to_integer(id))});
+}
+
+// Returns whether the entry still exists once it is locked against DROP.
+bool lock_referenced_entry(DataAccess& access, const std::string& key) {
+  access.get_locks().lock_key(kCatalogTree, key, LockMode::kForKeyShare);
+  return access.get_reader().read_entry(kCatalogTree, key, ReadMode::kLatest).has_value();
 }
 
 }  // namespace
@@ -47,7 +46,7 @@ void CatalogEditor::bind_under_locks(
     const std::function<void(const BindingContext&)>& bind_and_lock) {
   flush_changes();
   const auto use_catalog = [&](CatalogReader& catalog) {
-    bind_and_lock({get_function_registry(), catalog, context_, nullptr, parameters_});
+    bind_and_lock({get_function_registry(), catalog, context_, parameters_});
   };
   read_catalog_under_locks(context_, use_catalog, [](ObjectId) { return true; });
 }
@@ -68,7 +67,7 @@ std::optional<RelationEntry> CatalogEditor::lock_relation(const ast::RelationNam
       throw_sql_error(sqlstate::kLockNotAvailable,
                       fmt::format("could not obtain lock on relation \"{}\"", name.name));
     }
-    get_access().refresh_snapshot();
+    get_access().get_reader().refresh_snapshot();
     locked_id = entry->table_id;
   }
 }
@@ -81,23 +80,6 @@ std::optional<RelationEntry> CatalogEditor::lock_existing_relation(const ast::Re
   if (!if_exists) throw_undefined_relation({name.schema, name.name});
   send_notice(fmt::format("relation \"{}\" does not exist, skipping", name.name));
   return std::nullopt;
-}
-
-void CatalogEditor::lock_referenced_relation(ObjectId id) const {
-  if (id < kFirstUserTree) return;
-  const auto find_relation = [&] {
-    return CatalogReader(context_, ReadMode::kLatest).find_relation(id);
-  };
-  const std::optional<RelationEntry> relation = find_relation();
-  if (relation) lock_table(get_access(), relation->table_id, LockMode::kAccessShare);
-  if (find_relation()) return;
-  throw_undefined_relation({.name = relation ? relation->name : std::to_string(to_integer(id))});
-}
-
-std::string CatalogEditor::store_expression(const ast::Expression& expression,
-                                            const BindingRecord& record) {
-  for (const ObjectId id : record.regclass_ids) lock_referenced_relation(id);
-  return make_stored_expression(expression, record, open_reader());
 }
 
 void CatalogEditor::reject_if_in_use(TreeId id, std::string_view command_name,
@@ -114,41 +96,25 @@ void CatalogEditor::reject_if_in_use(TreeId id, std::string_view command_name,
 StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
   DataAccess& access = get_access();
   const std::string key = make_definition_key(id);
+  store_migrated_catalog(access);
   lock_table(access, id, mode);
-  access.lock_key(kCatalogTree, key, LockMode::kForUpdate);
-  access.refresh_snapshot();
+  access.get_locks().lock_key(kCatalogTree, key, LockMode::kForUpdate);
+  access.get_reader().refresh_snapshot();
   if (const auto edited = definitions_by_id_.find(id); edited != definitions_by_id_.end()) {
     return edited->second.definition;
   }
-  const std::optional<Entry> entry = access.read_entry(kCatalogTree, key, ReadMode::kLocking);
+  const std::optional<Entry> entry =
+      access.get_reader().read_entry(kCatalogTree, key, ReadMode::kLocking);
+  const std::string value(entry ? entry->value : "");
+  // The migration makes an entry newer without changing it.
   if (!entry || (entry->is_newer_than_snapshot &&
-                 context_.concurrency_mode == ConcurrencyMode::kTransactionSnapshot)) {
+                 context_.concurrency_mode == ConcurrencyMode::kTransactionSnapshot &&
+                 !is_converted_value(access, key, value))) {
     throw_concurrent_change(fmt::format("the relation with OID {}", to_integer(id)));
   }
-  auto definition = decode_value<StoredDefinition>(entry->value);
-  ReleaseTraces traces;
-  if (auto* table = std::get_if<TableDefinition>(&definition)) {
-    traces = find_release_traces(*table, access);
-    CatalogReader catalog(context_, ReadMode::kLatest);
-    upgrade_definition(*table, catalog, context_);
-  }
-  // The upgrade alone is no change, so it is stored with the first one.
-  EditedDefinition& edited = definitions_by_id_[id];
-  edited.stored_value = encode_value(definition);
-  edited.definition = std::move(definition);
-  edited.unstored_traces = traces;
-  return edited.definition;
-}
-
-void CatalogEditor::store_release_traces(ObjectId id, EditedDefinition& edited) const {
-  const ReleaseTraces traces = std::exchange(edited.unstored_traces, {});
-  const auto* table = std::get_if<TableDefinition>(&edited.definition);
-  // An invalid view stays incomplete, so even the lack of traces is stored before it changes.
-  const bool is_incomplete = table != nullptr && !table->extension->text->upgrade->is_complete;
-  if (!traces.has_first_release && !traces.has_second_release && !is_incomplete) return;
-  const std::string key = make_release_traces_key(id);
-  if (!get_access().read_entry(kCatalogTree, key, ReadMode::kLatest))
-    get_access().put_entry(kCatalogTree, key, encode_value(traces));
+  EditedDefinition edited{decode_catalog_entry<StoredDefinition>(value), value};
+  edited.derived_entries = derive_entries(edited.definition);
+  return definitions_by_id_.emplace(id, std::move(edited)).first->second.definition;
 }
 
 TableDefinition& CatalogEditor::edit_table(ObjectId id, LockMode mode) {
@@ -173,7 +139,8 @@ ast::RelationName CatalogEditor::qualify_new_name(ast::RelationName name) {
     name.schema = path.front();
   }
   if (name.schema == kPublicSchema) return name;
-  get_access().lock_key(kCatalogTree, make_schema_key(name.schema), LockMode::kForKeyShare);
+  get_access().get_locks().lock_key(kCatalogTree, make_schema_key(name.schema),
+                                    LockMode::kForKeyShare);
   const std::optional<SchemaDefinition> schema = open_reader().find_schema(name.schema);
   if (!schema) throw_undefined_schema(name.schema);
   if (schema->id < kFirstUserTree) {
@@ -187,10 +154,10 @@ bool CatalogEditor::is_creation_skipped(const ast::RelationName& name, bool if_n
   if (!if_not_exists) return false;
   const std::string key = make_name_key(name.schema, name.name);
   flush_changes();
-  if (!get_access().read_entry(kCatalogTree, key, ReadMode::kLatest)) {
+  if (!get_access().get_reader().read_entry(kCatalogTree, key, ReadMode::kLatest)) {
     // Concurrent statements with IF NOT EXISTS wait here, so that only the first one creates.
-    get_access().lock_key(kCatalogTree, key, LockMode::kForUpdate);
-    if (!get_access().read_entry(kCatalogTree, key, ReadMode::kLocking)) return false;
+    get_access().get_locks().lock_key(kCatalogTree, key, LockMode::kForUpdate);
+    if (!get_access().get_reader().read_entry(kCatalogTree, key, ReadMode::kLocking)) return false;
   }
   send_notice(fmt::format("relation \"{}\" already exists, skipping", name.name),
               sqlstate::kDuplicateTable);
@@ -198,72 +165,64 @@ bool CatalogEditor::is_creation_skipped(const ast::RelationName& name, bool if_n
 }
 
 ObjectId CatalogEditor::register_relation(const ast::RelationName& name, RelationKind kind) {
-  const ObjectId id = get_access().allocate_id();
-  created_relations_.push_back({kind, id, id, name.name, {{name.schema}}});
+  const ObjectId id = get_access().get_writer().allocate_id();
+  created_relations_.push_back({kind, id, id, name.schema, name.name});
   add_name(created_relations_.back());
   return id;
 }
 
 TableDefinition& CatalogEditor::create_table(const ast::RelationName& name, RelationKind kind) {
   const ObjectId id = register_relation(name, kind);
-  const TreeId tree_id = kind == RelationKind::kTable ? get_access().allocate_id() : kNoObject;
+  const TreeId tree_id =
+      kind == RelationKind::kTable ? get_access().get_writer().allocate_id() : kNoObject;
   return definitions_by_id_[id].definition.emplace<TableDefinition>(TableDefinition{
-      .id = id,
-      .name = name.name,
-      .kind = kind,
-      .tree_id = tree_id,
-      .extension = {{.schema = name.schema, .text = {{.upgrade = {{.is_complete = true}}}}}}});
+      .id = id, .schema = name.schema, .name = name.name, .kind = kind, .tree_id = tree_id});
 }
 
 SequenceDefinition& CatalogEditor::create_sequence(const ast::RelationName& name) {
   const ObjectId id = register_relation(name, RelationKind::kSequence);
   return definitions_by_id_[id].definition.emplace<SequenceDefinition>(
-      SequenceDefinition{.id = id, .name = name.name, .extension = {{name.schema}}});
+      SequenceDefinition{.id = id, .schema = name.schema, .name = name.name});
 }
 
 void CatalogEditor::add_name(const RelationEntry& entry) {
-  const std::string value = encode_value(entry);
-  if (!get_access().insert_entry(kCatalogTree, make_name_key(entry.get_schema_name(), entry.name),
-                                 value)) {
+  const std::string value = encode_catalog_entry(entry);
+  if (!get_access().get_writer().insert_entry(kCatalogTree, make_name_key(entry.schema, entry.name),
+                                              value)) {
     throw_sql_error(sqlstate::kDuplicateTable,
                     fmt::format("relation \"{}\" already exists", entry.name));
   }
   // In PostgreSQL, the relation's row type would need the name.
   if (entry.kind != RelationKind::kIndex &&
-      get_access().read_entry(kCatalogTree, make_type_name_key(entry.get_schema_name(), entry.name),
-                              ReadMode::kLatest)) {
+      get_access().get_reader().read_entry(
+          kCatalogTree, make_type_name_key(entry.schema, entry.name), ReadMode::kLatest)) {
     throw_sql_error(sqlstate::kDuplicateObject,
                     fmt::format("type \"{}\" already exists", entry.name));
   }
-  get_access().put_entry(kCatalogTree, make_id_key(entry.id), value);
+  get_access().get_writer().put_entry(kCatalogTree, make_id_key(entry.id), value);
 }
 
 void CatalogEditor::rename_relation(RelationEntry entry, const ast::RelationName& new_name) {
-  const std::string old_key = make_name_key(entry.get_schema_name(), entry.name);
+  const std::string old_key = make_name_key(entry.schema, entry.name);
   entry.name = new_name.name;
-  entry.extension->schema = new_name.schema;
+  entry.schema = new_name.schema;
   add_name(entry);
-  get_access().erase_entry(kCatalogTree, old_key);
+  get_access().get_writer().erase_entry(kCatalogTree, old_key);
 }
 
 void CatalogEditor::remove_name(const RelationEntry& entry) {
   const ObjectId id = entry.id;
-  get_access().erase_entry(kCatalogTree, make_name_key(entry.get_schema_name(), entry.name));
-  get_access().erase_entry(kCatalogTree, make_id_key(id));
-  for (const std::string& key : {make_ascii_columns_key(id), make_index_version_key(id)}) {
-    if (get_access().read_entry(kCatalogTree, key, ReadMode::kLatest))
-      get_access().erase_entry(kCatalogTree, key);
-  }
+  get_access().get_writer().erase_entry(kCatalogTree, make_name_key(entry.schema, entry.name));
+  get_access().get_writer().erase_entry(kCatalogTree, make_id_key(id));
 }
 
 void CatalogEditor::remove_definition(ObjectId id) {
   EditedDefinition& edited = definitions_by_id_.at(id);
   edited.is_removed = true;
-  store_release_traces(id, edited);
-  update_constraint_entries(get_access(), id, edited.stored_value, "");
+  update_derived_entries(edited, {});
   std::visit([&](const auto& definition) { remove_name(make_relation_entry(definition)); },
              edited.definition);
-  get_access().erase_entry(kCatalogTree, make_definition_key(id));
+  get_access().get_writer().erase_entry(kCatalogTree, make_definition_key(id));
 }
 
 bool CatalogEditor::is_removed(ObjectId id) const {
@@ -271,26 +230,46 @@ bool CatalogEditor::is_removed(ObjectId id) const {
   return edited != definitions_by_id_.end() && edited->second.is_removed;
 }
 
-void CatalogEditor::lock_used_enums(const TableDefinition& table) const {
-  for (const ObjectId id : find_enum_references(table)) {
-    get_access().lock_key(kCatalogTree, make_enum_key(id), LockMode::kForKeyShare);
-    if (!get_access().read_entry(kCatalogTree, make_enum_key(id), ReadMode::kLatest)) {
-      throw_concurrent_change("an enum type");
+void CatalogEditor::lock_referenced_object(const DependencyEntry& dependency) const {
+  DataAccess& access = get_access();
+  const ObjectId id = dependency.referenced_id;
+  if (dependency.referenced_kind == ReferencedKind::kEnum) {
+    if (!lock_referenced_entry(access, make_enum_key(id))) throw_concurrent_change("an enum type");
+  } else if (dependency.referenced_kind == ReferencedKind::kSchema) {
+    const auto find_name = [&]() -> std::optional<std::string> {
+      const auto schemas = CatalogReader(access, ReadMode::kLatest).list_schemas();
+      const auto schema = std::ranges::find(schemas, id, &SchemaDefinition::id);
+      return schema != schemas.end() ? std::optional(schema->name) : std::nullopt;
+    };
+    const std::optional<std::string> name = find_name();
+    if (!name || !lock_referenced_entry(access, make_schema_key(*name)) || !find_name()) {
+      throw_undefined_schema(name.value_or(std::to_string(to_integer(id))));
     }
+  } else {
+    lock_referenced_relation(access, id);
   }
+}
+
+void CatalogEditor::update_derived_entries(EditedDefinition& edited, CatalogValues entries) const {
+  CatalogValues old_entries = std::exchange(edited.derived_entries, std::move(entries));
+  for (const auto& [key, value] : edited.derived_entries) {
+    if (old_entries.erase(key) > 0) continue;
+    if (get_key_kind(key) == CatalogKeyKind::kDependency) {
+      lock_referenced_object(decode_catalog_entry<DependencyEntry>(value));
+    }
+    get_access().get_writer().put_entry(kCatalogTree, key, value);
+  }
+  for (const auto& [key, value] : old_entries)
+    get_access().get_writer().erase_entry(kCatalogTree, key);
 }
 
 void CatalogEditor::flush_changes() {
   for (auto& [id, edited] : definitions_by_id_) {
     if (edited.is_removed) continue;
-    std::string value = encode_value(edited.definition);
+    std::string value = encode_catalog_entry(edited.definition);
     if (value == edited.stored_value) continue;
-    if (const auto* table = std::get_if<TableDefinition>(&edited.definition)) {
-      lock_used_enums(*table);
-    }
-    store_release_traces(id, edited);
-    get_access().put_entry(kCatalogTree, make_definition_key(id), value);
-    update_constraint_entries(get_access(), id, edited.stored_value, value);
+    get_access().get_writer().put_entry(kCatalogTree, make_definition_key(id), value);
+    update_derived_entries(edited, derive_entries(edited.definition));
     edited.stored_value = std::move(value);
   }
   get_access().advance_command();

@@ -7,7 +7,6 @@
 #include "sql/binder/table_expressions.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/catalog_reader.h"
-#include "sql/catalog/definition_upgrade.h"
 #include "sql/catalog/standard_functions.h"
 
 namespace holdfast::sql {
@@ -46,12 +45,6 @@ class CatalogEditor {
   std::optional<RelationEntry> lock_existing_relation(const ast::RelationName& name, LockMode mode,
                                                       bool if_exists = false);
 
-  // For a relation that a definition names in a literal. Blocks DROP and RENAME, which could not
-  // see the uncommitted definition. Throws 42P01 if DROP came first.
-  void lock_referenced_relation(ObjectId id) const;
-  // Locks those of `record`, and returns make_stored_expression().
-  std::string store_expression(const ast::Expression& expression, const BindingRecord& record);
-
   // Throws 55006 if an open cursor of the session reads `id`, a table or the tree of an index.
   void reject_if_in_use(TreeId id, std::string_view command_name, std::string_view name) const;
 
@@ -82,7 +75,8 @@ class CatalogEditor {
   void remove_definition(ObjectId id);
   [[nodiscard]] bool is_removed(ObjectId id) const;
 
-  // Stores the edited definitions, and makes all writes so far visible to the statement.
+  // Stores the edited definitions and their dependencies, and makes all writes so far visible to
+  // the statement. Locks each object that a definition newly references.
   void flush_changes();
 
   void send_notice(std::string message, SqlState sqlstate = sqlstate::kSuccessfulCompletion) const;
@@ -90,14 +84,14 @@ class CatalogEditor {
  private:
   struct EditedDefinition {
     StoredDefinition definition;
-    ReleaseTraces unstored_traces;
     std::string stored_value;
+    CatalogValues derived_entries;  // Those of `stored_value`.
     bool is_removed = false;
   };
 
-  // Blocks DROP TYPE, which could not see the uncommitted use. Throws 40001 if it came first.
-  void lock_used_enums(const TableDefinition& table) const;
-  void store_release_traces(ObjectId id, EditedDefinition& edited) const;
+  // Blocks DDL on the referenced object, which could not see the uncommitted `dependency`.
+  void lock_referenced_object(const DependencyEntry& dependency) const;
+  void update_derived_entries(EditedDefinition& edited, CatalogValues entries) const;
   StoredDefinition& edit_definition(ObjectId id, LockMode mode);
   ObjectId register_relation(const ast::RelationName& name, RelationKind kind);
 

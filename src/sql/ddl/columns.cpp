@@ -2,13 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "sql/binder/coercion.h"
-#include "sql/catalog/enums.h"
+#include "sql/binder/definition_binder.h"
 #include "sql/ddl/sequence_ddl.h"
-#include "sql/executor/evaluator.h"
-#include "sql/system_catalog/definition_text.h"
 #include "sql/types/type_info.h"
-#include "sql/types/wire_format.h"
 
 namespace holdfast::sql {
 namespace {
@@ -55,8 +51,7 @@ ColumnNumber declare_column(CatalogEditor& editor, TableDefinition& table,
       append_column(table, declaration.name,
                     serial_type ? ResolvedType{*serial_type}
                                 : resolve_type_name(declaration.type, editor.open_reader()));
-  if (!declaration.collation.empty())
-    set_column_collation(editor, table.id, column, declaration.collation);
+  set_column_collation(column, declaration.collation);
   column.is_not_null = declaration.is_not_null || serial_type;
   if (serial_type) {
     create_column_sequence(editor, table, column.number, {}, IdentityKind::kNone);
@@ -68,37 +63,22 @@ ColumnNumber declare_column(CatalogEditor& editor, TableDefinition& table,
   return column.number;
 }
 
-StandaloneExpression bind_default(CatalogEditor& editor, const ColumnDefinition& column,
-                                  const ast::Expression& expression) {
-  return bind_standalone_expression(expression,
-                                    {.construct = "DEFAULT expressions",
-                                     .target_type = column.type_id,
-                                     .target_modifier = column.type_modifier,
-                                     .target_column_name = column.name},
-                                    editor.open_binding_context());
+ExpressionOptions make_default_options(const ColumnDefinition& column) {
+  return {.construct = "DEFAULT expressions",
+          .target_type = column.type_id,
+          .target_modifier = column.type_modifier,
+          .target_column_name = column.name};
 }
 
 void set_column_default(CatalogEditor& editor, ColumnDefinition& column,
                         const ast::ExpressionPtr& expression) {
-  column.default_expression.clear();
+  column.default_expression = {};
   if (!expression) return;
   const auto* literal = std::get_if<ast::Literal>(&expression->node);
   if (literal != nullptr && literal->kind == ast::Literal::Kind::kNull) return;
-  const StandaloneExpression bound = bind_default(editor, column, *expression);
-  column.default_id = editor.get_access().allocate_id();
-  ast::Expression stored = *expression;
-  // As in PostgreSQL, an untyped string keeps its type if that of the column changes. The fields of
-  // an interval type are part of how it reads the string.
-  if (literal != nullptr && literal->kind == ast::Literal::Kind::kString) {
-    ast::Cast cast{expression, make_stored_type_name(column.type_id, editor.open_reader())};
-    if (column.type_id == TypeId::kInterval) {
-      const Value value = evaluate_standalone_expression(bound, editor.get_context());
-      cast.operand = ast::make_expression(
-          ast::Literal{literal->kind, format_text_value(column.type_id, value, {})});
-    }
-    stored.node = std::move(cast);
-  }
-  column.default_expression = editor.store_expression(stored, bound.record);
+  column.default_expression =
+      define_expression(*expression, make_default_options(column), editor.open_binding_context());
+  column.default_id = editor.get_access().get_writer().allocate_id();
 }
 
 void check_column_name_unused(const TableDefinition& table, std::string_view name) {
@@ -115,15 +95,9 @@ void check_column_type(std::string_view column_name, TypeId type) {
       fmt::format("column \"{}\" has pseudo-type {}", column_name, format_type_name(type)));
 }
 
-void set_column_collation(CatalogEditor& editor, ObjectId table_id, const ColumnDefinition& column,
-                          const std::string& collation) {
-  if (!collation.empty()) check_collatable(column.type_id);
-  std::vector<ColumnNumber> numbers = editor.open_reader().list_ascii_columns(table_id);
-  const bool was_ascii = std::erase(numbers, column.number) > 0;
-  if (was_ascii == ast::is_ascii_collation(collation)) return;
-  if (!was_ascii) numbers.push_back(column.number);
-  editor.get_access().put_entry(kCatalogTree, make_ascii_columns_key(table_id),
-                                encode_value(numbers));
+void set_column_collation(ColumnDefinition& column, std::string_view collation_name) {
+  if (!collation_name.empty()) check_collatable(column.type_id);
+  column.collation = find_collation(collation_name).value_or(Collation::kDefault);
 }
 
 }  // namespace holdfast::sql

@@ -16,9 +16,7 @@ inline ColumnDefinition& edit_column(TableDefinition& table, std::string_view na
   return table.get_column(table.get_column(name).number);
 }
 
-// Binds `expression` as the default of `column`.
-StandaloneExpression bind_default(CatalogEditor& editor, const ColumnDefinition& column,
-                                  const ast::Expression& expression);
+ExpressionOptions make_default_options(const ColumnDefinition& column);
 // A null `expression` removes the default.
 void set_column_default(CatalogEditor& editor, ColumnDefinition& column,
                         const ast::ExpressionPtr& expression);
@@ -28,8 +26,7 @@ void check_column_name_unused(const TableDefinition& table, std::string_view nam
 // Throws 42P16 for a pseudo-type.
 void check_column_type(std::string_view column_name, TypeId type);
 
-// An empty `collation` selects the default.
-void set_column_collation(CatalogEditor& editor, ObjectId table_id, const ColumnDefinition& column,
-                          const std::string& collation);
+// An empty `collation_name` selects the default.
+void set_column_collation(ColumnDefinition& column, std::string_view collation_name);
 
 }  // namespace holdfast::sql

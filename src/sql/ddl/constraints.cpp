@@ -5,12 +5,11 @@
 #include <algorithm>
 #include <map>
 
-#include "sql/ddl/index_rebuild.h"
+#include "sql/binder/definition_binder.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/table_data.h"
 #include "sql/executor/deferred_checks.h"
-#include "sql/system_catalog/definition_text.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -22,14 +21,15 @@ void sort_checks(TableDefinition& table) {
 
 void add_check(CatalogEditor& editor, TableDefinition& table, const ast::Constraint& constraint) {
   const ast::Expression& condition = *std::get<ast::CheckConstraint>(constraint.node).condition;
-  CheckDefinition check{.id = editor.get_access().allocate_id(),
+  CheckDefinition check{.id = editor.get_access().get_writer().allocate_id(),
                         .name = constraint.name,
                         .is_validated = constraint.is_validated};
-  const StandaloneExpression bound = bind_standalone_expression(
-      condition, {.construct = "check constraints", .table = &table, .target_type = TypeId::kBool},
-      editor.open_binding_context());
-  check.referenced_columns = bound.referenced_columns;
-  check.expression = editor.store_expression(condition, bound.record);
+  const ExpressionOptions options{
+      .construct = "check constraints", .table = &table, .target_type = TypeId::kBool};
+  const BindingContext context = editor.open_binding_context();
+  check.expression = define_expression(condition, options, context);
+  check.referenced_columns =
+      bind_stored_expression(check.expression, options, context).referenced_columns;
   if (check.name.empty()) {
     std::vector<std::string> column_names;
     if (check.referenced_columns.size() == 1) {
@@ -38,7 +38,6 @@ void add_check(CatalogEditor& editor, TableDefinition& table, const ast::Constra
     check.name = choose_object_name(editor, table, column_names, "check");
   }
   if (check.is_validated) validate_check(editor, table, check);
-  store_check_version(editor, check);
   table.checks.push_back(std::move(check));
   sort_checks(table);
 }
@@ -76,7 +75,7 @@ void resolve_referenced_key(const TableDefinition& table, const std::vector<std:
   }
   key.referenced_columns = resolve_foreign_key_columns(table, names);
   for (const IndexDefinition& index : table.indexes) {
-    if (index.is_unique && index.predicate.empty() &&
+    if (index.is_unique && index.predicate.is_empty() &&
         index.keys.size() == index.referenced_columns.size() &&
         std::ranges::is_permutation(index.referenced_columns, key.referenced_columns) &&
         std::ranges::count(index.keys, 0, &IndexKey::column_number) == 0) {
@@ -123,7 +122,7 @@ void check_actions_on_generated_columns(const TableDefinition& table,
   const bool assigns_columns = (key.on_update != kNoAction && key.on_update != kRestrict) ||
                                key.on_delete == kSetNull || key.on_delete == kSetDefault;
   for (const ColumnNumber number : key.columns) {
-    if (!assigns_columns || table.find_generated_column(number) == nullptr) continue;
+    if (!assigns_columns || !table.get_column(number).is_generated()) continue;
     throw_sql_error(
         sqlstate::kSyntaxError,
         "invalid referential action for foreign key constraint containing generated column");
@@ -136,7 +135,7 @@ void add_foreign_key(CatalogEditor& editor, TableDefinition& table,
   TableDefinition& referenced_table =
       editor.edit_table(declaration.referenced_table, LockMode::kShareRowExclusive);
   ForeignKeyDefinition key{
-      .id = editor.get_access().allocate_id(),
+      .id = editor.get_access().get_writer().allocate_id(),
       .name = constraint.name.empty()
                   ? choose_object_name(editor, table, declaration.column_names, "fkey")
                   : constraint.name,
@@ -227,7 +226,7 @@ void rename_constraint(CatalogEditor& editor, TableDefinition& table, const std:
   }
   for (IndexDefinition& index : table.indexes) {
     if (index.constraint_id == kNoObject || index.name != old_name) continue;
-    editor.rename_relation(make_relation_entry(table, index), {table.extension->schema, new_name});
+    editor.rename_relation(make_relation_entry(table, index), {table.schema, new_name});
     index.name = new_name;
   }
 }

@@ -12,7 +12,4 @@ std::optional<std::uint64_t> create_table_as(CatalogEditor& editor,
                                              const ast::CreateTableAs& statement);
 void create_view(CatalogEditor& editor, const ast::CreateView& statement);
 
-// Removes `view` from the dependents of the relations that it reads.
-void clear_view_dependencies(CatalogEditor& editor, TableDefinition& view);
-
 }  // namespace holdfast::sql

@@ -18,7 +18,10 @@
 #include "sql/ddl/role_ddl.h"
 #include "sql/ddl/schema_ddl.h"
 #include "sql/ddl/sequence_ddl.h"
+#include "sql/migration/catalog_migration.h"
 #include "sql/parser/parser.h"
+#include "sql/resolved/tree_encoding.h"
+#include "sql/resolved/tree_walk.h"
 
 namespace holdfast::sql {
 namespace {
@@ -102,6 +105,20 @@ void authorize_statement(CatalogEditor& editor, const ast::DdlStatement& stateme
   }
 }
 
+// Returns the relations in the FROM clauses of a view.
+std::vector<ObjectId> list_read_relations(const TableDefinition& view) {
+  std::vector<ObjectId> ids;
+  if (view.view_query.bytes.empty()) return ids;
+  const auto add_relations = [&](const ResolvedQuery& query) {
+    for (const resolved::Relation& relation : query.relations) {
+      if (const auto* table = std::get_if<resolved::Table>(&relation.source))
+        ids.push_back(table->id);
+    }
+  };
+  visit_nodes(*decode_query(view.view_query), {.visit_query = add_relations});
+  return ids;
+}
+
 // Locking a view also locks what it reads.
 void lock_tables(CatalogEditor& editor, const ast::LockTable& statement) {
   std::vector<ast::RelationName> pending_names(statement.tables.rbegin(), statement.tables.rend());
@@ -118,9 +135,11 @@ void lock_tables(CatalogEditor& editor, const ast::LockTable& statement) {
     CatalogReader& catalog = editor.open_reader();
     const TablePtr table = catalog.get_table(name);
     if (!locked_ids.insert(table->id).second) continue;
-    for (const ViewDependency& dependency : table->view_dependencies) {
-      if (const auto relation = catalog.find_relation(dependency.table_id)) {
-        pending_names.push_back({relation->extension->schema, relation->name});
+    for (const ObjectId id : list_read_relations(*table)) {
+      const std::optional<RelationEntry> relation = catalog.find_relation(id);
+      if (relation &&
+          (relation->kind == RelationKind::kTable || relation->kind == RelationKind::kView)) {
+        pending_names.push_back({relation->schema, relation->name});
       }
     }
   }
@@ -173,8 +192,9 @@ void execute_do_block(const ast::DoBlock& block, ExecutionContext& context) {
 ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
                                       ParameterValues parameters, ExecutionContext& context) {
   ExecutionResult result{.command_tag = get_command_tag(statement)};
-  if (context.is_read_only && !std::holds_alternative<ast::LockTable>(statement) &&
-      !std::holds_alternative<ast::Vacuum>(statement)) {
+  const bool writes_catalog = !std::holds_alternative<ast::LockTable>(statement) &&
+                              !std::holds_alternative<ast::Vacuum>(statement);
+  if (context.is_read_only && writes_catalog) {
     throw_sql_error(
         sqlstate::kReadOnlySqlTransaction,
         fmt::format("cannot execute {} in a read-only transaction", result.command_tag));
@@ -187,6 +207,7 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
   }
   CatalogEditor editor(context, parameters);
   authorize_statement(editor, statement);
+  if (writes_catalog) store_migrated_catalog(context.access);
   const auto run_node = Overloaded{
       [&](const ast::CreateTable& node) { create_table(editor, node); },
       [&](const ast::CreateTableAs& node) {

@@ -15,9 +15,9 @@ void store_or_erase(CatalogEditor& editor, const Defaults& defaults, bool is_emp
   DataAccess& access = editor.get_access();
   const std::string key = make_defaults_key(defaults);
   if (!is_empty) {
-    access.put_entry(kCatalogTree, key, encode_value(defaults));
-  } else if (access.read_entry(kCatalogTree, key, ReadMode::kLatest)) {
-    access.erase_entry(kCatalogTree, key);
+    access.get_writer().put_entry(kCatalogTree, key, encode_catalog_entry(defaults));
+  } else if (access.get_reader().read_entry(kCatalogTree, key, ReadMode::kLatest)) {
+    access.get_writer().erase_entry(kCatalogTree, key);
   }
   editor.flush_changes();
 }
@@ -63,7 +63,8 @@ DefaultAclKind get_acl_kind(Target target) {
 std::vector<ObjectId> lock_schemas(CatalogEditor& editor, const std::vector<std::string>& names) {
   std::vector<ObjectId> ids;
   for (const std::string& name : names) {
-    editor.get_access().lock_key(kCatalogTree, make_schema_key(name), LockMode::kForKeyShare);
+    editor.get_access().get_locks().lock_key(kCatalogTree, make_schema_key(name),
+                                             LockMode::kForKeyShare);
     const std::optional<SchemaDefinition> schema = editor.open_reader().find_schema(name);
     if (!schema) throw_undefined_schema(name);
     ids.push_back(schema->id);
@@ -92,7 +93,7 @@ void change_default_privileges(CatalogEditor& editor, const DefaultPrivileges& i
     if (privileges == 0) defaults.privileges_by_grantee.erase(grantee.name);
   }
   if (defaults.id == kNoObject && !defaults.privileges_by_grantee.empty()) {
-    defaults.id = editor.get_access().allocate_id();
+    defaults.id = editor.get_access().get_writer().allocate_id();
   }
   store_defaults(editor, defaults);
 }
@@ -133,7 +134,8 @@ void set_session_default(CatalogEditor& editor, const ast::SetSessionDefault& st
   // Any role can run this, so it must not hold up all role changes as lock_roles() would.
   const SessionDefaults identity{authorize_role(editor, statement.role),
                                  statement.database_name.has_value()};
-  editor.get_access().lock_key(kCatalogTree, make_defaults_key(identity), LockMode::kForUpdate);
+  editor.get_access().get_locks().lock_key(kCatalogTree, make_defaults_key(identity),
+                                           LockMode::kForUpdate);
   if (authorize_role(editor, statement.role) != identity.role_id) throw_concurrent_change("a role");
   SessionDefaults defaults = read_defaults(editor.get_access(), identity);
   if (!setting) {
@@ -185,7 +187,7 @@ void grant_on_created_relations(CatalogEditor& editor) {
     const DefaultAclKind kind = relation.kind == RelationKind::kSequence
                                     ? DefaultAclKind::kSequences
                                     : DefaultAclKind::kTables;
-    const ObjectId schema_id = editor.open_reader().find_schema(relation.get_schema_name())->id;
+    const ObjectId schema_id = editor.open_reader().find_schema(relation.schema)->id;
     grant_defaults(editor, kNoObject, kind, relation.id);
     grant_defaults(editor, schema_id, kind, relation.id);
   }
@@ -199,7 +201,7 @@ void drop_role_defaults(CatalogEditor& editor, const RoleDefinition& role) {
   DataAccess& access = editor.get_access();
   for (const bool is_in_database : {false, true}) {
     const SessionDefaults no_defaults{role.id, is_in_database};
-    access.lock_key(kCatalogTree, make_defaults_key(no_defaults), LockMode::kForUpdate);
+    access.get_locks().lock_key(kCatalogTree, make_defaults_key(no_defaults), LockMode::kForUpdate);
     store_defaults(editor, no_defaults);
   }
   drop_default_privileges(editor, role);

@@ -3,19 +3,17 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <set>
+#include <tuple>
 
 #include "common/fiber.h"
-#include "sql/catalog/enums.h"
 #include "sql/ddl/constraints.h"
-#include "sql/ddl/create_table.h"
 #include "sql/ddl/generated_columns.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/ddl/table_data.h"
-#include "sql/ddl/view_dependencies.h"
 #include "sql/parser/sql_text.h"
-#include "sql/system_catalog/definition_text.h"
 #include "txn/table_lock_key.h"
 
 namespace holdfast::sql {
@@ -31,6 +29,24 @@ std::string describe_constraint(const TableDefinition& table, std::string_view n
 
 std::string describe_column(const TableDefinition& table, std::string_view name) {
   return fmt::format("column {} of {}", name, describe_relation(table.kind, table.name));
+}
+
+std::string describe_dependent(const TableDefinition& table, const DependencyEntry& entry) {
+  switch (entry.dependent_kind) {
+    case DependentKind::kView:
+      break;
+    case DependentKind::kIndex:
+      return describe_relation(RelationKind::kIndex, table.find_index(entry.dependent_id)->name);
+    case DependentKind::kCheck:
+      return describe_constraint(
+          table, std::ranges::find(table.checks, entry.dependent_id, &CheckDefinition::id)->name);
+    case DependentKind::kDefault:
+      return "default value for " +
+             describe_column(table, table.get_column(entry.dependent_column).name);
+    case DependentKind::kColumn:
+      return describe_column(table, table.get_column(entry.dependent_column).name);
+  }
+  return describe_relation(table.kind, table.name);
 }
 
 template <typename Predicate>
@@ -60,48 +76,43 @@ class ObjectDropper {
     TableDefinition& table = editor_.edit_table(id);
     if (table.kind == RelationKind::kTable) editor_.reject_if_in_use(id, "DROP TABLE", table.name);
     const std::string description = describe_relation(table.kind, table.name);
-    std::vector<TablePtr> regclass_views = find_regclass_views(editor_, id, table.name);
-    for (const IndexDefinition& index : table.indexes) {
-      std::ranges::copy(find_regclass_views(editor_, index.id, index.name),
-                        std::back_inserter(regclass_views));
-    }
     editor_.remove_definition(id);
-    clear_view_dependencies(editor_, table);
-    drop_dependent_views(regclass_views, description);
-    drop_relation_uses(id, description);
-    for (const ObjectId view_id : std::vector(table.dependent_view_ids)) {
-      drop_dependent_view(view_id, description);
-    }
+    drop_dependents(id, description);
+    for (const IndexDefinition& index : table.indexes) drop_dependents(index.id, description);
     while (!table.foreign_keys.empty()) drop_foreign_key(table, table.foreign_keys.back().id);
     for (const IndexDefinition& index : table.indexes) {
       drop_referencing_keys(table, index.id, description);
       editor_.remove_name(make_relation_entry(table, index));
-      if (!index.is_primary) editor_.get_access().drop_id(index.tree_id);
+      if (!index.is_primary) editor_.get_access().get_writer().drop_id(index.tree_id);
     }
     for (const ObjectId sequence_id : std::vector(table.owned_sequence_ids)) {
       drop_sequence(sequence_id);
     }
-    if (table.kind == RelationKind::kTable) editor_.get_access().drop_id(table.tree_id);
+    if (table.kind == RelationKind::kTable)
+      editor_.get_access().get_writer().drop_id(table.tree_id);
   }
 
   void drop_sequence(ObjectId id) {
     if (editor_.is_removed(id)) return;
     SequenceDefinition& sequence = editor_.edit_sequence(id);
     const std::string description = describe_relation(RelationKind::kSequence, sequence.name);
-    drop_relation_uses(id, description);
-    drop_dependent_views(find_regclass_views(editor_, id, sequence.name), description);
+    drop_dependents(id, description);
     clear_sequence_owner(editor_, sequence);
     editor_.remove_definition(id);
-    editor_.get_access().drop_id(sequence.counter_id);
-    editor_.get_access().drop_id(sequence.pending_counter_id);
+    editor_.get_access().get_writer().drop_id(sequence.counter_id);
+    editor_.get_access().get_writer().drop_id(sequence.pending_counter_id);
   }
 
   void drop_index(TableDefinition& table, ObjectId index_id) {
     const IndexDefinition index = *table.find_index(index_id);
     editor_.reject_if_in_use(index.tree_id, "DROP INDEX", index.name);
     drop_referencing_keys(table, index_id, describe_relation(RelationKind::kIndex, index.name));
-    drop_dependent_views(find_regclass_views(editor_, index_id, index.name), target_);
-    if (index.is_primary) drop_dependent_views(find_primary_key_views(editor_, table), target_);
+    drop_dependents(index_id, target_);
+    if (index.is_primary) {
+      drop_dependents(table.id, target_, [](const DependencyEntry& entry) {
+        return entry.referenced_kind == ReferencedKind::kPrimaryKey;
+      });
+    }
     const TableDefinition old_table = table;
     std::erase_if(table.indexes,
                   [&](const IndexDefinition& other) { return other.id == index_id; });
@@ -109,7 +120,7 @@ class ObjectDropper {
     if (index.is_primary) {
       rewrite_table(editor_, old_table, table);
     } else {
-      editor_.get_access().drop_id(index.tree_id);
+      editor_.get_access().get_writer().drop_id(index.tree_id);
     }
   }
 
@@ -130,8 +141,10 @@ class ObjectDropper {
       require_cascade(describe_column(table, table.get_column(dependent).name), target_);
       drop_column(table, dependent);
     }
-    drop_dependent_views(find_column_views(editor_, table, number), target_);
-    remove_generation(table, number);
+    drop_dependents(table.id, target_, [&](const DependencyEntry& entry) {
+      return entry.referenced_column == number;
+    });
+    table.get_column(number).generation_expression = {};
     std::erase_if(table.checks, [&](const CheckDefinition& check) {
       return has_column(check.referenced_columns);
     });
@@ -156,27 +169,20 @@ class ObjectDropper {
   }
 
   void drop_enum(const EnumDefinition& definition) {
-    for (const TablePtr& user : editor_.open_reader().list_tables()) {
-      if (!find_enum_references(*user).contains(definition.id)) continue;
-      if (user->kind == RelationKind::kView) {
-        drop_dependent_view(user->id, target_);
-      } else {
-        drop_enum_uses(editor_.edit_table(user->id), definition.id);
-      }
-    }
-    editor_.get_access().erase_entry(kCatalogTree,
-                                     make_type_name_key(definition.schema, definition.name));
-    editor_.get_access().erase_entry(kCatalogTree, make_enum_key(definition.id));
+    drop_dependents(definition.id, target_);
+    editor_.get_access().get_writer().erase_entry(
+        kCatalogTree, make_type_name_key(definition.schema, definition.name));
+    editor_.get_access().get_writer().erase_entry(kCatalogTree, make_enum_key(definition.id));
   }
 
   // An object may have been renamed, moved or dropped by the time that its lock is granted.
-  void drop_schema_contents(const std::string& schema) {
-    drop_dependent_views(find_regnamespace_views(editor_, schema), target_);
+  void drop_schema_contents(const SchemaDefinition& schema) {
+    drop_dependents(schema.id, target_);
     for (const RelationEntry& listed : editor_.open_reader().list_relations()) {
-      if (listed.get_schema_name() != schema || listed.kind == RelationKind::kIndex) continue;
+      if (listed.schema != schema.name || listed.kind == RelationKind::kIndex) continue;
       lock_table(editor_.get_access(), listed.id, LockMode::kAccessExclusive);
       const std::optional<RelationEntry> entry = editor_.open_reader().find_relation(listed.id);
-      if (!entry || entry->get_schema_name() != schema) continue;
+      if (!entry || entry->schema != schema.name) continue;
       require_cascade(describe_relation(entry->kind, entry->name), target_);
       if (entry->kind == RelationKind::kSequence) {
         drop_sequence(entry->id);
@@ -185,63 +191,56 @@ class ObjectDropper {
       }
     }
     for (const EnumDefinition& listed : editor_.open_reader().list_enums()) {
-      if (listed.schema != schema) continue;
-      editor_.get_access().lock_key(kCatalogTree, make_enum_key(listed.id), LockMode::kForUpdate);
+      if (listed.schema != schema.name) continue;
+      editor_.get_access().get_locks().lock_key(kCatalogTree, make_enum_key(listed.id),
+                                                LockMode::kForUpdate);
       const std::optional<EnumDefinition> definition = editor_.open_reader().find_enum(listed.id);
-      if (!definition || definition->schema != schema) continue;
+      if (!definition || definition->schema != schema.name) continue;
       require_cascade("type " + format_identifier(definition->name), target_);
       drop_enum(*definition);
     }
   }
 
  private:
-  // Drops the defaults and CHECK constraints that name the relation `id` in a literal.
-  void drop_relation_uses(ObjectId id, const std::string& dependency) {
-    for (const TablePtr& table : editor_.open_reader().list_tables()) {
-      if (named_ids_.contains(table->id)) continue;
-      for (const ColumnDefinition& column : table->columns) {
-        if (!get_relation_references(column.default_expression).contains(id)) continue;
-        require_cascade("default value for " + describe_column(*table, column.name), dependency);
-        editor_.edit_table(table->id).get_column(column.number).default_expression.clear();
+  // Drops what uses the object `id`, which `description` names.
+  void drop_dependents(ObjectId id, const std::string& description,
+                       const std::function<bool(const DependencyEntry&)>& is_selected = nullptr) {
+    std::vector<DependencyEntry> entries = editor_.open_reader().list_dependents(id);
+    std::ranges::sort(entries, {}, [](const DependencyEntry& entry) {
+      return std::tuple(entry.table_id, entry.dependent_kind, entry.dependent_id,
+                        entry.dependent_column);
+    });
+    for (const DependencyEntry& entry : entries) {
+      if ((is_selected && !is_selected(entry)) || editor_.is_removed(entry.table_id)) continue;
+      if (entry.dependent_kind != DependentKind::kView && named_ids_.contains(entry.table_id))
+        continue;
+      // Without CASCADE the statement is about to fail, so it need not wait for a lock.
+      if (is_cascade_) lock_table(editor_.get_access(), entry.table_id, LockMode::kAccessExclusive);
+      // An earlier iteration or another transaction may have removed the use.
+      const TablePtr table = editor_.open_reader().find_table(entry.table_id);
+      if (!table || !list_dependencies(*table).contains(entry)) continue;
+      if (!named_ids_.contains(entry.table_id) && !named_ids_.contains(entry.dependent_id)) {
+        require_cascade(describe_dependent(*table, entry), description);
       }
-      for (const CheckDefinition& check : table->checks) {
-        if (!get_relation_references(check.expression).contains(id)) continue;
-        require_cascade(describe_constraint(*table, check.name), dependency);
-        std::erase_if(editor_.edit_table(table->id).checks,
-                      [&](const CheckDefinition& other) { return other.id == check.id; });
-      }
+      drop_dependent(editor_.edit_table(entry.table_id), entry);
     }
   }
 
-  void drop_enum_uses(TableDefinition& table, ObjectId enum_id) {
-    const auto names_enum = [&](const std::string& text) {
-      return find_enum_references(text).contains(enum_id);
-    };
-    const auto index_names_enum = [&](const IndexDefinition& index) {
-      return names_enum(index.predicate) ||
-             std::ranges::any_of(index.keys, names_enum, &IndexKey::expression);
-    };
-    for (const ObjectId index_id : select_ids(table.indexes, index_names_enum)) {
-      require_cascade(describe_relation(RelationKind::kIndex, table.find_index(index_id)->name),
-                      target_);
-      drop_index(table, index_id);
-    }
-    for (const CheckDefinition& check : table.checks) {
-      if (names_enum(check.expression))
-        require_cascade(describe_constraint(table, check.name), target_);
-    }
-    std::erase_if(table.checks, [&](const auto& check) { return names_enum(check.expression); });
-    for (ColumnDefinition& column : table.columns) {
-      if (column.is_dropped) continue;
-      const GeneratedColumn* generated = table.find_generated_column(column.number);
-      if ((is_user_type(column.type_id) && get_enum_id(column.type_id) == enum_id) ||
-          (generated != nullptr && names_enum(generated->expression))) {
-        require_cascade(describe_column(table, column.name), target_);
-        drop_column(table, column.number);
-      } else if (names_enum(column.default_expression)) {
-        require_cascade("default value for " + describe_column(table, column.name), target_);
-        column.default_expression.clear();
-      }
+  void drop_dependent(TableDefinition& table, const DependencyEntry& entry) {
+    switch (entry.dependent_kind) {
+      case DependentKind::kView:
+        return drop_table(table.id);
+      case DependentKind::kIndex:
+        return drop_index(table, entry.dependent_id);
+      case DependentKind::kCheck:
+        table.checks.erase(
+            std::ranges::find(table.checks, entry.dependent_id, &CheckDefinition::id));
+        return;
+      case DependentKind::kDefault:
+        table.get_column(entry.dependent_column).default_expression = {};
+        return;
+      case DependentKind::kColumn:
+        return drop_column(table, entry.dependent_column);
     }
   }
 
@@ -257,19 +256,6 @@ class ObjectDropper {
                         : fmt::format("cannot drop {} because other objects depend on it", target_),
          .detail = fmt::format("{} depends on {}", dependent, dependency),
          .hint = "Use DROP ... CASCADE to drop the dependent objects too."});
-  }
-
-  void drop_dependent_view(ObjectId view_id, const std::string& dependency) {
-    if (editor_.is_removed(view_id)) return;
-    if (!named_ids_.contains(view_id)) {
-      require_cascade(describe_relation(RelationKind::kView, editor_.edit_table(view_id).name),
-                      dependency);
-    }
-    drop_table(view_id);
-  }
-
-  void drop_dependent_views(const std::vector<TablePtr>& views, const std::string& dependency) {
-    for (const TablePtr& view : views) drop_dependent_view(view->id, dependency);
   }
 
   void drop_referencing_keys(TableDefinition& table, ObjectId index_id,
@@ -304,10 +290,10 @@ std::optional<RelationEntry> lock_relation_with_backoff(CatalogEditor& editor,
   std::optional<RelationEntry> entry = editor.lock_relation(name, LockMode::kShareUpdateExclusive);
   if (!entry || entry->kind != RelationKind::kIndex) return entry;
   DataAccess& access = editor.get_access();
-  access.lock_key_with_backoff(kTableLockSpace, make_table_lock_key(entry->table_id),
-                               LockMode::kAccessExclusive, [] {});
+  access.get_locks().lock_key_with_backoff(kTableLockSpace, make_table_lock_key(entry->table_id),
+                                           LockMode::kAccessExclusive, [] {});
   entry = editor.lock_relation(name, LockMode::kAccessExclusive);
-  access.release_provisional_lock();
+  access.get_locks().release_provisional_lock();
   return entry;
 }
 
@@ -315,6 +301,7 @@ void drop_named_relation(CatalogEditor& editor, ObjectDropper& dropper,
                          const RelationEntry& entry) {
   if (entry.kind == RelationKind::kIndex) {
     TableDefinition& table = editor.edit_table(entry.table_id);
+    if (table.find_index(entry.id) == nullptr) return;  // It depended on another named index.
     if (table.find_index(entry.id)->constraint_id != kNoObject) {
       throw_required_object(entry, describe_constraint(table, entry.name));
     }
@@ -403,8 +390,8 @@ void drop_enum(CatalogEditor& editor, const EnumDefinition& definition, bool is_
       .drop_enum(definition);
 }
 
-void drop_schema_contents(CatalogEditor& editor, const std::string& schema, bool is_cascade) {
-  ObjectDropper(editor, is_cascade, "schema " + format_identifier(schema))
+void drop_schema_contents(CatalogEditor& editor, const SchemaDefinition& schema, bool is_cascade) {
+  ObjectDropper(editor, is_cascade, "schema " + format_identifier(schema.name))
       .drop_schema_contents(schema);
 }
 

@@ -15,7 +15,7 @@ void drop_sequence(CatalogEditor& editor, ObjectId sequence_id);
 
 // Precondition of both: the catalog entry of the type or the schema is locked.
 void drop_enum(CatalogEditor& editor, const EnumDefinition& definition, bool is_cascade);
-void drop_schema_contents(CatalogEditor& editor, const std::string& schema, bool is_cascade);
+void drop_schema_contents(CatalogEditor& editor, const SchemaDefinition& schema, bool is_cascade);
 
 void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement);
 

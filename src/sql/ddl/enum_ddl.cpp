@@ -22,7 +22,7 @@ std::optional<EnumDefinition> lock_enum(CatalogEditor& editor, const ast::Relati
       throw_sql_error(sqlstate::kWrongObjectType, format_type_name(type) + " is not an enum");
     }
     if (type == locked_type) return catalog.find_enum(get_enum_id(type));
-    editor.get_access().lock_key(kCatalogTree, make_enum_key(get_enum_id(type)), mode);
+    editor.get_access().get_locks().lock_key(kCatalogTree, make_enum_key(get_enum_id(type)), mode);
     locked_type = type;
   }
 }
@@ -32,8 +32,8 @@ EnumDefinition lock_altered_enum(CatalogEditor& editor, const ast::RelationName&
 }
 
 void store_enum(CatalogEditor& editor, const EnumDefinition& definition) {
-  editor.get_access().put_entry(kCatalogTree, make_enum_key(definition.id),
-                                encode_value(definition));
+  editor.get_access().get_writer().put_entry(kCatalogTree, make_enum_key(definition.id),
+                                             encode_catalog_entry(definition));
 }
 
 void add_type_name(CatalogEditor& editor, const EnumDefinition& definition) {
@@ -42,12 +42,13 @@ void add_type_name(CatalogEditor& editor, const EnumDefinition& definition) {
   }
   DataAccess& access = editor.get_access();
   // The lock orders this check and the converse one in CatalogEditor::add_name().
-  access.lock_key(kCatalogTree, make_name_key(definition.schema, definition.name),
-                  LockMode::kForUpdate);
+  access.get_locks().lock_key(kCatalogTree, make_name_key(definition.schema, definition.name),
+                              LockMode::kForUpdate);
   const auto relation = editor.open_reader().find_relation(definition.schema, definition.name);
   if ((relation && relation->kind != RelationKind::kIndex) ||
-      !access.insert_entry(kCatalogTree, make_type_name_key(definition.schema, definition.name),
-                           encode_value(definition.id))) {
+      !access.get_writer().insert_entry(kCatalogTree,
+                                        make_type_name_key(definition.schema, definition.name),
+                                        encode_catalog_entry(definition.id))) {
     throw_sql_error(sqlstate::kDuplicateObject,
                     fmt::format("type \"{}\" already exists", definition.name));
   }
@@ -72,14 +73,14 @@ void insert_label(CatalogEditor& editor, EnumDefinition& definition,
   editor.get_access().check_interrupts();
   std::string value = make_enum_value(label, position == labels.begin() ? "" : position[-1].value,
                                       position == labels.end() ? "" : position->value);
-  labels.insert(position, {editor.get_access().allocate_id(), std::move(value)});
+  labels.insert(position, {editor.get_access().get_writer().allocate_id(), std::move(value)});
 }
 
 }  // namespace
 
 void create_enum(CatalogEditor& editor, const ast::CreateEnum& statement) {
   const ast::RelationName name = editor.qualify_new_name(statement.name);
-  EnumDefinition definition{editor.get_access().allocate_id(), name.schema, name.name};
+  EnumDefinition definition{editor.get_access().get_writer().allocate_id(), name.schema, name.name};
   if (definition.id >= kEnumIdLimit) {
     throw_sql_error(sqlstate::kProgramLimitExceeded, "no OID is available for an enum type");
   }
@@ -124,7 +125,7 @@ void alter_type(CatalogEditor& editor, const ast::AlterType& statement) {
     return;
   }
   add_type_name(editor, definition);
-  editor.get_access().erase_entry(kCatalogTree, old_key);
+  editor.get_access().get_writer().erase_entry(kCatalogTree, old_key);
   store_enum(editor, definition);
 }
 

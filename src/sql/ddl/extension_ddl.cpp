@@ -15,8 +15,9 @@ void create_extension(CatalogEditor& editor, const std::string& name, bool if_no
   }
   DataAccess& access = editor.get_access();
   const std::string key = make_extension_key(name);
-  if (!access.read_entry(kCatalogTree, key, ReadMode::kLatest) &&
-      access.insert_entry(kCatalogTree, key, encode_value(access.allocate_id()))) {
+  if (!access.get_reader().read_entry(kCatalogTree, key, ReadMode::kLatest) &&
+      access.get_writer().insert_entry(kCatalogTree, key,
+                                       encode_catalog_entry(access.get_writer().allocate_id()))) {
     return;
   }
   const std::string message = fmt::format("extension \"{}\" already exists", name);
@@ -32,12 +33,13 @@ void change_extensions(CatalogEditor& editor, const ast::ChangeExtensions& state
   for (const std::string& name : statement.names) {
     if (statement.action == Action::kCreate) {
       create_extension(editor, name, statement.is_conditional);
-    } else if (!access.read_entry(kCatalogTree, make_extension_key(name), ReadMode::kLatest)) {
+    } else if (!access.get_reader().read_entry(kCatalogTree, make_extension_key(name),
+                                               ReadMode::kLatest)) {
       const std::string message = fmt::format("extension \"{}\" does not exist", name);
       if (!statement.is_conditional) throw_sql_error(sqlstate::kUndefinedObject, message);
       editor.send_notice(message + ", skipping");
     } else if (statement.action == Action::kDrop) {
-      access.erase_entry(kCatalogTree, make_extension_key(name));
+      access.get_writer().erase_entry(kCatalogTree, make_extension_key(name));
     }
   }
 }

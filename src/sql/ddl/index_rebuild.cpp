@@ -4,31 +4,18 @@
 
 #include <utility>
 
-#include "sql/catalog/expression_upgrade.h"
+#include "sql/binder/definition_binder.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/ddl/table_data.h"
-#include "sql/parser/parser.h"
-#include "sql/parser/sql_text.h"
-#include "sql/types/unicode.h"
+#include "sql/resolved/tree_encoding.h"
 
 namespace holdfast::sql {
 namespace {
 
-void apply_ascii_locale(std::string& stored_text) {
-  if (!stored_text.empty()) stored_text = format_with_ascii_locale(*parse_expression(stored_text));
-}
-
-TypeId get_expression_type(CatalogEditor& editor, const TableDefinition& table,
-                           const ast::Expression& expression) {
-  return bind_standalone_expression(expression,
-                                    {.construct = "stored expressions", .table = &table},
-                                    editor.open_binding_context())
-      .expression->type_id;
-}
-
 bool have_equal_entries(DataAccess& access, TreeId first_tree_id, TreeId second_tree_id) {
-  Scanner first(access, first_tree_id, {}, ScanDirection::kForward, ReadMode::kLatest);
-  Scanner second(access, second_tree_id, {}, ScanDirection::kForward, ReadMode::kLatest);
+  Scanner first(access.get_reader(), first_tree_id, {}, ScanDirection::kForward, ReadMode::kLatest);
+  Scanner second(access.get_reader(), second_tree_id, {}, ScanDirection::kForward,
+                 ReadMode::kLatest);
   while (const Entry* entry = first.read_next()) {
     // The next read may suspend, which invalidates `entry`.
     const std::string key(entry->key);
@@ -41,12 +28,13 @@ bool have_equal_entries(DataAccess& access, TreeId first_tree_id, TreeId second_
 
 // Gives `index` a new tree, and leaves the old one to the caller. After 23505 it keeps the old one.
 void build_index_tree(CatalogEditor& editor, const TableDefinition& table, IndexDefinition& index) {
-  const TreeId old_tree_id = std::exchange(index.tree_id, editor.get_access().allocate_id());
+  const TreeId old_tree_id =
+      std::exchange(index.tree_id, editor.get_access().get_writer().allocate_id());
   try {
     build_index(editor, table, index.id);
   } catch (const SqlException& exception) {
     if (exception.get_error().sqlstate == sqlstate::kUniqueViolation)
-      editor.get_access().drop_id(std::exchange(index.tree_id, old_tree_id));
+      editor.get_access().get_writer().drop_id(std::exchange(index.tree_id, old_tree_id));
     throw;
   }
 }
@@ -58,7 +46,7 @@ void replace_index_tree(CatalogEditor& editor, const TableDefinition& table,
   DataAccess& access = editor.get_access();
   TreeId unused_tree_id = index.tree_id;
   build_index_tree(editor, table, index);
-  if (editor.open_reader().find_index_version(index.id)) {
+  if (!index.function_version.empty()) {
     access.advance_command();
     if (have_equal_entries(access, unused_tree_id, index.tree_id)) {
       std::swap(unused_tree_id, index.tree_id);
@@ -66,13 +54,15 @@ void replace_index_tree(CatalogEditor& editor, const TableDefinition& table,
       lock_table(access, table.id, LockMode::kAccessExclusive);
     }
   }
-  access.drop_id(unused_tree_id);
+  access.get_writer().drop_id(unused_tree_id);
 }
 
 void rebuild_index(CatalogEditor& editor, const TableDefinition& table, IndexDefinition& index) {
+  if (index.predicate.refusal) throw_refusal(*index.predicate.refusal);
   for (IndexKey& key : index.keys) {
-    if (key.expression.empty()) continue;
-    key.type_id = get_expression_type(editor, table, *parse_expression(key.expression));
+    if (key.expression.is_empty()) continue;
+    if (key.expression.refusal) throw_refusal(*key.expression.refusal);
+    key.type_id = decode_expression(key.expression)->type.id;
   }
   std::optional<std::string> duplicate_message;
   try {
@@ -85,15 +75,16 @@ void rebuild_index(CatalogEditor& editor, const TableDefinition& table, IndexDef
         index.name);
   }
   if (duplicate_message) {
-    apply_ascii_locale(index.predicate);
-    for (IndexKey& key : index.keys) apply_ascii_locale(key.expression);
+    index.predicate = apply_ascii_locale(index.predicate);
+    for (IndexKey& key : index.keys) key.expression = apply_ascii_locale(key.expression);
     replace_index_tree(editor, table, index);
     editor.get_context().session.send_notice(
         "WARNING", {.sqlstate = sqlstate::kWarning,
                     .message = *duplicate_message,
                     .hint = "Remove the duplicates, then drop the index and create it again."});
   }
-  store_index_version(editor, index);
+  record_function_version(index);
+  index.needs_rebuild = false;
 }
 
 // Returns false also if the evaluation fails with a data exception.
@@ -110,10 +101,10 @@ bool is_check_satisfied(CatalogEditor& editor, const TableDefinition& table,
 }
 
 void upgrade_check(CatalogEditor& editor, const TableDefinition& table, CheckDefinition& check) {
-  store_check_version(editor, check);
+  check.needs_revalidation = false;
   if (!check.is_validated || is_check_satisfied(editor, table, check)) return;
   CheckDefinition ascii_check = check;
-  apply_ascii_locale(ascii_check.expression);
+  ascii_check.expression = apply_ascii_locale(check.expression);
   SqlError warning{
       .sqlstate = sqlstate::kWarning,
       .hint = "Correct the rows or the condition, then drop the constraint and add it again."};
@@ -133,29 +124,15 @@ void upgrade_check(CatalogEditor& editor, const TableDefinition& table, CheckDef
 
 }  // namespace
 
-void store_check_version(CatalogEditor& editor, const CheckDefinition& check) {
-  if (!may_need_upgrade(check.expression)) return;
-  editor.get_access().put_entry(kCatalogTree, make_index_version_key(check.id),
-                                encode_value("Unicode " + get_unicode_version()));
-}
-
-void store_index_version(CatalogEditor& editor, const IndexDefinition& index) {
-  const std::optional<std::string> version = find_function_version(index);
-  if (!version) return;
-  editor.get_access().put_entry(kCatalogTree, make_index_version_key(index.id),
-                                encode_value(*version));
-}
-
 void rebuild_outdated_indexes(std::span<const ObjectId> table_ids, ExecutionContext& context) {
   for (const ObjectId table_id : table_ids) {
     CatalogEditor editor(context);
     const TablePtr latest_table = editor.open_reader().find_table(table_id);
-    if (latest_table == nullptr || !has_outdated_object(*latest_table, editor.open_reader()))
-      continue;
+    if (latest_table == nullptr || !has_outdated_object(*latest_table)) continue;
     // This mode conflicts with itself, so two writers cannot deadlock by upgrading it.
     TableDefinition& table = editor.edit_table(table_id, LockMode::kShareRowExclusive);
     for (IndexDefinition& index : table.indexes) {
-      if (!is_index_outdated(table, index, editor.open_reader())) continue;
+      if (!is_index_outdated(index)) continue;
       try {
         rebuild_index(editor, table, index);
       } catch (SqlException& exception) {
@@ -167,10 +144,8 @@ void rebuild_outdated_indexes(std::span<const ObjectId> table_ids, ExecutionCont
       }
     }
     for (CheckDefinition& check : table.checks) {
-      if (is_check_outdated(table, check, editor.open_reader()))
-        upgrade_check(editor, table, check);
+      if (check.needs_revalidation) upgrade_check(editor, table, check);
     }
-    table.extension->text->upgrade->outdated_ids.clear();
     editor.flush_changes();
   }
 }

@@ -8,10 +8,6 @@
 
 namespace holdfast::sql {
 
-// Records that this program computed the entries of `index`.
-void store_index_version(CatalogEditor& editor, const IndexDefinition& index);
-void store_check_version(CatalogEditor& editor, const CheckDefinition& check);
-
 // Rebuilds the outdated indexes of the tables in the current transaction, which then blocks their
 // other writers, and their readers if entries of a versioned index change. Needs no privilege. A
 // unique index whose keys are no longer distinct keeps its meaning through COLLATE "C", with a

@@ -5,12 +5,14 @@
 #include <algorithm>
 #include <set>
 
-#include "sql/binder/expression_binder.h"
-#include "sql/ddl/index_rebuild.h"
+#include "sql/binder/definition_binder.h"
+#include "sql/catalog/index_versions.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/table_data.h"
 #include "sql/parser/parser.h"
-#include "sql/system_catalog/definition_text.h"
+#include "sql/resolved/deparser.h"
+#include "sql/resolved/tree_encoding.h"
+#include "sql/resolver/syntax_properties.h"
 #include "sql/types/operator_classes.h"
 #include "sql/types/type_info.h"
 
@@ -20,14 +22,12 @@ namespace {
 constexpr std::size_t kMaxIndexKeyCount = 32;
 constexpr std::size_t kMaxIndexCount = 256;  // Per table.
 
-StandaloneExpression bind_index_expression(CatalogEditor& editor, const TableDefinition& table,
-                                           const ast::Expression& expression, bool is_predicate) {
-  return bind_standalone_expression(
-      expression,
-      {.construct = is_predicate ? "index predicates" : "index expressions",
-       .table = &table,
-       .target_type = is_predicate ? TypeId::kBool : TypeId::kUnspecified},
-      editor.open_binding_context());
+ExpressionOptions make_key_options(const TableDefinition& table) {
+  return {.construct = "index expressions", .table = &table};
+}
+
+ExpressionOptions make_predicate_options(const TableDefinition& table) {
+  return {.construct = "index predicates", .table = &table, .target_type = TypeId::kBool};
 }
 
 ColumnNumber resolve_key_column(const TableDefinition& table, const std::string& name) {
@@ -38,14 +38,14 @@ ColumnNumber resolve_key_column(const TableDefinition& table, const std::string&
 
 IndexKey make_index_key(CatalogEditor& editor, const TableDefinition& table,
                         const ast::SortItem& item) {
-  const StandaloneExpression bound =
-      bind_index_expression(editor, table, *item.expression, /*is_predicate=*/false);
-  IndexKey key{.is_descending = item.is_descending, .is_nulls_first = item.is_nulls_first};
-  if (std::holds_alternative<ast::ColumnReference>(item.expression->node) &&
-      bound.referenced_columns.size() == 1) {
-    key.column_number = bound.referenced_columns.front();
-  } else {
-    key.expression = editor.store_expression(*item.expression, bound.record);
+  IndexKey key{.expression = define_expression(*item.expression, make_key_options(table),
+                                               editor.open_binding_context()),
+               .is_descending = item.is_descending,
+               .is_nulls_first = item.is_nulls_first};
+  const ResolvedPtr tree = decode_expression(key.expression);
+  if (const auto* column = tree->find_node<resolved::Column>()) {
+    key.column_number = column->number;
+    key.expression = {};
   }
   return key;
 }
@@ -58,7 +58,8 @@ std::string choose_index_name(CatalogEditor& editor, const TableDefinition& tabl
     if (key.column_number != 0) {
       column_names.push_back(table.get_column(key.column_number).name);
     } else {
-      const ast::ExpressionPtr expression = parse_expression(key.expression);
+      const ast::ExpressionPtr expression = parse_expression(format_resolved_expression(
+          key.expression, table, {editor.open_reader(), editor.get_context()}));
       const std::string name = derive_column_name(*expression);
       column_names.push_back(name == "?column?" ? "expr" : name);
     }
@@ -82,21 +83,18 @@ void remove_default_operator_class(std::string& key_clauses, TypeId type) {
   key_clauses.resize(key_clauses.rfind(' '));
 }
 
-Annotations make_annotations(const ast::CreateIndex& statement, const IndexDefinition& index) {
-  Annotations annotations{.storage_parameters = statement.storage_parameters};
+// Stores the clauses that have no effect, and are kept for dumps.
+void store_inert_clauses(const ast::CreateIndex& statement, IndexDefinition& index) {
+  index.storage_parameters = statement.storage_parameters;
   // PostgreSQL would not restore any other hash index.
-  annotations.is_hash_index = statement.is_hash && !statement.is_unique &&
-                              statement.keys.size() == 1 &&
-                              statement.included_column_names.empty() &&
-                              !statement.keys[0].is_descending && !statement.keys[0].is_nulls_first;
-  std::vector<std::string> clauses = statement.key_clauses;
-  for (std::size_t key_index = 0; key_index < clauses.size(); ++key_index) {
-    remove_default_operator_class(clauses[key_index], index.keys[key_index].type_id);
+  index.is_hash = statement.is_hash && !statement.is_unique && statement.keys.size() == 1 &&
+                  statement.included_column_names.empty() && !statement.keys[0].is_descending &&
+                  !statement.keys[0].is_nulls_first;
+  for (std::size_t key_index = 0; key_index < statement.key_clauses.size(); ++key_index) {
+    IndexKey& key = index.keys[key_index];
+    key.clauses = statement.key_clauses[key_index];
+    remove_default_operator_class(key.clauses, key.type_id);
   }
-  if (std::ranges::count(clauses, "") < std::ssize(clauses)) {
-    annotations.index_key_clauses = std::move(clauses);
-  }
-  return annotations;
 }
 
 // Completes `index`, adds it to `table` and builds it.
@@ -115,7 +113,7 @@ void add_index(CatalogEditor& editor, TableDefinition& table, IndexDefinition in
   }
   resolve_index_types(editor, table, index);
   if (index.name.empty()) index.name = choose_index_name(editor, table, index);
-  index.id = editor.get_access().allocate_id();
+  index.id = editor.get_access().get_writer().allocate_id();
   editor.add_name(make_relation_entry(table, index));
 
   if (index.is_primary) {
@@ -124,8 +122,8 @@ void add_index(CatalogEditor& editor, TableDefinition& table, IndexDefinition in
     table.indexes.insert(table.indexes.begin(), std::move(index));
     rewrite_table(editor, old_table, table);
   } else {
-    index.tree_id = editor.get_access().allocate_id();
-    store_index_version(editor, index);
+    index.tree_id = editor.get_access().get_writer().allocate_id();
+    record_function_version(index);
     const ObjectId index_id = table.indexes.emplace_back(std::move(index)).id;
     (is_concurrent ? build_index_concurrently : build_index)(editor, table, index_id);
   }
@@ -140,20 +138,17 @@ void create_index(CatalogEditor& editor, const ast::CreateIndex& statement) {
   TableDefinition& table = editor.edit_table(
       statement.table, is_concurrent ? LockMode::kShareUpdateExclusive : LockMode::kShare);
   editor.reject_if_in_use(table.id, "CREATE INDEX", table.name);
-  if (editor.is_creation_skipped({table.extension->schema, statement.name},
-                                 statement.if_not_exists))
-    return;
+  if (editor.is_creation_skipped({table.schema, statement.name}, statement.if_not_exists)) return;
   IndexDefinition index{.name = statement.name, .is_unique = statement.is_unique};
   for (const ast::SortItem& item : statement.keys) {
     index.keys.push_back(make_index_key(editor, table, item));
   }
   if (statement.predicate) {
-    const auto bound =
-        bind_index_expression(editor, table, *statement.predicate, /*is_predicate=*/true);
-    index.predicate = editor.store_expression(*statement.predicate, bound.record);
+    index.predicate = define_expression(*statement.predicate, make_predicate_options(table),
+                                        editor.open_binding_context());
   }
   add_index(editor, table, std::move(index), statement.included_column_names, is_concurrent);
-  table.set_annotations(table.indexes.back().id, make_annotations(statement, table.indexes.back()));
+  store_inert_clauses(statement, table.indexes.back());
 }
 
 void add_key_constraint(CatalogEditor& editor, TableDefinition& table, const std::string& name,
@@ -166,7 +161,7 @@ void add_key_constraint(CatalogEditor& editor, TableDefinition& table, const std
   IndexDefinition index{.name = name,
                         .is_primary = constraint.is_primary,
                         .is_unique = true,
-                        .constraint_id = editor.get_access().allocate_id()};
+                        .constraint_id = editor.get_access().get_writer().allocate_id()};
   for (const std::string& column_name : constraint.column_names) {
     const ColumnNumber number = resolve_key_column(table, column_name);
     if (std::ranges::count(index.keys, number, &IndexKey::column_number) != 0) {
@@ -182,8 +177,10 @@ void add_key_constraint(CatalogEditor& editor, TableDefinition& table, const std
 void resolve_index_types(CatalogEditor& editor, const TableDefinition& table,
                          IndexDefinition& index) {
   std::set<ColumnNumber> referenced_columns;
-  const auto bind_text = [&](const std::string& text, bool is_predicate) {
-    const auto bound = bind_index_expression(editor, table, *parse_expression(text), is_predicate);
+  const auto bind_part = [&](const StoredExpression& expression, bool is_predicate) {
+    const StandaloneExpression bound = bind_stored_expression(
+        expression, is_predicate ? make_predicate_options(table) : make_key_options(table),
+        editor.open_binding_context());
     if (bound.volatility != Volatility::kImmutable) {
       throw_sql_error(sqlstate::kInvalidObjectDefinition,
                       fmt::format("functions in index {} must be marked IMMUTABLE",
@@ -195,7 +192,7 @@ void resolve_index_types(CatalogEditor& editor, const TableDefinition& table,
   for (IndexKey& key : index.keys) {
     if (key.column_number != 0) referenced_columns.insert(key.column_number);
     key.type_id = key.column_number != 0 ? table.get_column(key.column_number).type_id
-                                         : bind_text(key.expression, /*is_predicate=*/false);
+                                         : bind_part(key.expression, /*is_predicate=*/false);
     if (!is_comparable_type(key.type_id) ||
         get_type_info(key.type_id).category == TypeCategory::kPseudo) {
       throw_sql_error(
@@ -204,7 +201,7 @@ void resolve_index_types(CatalogEditor& editor, const TableDefinition& table,
                       format_type_name(key.type_id)));
     }
   }
-  if (!index.predicate.empty()) bind_text(index.predicate, /*is_predicate=*/true);
+  if (!index.predicate.is_empty()) bind_part(index.predicate, /*is_predicate=*/true);
   index.referenced_columns.assign(referenced_columns.begin(), referenced_columns.end());
 }
 

@@ -34,8 +34,7 @@ std::string choose_object_name(CatalogEditor& editor, const TableDefinition& tab
   for (int number = 0;; ++number) {
     std::string name = join_name_parts(
         table.name, column_part, std::string(suffix) + (number == 0 ? "" : std::to_string(number)));
-    if (!has_constraint(table, name) && !catalog.find_relation(table.get_schema_name(), name))
-      return name;
+    if (!has_constraint(table, name) && !catalog.find_relation(table.schema, name)) return name;
   }
 }
 

@@ -21,7 +21,8 @@ std::string_view resolve_name(const CatalogEditor& editor, const ast::RoleName& 
 }
 
 void store_role(CatalogEditor& editor, const RoleDefinition& role) {
-  editor.get_access().put_entry(kCatalogTree, make_role_key(role.name), encode_value(role));
+  editor.get_access().get_writer().put_entry(kCatalogTree, make_role_key(role.name),
+                                             encode_catalog_entry(role));
 }
 
 // It can never be locked out, and all nodes must agree on it before there is a catalog.
@@ -84,7 +85,7 @@ std::vector<RelationEntry> list_granted_relations(CatalogReader& catalog,
     relations = catalog.list_relations();
     std::erase_if(relations, [&](const RelationEntry& relation) {
       return relation.kind == RelationKind::kIndex ||
-             std::ranges::count(statement.container_names, relation.get_schema_name()) == 0 ||
+             std::ranges::count(statement.container_names, relation.schema) == 0 ||
              (relation.kind == RelationKind::kSequence) != is_on_sequences;
     });
   }
@@ -121,7 +122,8 @@ void prune_dropped_objects(CatalogReader& catalog, PrivilegesByRelation& privile
 }  // namespace
 
 void lock_roles(CatalogEditor& editor) {
-  editor.get_access().lock_key(kCatalogTree, kSchemaOwnerKey, LockMode::kForUpdate);
+  editor.get_access().get_locks().lock_key(kCatalogTree, make_schema_owner_key(),
+                                           LockMode::kForUpdate);
 }
 
 RoleDefinition get_role(CatalogEditor& editor, const ast::RoleName& name) {
@@ -178,7 +180,7 @@ void create_role(CatalogEditor& editor, const ast::CreateRole& statement) {
     throw_sql_error(sqlstate::kDuplicateObject,
                     fmt::format("role \"{}\" already exists", statement.name));
   }
-  RoleDefinition role{.id = editor.get_access().allocate_id(), .name = statement.name};
+  RoleDefinition role{.id = editor.get_access().get_writer().allocate_id(), .name = statement.name};
   apply_attributes(role, statement.attributes, editor.get_context());
   // The initial role may have had this name.
   drop_default_privileges(editor, role);
@@ -214,7 +216,7 @@ void drop_roles(CatalogEditor& editor, const ast::DropRole& statement) {
            .hint = "Run ALTER SCHEMA public OWNER TO another role first."});
     }
     drop_role_defaults(editor, role);
-    editor.get_access().erase_entry(kCatalogTree, make_role_key(role.name));
+    editor.get_access().get_writer().erase_entry(kCatalogTree, make_role_key(role.name));
   }
 }
 
@@ -246,8 +248,9 @@ void set_schema_owner(CatalogEditor& editor, const ast::SetSchemaOwner& statemen
     return;
   }
   lock_roles(editor);
-  editor.get_access().put_entry(kCatalogTree, kSchemaOwnerKey,
-                                encode_value(get_role(editor, statement.owner).id));
+  editor.get_access().get_writer().put_entry(
+      kCatalogTree, make_schema_owner_key(),
+      encode_catalog_entry(get_role(editor, statement.owner).id));
 }
 
 void warn_about_new_owners(CatalogEditor& editor, const std::vector<ast::RoleName>& names) {

@@ -10,12 +10,13 @@ namespace {
 
 std::optional<SchemaDefinition> lock_schema(CatalogEditor& editor, std::string_view name,
                                             LockMode mode) {
-  editor.get_access().lock_key(kCatalogTree, make_schema_key(name), mode);
+  editor.get_access().get_locks().lock_key(kCatalogTree, make_schema_key(name), mode);
   return editor.open_reader().find_schema(name);
 }
 
 void store_schema(CatalogEditor& editor, const SchemaDefinition& schema) {
-  editor.get_access().put_entry(kCatalogTree, make_schema_key(schema.name), encode_value(schema));
+  editor.get_access().get_writer().put_entry(kCatalogTree, make_schema_key(schema.name),
+                                             encode_catalog_entry(schema));
 }
 
 }  // namespace
@@ -34,10 +35,11 @@ void create_schema(CatalogEditor& editor, const ast::CreateSchema& statement) {
     return;
   }
   DataAccess& access = editor.get_access();
-  const ObjectId id = access.allocate_id();
+  const ObjectId id = access.get_writer().allocate_id();
   store_schema(editor, {.id = id, .name = name});
-  if (!access.read_entry(kCatalogTree, kSchemaMarkerKey, ReadMode::kLatest)) {
-    access.put_entry(kCatalogTree, kSchemaMarkerKey, encode_value(true));
+  if (!access.get_reader().read_entry(kCatalogTree, make_schema_marker_key(), ReadMode::kLatest)) {
+    access.get_writer().put_entry(kCatalogTree, make_schema_marker_key(),
+                                  encode_catalog_entry(true));
   }
   grant_on_created_schema(editor, id);
   warn_about_new_owners(editor, statement.new_owners);
@@ -52,9 +54,9 @@ void drop_schemas(CatalogEditor& editor, const ast::DropSchema& statement) {
       continue;
     }
     if (schema->id < kFirstUserTree) throw_unsupported("dropping schema " + name);
-    drop_schema_contents(editor, name, statement.is_cascade);
+    drop_schema_contents(editor, *schema, statement.is_cascade);
     drop_schema_defaults(editor, schema->id);
-    editor.get_access().erase_entry(kCatalogTree, make_schema_key(name));
+    editor.get_access().get_writer().erase_entry(kCatalogTree, make_schema_key(name));
   }
 }
 

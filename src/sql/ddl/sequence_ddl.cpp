@@ -4,9 +4,9 @@
 
 #include <limits>
 
+#include "sql/binder/definition_binder.h"
 #include "sql/catalog/sequences.h"
 #include "sql/ddl/object_names.h"
-#include "sql/system_catalog/definition_text.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -90,7 +90,7 @@ void apply_statement_options(CatalogEditor& editor, SequenceDefinition& sequence
   clear_sequence_owner(editor, sequence);
   if (const auto& owner = *options.owner) {
     TableDefinition& table = editor.edit_table(owner->table, LockMode::kAccessShare);
-    if (table.get_schema_name() != sequence.get_schema_name()) {
+    if (table.schema != sequence.schema) {
       throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
                       "sequence must be in same schema as table it is linked to");
     }
@@ -125,14 +125,14 @@ void create_column_sequence(CatalogEditor& editor, TableDefinition& table, Colum
   }
   options.type = {.name = std::string(get_type_info(column.type_id).name)};
   SequenceDefinition& sequence = editor.create_sequence(
-      {table.extension->schema, options.sequence_name
-                                    ? options.sequence_name->name
-                                    : choose_object_name(editor, table, {column.name}, "seq")});
+      {table.schema, options.sequence_name
+                         ? options.sequence_name->name
+                         : choose_object_name(editor, table, {column.name}, "seq")});
   apply_sequence_options(editor, sequence, options);
   set_sequence_owner(sequence, table, number);
   sequence.is_identity = identity != IdentityKind::kNone;
   column.identity = identity;
-  column.default_id = editor.get_access().allocate_id();
+  column.default_id = editor.get_access().get_writer().allocate_id();
   column.default_expression = make_nextval_expression(sequence.id);
 }
 
@@ -160,7 +160,7 @@ void apply_sequence_options(CatalogEditor& editor, SequenceDefinition& sequence,
   reject_option_if(options.cache_size.value_or(1) <= 0, "CACHE ({}) must be greater than zero",
                    options.cache_size.value_or(1));
 
-  sequence.extension->cache_size = options.cache_size.value_or(sequence.extension->cache_size);
+  sequence.cache_size = options.cache_size.value_or(sequence.cache_size);
 
   DataAccess& access = editor.get_access();
   if (is_new || options.restart) {
@@ -170,15 +170,15 @@ void apply_sequence_options(CatalogEditor& editor, SequenceDefinition& sequence,
     // With new counters, a rollback restores the position together with the options.
     const SequencePosition position = get_sequence_position(sequence, access);
     restart_sequence(access, sequence, position.value);
-    if (position.is_called) access.set_counter(sequence.counter_id, position.value);
+    if (position.is_called) access.get_writer().set_counter(sequence.counter_id, position.value);
   }
   check_within_bounds(sequence, "RESTART", get_sequence_position(sequence, access).value);
 }
 
 void restart_sequence(DataAccess& access, SequenceDefinition& sequence, std::int64_t value) {
   for (TreeId* counter_id : {&sequence.counter_id, &sequence.pending_counter_id}) {
-    if (*counter_id != kNoObject) access.drop_id(*counter_id);
-    *counter_id = access.allocate_id();
+    if (*counter_id != kNoObject) access.get_writer().drop_id(*counter_id);
+    *counter_id = access.get_writer().allocate_id();
   }
   sequence.first_value = value;
 }

@@ -4,20 +4,22 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
+#include <set>
 
 #include "common/overloaded.h"
+#include "sql/binder/definition_binder.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/generated_columns.h"
-#include "sql/ddl/implicit_casts.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/ddl/table_data.h"
-#include "sql/ddl/view_dependencies.h"
+#include "sql/ddl/type_dependents.h"
 #include "sql/executor/evaluator.h"
-#include "sql/parser/parser.h"
+#include "sql/resolved/row_types.h"
 #include "sql/types/type_info.h"
 #include "sql/types/type_modifier.h"
 #include "sql/types/wire_format.h"
@@ -74,14 +76,18 @@ class ActionRunner {
     }
     using enum Pass;
     for (const Pass pass : {kDrop, kType, kColumn, kNotNull, kKey, kAddition, kLast}) {
-      if (pass == kType && !new_types_.empty()) make_casts_explicit(editor_, table_, new_types_);
+      std::optional<TypeDependents> dependents;
+      if (pass == kType && !conversions_.empty())
+        dependents.emplace(editor_, table_, retyped_columns_);
       for (const auto& constraints : column_constraints_[pass]) {
         add_constraints(editor_, table_, constraints);
       }
       for (const ast::AlterTableAction& action : actions) {
         if (get_action_pass(action) == pass) std::visit(*this, action);
       }
-      if (pass == kType && !conversions_.empty()) convert_rows();
+      if (!dependents) continue;
+      dependents->redefine_expressions();
+      convert_rows();
     }
   }
 
@@ -118,37 +124,32 @@ class ActionRunner {
                       fmt::format("cannot alter type of column \"{}\" twice", column.name));
     }
     const ResolvedType type = resolve_type_name(action.type, editor_.open_reader());
-    if (const auto views = find_column_views(editor_, table_, column.number); !views.empty()) {
-      throw SqlException({.sqlstate = sqlstate::kFeatureNotSupported,
-                          .message = "cannot alter type of a column used by a view or rule",
-                          .detail = fmt::format("View {} depends on column \"{}\".",
-                                                views.front()->name, column.name)});
-    }
+    reject_column_of_view(column);
     reject_column_if(!find_dependent_columns(table_, column.number).empty(), column,
                      sqlstate::kFeatureNotSupported,
                      "is used by a generated column, so its type cannot be altered");
-    reject_column_if(table_.find_generated_column(column.number) != nullptr && action.conversion,
-                     column, sqlstate::kInvalidColumnDefinition,
+    reject_column_if(column.is_generated() && action.conversion, column,
+                     sqlstate::kInvalidColumnDefinition,
                      "is a generated column, so USING cannot be specified");
-    const bool was_ascii =
-        std::ranges::count(editor_.open_reader().list_ascii_columns(table_.id), column.number) > 0;
-    const bool is_rewrite = action.conversion ||
-                            was_ascii != ast::is_ascii_collation(action.collation) ||
-                            !is_widening_conversion(column, type);
+    const bool is_rewrite =
+        action.conversion ||
+        is_ascii_collation(column.collation) !=
+            is_ascii_collation(find_collation(action.collation).value_or(Collation::kDefault)) ||
+        !is_widening_conversion(column, type);
     needs_rewrite_ |= is_rewrite;
     if (is_rewrite || column.type_id != type.type_id) converted_columns_.push_back(column.number);
 
     convert_default(column, type);
     column.type_id = type.type_id;
     column.type_modifier = type.type_modifier;
-    set_column_collation(editor_, table_.id, column, action.collation);
+    set_column_collation(column, action.collation);
   }
 
   void operator()(const ast::SetColumnDefault& action) {
     ColumnDefinition& column = edit_column(table_, action.column_name);
     reject_identity_column(column);
-    reject_column_if(table_.find_generated_column(column.number) != nullptr, column,
-                     sqlstate::kSyntaxError, "is a generated column");
+    reject_column_if(column.is_generated(), column, sqlstate::kSyntaxError,
+                     "is a generated column");
     set_column_default(editor_, column, action.default_value);
   }
 
@@ -175,9 +176,8 @@ class ActionRunner {
                      "must be declared NOT NULL before identity can be added");
     reject_column_if(column.identity != IdentityKind::kNone, column, kState,
                      "is already an identity column");
-    reject_column_if(!column.default_expression.empty() ||
-                         table_.find_generated_column(column.number) != nullptr,
-                     column, kState, "already has a default value");
+    reject_column_if(!column.default_expression.is_empty() || column.is_generated(), column, kState,
+                     "already has a default value");
     create_column_sequence(editor_, table_, column.number, action.identity.options,
                            action.identity.kind);
   }
@@ -199,7 +199,7 @@ class ActionRunner {
     }
     const ObjectId sequence_id = edit_identity_sequence(editor_, table_, column).id;
     column.identity = IdentityKind::kNone;
-    column.default_expression.clear();
+    column.default_expression = {};
     drop_sequence(editor_, sequence_id);
   }
 
@@ -236,20 +236,33 @@ class ActionRunner {
                      "is an identity column");
   }
 
+  void reject_column_of_view(const ColumnDefinition& column) {
+    CatalogReader& catalog = editor_.open_reader();
+    for (const DependencyEntry& entry : catalog.list_dependents(table_.id)) {
+      if (entry.dependent_kind != DependentKind::kView || entry.referenced_column != column.number)
+        continue;
+      throw SqlException(
+          {.sqlstate = sqlstate::kFeatureNotSupported,
+           .message = "cannot alter type of a column used by a view or rule",
+           .detail =
+               fmt::format("View {} depends on column \"{}\".",
+                           get_relation_definition(entry.table_id, catalog)->name, column.name)});
+    }
+  }
+
   void prepare_conversion(const ast::SetColumnType& action) {
     const ColumnDefinition& column = old_table_.get_column(action.column_name);
     const ResolvedType type = resolve_type_name(action.type, editor_.open_reader());
     check_column_type(column.name, type.type_id);
-    new_types_[column.number] = type.type_id;
+    retyped_columns_.insert(column.number);
     conversions_.push_back({column.number, bind_conversion(action, column, type)});
   }
 
   // Reads the tree of `old_table_`, which lasts until the commit, and has the values of the columns
   // that the statement has dropped.
   void convert_rows() {
-    for (IndexDefinition& index : table_.indexes) resolve_index_types(editor_, table_, index);
     for (const ColumnConversion& conversion : conversions_) {
-      if (table_.find_generated_column(conversion.number) != nullptr) {
+      if (table_.get_column(conversion.number).is_generated()) {
         bind_generation(editor_, table_, conversion.number);
       }
     }
@@ -265,9 +278,9 @@ class ActionRunner {
 
   // Only a volatile default, which differs from row to row, needs a rewrite.
   void fill_new_column(ColumnDefinition& column) {
-    if (!column.default_expression.empty()) {
-      const StandaloneExpression bound =
-          bind_default(editor_, column, *parse_expression(column.default_expression));
+    if (!column.default_expression.is_empty()) {
+      const StandaloneExpression bound = bind_stored_expression(
+          column.default_expression, make_default_options(column), editor_.open_binding_context());
       if (bound.volatility == Volatility::kVolatile) {
         compute_column({column.number, bound});
         return;
@@ -310,11 +323,11 @@ class ActionRunner {
       apply_sequence_options(editor_, edit_identity_sequence(editor_, table_, column),
                              {.type = type_name});
     }
-    if (column.default_expression.empty()) return;
+    if (column.default_expression.is_empty()) return;
     const BindingContext context = editor_.open_binding_context();
     const TypeId default_type =
-        bind_standalone_expression(*parse_expression(column.default_expression),
-                                   {.construct = "DEFAULT expressions"}, context)
+        bind_stored_expression(column.default_expression, {.construct = "DEFAULT expressions"},
+                               context)
             .expression->type_id;
     if (!context.functions.find_cast(default_type, type.type_id, CastContext::kAssignment)) {
       throw_sql_error(
@@ -329,7 +342,7 @@ class ActionRunner {
   const TableDefinition old_table_;
   std::vector<ColumnConversion> conversions_;
   std::vector<ColumnNumber> converted_columns_;  // Those whose constraints need a new check.
-  std::map<ColumnNumber, TypeId> new_types_;
+  std::set<ColumnNumber> retyped_columns_;
   bool needs_rewrite_ = false;
   // For each pass, the constraints of each new column.
   std::map<Pass, std::vector<std::vector<ast::Constraint>>> column_constraints_;

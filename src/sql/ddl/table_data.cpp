@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/definition_binder.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/ddl/index_rebuild.h"
 #include "sql/ddl/writer_throttle.h"
@@ -12,7 +13,6 @@
 #include "sql/executor/run_plan.h"
 #include "sql/executor/table_scanner.h"
 #include "sql/executor/table_writer.h"
-#include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
 #include "txn/change_feed.h"
 #include "txn/table_lock_key.h"
@@ -75,7 +75,8 @@ class SortedFeed {
 
 std::uint64_t count_snapshot_rows(DataAccess& access, const TableDefinition& table) {
   std::uint64_t row_count = 0;
-  Scanner scanner(access, table.tree_id, {}, ScanDirection::kForward, ReadMode::kSnapshot);
+  Scanner scanner(access.get_reader(), table.tree_id, {}, ScanDirection::kForward,
+                  ReadMode::kSnapshot);
   while (scanner.read_next() != nullptr) ++row_count;
   return row_count;
 }
@@ -86,7 +87,7 @@ void prepare_scan(CatalogEditor& editor, const TableDefinition& table) {
   if (editor.get_context().concurrency_mode != ConcurrencyMode::kTransactionSnapshot) return;
   std::uint64_t row_count = 0;
   bool has_newer_row = false;
-  Scanner scanner(editor.get_access(), table.tree_id, {}, ScanDirection::kForward,
+  Scanner scanner(editor.get_access().get_reader(), table.tree_id, {}, ScanDirection::kForward,
                   ReadMode::kLatest);
   for (; const Entry* entry = scanner.read_next(); ++row_count) {
     has_newer_row |= entry->is_newer_than_snapshot;
@@ -104,9 +105,11 @@ TableScanner open_scanner(CatalogEditor& editor, const TableDefinition& table) {
 // Binds a plan that writes the rows of `table` with at most one index and no other constraint.
 WritePlanPtr bind_storage_plan(CatalogEditor& editor, const TableDefinition& table,
                                const IndexDefinition* secondary_index) {
-  TableDefinition storage{table.id, table.name, table.kind, table.tree_id, table.columns};
-  storage.extension->schema = table.extension->schema;
-  for (ColumnDefinition& column : storage.columns) column.default_expression.clear();
+  TableDefinition storage{table.id,   table.schema,  table.name,
+                          table.kind, table.tree_id, table.columns};
+  for (ColumnDefinition& column : storage.columns) {
+    column.default_expression = column.generation_expression = {};
+  }
   if (const IndexDefinition* key = table.find_primary_key()) storage.indexes.push_back(*key);
   if (secondary_index != nullptr) storage.indexes.push_back(*secondary_index);
   return bind_write_plan(std::make_shared<const TableDefinition>(std::move(storage)),
@@ -176,7 +179,7 @@ class IndexBuilder {
 
   void remove_row(const Entry& row_entry) {
     const TableWriter::IndexEntry& entry = make_entry(row_entry);
-    if (entry.is_present) runtime_.get_access().erase_entry(tree_id_, entry.key);
+    if (entry.is_present) runtime_.get_access().get_writer().erase_entry(tree_id_, entry.key);
   }
 
  private:
@@ -188,7 +191,8 @@ class IndexBuilder {
          entries = entries.subspan(1 + appended_count)) {
       writer_.insert_index_entry(position_, entries.front().key, entries.front().value);
       if (appended_count > 0)
-        appended_count = runtime_.get_access().append_entries(tree_id_, entries.subspan(1));
+        appended_count =
+            runtime_.get_access().get_writer().append_entries(tree_id_, entries.subspan(1));
     }
   }
 
@@ -223,7 +227,7 @@ void build_index(CatalogEditor& editor, const TableDefinition& table, ObjectId i
   IndexBuilder builder(editor, table, *table.find_index(index_id));
   prepare_scan(editor, table);
   builder.add_all_rows([&](ChangeFeed::Visitor visit) {
-    Scanner scanner(editor.get_access(), table.tree_id, {}, ScanDirection::kForward,
+    Scanner scanner(editor.get_access().get_reader(), table.tree_id, {}, ScanDirection::kForward,
                     ReadMode::kLatest);
     while (const Entry* entry = scanner.read_next()) visit(*entry);
   });
@@ -232,7 +236,7 @@ void build_index(CatalogEditor& editor, const TableDefinition& table, ObjectId i
 void build_index_concurrently(CatalogEditor& editor, const TableDefinition& table,
                               ObjectId index_id) {
   DataAccess& access = editor.get_access();
-  access.release_provisional_lock();
+  access.get_locks().release_provisional_lock();
   IndexBuilder builder(editor, table, *table.find_index(index_id));
   EventLoop& loop = access.get_scheduler().get_loop();
   std::optional<TimePoint> lock_deadline;  // Set while a final round holds the provisional lock.
@@ -240,7 +244,7 @@ void build_index_concurrently(CatalogEditor& editor, const TableDefinition& tabl
   ChangeFeed changes(access, table.tree_id, [&] {
     throttle.release_expired_lock();
     if (!lock_deadline || loop.get_time() < *lock_deadline) return;
-    access.release_provisional_lock();
+    access.get_locks().release_provisional_lock();
     lock_deadline.reset();
   });
   builder.add_all_rows([&](ChangeFeed::Visitor visit) { changes.visit_snapshot(visit); });
@@ -265,14 +269,14 @@ void build_index_concurrently(CatalogEditor& editor, const TableDefinition& tabl
   // One round must complete under the lock. Its timeout grows, because the throttle cannot make a
   // round smaller than the transactions that it admits at a time.
   for (Duration timeout = kFirstFinalRoundTimeout; !lock_deadline; timeout += timeout / 2) {
-    access.lock_key_with_backoff(kTableLockSpace, make_table_lock_key(table.id), LockMode::kShare,
-                                 catch_up);
+    access.get_locks().lock_key_with_backoff(kTableLockSpace, make_table_lock_key(table.id),
+                                             LockMode::kShare, catch_up);
     throttle.transfer_lock();
     lock_deadline = loop.get_time() + std::max(timeout, throttle.get_hold_timeout());
     apply_changes();
   }
   lock_table(access, table.id, LockMode::kShare);
-  access.release_provisional_lock();
+  access.get_locks().release_provisional_lock();
 }
 
 void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, TableDefinition& table,
@@ -315,24 +319,20 @@ void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, Tabl
     feed.add_entry(sort_key, values);
   }
   feed.flush_entries();
-  for (const IndexDefinition& index : table.indexes) {
+  for (IndexDefinition& index : table.indexes) {
     if (index.is_primary) continue;
     build_index(editor, table, index.id);
-    // The stored version no longer describes the entries, so no primary may take it for its own.
-    if (editor.open_reader().find_index_version(index.id) &&
-        is_index_outdated(table, index, editor.open_reader())) {
-      editor.get_access().erase_entry(kCatalogTree, make_index_version_key(index.id));
-    }
+    record_function_version(index);
   }
 }
 
 void replace_trees(DataAccess& access, TableDefinition& table) {
-  access.drop_id(std::exchange(table.tree_id, access.allocate_id()));
+  access.get_writer().drop_id(std::exchange(table.tree_id, access.get_writer().allocate_id()));
   for (IndexDefinition& index : table.indexes) {
     if (index.is_primary) {
       index.tree_id = table.tree_id;
     } else {
-      access.drop_id(std::exchange(index.tree_id, access.allocate_id()));
+      access.get_writer().drop_id(std::exchange(index.tree_id, access.get_writer().allocate_id()));
     }
   }
 }
@@ -345,8 +345,8 @@ void validate_not_null(CatalogEditor& editor, const TableDefinition& table, Colu
 
 void validate_check(CatalogEditor& editor, const TableDefinition& table,
                     const CheckDefinition& check) {
-  const StandaloneExpression condition = bind_standalone_expression(
-      *parse_expression(check.expression),
+  const StandaloneExpression condition = bind_stored_expression(
+      check.expression,
       {.construct = "check constraints", .table = &table, .target_type = TypeId::kBool},
       editor.open_binding_context());
   StatementRuntime runtime(editor.get_context());
@@ -378,7 +378,7 @@ std::uint64_t insert_query_rows(CatalogEditor& editor, const TableDefinition& ta
   // A data-modifying WITH clause must stay at the top level.
   ast::Query source = *query;
   ast::Query insert{.ctes = std::exchange(source.ctes, {}), .is_recursive = source.is_recursive};
-  insert.body = ast::Insert{.table = {table.extension->schema, table.name},
+  insert.body = ast::Insert{.table = {table.schema, table.name},
                             .source = std::make_shared<const ast::Query>(std::move(source))};
   StatementPlanPtr plan;
   std::vector<ObjectId> outdated_ids;

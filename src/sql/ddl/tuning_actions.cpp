@@ -27,14 +27,13 @@ const IndexDefinition& get_index(CatalogEditor& editor, const TableDefinition& t
                                  const std::string& name) {
   const auto index = std::ranges::find(table.indexes, name, &IndexDefinition::name);
   if (index != table.indexes.end()) return *index;
-  const bool is_other_relation =
-      editor.open_reader().find_relation(table.get_schema_name(), name).has_value();
+  const bool is_other_relation = editor.open_reader().find_relation(table.schema, name).has_value();
   throw_sql_error(is_other_relation ? sqlstate::kWrongObjectType : sqlstate::kUndefinedObject,
                   fmt::format("index \"{}\" for table \"{}\" does not exist", name, table.name));
 }
 
-void check_cluster_index(const TableDefinition& table, const IndexDefinition& index) {
-  if (!index.predicate.empty() || table.get_annotations(index.id).is_hash_index) {
+void check_cluster_index(const IndexDefinition& index) {
+  if (!index.predicate.is_empty() || index.is_hash) {
     throw_unsupported("clustering on a partial index or a hash index");
   }
 }
@@ -47,9 +46,9 @@ void check_replica_identity(const TableDefinition& table, const IndexDefinition&
                                 index.name, reason));
   };
   reject_index_if(!index.is_unique, sqlstate::kWrongObjectType, "is not unique");
-  reject_index_if(
-      !index.predicate.empty() || std::ranges::count(index.keys, 0, &IndexKey::column_number) > 0,
-      sqlstate::kFeatureNotSupported, "has a predicate or an expression");
+  reject_index_if(!index.predicate.is_empty() ||
+                      std::ranges::count(index.keys, 0, &IndexKey::column_number) > 0,
+                  sqlstate::kFeatureNotSupported, "has a predicate or an expression");
   for (const IndexKey& key : index.keys) {
     reject_index_if(!table.get_column(key.column_number).is_not_null, sqlstate::kWrongObjectType,
                     "has a nullable column");
@@ -77,7 +76,7 @@ void check_tuning_action(CatalogEditor& editor, const RelationEntry& relation,
   if (is_index_setting) {
     check_index_statistics(get_index(editor, *table, relation.name), action.column_number);
   } else if (action.kind == kClusterIndex) {
-    check_cluster_index(*table, get_index(editor, *table, action.name));
+    check_cluster_index(get_index(editor, *table, action.name));
   } else if (action.kind == kReplicaIdentityIndex) {
     check_replica_identity(*table, get_index(editor, *table, action.name));
   } else if (action.kind != kRelation && action.kind != kLogging) {

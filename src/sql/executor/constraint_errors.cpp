@@ -47,7 +47,7 @@ std::string describe_column_key(const TableDefinition& table, std::span<const Co
 }
 
 void throw_table_error(const TableDefinition& table, SqlError error) {
-  error.schema_name = table.get_schema_name();
+  error.schema_name = table.schema;
   error.table_name = table.name;
   throw SqlException(std::move(error));
 }

@@ -17,7 +17,7 @@ namespace {
 enum class EntryKind : std::uint8_t { kCheck, kMode };
 
 std::string make_prefix(DataAccess& access, EntryKind kind) {
-  return encode_value(std::pair(access.get_first_write_id(), kind));
+  return encode_value(std::pair(access.get_writer().get_first_write_id(), kind));
 }
 
 std::string make_mode_key(DataAccess& access, ObjectId constraint_id) {
@@ -27,12 +27,14 @@ std::string make_mode_key(DataAccess& access, ObjectId constraint_id) {
 // Erases each of the transaction's entries of `kind` for whose value `should_erase` returns true.
 template <typename Predicate>
 void erase_entries_if(DataAccess& access, EntryKind kind, Predicate should_erase) {
-  if (!access.has_written_tree(kDeferredCheckTree)) return;
-  Scanner scanner(access, kDeferredCheckTree, make_prefix_range(make_prefix(access, kind)),
-                  ScanDirection::kForward, ReadMode::kLatest);
+  if (!access.get_writer().has_written_tree(kDeferredCheckTree)) return;
+  Scanner scanner(access.get_reader(), kDeferredCheckTree,
+                  make_prefix_range(make_prefix(access, kind)), ScanDirection::kForward,
+                  ReadMode::kLatest);
   while (const Entry* entry = scanner.read_next()) {
     const std::string key(entry->key);
-    if (should_erase(std::string(entry->value))) access.erase_entry(kDeferredCheckTree, key);
+    if (should_erase(std::string(entry->value)))
+      access.get_writer().erase_entry(kDeferredCheckTree, key);
   }
 }
 
@@ -59,7 +61,7 @@ void find_deferrable_constraints(const ast::RelationName& name, bool is_deferred
        name.schema.empty() ? catalog.get_search_path() : std::vector{name.schema}) {
     if (is_found) break;
     for (const TablePtr& table : tables) {
-      if (table->get_schema_name() != schema) continue;
+      if (table->schema != schema) continue;
       for (const ForeignKeyDefinition& key : table->foreign_keys) {
         if (visit_constraint(key.name, key.is_deferrable)) constraint_ids.insert(key.id);
       }
@@ -79,10 +81,12 @@ void find_deferrable_constraints(const ast::RelationName& name, bool is_deferred
 
 bool is_constraint_deferred(const ForeignKeyDefinition& foreign_key, DataAccess& access) {
   if (!foreign_key.is_deferrable) return false;
-  if (!access.has_written_tree(kDeferredCheckTree)) return foreign_key.is_initially_deferred;
+  if (!access.get_writer().has_written_tree(kDeferredCheckTree))
+    return foreign_key.is_initially_deferred;
   for (const ObjectId id : {foreign_key.id, kNoObject}) {
     const std::string key = make_mode_key(access, id);
-    if (const auto entry = access.read_entry(kDeferredCheckTree, key, ReadMode::kLatest)) {
+    if (const auto entry =
+            access.get_reader().read_entry(kDeferredCheckTree, key, ReadMode::kLatest)) {
       return decode_value<bool>(entry->value);
     }
   }
@@ -90,11 +94,11 @@ bool is_constraint_deferred(const ForeignKeyDefinition& foreign_key, DataAccess&
 }
 
 void store_deferred_check(const ForeignKeyCheck& check, DataAccess& access) {
-  const std::int64_t number = access.get_counter(kDeferredCheckTree).value_or(0) + 1;
-  access.set_counter(kDeferredCheckTree, number);
+  const std::int64_t number = access.get_reader().get_counter(kDeferredCheckTree).value_or(0) + 1;
+  access.get_writer().set_counter(kDeferredCheckTree, number);
   std::string key = make_prefix(access, EntryKind::kCheck);
   append_key_value(key, TypeId::kInt8, Value::from_integer(number));
-  access.put_entry(kDeferredCheckTree, key, encode_value(check));
+  access.get_writer().put_entry(kDeferredCheckTree, key, encode_value(check));
 }
 
 void run_stored_checks(const std::set<ObjectId>& constraint_ids, ExecutionContext& context) {
@@ -109,8 +113,8 @@ void run_stored_checks(const std::set<ObjectId>& constraint_ids, ExecutionContex
 }
 
 bool has_stored_check(ObjectId constraint_id, DataAccess& access) {
-  if (!access.has_written_tree(kDeferredCheckTree)) return false;
-  Scanner scanner(access, kDeferredCheckTree,
+  if (!access.get_writer().has_written_tree(kDeferredCheckTree)) return false;
+  Scanner scanner(access.get_reader(), kDeferredCheckTree,
                   make_prefix_range(make_prefix(access, EntryKind::kCheck)),
                   ScanDirection::kForward, ReadMode::kLatest);
   while (const Entry* entry = scanner.read_next()) {
@@ -135,8 +139,8 @@ void set_constraint_modes(const ast::SetConstraints& statement, ExecutionContext
     constraint_ids.insert(kNoObject);
   }
   for (const ObjectId id : constraint_ids) {
-    access.put_entry(kDeferredCheckTree, make_mode_key(access, id),
-                     encode_value(statement.is_deferred));
+    access.get_writer().put_entry(kDeferredCheckTree, make_mode_key(access, id),
+                                  encode_value(statement.is_deferred));
   }
 }
 

@@ -37,13 +37,14 @@ class ReferencedEntry {
         entry_key_(encode_key_prefix(index_, foreign_key.referenced_columns, key).bytes) {}
 
   std::optional<std::string> read_row_key(DataAccess& access, ReadMode mode) const {
-    const std::optional<Entry> entry = access.read_entry(index_.tree_id, entry_key_, mode);
+    const std::optional<Entry> entry =
+        access.get_reader().read_entry(index_.tree_id, entry_key_, mode);
     if (!entry) return std::nullopt;
     return index_.is_primary ? entry_key_ : std::string(entry->value);
   }
 
   void lock_entry(DataAccess& access) const {
-    access.lock_entry(index_.tree_id, entry_key_, LockMode::kForKeyShare);
+    access.get_locks().lock_entry(index_.tree_id, entry_key_, LockMode::kForKeyShare);
   }
 
  private:
@@ -83,7 +84,7 @@ bool lock_referenced_row(const TableDefinition& referenced_table,
       row_key = entry.read_row_key(access, ReadMode::kLocking);
     }
     if (!row_key) return false;
-    access.lock_key(referenced_table.tree_id, *row_key, LockMode::kForKeyShare);
+    access.get_locks().lock_key(referenced_table.tree_id, *row_key, LockMode::kForKeyShare);
     std::optional<std::string> latest_row_key = entry.read_row_key(access, ReadMode::kLatest);
     if (latest_row_key == row_key) return true;
     if (has_fixed_snapshot) throw_concurrent_row_change(false);
@@ -106,7 +107,7 @@ ReferencingRowScanner::ReferencingRowScanner(const TableDefinition& table, const
   KeyPrefix best_prefix;
   for (const IndexDefinition& index : table.indexes) {
     KeyPrefix prefix = encode_key_prefix(index, foreign_key.columns, key);
-    if (!index.predicate.empty() || prefix.column_count <= best_prefix.column_count) continue;
+    if (!index.predicate.is_empty() || prefix.column_count <= best_prefix.column_count) continue;
     best_prefix = std::move(prefix);
     secondary_index_ = index.is_primary ? nullptr : &index;
   }
@@ -117,7 +118,7 @@ ReferencingRowScanner::ReferencingRowScanner(const TableDefinition& table, const
 
 bool ReferencingRowScanner::read_next() {
   const auto lock_key = [this] {
-    return runtime_.get_access().lock_key(table_.tree_id, row_key_, mode_);
+    return runtime_.get_access().get_locks().lock_key(table_.tree_id, row_key_, mode_);
   };
   while (const Entry* entry = scanner_->read_next()) {
     row_key_ = secondary_index_ != nullptr

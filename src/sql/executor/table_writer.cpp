@@ -7,6 +7,7 @@
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/row_locking.h"
+#include "sql/resolved/deparser.h"
 #include "sql/types/format_settings.h"
 #include "txn/row_tracker.h"
 
@@ -31,11 +32,11 @@ TableWriter::TableWriter(WritePlanPtr plan, StatementRuntime& runtime,
     if (index.is_primary) continue;
     tree_ids_.push_back(index.tree_id);
     has_index_expressions_ |=
-        !index.predicate.empty() ||
+        !index.predicate.is_empty() ||
         std::ranges::find(index.keys, 0, &IndexKey::column_number) != index.keys.end();
   }
-  for (const ExpressionPtr& generation : plan_->generations) {
-    generation_inputs_.push_back(get_slots(*generation));
+  for (const BoundGeneration& generation : plan_->generations) {
+    generation_inputs_.push_back(get_slots(*generation.value));
   }
   new_entries_.resize(tree_ids_.size());
   new_entries_[0] = {.is_present = true, .is_unique = true};
@@ -84,7 +85,8 @@ std::optional<TableWriter::Conflict> TableWriter::find_conflict(
     const IndexEntry& entry = new_entries_[tree_index];
     if (!entry.is_present || !entry.is_unique) continue;
     if (const std::optional<Entry> existing_entry =
-            runtime_.get_access().read_conflict(tree_ids_[tree_index], entry.key, use)) {
+            runtime_.get_access().get_reader().read_conflict(tree_ids_[tree_index], entry.key,
+                                                             use)) {
       return Conflict{.row_key = tree_index == 0 ? entry.key : std::string(existing_entry->value),
                       .tree_id = tree_ids_[tree_index],
                       .entry_key = entry.key};
@@ -106,7 +108,8 @@ bool TableWriter::insert_arbiter_entries(std::span<const std::size_t> arbiter_in
   for (const std::size_t index : std::span(arbiter_indexes.begin(), failed_index)) {
     if (!can_conflict(index)) continue;
     const std::size_t tree_index = get_tree_index(index);
-    runtime_.get_access().erase_entry(tree_ids_[tree_index], new_entries_[tree_index].key);
+    runtime_.get_access().get_writer().erase_entry(tree_ids_[tree_index],
+                                                   new_entries_[tree_index].key);
   }
   return false;
 }
@@ -120,16 +123,16 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
   const IndexEntry& row_entry = new_entries_[0];
   // Foreign key checks rely on kForUpdate for the removal of a key that they can reference.
   const auto lock_for_key_change = [&] {
-    access.lock_key(tree_ids_[0], key, LockMode::kForUpdate);
+    access.get_locks().lock_key(tree_ids_[0], key, LockMode::kForUpdate);
   };
   // A foreign key check names its row by the key, and is pending only for the transaction's writes.
   const bool may_lose_check = foreign_keys_ != nullptr && row_entry.key != key &&
-                              access.has_written_key(tree_ids_[0], key, WriteId{});
+                              access.get_reader().has_written_key(tree_ids_[0], key, WriteId{});
   if (row_entry.key == key) {
-    access.put_entry(tree_ids_[0], key, row_entry.value);
+    access.get_writer().put_entry(tree_ids_[0], key, row_entry.value);
   } else {
     lock_for_key_change();
-    access.erase_entry(tree_ids_[0], key);
+    access.get_writer().erase_entry(tree_ids_[0], key);
     insert_new_entry(0, new_row);
     RowTracker::mark_move(access, tree_ids_[0], key, row_entry.key);
   }
@@ -148,7 +151,7 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
           get_table().indexes[get_index_of_tree(tree_index)].can_be_referenced()) {
         lock_for_key_change();
       }
-      access.erase_entry(tree_ids_[tree_index], old_entry_.key);
+      access.get_writer().erase_entry(tree_ids_[tree_index], old_entry_.key);
     }
     insert_new_entry(tree_index, new_row);
   }
@@ -159,11 +162,12 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
 
 void TableWriter::delete_row(std::string_view key, std::span<const Value> old_row) {
   DataAccess& access = runtime_.get_access();
-  access.erase_entry(tree_ids_[0], key);
+  access.get_writer().erase_entry(tree_ids_[0], key);
   load_row_if_needed(old_row);
   for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {
     encode_index_entry(get_index_of_tree(tree_index), key, old_row, old_entry_);
-    if (old_entry_.is_present) access.erase_entry(tree_ids_[tree_index], old_entry_.key);
+    if (old_entry_.is_present)
+      access.get_writer().erase_entry(tree_ids_[tree_index], old_entry_.key);
   }
   if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, old_row, {}, {});
 }
@@ -181,11 +185,11 @@ void TableWriter::insert_index_entry(std::size_t index, std::string_view entry_k
                                      std::string_view entry_value) {
   DataAccess& access = runtime_.get_access();
   const IndexDefinition& definition = get_table().indexes[index];
-  if (access.insert_entry(definition.tree_id, entry_key, entry_value)) return;
+  if (access.get_writer().insert_entry(definition.tree_id, entry_key, entry_value)) return;
   const std::string_view row_key = get_indexed_row_key(definition, entry_key, entry_value);
   Row row(get_table().columns.size());
   if (const std::optional<Entry> entry =
-          access.read_entry(tree_ids_[0], row_key, ReadMode::kLatest)) {
+          access.get_reader().read_entry(tree_ids_[0], row_key, ReadMode::kLatest)) {
     format_.decode_row(row_key, entry->value, row);
   }
   throw_table_error(
@@ -208,8 +212,8 @@ void TableWriter::clear_values() {
 void TableWriter::complete_row(std::span<Value> row) {
   if (!plan_->generations.empty()) evaluator_.load_table_row(row);
   for (std::size_t index = 0; index < plan_->generations.size(); ++index) {
-    row[get_column_index(get_table().extension->generated_columns[index].number)] =
-        evaluator_.evaluate_expression(*plan_->generations[index]);
+    row[get_column_index(plan_->generations[index].column_number)] =
+        evaluator_.evaluate_expression(*plan_->generations[index].value);
   }
   check_constraints(row);
 }
@@ -223,10 +227,9 @@ void TableWriter::complete_update(std::span<const Value> old_row, std::span<Valu
     const bool has_assigned_input = std::ranges::any_of(assigned_columns, [&](ColumnNumber number) {
       return generation_inputs_[index].contains(static_cast<Slot>(get_column_index(number)));
     });
-    const std::size_t column_index =
-        get_column_index(get_table().extension->generated_columns[index].number);
+    const std::size_t column_index = get_column_index(plan_->generations[index].column_number);
     new_row[column_index] = has_assigned_input
-                                ? evaluator_.evaluate_expression(*plan_->generations[index])
+                                ? evaluator_.evaluate_expression(*plan_->generations[index].value)
                                 : old_row[column_index];
   }
   check_constraints(new_row);
@@ -275,8 +278,8 @@ void TableWriter::encode_new_entries(std::span<const Value> row, std::string_vie
     row_entry.key = key;
   } else {
     DataAccess& access = runtime_.get_access();
-    const std::int64_t row_id = access.get_counter(tree_ids_[0]).value_or(0) + 1;
-    access.set_counter(tree_ids_[0], row_id);
+    const std::int64_t row_id = access.get_reader().get_counter(tree_ids_[0]).value_or(0) + 1;
+    access.get_writer().set_counter(tree_ids_[0], row_id);
     append_key_value(row_entry.key, TypeId::kInt8, Value::from_integer(row_id));
   }
   row_entry.value.clear();
@@ -328,12 +331,13 @@ bool TableWriter::try_insert_entry(std::size_t tree_index, ConflictUse use) {
   DataAccess& access = runtime_.get_access();
   const TreeId tree_id = tree_ids_[tree_index];
   const IndexEntry& entry = new_entries_[tree_index];
-  const InsertResult result = access.try_insert_entry(tree_id, entry.key, entry.value, use);
+  const InsertResult result =
+      access.get_writer().try_insert_entry(tree_id, entry.key, entry.value, use);
   if (result == InsertResult::kDuplicate) return false;
   // The new entry would hide the snapshot's, whose row stays visible through the other trees.
   if (result == InsertResult::kReusedKeyAfterSnapshot &&
       runtime_.get_concurrency_mode() == ConcurrencyMode::kTransactionSnapshot &&
-      access.read_entry(tree_id, entry.key, ReadMode::kSnapshot)) {
+      access.get_reader().read_entry(tree_id, entry.key, ReadMode::kSnapshot)) {
     throw_concurrent_row_change(/*is_deleted=*/tree_index == 0);
   }
   if (result != InsertResult::kNewKey && tree_index == 0) {
@@ -350,8 +354,8 @@ void TableWriter::insert_new_entry(std::size_t tree_index, std::span<const Value
   do {
     if (try_insert_entry(tree_index, locks_conflict ? ConflictUse::kLock : ConflictUse::kTest))
       return;
-  } while (locks_conflict &&
-           !runtime_.get_access().lock_key_if_present(tree_ids_[tree_index], entry.key));
+  } while (locks_conflict && !runtime_.get_access().get_reader().lock_key_if_present(
+                                 tree_ids_[tree_index], entry.key));
   if (tree_index == 0 && !format_.has_primary_key()) {
     throw_sql_error(sqlstate::kInternalError,
                     fmt::format("generated row id of table \"{}\" is in use", get_table().name));
@@ -369,17 +373,22 @@ void TableWriter::insert_new_entry(std::size_t tree_index, std::span<const Value
 std::string TableWriter::describe_index_key(std::size_t index, std::span<const Value> row) {
   const BoundIndex& bound_index = plan_->indexes[index];
   evaluator_.load_table_row(row);
-  std::vector<std::string_view> names;
+  std::vector<std::string> names;
   std::vector<std::string> texts;
+  CatalogReader catalog(runtime_.get_context());
   for (std::size_t key_index = 0; key_index < bound_index.keys.size(); ++key_index) {
     const IndexKey& key = bound_index.definition->keys[key_index];
-    names.emplace_back(key.column_number != 0 ? get_table().get_column(key.column_number).name
-                                              : key.expression);
+    names.emplace_back(
+        key.column_number != 0
+            ? get_table().get_column(key.column_number).name
+            : format_index_expression(key.expression, get_table(),
+                                      {catalog, runtime_.get_context(), /*is_pretty=*/true}));
     texts.push_back(describe_value(key.type_id,
                                    evaluator_.evaluate_expression(*bound_index.keys[key_index]),
                                    runtime_.get_context()));
   }
-  return describe_key(get_table(), names, texts, runtime_.get_context());
+  return describe_key(get_table(), std::vector<std::string_view>(names.begin(), names.end()), texts,
+                      runtime_.get_context());
 }
 
 }  // namespace holdfast::sql

@@ -125,8 +125,6 @@ struct CreateView {
   bool is_replace = false;
   std::vector<std::string> column_names;
   QueryPtr query;
-  std::string query_text;
-  Location query_location = kNoLocation;  // Of `query_text`.
 };
 
 struct CreateSequence {

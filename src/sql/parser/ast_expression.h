@@ -140,6 +140,7 @@ struct WindowFrame {
 
 // References to the WINDOW clause are already resolved.
 struct Window {
+  std::string name;  // Empty unless the WINDOW clause has this definition.
   ExpressionList partition_by;
   std::vector<SortItem> order_by;
   WindowFrame frame;
@@ -193,10 +194,6 @@ struct Collate {
   ExpressionPtr operand;
   std::string collation;
 };
-
-inline bool is_ascii_collation(const std::string& name) {
-  return name == "C" || name == "POSIX" || name == "ucs_basic";
-}
 
 struct ArrayConstructor {
   ExpressionList elements;

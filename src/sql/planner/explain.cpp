@@ -35,15 +35,6 @@ std::string_view format_join_kind(JoinKind kind) {
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
-std::string format_key_column(const ScanNode& scan, std::size_t position) {
-  const TableDefinition& table = *scan.target.table;
-  const std::vector<IndexKey>& keys = scan.index->keys;
-  const IndexKey& key = position < keys.size()
-                            ? keys[position]
-                            : table.find_primary_key()->keys[position - keys.size()];
-  return key.column_number == 0 ? key.expression : table.get_column(key.column_number).name;
-}
-
 void append_lines(const NodeText& node, const std::string& title_prefix, std::size_t indentation,
                   std::vector<std::string>& lines) {
   check_stack_depth();
@@ -58,8 +49,12 @@ void append_lines(const NodeText& node, const std::string& title_prefix, std::si
 
 class PlanDescriber {
  public:
-  PlanDescriber(const StatementPlan& plan, const ast::Explain& options)
-      : plan_(plan), options_(options), printer_(plan.slot_names) {}
+  PlanDescriber(const StatementPlan& plan, const ast::Explain& options,
+                const DeparseContext& deparse_context)
+      : plan_(plan),
+        options_(options),
+        deparse_context_(deparse_context),
+        printer_(plan.slot_names) {}
 
   NodeText describe_plan(const PlanNode& node) {
     check_stack_depth();
@@ -117,6 +112,14 @@ class PlanDescriber {
     for (const PlanPtr& input : inputs) {
       if (input != nullptr) text.children.push_back(describe_plan(*input));
     }
+  }
+
+  [[nodiscard]] std::string format_key_column(const ScanNode& scan, std::size_t position) const {
+    const TableDefinition& table = *scan.target.table;
+    const IndexKey& key = get_scan_key(scan, position);
+    return key.column_number == 0
+               ? format_resolved_expression(key.expression, table, deparse_context_)
+               : table.get_column(key.column_number).name;
   }
 
   [[nodiscard]] std::vector<std::string> format_key_conditions(const ScanNode& node) const {
@@ -284,13 +287,15 @@ class PlanDescriber {
 
   const StatementPlan& plan_;
   const ast::Explain& options_;
+  const DeparseContext& deparse_context_;
   ExpressionPrinter printer_;
 };
 
 }  // namespace
 
-std::vector<std::string> explain_plan(const StatementPlan& plan, const ast::Explain& options) {
-  PlanDescriber describer(plan, options);
+std::vector<std::string> explain_plan(const StatementPlan& plan, const ast::Explain& options,
+                                      const DeparseContext& deparse_context) {
+  PlanDescriber describer(plan, options, deparse_context);
   std::vector<std::string> lines;
   const auto append_source = [&](std::string title, const RowSource& source) {
     if (source.plan == nullptr) return;

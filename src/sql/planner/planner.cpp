@@ -5,12 +5,13 @@
 #include <algorithm>
 #include <utility>
 
-#include "sql/binder/query_binder.h"
+#include "sql/binder/query_lowering.h"
 #include "sql/catalog/enums.h"
 #include "sql/planner/cost_model.h"
 #include "sql/planner/deferred_locks.h"
 #include "sql/planner/plan_finalizer.h"
 #include "sql/planner/query_planner.h"
+#include "sql/resolver/resolver.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -27,22 +28,11 @@ std::vector<TypeId> get_declared_types(const PlanOptions& options) {
   return types;
 }
 
-void bind_statement(BinderState& state, const ast::Query& query) {
-  Scope root_scope{.state = state};
-  state.statement.query = bind_query(root_scope, query);
-  const auto unknown = std::ranges::find(state.parameter_types, TypeId::kUnknown);
-  if (unknown == state.parameter_types.end()) return;
-  throw_sql_error(sqlstate::kIndeterminateDatatype,
-                  fmt::format("could not determine data type of parameter ${}",
-                              unknown - state.parameter_types.begin() + 1));
-}
-
 // Marks the literals that turned out not to be usable as parameters. Returns whether there are any.
 bool mark_constant_literals(std::vector<LiteralParameter>& literals) {
   bool has_new_constant = false;
   for (LiteralParameter& literal : literals) {
-    if (literal.usage != nullptr &&
-        (literal.usage->must_be_constant || literal.type_id == TypeId::kUnspecified)) {
+    if (literal.usage != nullptr && literal.usage->must_be_constant) {
       literal.is_constant = true;
       has_new_constant = true;
     }
@@ -50,10 +40,10 @@ bool mark_constant_literals(std::vector<LiteralParameter>& literals) {
   return has_new_constant;
 }
 
-// Returns false if the statement must be bound again, with more literals as constants.
-bool try_bind_statement(BinderState& state, const ast::Query& query) {
+// Returns false if the statement must be lowered again, with more literals as constants.
+bool try_lower_statement(BinderState& state, const ResolvedQuery& query) {
   try {
-    bind_statement(state, query);
+    state.statement.query = lower_query(state, query);
   } catch (const SqlException& exception) {
     // ON CONFLICT can match an index only after its constants are folded.
     if (exception.get_error().sqlstate != sqlstate::kInvalidColumnReference ||
@@ -135,8 +125,7 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
     plan->pausable_plan_hash.reset();
   }
   plan->is_repeatable = !binder.has_regclass_constant && is_plan_repeatable(*plan);
-  plan->has_session_dependent_literal =
-      binder.context.record != nullptr && !binder.context.record->resolved_literals.empty();
+  plan->has_session_dependent_literal = binder.has_session_dependent_literal;
   if (options.is_for_explain) {
     for (const SlotDescription& slot : statement.slots) plan->slot_names.push_back(slot.name);
   }
@@ -154,14 +143,18 @@ bool is_immutable(const ExpressionPtr& expression) {
 
 StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& options,
                                 const BindingContext& context) {
+  ResolvedStatement statement;
+  call_with_enum_names(context.execution, [&] {
+    statement = resolve_query(query, get_declared_types(options), context);
+  });
   std::vector<LiteralParameter> literals;
-  for (const ast::Location location : options.literal_locations) literals.push_back({location});
+  for (const ast::Location location : options.literal_locations) {
+    literals.push_back({.location = location, .is_constant = statement.has_compared_literals});
+  }
   // Each pass that is repeated has turned at least one more literal into a constant.
   while (true) {
-    BinderState binder{context, get_declared_types(options), literals};
-    bool is_bound = false;
-    call_with_enum_names(context.execution, [&] { is_bound = try_bind_statement(binder, query); });
-    if (is_bound) {
+    BinderState binder{context, statement.parameter_types, literals};
+    if (try_lower_statement(binder, *statement.query)) {
       StatementPlanPtr plan = plan_bound_statement(binder, options);
       // A resumed query may be planned again from its own text, and must get the same plan.
       for (const LiteralParameter& literal : binder.literals) {
@@ -180,17 +173,6 @@ StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& opti
   }
 }
 
-QueryDescription describe_query(const ast::Query& query, const BindingContext& context) {
-  BinderState binder{.context = context};
-  bind_statement(binder, query);
-  const BoundQuery& bound_query = *binder.statement.query;
-  QueryDescription description{bound_query.columns, std::move(binder.statement.named_relations)};
-  for (const ExpressionPtr& output : bound_query.outputs) {
-    description.collations.push_back(output->collation);
-  }
-  return description;
-}
-
 std::vector<ObjectId> list_written_tables(const StatementPlan& plan) {
   std::vector<ObjectId> table_ids;
   for (const TableLock& lock : plan.table_locks) {
@@ -201,8 +183,9 @@ std::vector<ObjectId> list_written_tables(const StatementPlan& plan) {
 
 bool is_plan_outdated(const StatementPlan& plan, const DataAccess& access) {
   return std::ranges::any_of(plan.table_statistics, [&](const TableStatistics& table) {
-    const double ratio = get_assumed_row_count(access.estimate_entry_count(table.tree_id)) /
-                         get_assumed_row_count(table.entry_count);
+    const double ratio =
+        get_assumed_row_count(access.get_reader().estimate_entry_count(table.tree_id)) /
+        get_assumed_row_count(table.entry_count);
     return ratio > kOutdatedSizeRatio || ratio < 1 / kOutdatedSizeRatio;
   });
 }

@@ -9,6 +9,7 @@
 
 #include "sql/parser/ast.h"
 #include "sql/planner/plan.h"
+#include "sql/resolved/deparser.h"
 
 namespace holdfast::sql {
 
@@ -35,14 +36,6 @@ struct PlanOptions {
 StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& options,
                                 const BindingContext& context);
 
-// Binds `query` without planning it, and returns its columns. For CREATE VIEW.
-struct QueryDescription {
-  std::vector<ResultColumn> columns;
-  std::vector<ViewDependency> dependencies;  // The tables and views that it names directly.
-  std::vector<Collation> collations;         // Parallel to `columns`.
-};
-QueryDescription describe_query(const ast::Query& query, const BindingContext& context);
-
 // Unlike Expression::volatility, this counts a parameter as immutable. `expression` may be null.
 bool is_immutable(const ExpressionPtr& expression);
 
@@ -52,6 +45,7 @@ bool is_plan_outdated(const StatementPlan& plan, const DataAccess& access);
 std::vector<ObjectId> list_written_tables(const StatementPlan& plan);
 
 // Returns the lines of EXPLAIN. Precondition: `plan` was made with is_for_explain.
-std::vector<std::string> explain_plan(const StatementPlan& plan, const ast::Explain& options);
+std::vector<std::string> explain_plan(const StatementPlan& plan, const ast::Explain& options,
+                                      const DeparseContext& deparse_context);
 
 }  // namespace holdfast::sql

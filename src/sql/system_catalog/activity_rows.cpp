@@ -9,6 +9,7 @@
 
 #include "sql/catalog/authorizer.h"
 #include "sql/executor/row_format.h"
+#include "sql/resolved/deparser.h"
 #include "sql/session_activity.h"
 #include "sql/system_catalog/key_text.h"
 #include "sql/system_catalog/virtual_scan.h"
@@ -78,7 +79,9 @@ class LockDescriber {
       for (const IndexDefinition& index : table->indexes) {
         Tree& tree =
             trees_[index.tree_id] = {.relation_id = index.is_primary ? table->id : index.id};
-        if (shows_keys) tree.key_columns = list_key_columns(*table, index);
+        if (shows_keys)
+          tree.key_columns =
+              list_key_columns(*table, index, {scan.catalog, scan.context, /*is_pretty=*/true});
       }
     }
   }
@@ -123,13 +126,15 @@ class LockDescriber {
   }
 
   static std::vector<NamedKeyColumn> list_key_columns(const TableDefinition& table,
-                                                      const IndexDefinition& index) {
+                                                      const IndexDefinition& index,
+                                                      const DeparseContext& context) {
     std::vector<NamedKeyColumn> columns;
     columns.reserve(index.keys.size());
     for (const IndexKey& key : index.keys) {
-      columns.push_back(
-          {key.column_number == 0 ? key.expression : table.get_column(key.column_number).name,
-           key.type_id, get_key_order(key)});
+      columns.push_back({key.column_number == 0
+                             ? format_index_expression(key.expression, table, context)
+                             : table.get_column(key.column_number).name,
+                         key.type_id, get_key_order(key)});
     }
     return columns;
   }
@@ -177,14 +182,15 @@ void generate_pg_lock_waits(VirtualScan& scan) {
   DataAccess& access = scan.context.access;
   const bool shows_blockers = scan.is_column_used("blocking_pids");
   scan.context.session.visit_sessions([&](const SessionActivity& activity) {
-    const SessionLocks* locks = access.get_lock_state().find_session(activity.session_id);
+    const SessionLocks* locks =
+        access.get_locks().get_lock_state().find_session(activity.session_id);
     if (locks == nullptr || !locks->waiter) return;
     const Waiter& waiter = *locks->waiter;
     const auto request = decode_value<LockRequest>(get_awaited_request(*locks));
     const LockColumns columns = describer.describe_lock(request);
     std::vector<Value> blocker_ids;
     if (shows_blockers) {
-      for (const SessionId id : access.find_blockers(activity.session_id)) {
+      for (const SessionId id : access.get_locks().find_blockers(activity.session_id)) {
         blocker_ids.push_back(Value::from_integer(is_prepared_holder(id) ? 0 : to_integer(id)));
       }
     }
@@ -201,7 +207,7 @@ void generate_pg_lock_waits(VirtualScan& scan) {
 void generate_pg_locks(VirtualScan& scan) {
   const VersionStore& versions = scan.context.access.get_manager().versions;
   const LockDescriber describer(scan);
-  const LockState& locks = scan.context.access.get_lock_state();
+  const LockState& locks = scan.context.access.get_locks().get_lock_state();
   const auto emit_lock = [&](SessionId session_id, const LockRequest& request,
                              const Waiter* waiter) {
     const LockColumns columns = describer.describe_lock(request);
@@ -273,7 +279,7 @@ void generate_pg_stat_activity(VirtualScan& scan) {
     const bool is_visible = shows_all_roles || activity.role_id == context.role_id;
     const auto show_if_visible = [&](const Value& value) { return is_visible ? value : Value(); };
     const Value state_change = show_if_visible(make_timestamp(activity.state_change_time));
-    const WaitEvent wait = get_wait_event(activity, context.access.get_lock_state());
+    const WaitEvent wait = get_wait_event(activity, context.access.get_locks().get_lock_state());
     scan.emit_row(
         {{"datid", kDatabaseOid},
          {"datname", context.database_name},

@@ -10,7 +10,6 @@
 #include "sql/parser/sql_text.h"
 #include "sql/system_catalog/comments.h"
 #include "sql/system_catalog/definition_text.h"
-#include "sql/system_catalog/view_text.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -78,7 +77,7 @@ Value get_serial_sequence(Arguments arguments, const CallContext& context) {
   for (const ObjectId id : table->owned_sequence_ids) {
     const SequencePtr sequence = catalog.find_sequence(id);
     if (sequence && sequence->owner_column_number == number) {
-      return Value::from_string(format_qualified_name(sequence->get_schema_name(), sequence->name));
+      return Value::from_string(format_qualified_name(sequence->schema, sequence->name));
     }
   }
   return {};
@@ -87,10 +86,13 @@ Value get_serial_sequence(Arguments arguments, const CallContext& context) {
 // Descriptions of objects. As in PostgreSQL, an unknown OID gives NULL.
 
 // A pg_node_tree value already holds SQL text.
-Value get_expression_text(Arguments arguments, const CallContext& /*context*/) {
-  const std::string_view text = arguments[0].get_string();
-  return Value::from_string(get_optional_flag(arguments, 2) ? remove_outer_parentheses(text)
-                                                            : text);
+Value get_expression_text(Arguments arguments, const CallContext& context) {
+  CatalogReader catalog(*context.execution);
+  const bool is_pretty = get_optional_flag(arguments, 2);
+  const TablePtr table = is_pretty ? catalog.find_table(get_object_id(arguments[1])) : nullptr;
+  if (table == nullptr) return arguments[0];
+  return Value::from_string(reformat_node_tree(arguments[0].get_string(), *table,
+                                               {catalog, *context.execution, is_pretty}));
 }
 
 Value get_index_definition(Arguments arguments, const CallContext& context) {
@@ -99,15 +101,15 @@ Value get_index_definition(Arguments arguments, const CallContext& context) {
   const TablePtr table = relation ? catalog.find_table(relation->table_id) : nullptr;
   const IndexDefinition* index = table ? table->find_index(relation->id) : nullptr;
   if (index == nullptr) return {};
+  const DeparseContext deparse_context{catalog, *context.execution,
+                                       get_optional_flag(arguments, 2)};
   const auto number =
       static_cast<std::size_t>(arguments.size() > 1 ? arguments[1].get_integer() : 0);
   if (number == 0) {
-    return Value::from_string(
-        format_index_definition(*table, *index, get_optional_flag(arguments, 2), catalog));
+    return Value::from_string(format_index_definition(*table, *index, deparse_context));
   }
   if (number <= index->keys.size()) {
-    return Value::from_string(format_index_key(*table, index->keys[number - 1],
-                                               get_optional_flag(arguments, 2), catalog));
+    return Value::from_string(format_index_key(*table, index->keys[number - 1], deparse_context));
   }
   const std::size_t included_index = number - 1 - index->keys.size();
   if (included_index >= index->included_columns.size()) return Value::from_string("");
@@ -117,8 +119,9 @@ Value get_index_definition(Arguments arguments, const CallContext& context) {
 Value get_constraint_definition(Arguments arguments, const CallContext& context) {
   CatalogReader catalog(*context.execution);
   if (const TablePtr table = catalog.find_constraint_table(get_object_id(arguments[0]))) {
-    if (const auto text = format_constraint_definition(*table, get_object_id(arguments[0]),
-                                                       get_optional_flag(arguments, 1), catalog)) {
+    if (const auto text = format_constraint_definition(
+            *table, get_object_id(arguments[0]),
+            {catalog, *context.execution, get_optional_flag(arguments, 1)})) {
       return Value::from_string(*text);
     }
   }
@@ -131,7 +134,8 @@ Value get_view_definition(Arguments arguments, const CallContext& context) {
                             ? get_named_table(catalog, arguments[0].get_string())
                             : catalog.find_table(get_object_id(arguments[0]));
   if (!view || view->kind != RelationKind::kView) return {};
-  return Value::from_string(" " + format_view_query(*view, catalog, *context.execution) + ";");
+  return Value::from_string(format_view_definition(
+      *view, {catalog, *context.execution, get_optional_flag(arguments, 1)}));
 }
 
 Value get_object_comment(Arguments arguments, const CallContext& context) {

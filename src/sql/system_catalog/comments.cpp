@@ -13,8 +13,15 @@ std::vector<ObjectComment> list_comments(CatalogReader& catalog) {
     for (const IndexDefinition& index : table->indexes) {
       comments.push_back({"pg_class", index.id, index.comment});
     }
-    for (const auto& [name, id] : table->list_constraints()) {
-      comments.push_back({"pg_constraint", id, table->get_annotations(id).constraint_comment});
+    for (const IndexDefinition& index : table->indexes) {
+      if (index.constraint_id == kNoObject) continue;
+      comments.push_back({"pg_constraint", index.constraint_id, index.constraint_comment});
+    }
+    for (const CheckDefinition& check : table->checks) {
+      comments.push_back({"pg_constraint", check.id, check.comment});
+    }
+    for (const ForeignKeyDefinition& key : table->foreign_keys) {
+      comments.push_back({"pg_constraint", key.id, key.comment});
     }
   }
   for (const SequencePtr& sequence : catalog.list_sequences()) {

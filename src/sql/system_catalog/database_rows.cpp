@@ -96,11 +96,11 @@ void generate_pg_default_acl(VirtualScan& scan) {
 
 void generate_pg_extension(VirtualScan& scan) {
   for (const KnownExtension& extension : kKnownExtensions) {
-    const std::optional<Entry> entry =
-        scan.context.access.read_entry(kCatalogTree, make_extension_key(extension.name),
-                                       get_catalog_read_mode(scan.context.concurrency_mode));
-    if (!entry) continue;
-    scan.emit_row({{"oid", decode_value<ObjectId>(entry->value)},
+    const auto id =
+        CatalogStore(scan.context.access, get_catalog_read_mode(scan.context.concurrency_mode))
+            .read_entry<ObjectId>(make_extension_key(extension.name));
+    if (!id) continue;
+    scan.emit_row({{"oid", *id},
                    {"extname", extension.name},
                    {"extowner", kInitialRoleId},
                    {"extnamespace", find_builtin_schema(extension.schema)->id},

@@ -1,10 +1,12 @@
 // The virtual tables that refer to objects of any kind.
 
 #include <array>
+#include <optional>
+#include <set>
+#include <utility>
 #include "sql/catalog/enums.h"
 #include "sql/system_catalog/comments.h"
 #include "sql/system_catalog/definition_text.h"
-#include "sql/system_catalog/view_text.h"
 #include "sql/system_catalog/virtual_scan.h"
 
 namespace holdfast::sql {
@@ -50,9 +52,6 @@ void emit_table_dependencies(VirtualScan& scan, const TableDefinition& table) {
     if (!has_visible_default(column)) continue;
     const ObjectAddress address{"pg_attrdef", column.default_id};
     emit_dependency(scan, address, {"pg_class", table.id, column.number}, "a");
-    for (const ObjectId id : get_relation_references(column.default_expression)) {
-      emit_dependency(scan, address, {"pg_class", id}, "n");
-    }
   }
   for (const IndexDefinition& index : table.indexes) {
     ObjectAddress address{"pg_class", index.id};
@@ -65,9 +64,6 @@ void emit_table_dependencies(VirtualScan& scan, const TableDefinition& table) {
   for (const CheckDefinition& check : table.checks) {
     emit_column_dependencies(scan, {"pg_constraint", check.id}, table.id, check.referenced_columns,
                              "a");
-    for (const ObjectId id : get_relation_references(check.expression)) {
-      emit_dependency(scan, {"pg_constraint", check.id}, {"pg_class", id}, "n");
-    }
   }
   for (const ForeignKeyDefinition& key : table.foreign_keys) {
     const ObjectAddress address{"pg_constraint", key.id};
@@ -77,22 +73,62 @@ void emit_table_dependencies(VirtualScan& scan, const TableDefinition& table) {
   }
 }
 
-void emit_view_dependencies(VirtualScan& scan, const TableDefinition& view) {
-  const ObjectAddress rule{"pg_rewrite", get_rule_id(view.id)};
-  emit_dependency(scan, rule, {"pg_class", view.id}, "i");
-  const BindingRecord record = record_view_binding(view, scan.catalog, scan.context);
-  for (const ViewDependency& dependency : view.view_dependencies) {
-    emit_column_dependencies(scan, rule, dependency.table_id, dependency.referenced_columns, "n");
-    if (!record.grouped_table_ids.contains(dependency.table_id)) continue;
-    const TablePtr table = scan.catalog.find_table(dependency.table_id);
-    emit_dependency(scan, rule, {"pg_constraint", table->find_primary_key()->constraint_id}, "n");
-  }
-  for (const ObjectId id : record.regclass_ids) emit_dependency(scan, rule, {"pg_class", id}, "n");
-  for (const std::string& name : record.schema_names) emit_schema_dependency(scan, rule, name);
-}
-
 ObjectAddress make_enum_address(ObjectId id) {
   return {"pg_type", ObjectId{to_integer(make_enum_type(id))}};
+}
+
+ObjectAddress make_dependent_address(const TableDefinition& table, const DependencyEntry& entry) {
+  switch (entry.dependent_kind) {
+    case DependentKind::kView:
+      return {"pg_rewrite", get_rule_id(entry.table_id)};
+    case DependentKind::kIndex:
+      return {"pg_class", entry.dependent_id};
+    case DependentKind::kCheck:
+      return {"pg_constraint", entry.dependent_id};
+    case DependentKind::kDefault:
+      return {"pg_attrdef", table.get_column(entry.dependent_column).default_id};
+    case DependentKind::kColumn:
+      break;
+  }
+  return {"pg_class", entry.table_id, entry.dependent_column};
+}
+
+// Returns nothing if the object has been dropped since the dependent was read.
+std::optional<ObjectAddress> find_referenced_address(CatalogReader& catalog,
+                                                     const DependencyEntry& entry) {
+  switch (entry.referenced_kind) {
+    case ReferencedKind::kEnum:
+      return make_enum_address(entry.referenced_id);
+    case ReferencedKind::kSchema:
+      return ObjectAddress{"pg_namespace", entry.referenced_id};
+    case ReferencedKind::kRelation:
+      return ObjectAddress{"pg_class", entry.referenced_id, entry.referenced_column};
+    case ReferencedKind::kPrimaryKey:
+      break;
+  }
+  const TablePtr table = catalog.find_table(entry.referenced_id);
+  const IndexDefinition* key = table ? table->find_primary_key() : nullptr;
+  if (key == nullptr) return std::nullopt;
+  return ObjectAddress{"pg_constraint", key->constraint_id};
+}
+
+void emit_stored_dependencies(VirtualScan& scan, const TableDefinition& table) {
+  const std::set<DependencyEntry> entries = list_dependencies(table);
+  // In PostgreSQL, the row of a column replaces that of its relation.
+  std::set<DependencyEntry> implied_entries;
+  for (DependencyEntry entry : entries) {
+    if (std::exchange(entry.referenced_column, 0) != 0) implied_entries.insert(entry);
+  }
+  for (const DependencyEntry& entry : entries) {
+    if (implied_entries.contains(entry) ||
+        (entry.dependent_kind == DependentKind::kDefault &&
+         !has_visible_default(table.get_column(entry.dependent_column)))) {
+      continue;
+    }
+    if (const auto target = find_referenced_address(scan.catalog, entry)) {
+      emit_dependency(scan, make_dependent_address(table, entry), *target, "n");
+    }
+  }
 }
 
 void generate_pg_depend(VirtualScan& scan) {
@@ -100,19 +136,17 @@ void generate_pg_depend(VirtualScan& scan) {
     emit_schema_dependency(scan, make_enum_address(type.id), type.schema);
   }
   for (const TablePtr& table : scan.catalog.list_tables()) {
-    emit_schema_dependency(scan, {"pg_class", table->id}, table->get_schema_name());
-    for (const ObjectId id : find_enum_references(*table)) {
-      emit_dependency(scan, {"pg_class", table->id}, make_enum_address(id), "n");
-    }
+    emit_schema_dependency(scan, {"pg_class", table->id}, table->schema);
+    emit_stored_dependencies(scan, *table);
     if (table->kind == RelationKind::kView) {
-      emit_view_dependencies(scan, *table);
+      emit_dependency(scan, {"pg_rewrite", get_rule_id(table->id)}, {"pg_class", table->id}, "i");
     } else {
       emit_table_dependencies(scan, *table);
     }
   }
   for (const SequencePtr& sequence : scan.catalog.list_sequences()) {
     const ObjectAddress address{"pg_class", sequence->id};
-    emit_schema_dependency(scan, address, sequence->get_schema_name());
+    emit_schema_dependency(scan, address, sequence->schema);
     if (sequence->owner_table_id == kNoObject) continue;
     emit_dependency(scan, address,
                     {"pg_class", sequence->owner_table_id, sequence->owner_column_number},

@@ -26,7 +26,7 @@ struct ConstraintRow {
   std::vector<ColumnNumber> columns;
   bool is_validated = true;
   ObjectId index_id = kNoObject;
-  std::string_view check_expression;
+  const StoredExpression* check_expression = nullptr;
   const ForeignKeyDefinition* foreign_key = nullptr;
 };
 
@@ -35,7 +35,7 @@ void emit_constraint(VirtualScan& scan, const TableDefinition& table, const Cons
   const ForeignKeyDefinition* key = row.foreign_key;
   scan.emit_row({{"oid", row.id},
                  {"conname", row.name},
-                 {"connamespace", scan.get_schema_id(table.get_schema_name())},
+                 {"connamespace", scan.get_schema_id(table.schema)},
                  {"contype", row.type_code},
                  {"condeferrable", key && key->is_deferrable},
                  {"condeferred", key && key->is_initially_deferred},
@@ -47,11 +47,13 @@ void emit_constraint(VirtualScan& scan, const TableDefinition& table, const Cons
                  {"confdeltype", key ? kActionCodes[to_integer(key->on_delete)] : " "},
                  {"confmatchtype", key ? (key->is_match_full ? "f" : "s") : " "},
                  {"conislocal", true},
-                 {"connoinherit", row.check_expression.empty()},
+                 {"connoinherit", row.check_expression == nullptr},
                  {"conkey", row.columns.empty() ? Value() : make_integer_array(row.columns)},
                  {"confkey", key ? make_integer_array(key->referenced_columns) : Value()},
-                 {"conbin", make_nullable_text(format_stored_expression(
-                                std::string(row.check_expression), scan.catalog))}});
+                 {"conbin", row.check_expression != nullptr && scan.is_column_used("conbin")
+                                ? Value::from_string(format_resolved_expression(
+                                      *row.check_expression, table, {scan.catalog, scan.context}))
+                                : Value()}});
 }
 
 void generate_pg_am(VirtualScan& scan) {
@@ -78,7 +80,7 @@ void generate_pg_constraint(VirtualScan& scan) {
                        .type_code = "c",
                        .columns = check.referenced_columns,
                        .is_validated = check.is_validated,
-                       .check_expression = check.expression});
+                       .check_expression = &check.expression});
     }
     for (const ForeignKeyDefinition& key : table->foreign_keys) {
       emit_constraint(scan, *table,
@@ -113,17 +115,15 @@ void generate_pg_opclass(VirtualScan& scan) {
   }
 }
 
-Value list_key_operator_classes(const TableDefinition& table, const IndexDefinition& index) {
-  Annotations annotations = table.get_annotations(index.id);
-  annotations.index_key_clauses.resize(index.keys.size());
+Value list_key_operator_classes(const IndexDefinition& index) {
   std::vector<Value> oids;
   for (const IndexKey& key : index.keys) {
-    const auto* entry = find_declared_operator_class(annotations.index_key_clauses[oids.size()]);
+    const auto* entry = find_declared_operator_class(key.clauses);
     if (entry == nullptr || get_type_info(key.type_id).category != TypeCategory::kString) {
       entry = find_default_operator_class(key.type_id);
     }
-    oids.push_back(Value::from_integer(
-        entry == nullptr ? 0 : get_operator_class_oid(*entry, annotations.is_hash_index)));
+    oids.push_back(
+        Value::from_integer(entry == nullptr ? 0 : get_operator_class_oid(*entry, index.is_hash)));
   }
   return Value::from_array(std::move(oids));
 }
@@ -132,12 +132,9 @@ void generate_pg_index(VirtualScan& scan) {
   for (const TablePtr& table : scan.catalog.list_tables()) {
     for (const IndexDefinition& index : table->indexes) {
       std::vector<Value> options;
-      std::vector<std::string> expressions;
       for (const IndexKey& key : index.keys) {
         options.push_back(Value::from_integer((key.is_descending ? kIndexOptionDescending : 0) |
                                               (key.is_nulls_first ? kIndexOptionNullsFirst : 0)));
-        if (key.column_number == 0)
-          expressions.push_back(format_stored_expression(key.expression, scan.catalog));
       }
       const std::vector<ColumnNumber> columns = get_index_columns(index);
       scan.emit_row({{"indexrelid", index.id},
@@ -151,11 +148,12 @@ void generate_pg_index(VirtualScan& scan) {
                      {"indisready", true},
                      {"indislive", true},
                      {"indkey", make_integer_array(columns)},
-                     {"indclass", list_key_operator_classes(*table, index)},
+                     {"indclass", list_key_operator_classes(index)},
                      {"indoption", Value::from_array(std::move(options))},
-                     {"indexprs", make_nullable_text(fmt::to_string(fmt::join(expressions, ", ")))},
-                     {"indpred", make_nullable_text(
-                                     format_stored_expression(index.predicate, scan.catalog))}});
+                     {"indexprs", make_nullable_text(format_key_expressions(
+                                      *table, index, {scan.catalog, scan.context}))},
+                     {"indpred", make_nullable_text(format_resolved_expression(
+                                     index.predicate, *table, {scan.catalog, scan.context}))}});
     }
   }
 }
@@ -163,11 +161,11 @@ void generate_pg_index(VirtualScan& scan) {
 void generate_pg_indexes(VirtualScan& scan) {
   for (const TablePtr& table : scan.catalog.list_tables()) {
     for (const IndexDefinition& index : table->indexes) {
-      scan.emit_row({{"schemaname", table->get_schema_name()},
-                     {"tablename", table->name},
-                     {"indexname", index.name},
-                     {"indexdef",
-                      format_index_definition(*table, index, /*is_pretty=*/false, scan.catalog)}});
+      scan.emit_row(
+          {{"schemaname", table->schema},
+           {"tablename", table->name},
+           {"indexname", index.name},
+           {"indexdef", format_index_definition(*table, index, {scan.catalog, scan.context})}});
     }
   }
 }

@@ -51,7 +51,7 @@ std::vector<TableConstraint> list_table_constraints(VirtualScan& scan, Privilege
     for (const CheckDefinition& check : table->checks) {
       constraints.push_back({table, check.name, kCheck, check.referenced_columns, check.id});
     }
-    const auto schema_oid = to_integer(scan.get_schema_id(table->get_schema_name()));
+    const auto schema_oid = to_integer(scan.get_schema_id(table->schema));
     for (const ColumnDefinition& column : table->columns) {
       if (column.is_dropped || !column.is_not_null) continue;
       std::string name =
@@ -62,13 +62,12 @@ std::vector<TableConstraint> list_table_constraints(VirtualScan& scan, Privilege
   return constraints;
 }
 
-std::string format_check_clause(const TableConstraint& constraint, CatalogReader& catalog) {
+std::string format_check_clause(const TableConstraint& constraint, const DeparseContext& context) {
   if (constraint.kind == ConstraintKind::kNotNull) {
     return constraint.table->get_column(constraint.columns.front()).name + " IS NOT NULL";
   }
   constexpr std::string_view kPrefix = "CHECK ";
-  return format_constraint_definition(*constraint.table, constraint.check_id, /*is_pretty=*/false,
-                                      catalog)
+  return format_constraint_definition(*constraint.table, constraint.check_id, context)
       .value()
       .substr(kPrefix.size());
 }
@@ -76,10 +75,11 @@ std::string format_check_clause(const TableConstraint& constraint, CatalogReader
 void generate_check_constraints(VirtualScan& scan) {
   for (const TableConstraint& constraint : list_table_constraints(scan, kOwnerOnly)) {
     if (constraint.is_key()) continue;
-    scan.emit_row({{"constraint_catalog", scan.context.database_name},
-                   {"constraint_schema", constraint.table->get_schema_name()},
-                   {"constraint_name", constraint.name},
-                   {"check_clause", format_check_clause(constraint, scan.catalog)}});
+    scan.emit_row(
+        {{"constraint_catalog", scan.context.database_name},
+         {"constraint_schema", constraint.table->schema},
+         {"constraint_name", constraint.name},
+         {"check_clause", format_check_clause(constraint, {scan.catalog, scan.context})}});
   }
 }
 
@@ -91,11 +91,11 @@ void generate_constraint_column_usage(VirtualScan& scan) {
     const TableDefinition& table = key ? *constraint.referenced_table : *constraint.table;
     for (const ColumnNumber number : key ? key->referenced_columns : constraint.columns) {
       scan.emit_row({{"table_catalog", scan.context.database_name},
-                     {"table_schema", table.get_schema_name()},
+                     {"table_schema", table.schema},
                      {"table_name", table.name},
                      {"column_name", table.get_column(number).name},
                      {"constraint_catalog", scan.context.database_name},
-                     {"constraint_schema", constraint.table->get_schema_name()},
+                     {"constraint_schema", constraint.table->schema},
                      {"constraint_name", constraint.name}});
     }
   }
@@ -117,10 +117,10 @@ void generate_key_column_usage(VirtualScan& scan) {
     for (std::size_t index = 0; index < constraint.columns.size(); ++index) {
       scan.emit_row(
           {{"constraint_catalog", scan.context.database_name},
-           {"constraint_schema", table.get_schema_name()},
+           {"constraint_schema", table.schema},
            {"constraint_name", constraint.name},
            {"table_catalog", scan.context.database_name},
-           {"table_schema", table.get_schema_name()},
+           {"table_schema", table.schema},
            {"table_name", table.name},
            {"column_name", table.get_column(constraint.columns[index]).name},
            {"ordinal_position", index + 1},
@@ -140,11 +140,11 @@ void generate_referential_constraints(VirtualScan& scan) {
                                                                                         : text);
     };
     scan.emit_row({{"constraint_catalog", database_name},
-                   {"constraint_schema", constraint.table->get_schema_name()},
+                   {"constraint_schema", constraint.table->schema},
                    {"constraint_name", constraint.name},
                    {"unique_constraint_catalog", make_unique_constraint_field(database_name)},
                    {"unique_constraint_schema",
-                    make_unique_constraint_field(constraint.referenced_table->get_schema_name())},
+                    make_unique_constraint_field(constraint.referenced_table->schema)},
                    {"unique_constraint_name",
                     make_unique_constraint_field(constraint.referenced_index->name)},
                    {"match_option", key->is_match_full ? "FULL" : "NONE"},
@@ -159,10 +159,10 @@ void generate_table_constraints(VirtualScan& scan) {
     const ForeignKeyDefinition* key = constraint.foreign_key;
     const bool is_unique = constraint.kind == ConstraintKind::kUnique;
     scan.emit_row({{"constraint_catalog", scan.context.database_name},
-                   {"constraint_schema", constraint.table->get_schema_name()},
+                   {"constraint_schema", constraint.table->schema},
                    {"constraint_name", constraint.name},
                    {"table_catalog", scan.context.database_name},
-                   {"table_schema", constraint.table->get_schema_name()},
+                   {"table_schema", constraint.table->schema},
                    {"table_name", constraint.table->name},
                    {"constraint_type", kKindNames[to_integer(constraint.kind)]},
                    {"is_deferrable", format_yes_or_no(key && key->is_deferrable)},

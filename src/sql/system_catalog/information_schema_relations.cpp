@@ -6,7 +6,6 @@
 #include "sql/catalog/authorizer.h"
 #include "sql/system_catalog/definition_text.h"
 #include "sql/system_catalog/information_schema.h"
-#include "sql/system_catalog/view_text.h"
 #include "sql/types/ascii.h"
 #include "sql/types/interval.h"
 
@@ -112,8 +111,7 @@ SequencePtr find_identity_sequence(CatalogReader& catalog, const TableDefinition
   return nullptr;
 }
 
-void emit_column(VirtualScan& scan, const TableDefinition& table, const ColumnDefinition& column,
-                 bool is_ascii) {
+void emit_column(VirtualScan& scan, const TableDefinition& table, const ColumnDefinition& column) {
   const std::string_view database_name = scan.context.database_name;
   const TypeDescriptor type = describe_type(column.type_id, column.type_modifier);
   const ast::RelationName type_name = get_catalog_type_name(column.type_id, scan.catalog);
@@ -122,19 +120,19 @@ void emit_column(VirtualScan& scan, const TableDefinition& table, const ColumnDe
     return sequence ? Value::from_string(std::to_string((*sequence).*option)) : Value();
   };
   constexpr std::array kIdentityNames = {"", "BY DEFAULT", "ALWAYS"};
-  const GeneratedColumn* generated = table.find_generated_column(column.number);
+  const bool has_collation = column.collation != Collation::kDefault;
+  const DeparseContext deparse_context{scan.catalog, scan.context};
   const bool needs_default = has_visible_default(column) && scan.is_column_used("column_default");
   scan.emit_row(
       {{"table_catalog", database_name},
-       {"table_schema", table.get_schema_name()},
+       {"table_schema", table.schema},
        {"table_name", table.name},
        {"column_name", column.name},
        {"ordinal_position", column.number},
        {"column_default",
-        make_nullable_text(needs_default
-                               ? format_stored_expression(column.default_expression, scan.catalog,
-                                                          scan.context.format_settings)
-                               : "")},
+        make_nullable_text(needs_default ? format_resolved_expression(column.default_expression,
+                                                                      table, deparse_context)
+                                         : "")},
        {"is_nullable", format_yes_or_no(!column.is_not_null)},
        {"data_type", format_data_type(column.type_id)},
        {"character_maximum_length", type.maximum_length},
@@ -144,9 +142,10 @@ void emit_column(VirtualScan& scan, const TableDefinition& table, const ColumnDe
        {"numeric_scale", type.numeric_scale},
        {"datetime_precision", type.datetime_precision},
        {"interval_type", type.interval_type},
-       {"collation_catalog", make_nullable_text(is_ascii ? database_name : "")},
-       {"collation_schema", make_nullable_text(is_ascii ? kCatalogSchema : "")},
-       {"collation_name", make_nullable_text(is_ascii ? "C" : "")},
+       {"collation_catalog", make_nullable_text(has_collation ? database_name : "")},
+       {"collation_schema", make_nullable_text(has_collation ? kCatalogSchema : "")},
+       {"collation_name",
+        make_nullable_text(has_collation ? get_collation_name(column.collation) : "")},
        {"udt_catalog", database_name},
        {"udt_schema", type_name.schema},
        {"udt_name", type_name.name},
@@ -159,19 +158,17 @@ void emit_column(VirtualScan& scan, const TableDefinition& table, const ColumnDe
        {"identity_maximum", format_sequence_option(&SequenceDefinition::maximum)},
        {"identity_minimum", format_sequence_option(&SequenceDefinition::minimum)},
        {"identity_cycle", format_yes_or_no(sequence && sequence->is_cyclic)},
-       {"is_generated", generated ? "ALWAYS" : "NEVER"},
-       {"generation_expression",
-        make_nullable_text(generated ? format_stored_expression(generated->expression, scan.catalog)
-                                     : "")},
+       {"is_generated", column.is_generated() ? "ALWAYS" : "NEVER"},
+       {"generation_expression", make_nullable_text(format_resolved_expression(
+                                     column.generation_expression, table, deparse_context))},
        {"is_updatable", format_yes_or_no(table.kind == RelationKind::kTable)}});
 }
 
 void generate_columns(VirtualScan& scan) {
   for (const TablePtr& table : list_all_accessible_tables(scan, kColumnPrivileges)) {
-    const std::vector<ColumnNumber> ascii_columns = scan.catalog.list_ascii_columns(table->id);
     for (const ColumnDefinition& column : table->columns) {
       if (column.is_dropped || is_system_column(*table, column)) continue;
-      emit_column(scan, *table, column, std::ranges::count(ascii_columns, column.number) > 0);
+      emit_column(scan, *table, column);
     }
   }
 }
@@ -194,7 +191,7 @@ void generate_sequences(VirtualScan& scan) {
     if (!has_any_privilege(scan.context, sequence->id, kSequencePrivileges)) continue;
     const TypeDescriptor type = describe_type(sequence->type_id, kNoTypeModifier);
     scan.emit_row({{"sequence_catalog", scan.context.database_name},
-                   {"sequence_schema", sequence->get_schema_name()},
+                   {"sequence_schema", sequence->schema},
                    {"sequence_name", sequence->name},
                    {"data_type", format_type_name(sequence->type_id)},
                    {"numeric_precision", type.numeric_precision},
@@ -211,7 +208,7 @@ void generate_sequences(VirtualScan& scan) {
 void generate_tables(VirtualScan& scan) {
   for (const TablePtr& table : list_all_accessible_tables(scan, kGrantableTablePrivileges)) {
     scan.emit_row({{"table_catalog", scan.context.database_name},
-                   {"table_schema", table->get_schema_name()},
+                   {"table_schema", table->schema},
                    {"table_name", table->name},
                    {"table_type", is_listed_as_view(*table) ? "VIEW" : "BASE TABLE"},
                    {"is_insertable_into", format_yes_or_no(table->kind == RelationKind::kTable)},
@@ -225,12 +222,11 @@ void generate_views(VirtualScan& scan) {
     if (view->kind != RelationKind::kView) continue;
     scan.emit_row(
         {{"table_catalog", scan.context.database_name},
-         {"table_schema", view->get_schema_name()},
+         {"table_schema", view->schema},
          {"table_name", view->name},
          {"view_definition",
-          make_nullable_text(needs_definition
-                                 ? " " + format_view_query(*view, scan.catalog, scan.context) + ";"
-                                 : "")},
+          make_nullable_text(
+              needs_definition ? format_view_definition(*view, {scan.catalog, scan.context}) : "")},
          {"check_option", "NONE"},
          {"is_updatable", "NO"},
          {"is_insertable_into", "NO"},

@@ -100,9 +100,7 @@ Value format_regprocedure(Arguments arguments, const CallContext& /*context*/) {
 // Every collation is in pg_catalog.
 Value is_collation_visible(Arguments arguments, const CallContext& /*context*/) {
   const std::int64_t oid = arguments[0].get_integer();
-  const bool is_known =
-      oid == kDefaultCollationOid || oid == kAsciiCollationOid || oid == kPosixCollationOid;
-  return is_known ? Value::from_bool(true) : Value();
+  return std::ranges::count(kCollationOids, oid) > 0 ? Value::from_bool(true) : Value();
 }
 
 Value list_current_schemas(Arguments arguments, const CallContext& context) {

@@ -5,7 +5,6 @@
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/sequences.h"
 #include "sql/system_catalog/definition_text.h"
-#include "sql/system_catalog/view_text.h"
 #include "sql/system_catalog/virtual_scan.h"
 
 namespace holdfast::sql {
@@ -22,8 +21,7 @@ bool has_triggers(const TableDefinition& table) {
   return !table.foreign_keys.empty() || !table.referencing_foreign_keys.empty();
 }
 
-void emit_attribute(VirtualScan& scan, ObjectId relation_id, const ColumnDefinition& column,
-                    bool is_ascii = false, bool is_generated = false) {
+void emit_attribute(VirtualScan& scan, ObjectId relation_id, const ColumnDefinition& column) {
   constexpr std::array kIdentityCodes = {"", "d", "a"};
   const TypeInfo& type = get_type_info(column.type_id);
   scan.emit_row(
@@ -39,13 +37,13 @@ void emit_attribute(VirtualScan& scan, ObjectId relation_id, const ColumnDefinit
        {"attstorage", get_storage_code(type)},
        {"attalign", get_alignment_code(type)},
        {"attnotnull", column.is_not_null},
-       {"atthasdef", has_visible_default(column) || is_generated},
-       {"attgenerated", is_generated ? "s" : ""},
+       {"atthasdef", has_visible_default(column) || column.is_generated()},
+       {"attgenerated", column.is_generated() ? "s" : ""},
        {"atthasmissing", column.missing_value.has_value()},
        {"attidentity", kIdentityCodes[to_integer(column.identity)]},
        {"attisdropped", column.is_dropped},
        {"attislocal", true},
-       {"attcollation", is_ascii ? kAsciiCollationOid : get_collation_oid(column.type_id)}});
+       {"attcollation", get_collation_oid(column.type_id, column.collation)}});
 }
 
 void emit_index_attributes(VirtualScan& scan, const TableDefinition& table,
@@ -64,19 +62,20 @@ void emit_index_attributes(VirtualScan& scan, const TableDefinition& table,
 
 // `table` is null for an index or a sequence.
 void emit_class(VirtualScan& scan, const RelationEntry& entry, const TableDefinition* table,
-                TreeId tree_id, std::size_t column_count, const Annotations& annotations = {}) {
+                TreeId tree_id, std::size_t column_count, const IndexDefinition* index = nullptr) {
   constexpr std::array kKindCodes = {"r", "i", "S", "v", "r"};
   const bool is_virtual = entry.kind == RelationKind::kVirtualTable;
   const bool is_table = is_virtual || entry.kind == RelationKind::kTable;
   const int index_method_oid =
-      annotations.is_hash_index ? kHashAccessMethodOid : kBtreeAccessMethodOid;
+      index != nullptr && index->is_hash ? kHashAccessMethodOid : kBtreeAccessMethodOid;
   const double row_count =
-      tree_id == kNoObject ? -1
-                           : static_cast<double>(scan.context.access.estimate_entry_count(tree_id));
+      tree_id == kNoObject
+          ? -1
+          : static_cast<double>(scan.context.access.get_reader().estimate_entry_count(tree_id));
   scan.emit_row(
       {{"oid", entry.id},
        {"relname", entry.name},
-       {"relnamespace", scan.get_schema_id(entry.get_schema_name())},
+       {"relnamespace", scan.get_schema_id(entry.schema)},
        {"relowner", is_virtual ? kInitialRoleId : scan.get_owner().id},
        {"relam", is_table                             ? kHeapAccessMethodOid
                  : entry.kind == RelationKind::kIndex ? index_method_oid
@@ -97,32 +96,31 @@ void emit_class(VirtualScan& scan, const RelationEntry& entry, const TableDefini
         scan.is_column_used("relacl")
             ? scan.make_object_acl(entry.kind == RelationKind::kSequence ? "s" : "r", entry.id)
             : Value()},
-       {"reloptions", make_option_array(annotations.storage_parameters)}});
+       {"reloptions", make_option_array(table != nullptr   ? table->storage_parameters
+                                        : index != nullptr ? index->storage_parameters
+                                                           : StorageParameters{})}});
 }
 
 void generate_pg_attrdef(VirtualScan& scan) {
   for (const TablePtr& table : scan.catalog.list_tables()) {
     for (const ColumnDefinition& column : table->columns) {
-      const GeneratedColumn* generated = table->find_generated_column(column.number);
-      if (!has_visible_default(column) && generated == nullptr) continue;
+      if (!has_visible_default(column) && !column.is_generated()) continue;
       scan.emit_row(
           {{"oid", column.default_id},
            {"adrelid", table->id},
            {"adnum", column.number},
-           {"adbin", format_stored_expression(
-                         generated != nullptr ? generated->expression : column.default_expression,
-                         scan.catalog, scan.context.format_settings)}});
+           {"adbin", format_resolved_expression(column.is_generated() ? column.generation_expression
+                                                                      : column.default_expression,
+                                                *table, {scan.catalog, scan.context})}});
     }
   }
 }
 
 void generate_pg_attribute(VirtualScan& scan) {
   for (const TablePtr& table : scan.list_all_tables()) {
-    const std::vector<ColumnNumber> ascii_columns = scan.catalog.list_ascii_columns(table->id);
     for (const ColumnDefinition& column : table->columns) {
       if (is_system_column(*table, column)) continue;
-      emit_attribute(scan, table->id, column, std::ranges::count(ascii_columns, column.number) > 0,
-                     table->find_generated_column(column.number) != nullptr);
+      emit_attribute(scan, table->id, column);
     }
     for (const IndexDefinition& index : table->indexes) emit_index_attributes(scan, *table, index);
   }
@@ -131,10 +129,10 @@ void generate_pg_attribute(VirtualScan& scan) {
 void generate_pg_class(VirtualScan& scan) {
   for (const TablePtr& table : scan.list_all_tables()) {
     emit_class(scan, make_relation_entry(*table), table.get(), table->tree_id,
-               count_user_columns(*table), table->get_annotations(table->id));
+               count_user_columns(*table));
     for (const IndexDefinition& index : table->indexes) {
       emit_class(scan, make_relation_entry(*table, index), nullptr, index.tree_id,
-                 get_index_columns(index).size(), table->get_annotations(index.id));
+                 get_index_columns(index).size(), &index);
     }
   }
   for (const SequencePtr& sequence : scan.catalog.list_sequences()) {
@@ -150,7 +148,7 @@ void generate_pg_sequence(VirtualScan& scan) {
                    {"seqincrement", sequence->increment},
                    {"seqmax", sequence->maximum},
                    {"seqmin", sequence->minimum},
-                   {"seqcache", sequence->extension->cache_size},
+                   {"seqcache", sequence->cache_size},
                    {"seqcycle", sequence->is_cyclic}});
   }
 }
@@ -162,7 +160,7 @@ void generate_pg_sequences(VirtualScan& scan) {
     const bool has_last_value =
         position.is_called &&
         has_any_privilege(scan.context, sequence->id, kSelectPrivilege | kUsagePrivilege);
-    scan.emit_row({{"schemaname", sequence->get_schema_name()},
+    scan.emit_row({{"schemaname", sequence->schema},
                    {"sequencename", sequence->name},
                    {"sequenceowner", owner.name},
                    {"data_type", sequence->type_id},
@@ -171,7 +169,7 @@ void generate_pg_sequences(VirtualScan& scan) {
                    {"max_value", sequence->maximum},
                    {"increment_by", sequence->increment},
                    {"cycle", sequence->is_cyclic},
-                   {"cache_size", sequence->extension->cache_size},
+                   {"cache_size", sequence->cache_size},
                    {"last_value", has_last_value ? Value::from_integer(position.value) : Value()}});
   }
 }
@@ -182,7 +180,7 @@ void generate_pg_tables(VirtualScan& scan) {
   for (const TablePtr& table : scan.list_all_tables()) {
     if (is_listed_as_view(*table)) continue;
     scan.emit_row(
-        {{"schemaname", table->get_schema_name()},
+        {{"schemaname", table->schema},
          {"tablename", table->name},
          {"tableowner",
           (table->kind == RelationKind::kTable ? owner : authorizer.get_initial_role()).name},
@@ -195,11 +193,11 @@ void generate_pg_views(VirtualScan& scan) {
   const RoleDefinition owner = scan.context.authorizer.get_schema_owner(scan.catalog);
   for (const TablePtr& view : scan.catalog.list_tables()) {
     if (view->kind != RelationKind::kView) continue;
-    scan.emit_row({{"schemaname", view->get_schema_name()},
+    scan.emit_row({{"schemaname", view->schema},
                    {"viewname", view->name},
                    {"viewowner", owner.name},
                    {"definition", scan.is_column_used("definition")
-                                      ? format_view_query(*view, scan.catalog, scan.context)
+                                      ? format_view_definition(*view, {scan.catalog, scan.context})
                                       : ""}});
   }
 }

@@ -1,5 +1,6 @@
 #include "sql/catalog/standard_functions.h"
 
+#include "sql/binder/call_builder.h"
 #include "sql/catalog/enums.h"
 #include "sql/executor/index_check.h"
 #include "sql/system_catalog/catalog_functions.h"
@@ -10,9 +11,10 @@
 namespace holdfast::sql {
 
 const FunctionRegistry& get_function_registry() {
-  static const FunctionRegistry kRegistry({make_catalog_functions(), make_enum_functions(),
-                                           make_name_functions(), make_role_functions(),
-                                           make_size_functions(), make_index_check_functions()});
+  static const FunctionRegistry kRegistry({make_binder_functions(), make_catalog_functions(),
+                                           make_enum_functions(), make_name_functions(),
+                                           make_role_functions(), make_size_functions(),
+                                           make_index_check_functions()});
   return kRegistry;
 }
 

@@ -11,9 +11,8 @@ namespace {
 void generate_table_rows(VirtualScan& scan) {
   for (const RelationEntry& relation : scan.catalog.list_relations()) {
     if (relation.kind != RelationKind::kTable) continue;
-    scan.emit_row({{"relid", relation.id},
-                   {"schemaname", relation.get_schema_name()},
-                   {"relname", relation.name}});
+    scan.emit_row(
+        {{"relid", relation.id}, {"schemaname", relation.schema}, {"relname", relation.name}});
   }
 }
 
@@ -22,7 +21,7 @@ void generate_index_rows(VirtualScan& scan) {
     for (const IndexDefinition& index : table->indexes) {
       scan.emit_row({{"relid", table->id},
                      {"indexrelid", index.id},
-                     {"schemaname", table->get_schema_name()},
+                     {"schemaname", table->schema},
                      {"relname", table->name},
                      {"indexrelname", index.name}});
     }

@@ -7,14 +7,16 @@ namespace holdfast::sql {
 namespace {
 
 void generate_pg_collation(VirtualScan& scan) {
-  for (const auto& [oid, name] :
-       {std::pair{kDefaultCollationOid, "default"}, std::pair{kAsciiCollationOid, "C"},
-        std::pair{kPosixCollationOid, "POSIX"}}) {
-    scan.emit_row({{"oid", oid},
-                   {"collname", name},
+  for (std::size_t index = 0; index < kCollationOids.size(); ++index) {
+    const auto collation = static_cast<Collation>(index);
+    const bool is_builtin = collation == Collation::kUcsBasic || collation == Collation::kCUtf8;
+    scan.emit_row({{"oid", kCollationOids[index]},
+                   {"collname", get_collation_name(collation)},
                    {"collnamespace", kCatalogSchemaOid},
                    {"collowner", kInitialRoleId},
-                   {"collprovider", oid == kDefaultCollationOid ? "d" : "c"},
+                   {"collprovider", collation == Collation::kDefault ? "d"
+                                    : is_builtin                     ? "b"
+                                                                     : "c"},
                    {"collisdeterministic", true},
                    {"collencoding", -1}});
   }

@@ -110,13 +110,15 @@ bool is_listed_as_view(const TableDefinition& table) {
 }
 
 bool has_visible_default(const ColumnDefinition& column) {
-  return !column.is_dropped && !column.default_expression.empty() &&
+  return !column.is_dropped && !column.default_expression.is_empty() &&
          column.identity == IdentityKind::kNone;
 }
 
-int get_collation_oid(TypeId type) {
+int get_collation_oid(TypeId type, Collation collation) {
   const TypeId scalar_type = is_array_type(type) ? get_element_type(type) : type;
-  return get_type_info(scalar_type).category == TypeCategory::kString ? kDefaultCollationOid : 0;
+  return get_type_info(scalar_type).category == TypeCategory::kString
+             ? kCollationOids.at(to_integer(collation))
+             : 0;
 }
 
 std::string_view get_storage_code(const TypeInfo& type) {

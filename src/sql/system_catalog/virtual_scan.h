@@ -1,14 +1,15 @@
 #pragma once
 
+#include <array>
+
 // What the row generators of the virtual tables share.
 
 // PostgreSQL's fixed OIDs.
 inline constexpr int kHeapAccessMethodOid = 2;
 inline constexpr int kBtreeAccessMethodOid = 403;
 inline constexpr int kHashAccessMethodOid = 405;
-inline constexpr int kDefaultCollationOid = 100;
-inline constexpr int kAsciiCollationOid = 950;
-inline constexpr int kPosixCollationOid = 951;
+// Indexed by Collation.
+inline constexpr std::array kCollationOids = {100, 950, 951, 962, 811};
 
 #include <concepts>
 #include <initializer_list>
@@ -84,6 +85,7 @@ VirtualTableSources get_database_sources();
 VirtualTableSources get_dependency_sources();
 VirtualTableSources get_empty_sources();
 VirtualTableSources get_index_sources();
+VirtualTableSources get_refusal_sources();
 VirtualTableSources get_relation_sources();
 VirtualTableSources get_statistics_sources();
 VirtualTableSources get_type_sources();
@@ -97,7 +99,7 @@ std::vector<ColumnNumber> get_index_columns(const IndexDefinition& index);
 // Also true for a virtual table that is a view in PostgreSQL.
 bool is_listed_as_view(const TableDefinition& table);
 bool has_visible_default(const ColumnDefinition& column);
-int get_collation_oid(TypeId type);
+int get_collation_oid(TypeId type, Collation collation = Collation::kDefault);
 std::string_view get_storage_code(const TypeInfo& type);
 std::string_view get_alignment_code(const TypeInfo& type);
 // PostgreSQL defines a view by a rule, and pg_dump orders views by the dependencies of their rules.

@@ -18,9 +18,9 @@ constexpr std::string_view kTableOidColumn = "tableoid";
 
 TablePtr make_definition(const VirtualTableSource& source) {
   TableDefinition table{.id = ObjectId{source.oid},
+                        .schema = std::string(source.schema),
                         .name = std::string(source.name),
-                        .kind = RelationKind::kVirtualTable,
-                        .extension = {{std::string(source.schema)}}};
+                        .kind = RelationKind::kVirtualTable};
   for (const absl::string_view column : absl::StrSplit(source.columns, ' ')) {
     std::pair<std::string, std::string> parts = absl::StrSplit(column, ':');
     const bool is_nullable = parts.second.ends_with('?');
@@ -56,6 +56,7 @@ const VirtualCatalog& get_virtual_catalog() {
              get_index_sources(),
              get_information_schema_constraint_sources(),
              get_information_schema_relation_sources(),
+             get_refusal_sources(),
              get_relation_sources(),
              get_statistics_sources(),
              get_type_sources(),
@@ -105,8 +106,7 @@ TablePtr find_virtual_table(ObjectId id) {
 
 TablePtr make_sequence_table(const RelationEntry& sequence) {
   return make_definition({to_integer(sequence.id), sequence.name, nullptr,
-                          "last_value:int8 log_cnt:int8 is_called:bool",
-                          sequence.get_schema_name()});
+                          "last_value:int8 log_cnt:int8 is_called:bool", sequence.schema});
 }
 
 bool is_system_column(const TableDefinition& table, const ColumnDefinition& column) {

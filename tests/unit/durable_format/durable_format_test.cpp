@@ -12,8 +12,12 @@
 #include "replication/backup_format.h"
 #include "replication/checkpoint_scheduler.h"
 #include "request/commit_outcomes.h"
+#include "sql/catalog/catalog_encoding.h"
 #include "sql/catalog/catalog_keys.h"
+#include "sql/catalog/dependency_entries.h"
+#include "sql/catalog/role_defaults.h"
 #include "sql/executor/row_format.h"
+#include "sql/migration/released_format.h"
 #include "sql/types/wire_format.h"
 #include "storage/manifest.h"
 #include "storage/superblock.h"
@@ -52,6 +56,14 @@ void expect_golden_encoding(std::string_view name, const T& value) {
   const std::string bytes = encode_value(value);
   if (expect_golden_bytes(name, bytes)) {
     EXPECT_EQ(encode_value(decode_value<T>(bytes)), bytes) << name;
+  }
+}
+
+template <typename T>
+void expect_golden_entry(std::string_view name, const T& value) {
+  const std::string bytes = sql::encode_catalog_entry(value);
+  if (expect_golden_bytes(name, bytes)) {
+    EXPECT_EQ(sql::encode_catalog_entry(sql::decode_catalog_entry<T>(bytes)), bytes) << name;
   }
 }
 
@@ -227,11 +239,38 @@ TEST(DurableFormatTest, PinsBackupRecords) {
           BackupTrailer{.published_lsn = Lsn{499}, .time = WallTime(std::chrono::seconds(60))}});
 }
 
+// tests/compatibility covers the other entries of the releases.
+TEST(DurableFormatTest, ReadsReleasedCatalogEntries) {
+  using namespace sql::released;
+  // This release wrote nothing from the schema on.
+  const std::string schema = encode_value(std::string("public"));
+  const std::string table = read_golden_bytes("catalog/table");
+  EXPECT_EQ(encode_value(decode_definition(table)), table + schema + std::string(5, '\0'));
+  EXPECT_EQ(std::get<Table>(decode_definition(table)).view_query, "SELECT 1");
+  const std::string sequence = read_golden_bytes("catalog/sequence");
+  EXPECT_EQ(encode_value(decode_definition(sequence)), sequence + schema + encode_value(1));
+  const std::string relation = read_golden_bytes("catalog/relation");
+  EXPECT_EQ(encode_value(decode_relation(relation)), relation + schema);
+  expect_golden_encoding("catalog/role",
+                         sql::released::Role{.id = TreeId{20},
+                                             .name = "role",
+                                             .can_log_in = true,
+                                             .is_administrator = false,
+                                             .verifier = "verifier",
+                                             .privileges = {{TreeId{21}, sql::kUpdatePrivilege}}});
+  std::array keys{sql::make_name_key("public", "seats"), sql::make_id_key(kFirstUserTree),
+                  sql::make_definition_key(kFirstUserTree), sql::make_role_key("app"),
+                  sql::make_schema_owner_key()};
+  for (std::string& key : keys) key.erase(0, 1);
+  expect_golden_encoding("catalog/keys", keys);
+}
+
 TEST(DurableFormatTest, PinsTableDefinitions) {
-  expect_golden_encoding<sql::StoredDefinition>(
-      "catalog/table",
+  expect_golden_entry<sql::StoredDefinition>(
+      "catalog2/table",
       sql::TableDefinition{
           .id = TreeId{20},
+          .schema = "schema",
           .name = "table",
           .kind = sql::RelationKind::kView,
           .tree_id = TreeId{21},
@@ -241,10 +280,12 @@ TEST(DurableFormatTest, PinsTableDefinitions) {
                        .type_modifier = 24,
                        .is_not_null = true,
                        .is_dropped = false,
-                       .default_expression = "'x'",
+                       .default_expression = {"default"},
+                       .generation_expression = {"generation"},
                        .identity = sql::IdentityKind::kAlways,
                        .missing_value = "y",
                        .default_id = TreeId{22},
+                       .collation = sql::Collation::kPosix,
                        .comment = "c1"}},
           .indexes = {{.id = TreeId{23},
                        .name = "index",
@@ -253,19 +294,29 @@ TEST(DurableFormatTest, PinsTableDefinitions) {
                        .is_unique = true,
                        .constraint_id = TreeId{25},
                        .keys = {{.column_number = 0,
-                                 .expression = "lower(a)",
+                                 .expression = {"key"},
                                  .type_id = kText,
                                  .is_descending = true,
-                                 .is_nulls_first = false}},
-                       .predicate = "a > b",
+                                 .is_nulls_first = false,
+                                 .clauses = "clauses"},
+                                {.column_number = 2, .is_nulls_first = true}},
+                       .predicate = {"predicate"},
                        .referenced_columns = {1, 2},
                        .included_columns = {3},
-                       .comment = "c2"}},
+                       .function_version = "version",
+                       .needs_rebuild = true,
+                       .storage_parameters = {{"fillfactor", "70"}},
+                       .comment = "c2",
+                       .constraint_comment = "c4"},
+                      {.is_primary = true, .is_hash = true}},
           .checks = {{.id = TreeId{26},
                       .name = "check",
-                      .expression = "a < b",
+                      .expression = {"check"},
                       .referenced_columns = {1, 2},
-                      .is_validated = false}},
+                      .is_validated = false,
+                      .needs_revalidation = true,
+                      .comment = "c5"},
+                     {}},
           .foreign_keys = {{.id = TreeId{27},
                             .name = "foreign",
                             .columns = {2},
@@ -277,50 +328,90 @@ TEST(DurableFormatTest, PinsTableDefinitions) {
                             .on_delete = sql::ReferentialAction::kSetNull,
                             .is_deferrable = true,
                             .is_initially_deferred = false,
-                            .is_validated = true}},
+                            .is_validated = true,
+                            .comment = "c6"},
+                           {.is_initially_deferred = true}},
           .referencing_foreign_keys = {{.table_id = TreeId{30}, .constraint_id = TreeId{31}}},
           .owned_sequence_ids = {TreeId{32}},
-          .dependent_view_ids = {TreeId{33}},
-          .view_query = "SELECT 1",
-          .view_dependencies = {{.table_id = TreeId{34},
-                                 .column_count = 5,
-                                 .referenced_columns = {3, 1}}},
+          .view_query = {"query", sql::Refusal{.message = "message",
+                                               .detail = "detail",
+                                               .hint = "hint",
+                                               .sql_text = "text",
+                                               .referenced_columns = {{TreeId{34}, 5}}}},
+          .storage_parameters = {{"fillfactor", "80"}},
           .comment = "c3"});
 }
 
 TEST(DurableFormatTest, PinsOtherCatalogEntries) {
-  expect_golden_encoding<sql::StoredDefinition>(
-      "catalog/sequence", sql::SequenceDefinition{.id = TreeId{20},
-                                                  .name = "sequence",
-                                                  .counter_id = TreeId{21},
-                                                  .pending_counter_id = TreeId{22},
-                                                  .first_value = 5,
-                                                  .type_id = kInt4,
-                                                  .start = 6,
-                                                  .increment = -2,
-                                                  .minimum = -100,
-                                                  .maximum = 100,
-                                                  .is_cyclic = true,
-                                                  .owner_table_id = TreeId{23},
-                                                  .owner_column_number = 3,
-                                                  .is_identity = false,
-                                                  .comment = "comment"});
-  expect_golden_encoding("catalog/role",
-                         sql::RoleDefinition{.id = TreeId{20},
-                                             .name = "role",
-                                             .can_log_in = true,
-                                             .is_administrator = false,
-                                             .verifier = "verifier",
-                                             .privileges = {{TreeId{21}, sql::kUpdatePrivilege}}});
-  expect_golden_encoding("catalog/relation", sql::RelationEntry{.kind = sql::RelationKind::kIndex,
-                                                                .id = TreeId{20},
-                                                                .table_id = TreeId{21},
-                                                                .name = "index"});
+  expect_golden_entry<sql::StoredDefinition>(
+      "catalog2/sequence", sql::SequenceDefinition{.id = TreeId{20},
+                                                   .schema = "schema",
+                                                   .name = "sequence",
+                                                   .counter_id = TreeId{21},
+                                                   .pending_counter_id = TreeId{22},
+                                                   .first_value = 5,
+                                                   .type_id = kInt4,
+                                                   .start = 6,
+                                                   .increment = -2,
+                                                   .minimum = -100,
+                                                   .maximum = 100,
+                                                   .is_cyclic = true,
+                                                   .owner_table_id = TreeId{23},
+                                                   .owner_column_number = 3,
+                                                   .is_identity = true,
+                                                   .cache_size = 9,
+                                                   .comment = "comment"});
+  expect_golden_entry("catalog2/role",
+                      sql::RoleDefinition{.id = TreeId{20},
+                                          .name = "role",
+                                          .can_log_in = true,
+                                          .is_administrator = false,
+                                          .verifier = "verifier",
+                                          .privileges = {{TreeId{21}, sql::kUpdatePrivilege}}});
+  expect_golden_entry("catalog2/relation", sql::RelationEntry{.kind = sql::RelationKind::kIndex,
+                                                              .id = TreeId{20},
+                                                              .table_id = TreeId{21},
+                                                              .schema = "schema",
+                                                              .name = "index"});
+  expect_golden_entry(
+      "catalog2/schema",
+      sql::SchemaDefinition{.id = TreeId{20}, .name = "schema", .comment = "comment"});
+  expect_golden_entry("catalog2/enum",
+                      sql::EnumDefinition{.id = TreeId{20},
+                                          .schema = "schema",
+                                          .name = "enum",
+                                          .labels = {{.id = TreeId{21}, .value = "m label"}},
+                                          .comment = "comment"});
+  expect_golden_entry(
+      "catalog2/session_defaults",
+      sql::SessionDefaults{
+          .role_id = TreeId{20}, .is_in_database = true, .values = {{"name", "value"}}});
+  expect_golden_entry(
+      "catalog2/default_privileges",
+      sql::DefaultPrivileges{.id = TreeId{20},
+                             .creator_id = TreeId{21},
+                             .schema_id = TreeId{22},
+                             .kind = sql::DefaultAclKind::kSequences,
+                             .privileges_by_grantee = {{"app", sql::kUsagePrivilege}}});
+  const sql::DependencyEntry dependency{.referenced_id = TreeId{20},
+                                        .referenced_kind = sql::ReferencedKind::kSchema,
+                                        .referenced_column = 5,
+                                        .table_id = TreeId{21},
+                                        .dependent_kind = sql::DependentKind::kCheck,
+                                        .dependent_id = TreeId{22},
+                                        .dependent_column = 6};
+  expect_golden_entry("catalog2/dependency", dependency);
+  expect_golden_encoding("catalog2/dependency_key", dependency);
   expect_golden_encoding(
-      "catalog/keys",
+      "catalog2/keys",
       std::array{sql::make_name_key("public", "seats"), sql::make_id_key(kFirstUserTree),
                  sql::make_definition_key(kFirstUserTree), sql::make_role_key("app"),
-                 std::string(sql::kSchemaOwnerKey)});
+                 sql::make_schema_owner_key(), sql::make_type_name_key("sales", "state"),
+                 sql::make_enum_key(kFirstUserTree), sql::make_constraint_key(kFirstUserTree),
+                 sql::make_schema_key("sales"), sql::make_schema_marker_key(),
+                 sql::make_extension_key("pgcrypto"), sql::make_dependents_prefix(kFirstUserTree),
+                 sql::make_defaults_key(sql::SessionDefaults{}),
+                 sql::make_defaults_key(sql::DefaultPrivileges{})});
 }
 
 TEST(DurableFormatTest, PinsCatalogEnumerations) {

@@ -83,17 +83,6 @@ TEST_F(DdlTest, RecursiveViewFailsAndCanBeDropped) {
   EXPECT_EQ(run_sql("DROP VIEW v"), "DROP VIEW");
 }
 
-TEST_F(DdlTest, RefusesRenamesThatWouldChangeAView) {
-  set_up_database(
-      "CREATE TABLE t (key int, other int); CREATE TABLE u (key int, fare int);"
-      "CREATE VIEW v AS SELECT fare FROM t JOIN u USING (key)");
-  for (const char* rename : {"TO renamed", "key TO renamed"}) {
-    EXPECT_EQ(get_sql_error(std::string("ALTER TABLE t RENAME ") + rename).sqlstate.code, "0A000");
-  }
-  EXPECT_EQ(run_sql("ALTER TABLE t RENAME other TO fare"), "ALTER TABLE");
-  EXPECT_EQ(run_sql("SELECT count(fare) FROM v"), "0");
-}
-
 TEST_F(DdlTest, RefusesTypeChangeOfKeyWithPendingChecks) {
   set_up_database(
       "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int REFERENCES t INITIALLY "

@@ -1,5 +1,6 @@
-#include "sql/catalog/index_versions.h"
+#include "sql/binder/definition_binder.h"
 #include "sql/ddl/catalog_editor.h"
+#include "sql/parser/parser.h"
 #include "sql/types/unicode.h"
 #include "sql_fixture.h"
 
@@ -20,10 +21,12 @@ class IndexRebuildTest : public SqlTest {
     database.run_task([&] {
       session.run_as_statement(false, [](ExecutionContext& context) {
         CatalogEditor editor(context);
-        IndexDefinition& index =
-            editor.edit_table({.name = "customers"}, LockMode::kAccessExclusive).indexes.at(0);
-        index.keys.at(0).expression = "lower(email)";
-        context.access.erase_entry(kCatalogTree, make_index_version_key(index.id));
+        TableDefinition& table =
+            editor.edit_table({.name = "customers"}, LockMode::kAccessExclusive);
+        IndexDefinition& index = table.indexes.at(0);
+        index.keys.at(0).expression = define_expression(
+            *parse_expression("lower(email)"), {.table = &table}, editor.open_binding_context());
+        index.function_version.clear();
         editor.flush_changes();
       });
     });
@@ -49,31 +52,29 @@ TEST_F(IndexRebuildTest, QueriesIgnoreAnOutdatedIndexUntilAWriteCommits) {
   EXPECT_EQ(run_sql(lookup_query), "MÜLLER");
 }
 
-TEST(IndexVersionTest, IsThatOfTheLatestChangeToAPartOfTheIndex) {
-  const std::pair<std::string, std::string> test_cases[] = {
-      {"state = 'held'", ""},
-      {"departure > '2027-03-01 10:30:00.5'", ""},
-      {"lower(email) = 'a'", "1"},
-      {"stops #>> '{+1}' = 'Bern'", "2"},
-      {"lower(regexp_replace(email, '(a)?', '')) = 'a'", "2"},
-      {"duration > '02:30.0'", "2"},
-      {"departure > '11:59:60 PM'", "2"},
+TEST_F(IndexRebuildTest, VersionIsThatOfTheLatestChangeToAPartOfTheIndex) {
+  set_up_database("CREATE TABLE trips (email text, stops jsonb, departure timestamptz)");
+  const auto get_version = [&](const std::string& predicate) {
+    set_up_database("CREATE INDEX ON trips (email) WHERE " + predicate);
+    std::string version;
+    database.run_task([&] {
+      session.run_as_statement(/*is_read_only_query=*/true, [&](ExecutionContext& context) {
+        version =
+            CatalogReader(context).get_table({.name = "trips"})->indexes.back().function_version;
+      });
+    });
+    return version;
   };
-  for (const auto& [predicate, revision] : test_cases) {
-    const std::string expected =
-        revision.empty() ? "" : revision + ", Unicode " + get_unicode_version();
-    EXPECT_EQ(find_function_version({.predicate = predicate}).value_or(""), expected) << predicate;
-  }
-}
-
-TEST(IndexVersionTest, HasTheRulesOfAZoneInATimestampLiteral) {
-  for (const char* predicate : {"departure < '2030-01-01 00:00 Asia/Almaty'",
-                                "departure = ANY ('{\"2030-01-01T00:00asia/almaty\"}')"}) {
-    const std::string version = find_function_version({.predicate = predicate}).value_or("");
-    EXPECT_NE(version.find("Asia/Almaty"), std::string::npos) << predicate;
-  }
-  EXPECT_FALSE(find_function_version({.predicate = "departure < '2030-01-01T00:00Z'"}));
-  EXPECT_FALSE(find_function_version({.predicate = "zone = 'Asia/Almaty'"}));
+  const std::string unicode_version = ", Unicode " + get_unicode_version();
+  EXPECT_EQ(get_version("email = 'Asia/Almaty'"), "");
+  EXPECT_EQ(get_version("departure < '2030-01-01 11:59:60 PM Asia/Almaty'"), "");
+  EXPECT_EQ(get_version("lower(email) = 'a'"), "1" + unicode_version);
+  EXPECT_EQ(get_version("stops #>> '{+1}' = 'Bern'"), "2" + unicode_version);
+  EXPECT_EQ(get_version("lower(regexp_replace(email, '(a)?', '')) = 'a'"), "2" + unicode_version);
+  EXPECT_TRUE(get_version("departure AT TIME ZONE 'Asia/Almaty' < '2030-01-01'")
+                  .starts_with("1" + unicode_version + ", Asia/Almaty "));
+  EXPECT_TRUE(get_version("departure AT TIME ZONE email < '2030-01-01'")
+                  .starts_with("3" + unicode_version + ", all zones "));
 }
 
 TEST_F(IndexRebuildTest, CascadeRebuildsTheIndex) {

@@ -287,7 +287,7 @@ TEST_F(PlannerTest, RefusesStatementsPastItsLimits) {
       run_sql("SELECT 1" + repeat_text(", rank() OVER (ORDER BY kind + {})", 257) + " FROM events"),
       "ERROR 54001: a query can have at most 256 different windows");
   const std::string volatile_row = "(1" + repeat_text(", random() + {}", 5'000) + ")";
-  EXPECT_EQ(run_sql(fmt::format("SELECT {0} = {0}", volatile_row)),
+  EXPECT_EQ(run_sql(fmt::format("SELECT {0} < {0}", volatile_row)),
             "ERROR 54001: an expression can be nested at most 2000 levels deep");
   set_up_database("CREATE VIEW v0 AS SELECT 1 AS x");
   std::string outcome;

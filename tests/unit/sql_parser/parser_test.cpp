@@ -176,13 +176,6 @@ TEST(ParserTest, TurnsColumnConstraintsIntoTableConstraints) {
   EXPECT_TRUE(key.is_deferrable && key.is_initially_deferred);
 }
 
-TEST(ParserTest, ExtractsViewQueryText) {
-  EXPECT_EQ(
-      parse_ddl<ast::CreateView>("CREATE VIEW public.as (\"as\") /* as */ AS\n(SELECT 1 AS a);")
-          .query_text,
-      "(SELECT 1 AS a)");
-}
-
 TEST(ParserTest, ValidatesCopyOptions) {
   const auto copy =
       std::get<ast::CopyFrom>(parse_one("COPY t FROM STDIN WITH csv header QUOTE AS ''''").node);

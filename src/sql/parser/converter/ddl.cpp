@@ -172,17 +172,6 @@ ast::CreateView Converter::convert_create_view(const ViewStmt& statement) {
                        .column_names = get_strings(statement.aliases),
                        .query = convert_query(*statement.query)};
   reject_feature_if(has_write_or_lock_, "a view that writes or locks rows");
-
-  // The query starts after the first AS that is not the second part of the view's name.
-  const std::vector<Token> tokens = scan_tokens(text_);
-  for (std::size_t index = 1; view.query_text.empty(); ++index) {
-    reject_feature_if(tokens[index - 1].keyword == "recursive" && tokens[index].keyword == "view",
-                      "CREATE RECURSIVE VIEW");
-    if (tokens[index].keyword == "as" && text_[tokens[index - 1].offset] != '.') {
-      view.query_text = text_.substr(tokens[index + 1].offset);
-      view.query_location = static_cast<ast::Location>(tokens[index + 1].offset);
-    }
-  }
   return view;
 }
 

@@ -395,6 +395,7 @@ ast::Window Converter::convert_window(const WindowDef& window,
                          "\" because it has a frame clause");
     }
   }
+  converted.name = copy_string(window.name);
   if (window.orderClause != nullptr) converted.order_by = convert_sort_items(window.orderClause);
 
   using Unit = ast::WindowFrame::Unit;

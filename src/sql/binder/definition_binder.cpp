@@ -1,0 +1,88 @@
+#include "sql/binder/definition_binder.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <utility>
+
+#include "sql/binder/query_lowering.h"
+#include "sql/binder/stored_expressions.h"
+#include "sql/catalog/standard_functions.h"
+#include "sql/resolved/tree_encoding.h"
+#include "sql/resolver/resolver.h"
+
+namespace holdfast::sql {
+namespace {
+
+std::vector<QueryColumn> describe_columns(const ResolvedQuery& query) {
+  std::vector<QueryColumn> columns;
+  for (const resolved::OutputColumn& output : query.outputs) {
+    const ValueType& type = output.value->type;
+    if (type.collation.is_indeterminate()) {
+      throw_error_at(
+          ast::kNoLocation, sqlstate::kIndeterminateCollation,
+          fmt::format("could not determine which collation to use for column \"{}\"", output.name),
+          "Use the COLLATE clause to set the collation explicitly.");
+    }
+    columns.push_back({output.name, {type.id, type.modifier}, type.collation.collation});
+  }
+  return columns;
+}
+
+}  // namespace
+
+StoredExpression define_expression(const ast::Expression& expression,
+                                   const ExpressionOptions& options,
+                                   const BindingContext& context) {
+  StoredExpression stored =
+      encode_expression(resolve_standalone_expression(expression, options, context));
+  // Fails now if the tree is too deep for a later statement to decode and lower.
+  lower_standalone_expression(decode_expression(stored), options, context);
+  return stored;
+}
+
+StoredExpression make_nextval_expression(ObjectId sequence_id) {
+  const ResolvedCall call =
+      get_function_registry().resolve_function("nextval", std::array{TypeId::kRegclass});
+  const ResolvedPtr sequence = make_resolved(
+      resolved::Constant{Value::from_integer(to_integer(sequence_id))}, {TypeId::kRegclass});
+  return encode_expression(
+      make_resolved(resolved::Call{call.function->id}, {call.result_type}, {sequence}));
+}
+
+StoredExpression apply_ascii_locale(const StoredExpression& expression) {
+  if (expression.is_empty() || expression.refusal) return expression;
+  return encode_expression(apply_ascii_locale(decode_expression(expression)));
+}
+
+StandaloneExpression bind_stored_expression(const StoredExpression& expression,
+                                            const ExpressionOptions& options,
+                                            const BindingContext& context) {
+  return lower_standalone_expression(decode_with_cast(expression, options, context), options,
+                                     context);
+}
+
+ViewQuery define_view_query(const ast::Query& query, const BindingContext& context) {
+  auto tree = std::make_shared<ResolvedQuery>(*resolve_query(query, {}, context).query);
+  // The views that a released view reads may not have been migrated yet.
+  const bool is_released = context.released_text_rules != nullptr;
+  BinderState state{.context = context, .is_in_view = is_released, .expands_views = !is_released};
+  lower_query(state, *tree);
+  decode_query(encode_query(tree));  // Fails now if the tree is too deep.
+  tree->primary_key_table_ids.assign(state.primary_key_table_ids.begin(),
+                                     state.primary_key_table_ids.end());
+  return {encode_query(tree), describe_columns(*tree)};
+}
+
+QueryDescription describe_query(const ast::Query& query, const BindingContext& context) {
+  const ResolvedQueryPtr tree = resolve_query(query, {}, context).query;
+  BinderState state{.context = context};
+  lower_query(state, *tree);
+  QueryDescription description{describe_columns(*tree)};
+  for (const TableLock& lock : state.statement.table_locks) {
+    description.relation_ids.push_back(lock.table_id);
+  }
+  return description;
+}
+
+}  // namespace holdfast::sql

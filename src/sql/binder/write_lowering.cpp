@@ -1,0 +1,210 @@
+#include "sql/binder/write_lowering.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/binder/expression_builder.h"
+#include "sql/binder/expression_lowering.h"
+#include "sql/binder/from_lowering.h"
+#include "sql/binder/implication.h"
+#include "sql/binder/select_lowering.h"
+#include "sql/binder/stored_expressions.h"
+#include "sql/resolved/row_types.h"
+
+namespace holdfast::sql {
+namespace {
+
+TablePtr get_target_table(const Scope& scope) {
+  return get_relation_definition(std::get<resolved::Table>(scope.source->relations[0].source).id,
+                                 scope.state.context.catalog);
+}
+
+TablePtr open_target_table(Scope& scope, PrivilegeSet privileges) {
+  TablePtr table = get_target_table(scope);
+  require_table_lock(scope.state.statement, table->id, LockMode::kRowExclusive);
+  scope.state.statement.required_privileges[table->id] |= privileges;
+  scope.column_defaults.resize(table->columns.size());
+  return table;
+}
+
+// Allocates the row that later references to the target read.
+Slot allocate_target_row(Scope& scope, const TableDefinition& table) {
+  return scope.relations[0].first_slot =
+             allocate_row_slots(scope.state.statement, table, scope.source->relations[0].alias);
+}
+
+PrivilegeSet get_insert_privileges(const ResolvedQuery& query, const resolved::Insert& insert) {
+  const std::optional<resolved::OnConflict>& clause = insert.on_conflict;
+  if (clause && clause->is_update) return kInsertPrivilege | kUpdatePrivilege | kSelectPrivilege;
+  const bool has_conflict_target =
+      clause && (!clause->index_keys.empty() || clause->constraint_index_id != kNoObject);
+  return query.outputs.empty() && !has_conflict_target ? kInsertPrivilege
+                                                       : kInsertPrivilege | kSelectPrivilege;
+}
+
+std::vector<ColumnAssignment> lower_assignments(Scope& scope,
+                                                const std::vector<resolved::Assignment>& items) {
+  std::vector<ColumnAssignment> assignments;
+  for (const resolved::Assignment& item : items) {
+    const ExpressionPtr subquery = lower_expression(scope, item.row);
+    const ExpressionPtr record =
+        subquery ? make_slot_like(scope.state.statement.allocate_slot(), *subquery) : nullptr;
+    for (const resolved::ColumnValue& column : item.values) {
+      assignments.push_back(
+          {column.number, lower_with_operands(scope, column.value, {&record, 1})});
+    }
+    if (subquery == nullptr) continue;
+    // Assignments are evaluated in column order, so the row's first column runs the subquery.
+    const auto first =
+        std::ranges::min_element(assignments.end() - std::ssize(item.values), assignments.end(), {},
+                                 &ColumnAssignment::column_number);
+    first->value = make_let(record->index, subquery, first->value);
+  }
+  std::ranges::sort(assignments, {}, &ColumnAssignment::column_number);
+  return assignments;
+}
+
+// Assigning a column that a foreign key could reference needs the stronger lock.
+LockMode get_upsert_lock_mode(const TableDefinition& table,
+                              const std::vector<ColumnAssignment>& assignments) {
+  for (const IndexDefinition& index : table.indexes) {
+    if (!index.can_be_referenced()) continue;
+    for (const ColumnAssignment& assignment : assignments) {
+      if (std::ranges::count(index.keys, assignment.column_number, &IndexKey::column_number) > 0) {
+        return LockMode::kForUpdate;
+      }
+    }
+  }
+  return LockMode::kForNoKeyUpdate;
+}
+
+// Lowers the target, FROM and WHERE of UPDATE or DELETE.
+TableRelation& lower_target_rows(Scope& scope, PrivilegeSet privileges) {
+  open_target_table(scope, privileges | kSelectPrivilege);
+  lower_from_items(scope);
+  lower_conjuncts(scope, scope.source->where, scope.query->conditions);
+  return std::get<TableRelation>(scope.relations[0].relation->node);
+}
+
+// Returns the positions of the unique indexes of `table` that have `index_keys`, or else all.
+std::vector<std::size_t> find_matching_indexes(Scope& scope, const TableDefinition& table,
+                                               const ResolvedList& index_keys,
+                                               const ResolvedPtr& index_predicate) {
+  const ScopedAssignment float_guard(scope.state.has_exact_float_text, true);
+  const ScopedAssignment literal_guard(scope.state.folds_session_literals, true);
+  const ExpressionList keys = lower_expressions(scope, index_keys);
+  // Only with folded constants does a key have the shape of the stored expression.
+  for (const ExpressionPtr& key : keys) require_constant_literals(*key);
+  ExpressionList conditions;
+  lower_conjuncts(scope, index_predicate, conditions);
+  const auto is_subset = [](const ExpressionList& subset, const ExpressionList& superset) {
+    return std::ranges::all_of(
+        subset, [&](const ExpressionPtr& key) { return contains_expression(superset, key); });
+  };
+
+  std::vector<std::size_t> arbiters;
+  const std::vector<BoundIndex> indexes =
+      bind_indexes(scope.state, table, scope.relations[0].first_slot);
+  for (std::size_t position = 0; position < indexes.size(); ++position) {
+    const BoundIndex& index = indexes[position];
+    const bool is_match =
+        keys.empty() ||
+        (is_subset(keys, index.keys) && is_subset(index.keys, keys) &&
+         (index.predicate == nullptr || is_arbiter_predicate_implied(index.predicate, conditions)));
+    if (index.definition->is_unique && is_match) arbiters.push_back(position);
+  }
+  return arbiters;
+}
+
+std::vector<std::size_t> infer_arbiter_indexes(Scope& scope, const TableDefinition& table,
+                                               const resolved::OnConflict& clause) {
+  if (clause.constraint_index_id != kNoObject) {
+    return {static_cast<std::size_t>(table.find_index(clause.constraint_index_id) -
+                                     table.indexes.data())};
+  }
+  std::vector<std::size_t> arbiters =
+      find_matching_indexes(scope, table, clause.index_keys, clause.index_predicate);
+  if (!arbiters.empty() || clause.index_keys.empty()) return arbiters;
+  // An upgrade may have given the index COLLATE "C".
+  ResolvedList ascii_keys = clause.index_keys;
+  for (ResolvedPtr& key : ascii_keys) key = apply_ascii_locale(key);
+  arbiters =
+      find_matching_indexes(scope, table, ascii_keys, apply_ascii_locale(clause.index_predicate));
+  if (!arbiters.empty()) return arbiters;
+  throw_sql_error(
+      sqlstate::kInvalidColumnReference,
+      "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+}
+
+ConflictAction lower_conflict_clause(Scope& scope, const TableDefinition& table,
+                                     const resolved::OnConflict& clause) {
+  ConflictAction action{
+      .is_update = clause.is_update,
+      .excluded_row_slot = allocate_row_slots(scope.state.statement, table, "excluded"),
+      .existing_row_slot = allocate_target_row(scope, table)};
+  action.arbiter_indexes = infer_arbiter_indexes(scope, table, clause);
+  if (!clause.is_update) return action;
+
+  scope.relations[clause.excluded_relation_index].first_slot = action.excluded_row_slot;
+  action.assignments = lower_assignments(scope, clause.assignments);
+  action.lock_mode = get_upsert_lock_mode(table, action.assignments);
+  ExpressionList conditions;
+  lower_conjuncts(scope, clause.condition, conditions);
+  action.condition = make_condition(conditions);
+  return action;
+}
+
+}  // namespace
+
+void lower_write(Scope& scope, const resolved::Insert& source) {
+  const TablePtr table = open_target_table(scope, get_insert_privileges(*scope.source, source));
+  InsertNode insert{.write_plan = bind_write_plan(table, scope.state.context),
+                    .values = ExpressionList(table->columns.size())};
+  if (!scope.source->from.empty()) scope.query->from = lower_relation(scope, scope.source->from[0]);
+  for (const resolved::ColumnValue& column : source.values) {
+    insert.values[static_cast<std::size_t>(column.number - 1)] =
+        lower_expression(scope, column.value);
+  }
+  for (const ColumnDefinition& column : table->columns) {
+    ExpressionPtr& value = insert.values[static_cast<std::size_t>(column.number - 1)];
+    if (value == nullptr) value = get_column_default(scope, column.number);
+  }
+  if (source.on_conflict)
+    insert.on_conflict = lower_conflict_clause(scope, *table, *source.on_conflict);
+  insert.new_row_slot = allocate_target_row(scope, *table);
+  lower_outputs(scope);
+  scope.query->write = std::move(insert);
+}
+
+void lower_write(Scope& scope, const resolved::Update& source) {
+  TableRelation& target = lower_target_rows(scope, kUpdatePrivilege);
+  UpdateNode update{.write_plan = bind_write_plan(target.table, scope.state.context),
+                    .key_slot = target.get_key_slot(),
+                    .old_row_slot = target.first_slot,
+                    .assignments = lower_assignments(scope, source.assignments)};
+  // TableWriter takes the stronger lock only if a key really changes, since ORMs assign every
+  // column.
+  target.lock = RowLock{LockMode::kForNoKeyUpdate};
+  update.new_row_slot = allocate_target_row(scope, *target.table);
+  lower_outputs(scope);
+  scope.query->write = std::move(update);
+}
+
+void lower_write(Scope& scope, const resolved::Delete& /*source*/) {
+  TableRelation& target = lower_target_rows(scope, kDeletePrivilege);
+  target.lock = RowLock{LockMode::kForUpdate};
+  lower_outputs(scope);
+  scope.query->write = DeleteNode{.write_plan = bind_write_plan(target.table, scope.state.context),
+                                  .key_slot = target.get_key_slot(),
+                                  .old_row_slot = target.first_slot};
+}
+
+ExpressionPtr get_column_default(Scope& scope, ColumnNumber number) {
+  ExpressionPtr& value = scope.column_defaults[static_cast<std::size_t>(number - 1)];
+  if (value == nullptr) {
+    value = bind_column_default(scope.state, get_target_table(scope)->get_column(number));
+  }
+  return value;
+}
+
+}  // namespace holdfast::sql

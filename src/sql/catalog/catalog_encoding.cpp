@@ -1,0 +1,277 @@
+#include "sql/catalog/catalog_encoding.h"
+
+#include <fmt/format.h>
+
+#include "common/numbered_fields.h"
+#include "common/sql_error.h"
+#include "sql/catalog/dependency_entries.h"
+#include "sql/catalog/role_defaults.h"
+
+// Never change or reuse a number.
+namespace holdfast {
+
+using namespace sql;
+
+template <>
+constexpr std::tuple kNumberedFields<Refusal>{
+    Field{1, &Refusal::message},
+    Field{2, &Refusal::detail},
+    Field{3, &Refusal::hint},
+    Field{4, &Refusal::sql_text},
+    Field{5, &Refusal::referenced_columns},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<StoredExpression>{
+    Field{1, &StoredExpression::bytes},
+    Field{2, &StoredExpression::refusal},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<StoredQuery>{
+    Field{1, &StoredQuery::bytes},
+    Field{2, &StoredQuery::refusal},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<SchemaDefinition>{
+    Field{1, &SchemaDefinition::id},
+    Field{2, &SchemaDefinition::name},
+    Field{3, &SchemaDefinition::comment},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<ColumnDefinition>{
+    Field{1, &ColumnDefinition::name},
+    Field{2, &ColumnDefinition::number},
+    Field{3, &ColumnDefinition::type_id},
+    Field{4, &ColumnDefinition::type_modifier},
+    Field{5, &ColumnDefinition::is_not_null},
+    Field{6, &ColumnDefinition::is_dropped},
+    Field{7, &ColumnDefinition::default_expression},
+    Field{8, &ColumnDefinition::generation_expression},
+    Field{9, &ColumnDefinition::identity},
+    Field{10, &ColumnDefinition::missing_value},
+    Field{11, &ColumnDefinition::default_id},
+    Field{12, &ColumnDefinition::collation},
+    Field{13, &ColumnDefinition::comment},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<IndexKey>{
+    Field{1, &IndexKey::column_number},  Field{2, &IndexKey::expression},
+    Field{3, &IndexKey::type_id},        Field{4, &IndexKey::is_descending},
+    Field{5, &IndexKey::is_nulls_first}, Field{6, &IndexKey::clauses},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<IndexDefinition>{
+    Field{1, &IndexDefinition::id},
+    Field{2, &IndexDefinition::name},
+    Field{3, &IndexDefinition::tree_id},
+    Field{4, &IndexDefinition::is_primary},
+    Field{5, &IndexDefinition::is_unique},
+    Field{6, &IndexDefinition::constraint_id},
+    Field{7, &IndexDefinition::keys},
+    Field{8, &IndexDefinition::predicate},
+    Field{9, &IndexDefinition::referenced_columns},
+    Field{10, &IndexDefinition::included_columns},
+    Field{11, &IndexDefinition::function_version},
+    Field{12, &IndexDefinition::needs_rebuild},
+    Field{13, &IndexDefinition::is_hash},
+    Field{14, &IndexDefinition::storage_parameters},
+    Field{15, &IndexDefinition::comment},
+    Field{16, &IndexDefinition::constraint_comment},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<CheckDefinition>{
+    Field{1, &CheckDefinition::id},           Field{2, &CheckDefinition::name},
+    Field{3, &CheckDefinition::expression},   Field{4, &CheckDefinition::referenced_columns},
+    Field{5, &CheckDefinition::is_validated}, Field{6, &CheckDefinition::needs_revalidation},
+    Field{7, &CheckDefinition::comment},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<ForeignKeyDefinition>{
+    Field{1, &ForeignKeyDefinition::id},
+    Field{2, &ForeignKeyDefinition::name},
+    Field{3, &ForeignKeyDefinition::columns},
+    Field{4, &ForeignKeyDefinition::referenced_table_id},
+    Field{5, &ForeignKeyDefinition::referenced_columns},
+    Field{6, &ForeignKeyDefinition::referenced_index_id},
+    Field{7, &ForeignKeyDefinition::is_match_full},
+    Field{8, &ForeignKeyDefinition::on_update},
+    Field{9, &ForeignKeyDefinition::on_delete},
+    Field{10, &ForeignKeyDefinition::is_deferrable},
+    Field{11, &ForeignKeyDefinition::is_initially_deferred},
+    Field{12, &ForeignKeyDefinition::is_validated},
+    Field{13, &ForeignKeyDefinition::comment},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<ForeignKeyReference>{
+    Field{1, &ForeignKeyReference::table_id},
+    Field{2, &ForeignKeyReference::constraint_id},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<TableDefinition>{
+    Field{1, &TableDefinition::id},
+    Field{2, &TableDefinition::schema},
+    Field{3, &TableDefinition::name},
+    Field{4, &TableDefinition::kind},
+    Field{5, &TableDefinition::tree_id},
+    Field{6, &TableDefinition::columns},
+    Field{7, &TableDefinition::indexes},
+    Field{8, &TableDefinition::checks},
+    Field{9, &TableDefinition::foreign_keys},
+    Field{10, &TableDefinition::referencing_foreign_keys},
+    Field{11, &TableDefinition::owned_sequence_ids},
+    Field{12, &TableDefinition::view_query},
+    Field{13, &TableDefinition::storage_parameters},
+    Field{14, &TableDefinition::comment},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<SequenceDefinition>{
+    Field{1, &SequenceDefinition::id},
+    Field{2, &SequenceDefinition::schema},
+    Field{3, &SequenceDefinition::name},
+    Field{4, &SequenceDefinition::counter_id},
+    Field{5, &SequenceDefinition::pending_counter_id},
+    Field{6, &SequenceDefinition::first_value},
+    Field{7, &SequenceDefinition::type_id},
+    Field{8, &SequenceDefinition::start},
+    Field{9, &SequenceDefinition::increment},
+    Field{10, &SequenceDefinition::minimum},
+    Field{11, &SequenceDefinition::maximum},
+    Field{12, &SequenceDefinition::is_cyclic},
+    Field{13, &SequenceDefinition::owner_table_id},
+    Field{14, &SequenceDefinition::owner_column_number},
+    Field{15, &SequenceDefinition::is_identity},
+    Field{16, &SequenceDefinition::cache_size},
+    Field{17, &SequenceDefinition::comment},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<EnumLabel>{
+    Field{1, &EnumLabel::id},
+    Field{2, &EnumLabel::value},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<EnumDefinition>{
+    Field{1, &EnumDefinition::id},      Field{2, &EnumDefinition::schema},
+    Field{3, &EnumDefinition::name},    Field{4, &EnumDefinition::labels},
+    Field{5, &EnumDefinition::comment},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<RoleDefinition>{
+    Field{1, &RoleDefinition::id},         Field{2, &RoleDefinition::name},
+    Field{3, &RoleDefinition::can_log_in}, Field{4, &RoleDefinition::is_administrator},
+    Field{5, &RoleDefinition::verifier},   Field{6, &RoleDefinition::privileges},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<RelationEntry>{
+    Field{1, &RelationEntry::kind},     Field{2, &RelationEntry::id},
+    Field{3, &RelationEntry::table_id}, Field{4, &RelationEntry::schema},
+    Field{5, &RelationEntry::name},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<DependencyEntry>{
+    Field{1, &DependencyEntry::referenced_id},     Field{2, &DependencyEntry::referenced_kind},
+    Field{3, &DependencyEntry::referenced_column}, Field{4, &DependencyEntry::table_id},
+    Field{5, &DependencyEntry::dependent_kind},    Field{6, &DependencyEntry::dependent_id},
+    Field{7, &DependencyEntry::dependent_column},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<SessionDefaults>{
+    Field{1, &SessionDefaults::role_id},
+    Field{2, &SessionDefaults::is_in_database},
+    Field{3, &SessionDefaults::values},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<DefaultPrivileges>{
+    Field{1, &DefaultPrivileges::id},
+    Field{2, &DefaultPrivileges::creator_id},
+    Field{3, &DefaultPrivileges::schema_id},
+    Field{4, &DefaultPrivileges::kind},
+    Field{5, &DefaultPrivileges::privileges_by_grantee},
+};
+
+namespace {
+
+// Makes a message of any value.
+template <typename Content>
+struct Envelope {
+  Content content;
+};
+
+}  // namespace
+
+template <typename Content>
+constexpr auto kNumberedFields<Envelope<Content>> =
+    std::tuple{Field{1, &Envelope<Content>::content}};
+
+}  // namespace holdfast
+
+namespace holdfast::sql {
+
+// The first byte of a value. A release that adds a field or an enumerator increments it.
+constexpr std::uint8_t kFormatVersion = 1;
+
+template <typename Content>
+std::string encode_catalog_entry(const Content& content) {
+  return encode_value(kFormatVersion) + encode_numbered_fields(Envelope<Content>{content});
+}
+
+template <typename Content>
+Content decode_catalog_entry(std::string_view bytes) {
+  try {
+    Decoder decoder(bytes);
+    const auto version = decoder.read_value<std::uint8_t>();
+    if (version > kFormatVersion) {
+      throw SqlException(
+          {.sqlstate = sqlstate::kFeatureNotSupported,
+           .message = fmt::format(
+               "a catalog entry has format version {}, but this program reads at most version {}",
+               version, kFormatVersion),
+           .hint = "Run the release that wrote the data, or a later one."});
+    }
+    return decode_numbered_fields<Envelope<Content>>(decoder.get_remaining_bytes()).content;
+  } catch (const DecodeError& error) {
+    throw_sql_error(sqlstate::kDataCorrupted,
+                    fmt::format("malformed catalog entry: {}", error.what()));
+  }
+}
+
+template std::string encode_catalog_entry(const bool&);
+template bool decode_catalog_entry(std::string_view);
+template std::string encode_catalog_entry(const ObjectId&);
+template ObjectId decode_catalog_entry(std::string_view);
+template std::string encode_catalog_entry(const RelationEntry&);
+template RelationEntry decode_catalog_entry(std::string_view);
+template std::string encode_catalog_entry(const StoredDefinition&);
+template StoredDefinition decode_catalog_entry(std::string_view);
+template std::string encode_catalog_entry(const TableDefinition&);
+template TableDefinition decode_catalog_entry(std::string_view);
+template std::string encode_catalog_entry(const DependencyEntry&);
+template DependencyEntry decode_catalog_entry(std::string_view);
+template std::string encode_catalog_entry(const SchemaDefinition&);
+template SchemaDefinition decode_catalog_entry(std::string_view);
+template std::string encode_catalog_entry(const EnumDefinition&);
+template EnumDefinition decode_catalog_entry(std::string_view);
+template std::string encode_catalog_entry(const RoleDefinition&);
+template RoleDefinition decode_catalog_entry(std::string_view);
+template std::string encode_catalog_entry(const SessionDefaults&);
+template SessionDefaults decode_catalog_entry(std::string_view);
+template std::string encode_catalog_entry(const DefaultPrivileges&);
+template DefaultPrivileges decode_catalog_entry(std::string_view);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,81 @@
+#include "sql/catalog/dependency_entries.h"
+
+#include "sql/catalog/catalog_encoding.h"
+#include "sql/catalog/catalog_keys.h"
+#include "sql/resolved/dependencies.h"
+#include "sql/types/enum_type.h"
+#include "txn/system_trees.h"
+
+namespace holdfast::sql {
+namespace {
+
+// `dependent` has the fields that identify the dependent part.
+void add_entries(const TreeDependencies& dependencies, DependencyEntry dependent,
+                 std::set<DependencyEntry>& entries) {
+  const auto add_entry = [&](ReferencedKind kind, ObjectId id, ColumnNumber column_number = 0) {
+    if (id < kFirstUserTree || id == dependent.table_id) return;
+    dependent.referenced_id = id;
+    dependent.referenced_kind = kind;
+    dependent.referenced_column = column_number;
+    entries.insert(dependent);
+  };
+  using enum ReferencedKind;
+  for (const ObjectId id : dependencies.relation_ids) add_entry(kRelation, id);
+  for (const auto& [id, number] : dependencies.columns) add_entry(kRelation, id, number);
+  for (const ObjectId id : dependencies.primary_key_table_ids) add_entry(kPrimaryKey, id);
+  for (const ObjectId id : dependencies.enum_ids) add_entry(kEnum, id);
+  for (const ObjectId id : dependencies.schema_ids) add_entry(kSchema, id);
+}
+
+}  // namespace
+
+std::set<DependencyEntry> list_dependencies(const TableDefinition& table) {
+  using enum DependentKind;
+  std::set<DependencyEntry> entries;
+  const auto add_expression = [&](const StoredExpression& expression, const DependencyEntry& part) {
+    add_entries(collect_dependencies(expression, table.id), part, entries);
+  };
+  add_entries(collect_dependencies(table.view_query), {.table_id = table.id}, entries);
+  for (const ColumnDefinition& column : table.columns) {
+    if (column.is_dropped) continue;
+    DependencyEntry part{.table_id = table.id};
+    if (table.kind != RelationKind::kView) {
+      part.dependent_kind = kColumn;
+      part.dependent_column = column.number;
+    }
+    if (is_user_type(column.type_id))
+      add_entries({.enum_ids = {get_enum_id(column.type_id)}}, part, entries);
+    add_expression(column.generation_expression, part);
+    part.dependent_kind = kDefault;
+    add_expression(column.default_expression, part);
+  }
+  for (const IndexDefinition& index : table.indexes) {
+    const DependencyEntry part{
+        .table_id = table.id, .dependent_kind = kIndex, .dependent_id = index.id};
+    for (const IndexKey& key : index.keys) add_expression(key.expression, part);
+    add_expression(index.predicate, part);
+  }
+  for (const CheckDefinition& check : table.checks) {
+    add_expression(check.expression,
+                   {.table_id = table.id, .dependent_kind = kCheck, .dependent_id = check.id});
+  }
+  return entries;
+}
+
+std::string make_dependents_prefix(ObjectId referenced_id) {
+  return make_catalog_key(CatalogKeyKind::kDependency, encode_value(referenced_id));
+}
+
+std::map<std::string, std::string> make_derived_entries(const TableDefinition& table) {
+  std::map<std::string, std::string> values_by_key;
+  for (const DependencyEntry& entry : list_dependencies(table)) {
+    values_by_key[make_catalog_key(CatalogKeyKind::kDependency, encode_value(entry))] =
+        encode_catalog_entry(entry);
+  }
+  for (const auto& [name, id] : table.list_constraints()) {
+    values_by_key[make_constraint_key(id)] = encode_catalog_entry(table.id);
+  }
+  return values_by_key;
+}
+
+}  // namespace holdfast::sql

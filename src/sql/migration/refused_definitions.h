@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/catalog_reader.h"
+
+namespace holdfast::sql {
+
+struct RefusedDefinition {
+  std::string schema_name;
+  std::string relation_name;  // Of the view or the table.
+  std::string_view kind;  // "view", "default", "generated column", "check constraint" or "index".
+  std::string name;       // Of the view, the column, the constraint or the index.
+  Refusal refusal;
+};
+
+// Returns the definitions that must be recreated, in the order of their relations' names.
+std::vector<RefusedDefinition> list_refused_definitions(CatalogReader& catalog);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,107 @@
+#include "sql/resolved/dependencies.h"
+
+#include "sql/resolved/tree_encoding.h"
+#include "sql/resolved/tree_walk.h"
+#include "sql/types/type_info.h"
+
+namespace holdfast::sql {
+namespace {
+
+class DependencyCollector {
+ public:
+  explicit DependencyCollector(ObjectId table_id) : table_id_(table_id) {}
+
+  template <typename Tree>
+  TreeDependencies collect_from_tree(const Tree& tree) && {
+    visit_nodes(tree, {std::bind_front(&DependencyCollector::add_expression, this),
+                       std::bind_front(&DependencyCollector::add_query, this)});
+    return std::move(dependencies_);
+  }
+
+ private:
+  void add_query(const ResolvedQuery& query) {
+    for (const resolved::Relation& relation : query.relations) {
+      if (const auto* table = std::get_if<resolved::Table>(&relation.source)) {
+        dependencies_.relation_ids.insert(table->id);
+      }
+    }
+    dependencies_.primary_key_table_ids.insert(query.primary_key_table_ids.begin(),
+                                               query.primary_key_table_ids.end());
+  }
+
+  void add_expression(const ResolvedExpression& expression, EnclosingQueries queries) {
+    if (const auto* column = expression.find_node<resolved::Column>()) {
+      add_column(find_table_id(column->relation, queries), column->number);
+    } else if (const auto* field = expression.find_node<resolved::FieldSelection>()) {
+      add_column(expression.arguments[0]->type.row_type->table_id, field->number);
+    } else if (const auto* constant = expression.find_node<resolved::Constant>()) {
+      add_constant(expression.type.id, constant->value);
+    }
+    // The type of any other node follows from those of its columns and arguments.
+    if (!expression.has_node<resolved::Constant, resolved::Cast, resolved::ArrayConstructor>())
+      return;
+    add_type(expression.type.id);
+    if (expression.type.row_type != nullptr && expression.type.row_type->table_id != kNoObject) {
+      dependencies_.relation_ids.insert(expression.type.row_type->table_id);
+    }
+  }
+
+  // Returns kNoObject unless `relation` is a resolved::Table.
+  [[nodiscard]] ObjectId find_table_id(resolved::RelationReference relation,
+                                       EnclosingQueries queries) const {
+    if (relation.levels_up == queries.size()) return table_id_;
+    const ResolvedQuery& owner = *queries[queries.size() - 1 - relation.levels_up];
+    const auto* table = std::get_if<resolved::Table>(&owner.relations[relation.index].source);
+    return table != nullptr ? table->id : kNoObject;
+  }
+
+  void add_column(ObjectId table_id, ColumnNumber number) {
+    if (table_id != kNoObject) dependencies_.columns.emplace(table_id, number);
+  }
+
+  void add_type(TypeId type) {
+    if (is_user_type(type)) dependencies_.enum_ids.insert(get_enum_id(type));
+  }
+
+  // As in PostgreSQL, the elements of an array are no dependencies.
+  void add_constant(TypeId type, const Value& value) {
+    if (value.is_null()) return;
+    if (type == TypeId::kRegclass) {
+      dependencies_.relation_ids.insert(static_cast<ObjectId>(value.get_integer()));
+    } else if (type == TypeId::kRegnamespace) {
+      dependencies_.schema_ids.insert(static_cast<ObjectId>(value.get_integer()));
+    } else if (type == TypeId::kRegtype) {
+      add_type(static_cast<TypeId>(value.get_integer()));
+    }
+  }
+
+  ObjectId table_id_;
+  TreeDependencies dependencies_;
+};
+
+TreeDependencies list_unresolved_dependencies(const std::optional<Refusal>& refusal) {
+  TreeDependencies dependencies;
+  if (!refusal) return dependencies;
+  for (const auto& [relation_id, column_number] : refusal->referenced_columns) {
+    if (column_number == 0) {
+      dependencies.relation_ids.insert(relation_id);
+    } else {
+      dependencies.columns.emplace(relation_id, column_number);
+    }
+  }
+  return dependencies;
+}
+
+}  // namespace
+
+TreeDependencies collect_dependencies(const StoredExpression& expression, ObjectId table_id) {
+  if (expression.bytes.empty()) return list_unresolved_dependencies(expression.refusal);
+  return DependencyCollector(table_id).collect_from_tree(*decode_expression(expression));
+}
+
+TreeDependencies collect_dependencies(const StoredQuery& query) {
+  if (query.bytes.empty()) return list_unresolved_dependencies(query.refusal);
+  return DependencyCollector(kNoObject).collect_from_tree(*decode_query(query));
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,540 @@
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <utility>
+
+#include "common/fiber.h"
+#include "common/scoped_assignment.h"
+#include "sql/catalog/enums.h"
+#include "sql/catalog/standard_functions.h"
+#include "sql/functions/function_registry.h"
+#include "sql/parser/sql_text.h"
+#include "sql/resolved/row_types.h"
+#include "sql/resolved/tree_printer.h"
+#include "sql/types/type_info.h"
+#include "sql/types/wire_format.h"
+
+namespace holdfast::sql {
+namespace {
+
+using enum ImplicitCasts;
+
+bool has_syntax(const ResolvedExpression& expression, resolved::CallSyntax syntax) {
+  const auto* call = expression.find_node<resolved::Call>();
+  return call != nullptr && call->syntax == syntax;
+}
+
+// Returns 1 for binary + and -, 2 for *, / and %, and 0 for any other expression.
+int get_arithmetic_precedence(const ResolvedExpression& expression) {
+  if (!has_syntax(expression, resolved::CallSyntax::kOperator) ||
+      expression.arguments.size() != 2) {
+    return 0;
+  }
+  const std::string_view name = get_callee(expression).name;
+  if (name == "+" || name == "-") return 1;
+  return name == "*" || name == "/" || name == "%" ? 2 : 0;
+}
+
+// For DeparseContext::is_pretty, under which an operation does not print parentheses itself.
+bool needs_parentheses(const ResolvedExpression& parent, std::size_t index,
+                       const ResolvedExpression& operand) {
+  using Kind = ast::BooleanOperation::Kind;
+  const auto* parent_operation = parent.find_node<resolved::BooleanOperation>();
+  if (const auto* operation = operand.find_node<resolved::BooleanOperation>()) {
+    return parent_operation == nullptr || parent_operation->kind == Kind::kNot ||
+           (operation->kind == Kind::kOr && parent_operation->kind != Kind::kOr);
+  }
+  if (has_syntax(operand, resolved::CallSyntax::kOperator) ||
+      operand.has_node<resolved::ValueTest, resolved::DistinctTest, resolved::Subquery>()) {
+    const int outer = get_arithmetic_precedence(parent);
+    const int inner = get_arithmetic_precedence(operand);
+    if (outer > 0) return inner < outer || (inner == outer && index > 0);
+    return parent_operation == nullptr;
+  }
+  return operand.has_node<resolved::ArrayComparison, resolved::RowComparison,
+                          resolved::SharedOperands, resolved::Collate>();
+}
+
+// In the result, a digit stands for the argument with that index. Returns null if there is none.
+const char* find_special_syntax(std::string_view function_name, std::size_t argument_count) {
+  static const std::map<std::pair<std::string_view, std::size_t>, const char*> kPatterns = {
+      {{"btrim", 1}, "TRIM(BOTH FROM 0)"},
+      {{"btrim", 2}, "TRIM(BOTH 1 FROM 0)"},
+      {{"ltrim", 1}, "TRIM(LEADING FROM 0)"},
+      {{"ltrim", 2}, "TRIM(LEADING 1 FROM 0)"},
+      {{"rtrim", 1}, "TRIM(TRAILING FROM 0)"},
+      {{"rtrim", 2}, "TRIM(TRAILING 1 FROM 0)"},
+      {{"overlay", 3}, "OVERLAY(0 PLACING 1 FROM 2)"},
+      {{"overlay", 4}, "OVERLAY(0 PLACING 1 FROM 2 FOR 3)"},
+      {{"position", 2}, "POSITION((1) IN (0))"},
+      {{"substring", 2}, "SUBSTRING(0 FROM 1)"},
+      {{"substring", 3}, "SUBSTRING(0 FROM 1 FOR 2)"}};
+  const auto entry = kPatterns.find({function_name, argument_count});
+  return entry != kPatterns.end() ? entry->second : nullptr;
+}
+
+// PostgreSQL compares dates and timestamps of different types without a cast. If the cast were
+// printed, it would remain after a change of the column's type.
+ImplicitCasts get_cast_visibility(const Function& function, const ResolvedExpression& operand) {
+  const TypeId type = operand.type.id;
+  const bool is_date_or_time =
+      get_type_info(is_array_type(type) ? get_element_type(type) : type).category ==
+      TypeCategory::kDateTime;
+  return function.comparison_kind != ComparisonKind::kNone && is_date_or_time ? kHide : kShow;
+}
+
+// Returns the node that is printed for `expression`.
+const ResolvedExpression& get_printed_node(const TreePrinter& printer,
+                                           const ResolvedPtr& expression,
+                                           ImplicitCasts implicit_casts) {
+  const ResolvedPtr& node = implicit_casts == kHide ? strip_implicit_casts(expression) : expression;
+  const auto* operand = node->find_node<resolved::Operand>();
+  return operand != nullptr ? *printer.operands[operand->index] : *node;
+}
+
+// Appends the comparisons of single values that `condition` combines.
+void append_comparisons(const ResolvedPtr& condition, ResolvedList& comparisons) {
+  if (condition->has_node<resolved::Call, resolved::ArrayComparison>()) {
+    return comparisons.push_back(condition);
+  }
+  for (const ResolvedPtr& argument : condition->arguments)
+    append_comparisons(argument, comparisons);
+}
+
+class NodePrinter {
+ public:
+  NodePrinter(TreePrinter& printer, const ResolvedExpression& expression)
+      : printer_(printer), expression_(expression), arguments_(expression.arguments) {}
+
+  void operator()(const resolved::Constant& node) {
+    if (!print_literal(node.value, expression_.type.id)) print_type_label();
+  }
+
+  void operator()(const resolved::Column& node) {
+    const std::string& qualifier = printer_.names->get_qualifier(node.relation);
+    if (printer_.qualifies_columns && !qualifier.empty()) {
+      printer_.append_text(format_identifier(qualifier), ".");
+    }
+    printer_.append_text(format_identifier(printer_.names->get_column_name(node)));
+  }
+
+  void operator()(const resolved::WholeRow& node) {
+    printer_.append_text(format_identifier(printer_.names->get_qualifier(node.relation)), ".*");
+  }
+
+  void operator()(const resolved::SharedOperands& node) {
+    static constexpr std::array kKeywords = {" IN (", " BETWEEN ", " BETWEEN SYMMETRIC "};
+    const ScopedAssignment guard(printer_.operands, std::span(arguments_));
+    ResolvedList comparisons;
+    append_comparisons(arguments_.back(), comparisons);
+    const auto print_row = [&](std::size_t row_index, std::size_t argument_index) {
+      print_compared_values(
+          std::span(comparisons).subspan(row_index * node.field_count, node.field_count),
+          argument_index);
+    };
+    print_operation([&] {
+      print_row(0, 0);
+      printer_.append_text(node.is_negated ? " NOT" : "", kKeywords.at(to_integer(node.syntax)));
+      const bool is_list = node.syntax == resolved::SharedOperands::Syntax::kIn;
+      const std::size_t row_count = is_list ? comparisons.size() / node.field_count : 2;
+      for (std::size_t row_index = 0; row_index < row_count; ++row_index) {
+        if (row_index > 0) printer_.append_text(is_list ? ", " : " AND ");
+        print_row(row_index, 1);
+      }
+      if (is_list) printer_.append_text(")");
+    });
+  }
+
+  void operator()(const resolved::Call& node) {
+    const Function& function = get_function(node.function_id);
+    if (node.syntax == resolved::CallSyntax::kOperator)
+      return print_operator(expression_, function.name);
+    if (node.syntax == resolved::CallSyntax::kSpecial && print_special_call(function.name)) return;
+    print_call(format_identifier(function.name));
+  }
+
+  void operator()(const resolved::KeywordCall& node) {
+    printer_.append_text(absl::AsciiStrToUpper(node.keyword));
+    if (expression_.type.modifier == kNoTypeModifier) return;
+    printer_.append_text("(", std::to_string(expression_.type.modifier), ")");
+  }
+
+  void operator()(const resolved::AggregateCall& node) {
+    printer_.append_text(format_identifier(get_function(node.function_id).name),
+                         node.is_distinct ? "(DISTINCT " : "(", arguments_.empty() ? "*" : "");
+    print_arguments();
+    if (!node.order_by.empty()) {
+      printer_.append_text(" ORDER BY ");
+      print_sort_keys(printer_, node.order_by);
+    }
+    if (node.filter != nullptr) {
+      printer_.append_text(") FILTER (WHERE ");
+      print_expression(printer_, node.filter, kHide);
+    }
+    printer_.append_text(")");
+    if (node.window != nullptr) print_over_clause(*node.window);
+  }
+
+  void operator()(const resolved::WindowCall& node) {
+    print_call(get_window_function(node.kind).name);
+    print_over_clause(*node.window);
+  }
+
+  void operator()(const resolved::Cast& /*node*/) {
+    const auto* constant = arguments_[0]->find_node<resolved::Constant>();
+    if (constant != nullptr && arguments_[0]->type.id == expression_.type.id) {
+      print_literal(constant->value, expression_.type.id);
+    } else {
+      print_operation([&] { print_operand(expression_, 0); });
+    }
+    print_type_label();
+  }
+
+  void operator()(const resolved::Collate& /*node*/) {
+    print_operation([&] {
+      print_operand(expression_, 0);
+      printer_.append_text(
+          " COLLATE ", format_identifier(get_collation_name(expression_.type.collation.collation)));
+    });
+  }
+
+  void operator()(const resolved::BooleanOperation& node) {
+    using Kind = ast::BooleanOperation::Kind;
+    print_operation([&] {
+      if (node.kind == Kind::kNot) printer_.append_text("NOT ");
+      for (std::size_t index = 0; index < arguments_.size(); ++index) {
+        if (index > 0) printer_.append_text(node.kind == Kind::kAnd ? " AND " : " OR ");
+        print_operand(expression_, index, kHide);
+      }
+    });
+  }
+
+  void operator()(const resolved::ValueTest& node) {
+    static constexpr std::array kNames = {"NULL", "TRUE", "FALSE", "UNKNOWN"};
+    print_operation([&] {
+      print_operand(expression_, 0);
+      printer_.append_text(node.is_negated ? " IS NOT " : " IS ", kNames.at(to_integer(node.kind)));
+    });
+  }
+
+  void operator()(const resolved::DistinctTest& /*node*/) {
+    print_operator(*arguments_[0], "IS DISTINCT FROM");
+  }
+
+  void operator()(const resolved::NullIf& /*node*/) {
+    printer_.append_text("NULLIF(");
+    print_expression(printer_, arguments_[0]);
+    printer_.append_text(", ");
+    print_compared_value(*arguments_[1], 1);
+    printer_.append_text(")");
+  }
+
+  void operator()(const resolved::RowComparison& /*node*/) {
+    printer_.append_text("(ROW");
+    print_compared_row(0);
+    printer_.append_text(" ", get_callee(*arguments_[0]).name, " ROW");
+    print_compared_row(1);
+    printer_.append_text(")");
+  }
+
+  void operator()(const resolved::ArrayComparison& node) {
+    const Function& function = get_function(node.function_id);
+    const ImplicitCasts array_casts = get_cast_visibility(function, *arguments_[1]);
+    print_operation([&] {
+      print_operand(expression_, 0, get_cast_visibility(function, *arguments_[0]));
+      printer_.append_text(" ", function.name, node.is_all ? " ALL (" : " ANY (");
+      print_expression(printer_, arguments_[1], array_casts);
+      // Without the cast, the operator would be applied to each row of the subquery.
+      if (const ResolvedExpression& array = get_printed_node(printer_, arguments_[1], array_casts);
+          array.has_node<resolved::Subquery>() &&
+          array.find_node<resolved::Subquery>()->kind == ast::Subquery::Kind::kScalar) {
+        printer_.append_text("::", format_value_type(array.type, printer_.context.catalog));
+      }
+      printer_.append_text(")");
+    });
+  }
+
+  void operator()(const resolved::Subquery& node) {
+    using Kind = ast::Subquery::Kind;
+    const bool is_predicate = node.kind == Kind::kExists || !arguments_.empty();
+    printer_.append_text(node.kind == Kind::kArray ? "ARRAY(" : "(");
+    if (node.kind == Kind::kExists) printer_.append_text("EXISTS (");
+    if (!arguments_.empty()) print_quantifier(node.kind);
+    print_subquery(printer_, *node.query);
+    printer_.append_text(is_predicate ? "))" : ")");
+  }
+
+  void operator()(const resolved::ConditionalFunction& node) {
+    using Kind = ast::ConditionalFunction::Kind;
+    print_call(node.kind == Kind::kGreatest ? "GREATEST"
+               : node.kind == Kind::kLeast  ? "LEAST"
+                                            : "COALESCE");
+  }
+
+  void operator()(const resolved::Case& node) {
+    constexpr int kBranchIndentation = 4;
+    printer_.break_line();
+    printer_.append_text("CASE ");
+    printer_.indentation += kBranchIndentation;
+    if (node.has_operand) print_expression(printer_, arguments_[0]);
+    for (std::size_t index = node.has_operand ? 1 : 0; index + 1 < arguments_.size(); index += 2) {
+      const ResolvedPtr& condition = arguments_[index];
+      printer_.break_line();
+      printer_.append_text("WHEN ");
+      print_expression(printer_, node.has_operand ? condition->arguments[1] : condition, kHide);
+      printer_.append_text(" THEN ");
+      print_expression(printer_, arguments_[index + 1]);
+    }
+    printer_.break_line();
+    printer_.append_text("ELSE ");
+    print_expression(printer_, arguments_.back());
+    printer_.indentation -= kBranchIndentation;
+    printer_.break_line();
+    printer_.append_text("END");
+  }
+
+  void operator()(const resolved::ArrayConstructor& /*node*/) {
+    printer_.append_text("ARRAY[");
+    print_arguments();
+    printer_.append_text("]");
+    if (arguments_.empty()) print_type_label();
+  }
+
+  void operator()(const resolved::RowConstructor& /*node*/) {
+    printer_.append_text("ROW(");
+    printer_.print_list(arguments_,
+                        [&](const ResolvedPtr& field) { print_list_element(printer_, field); });
+    printer_.append_text(")");
+  }
+
+  void operator()(const resolved::Subscript& node) {
+    const bool is_bare =
+        strip_implicit_casts(arguments_[0])->has_node<resolved::Column, resolved::FieldSelection>();
+    printer_.append_text(is_bare ? "" : "(");
+    print_expression(printer_, arguments_[0], kHide);
+    printer_.append_text(is_bare ? "" : ")");
+    for (const resolved::SubscriptDimension& dimension : node.dimensions) {
+      printer_.append_text("[");
+      if (dimension.lower != nullptr) print_expression(printer_, dimension.lower, kHide);
+      if (dimension.is_slice) printer_.append_text(":");
+      if (dimension.upper != nullptr) print_expression(printer_, dimension.upper, kHide);
+      printer_.append_text("]");
+    }
+  }
+
+  void operator()(const resolved::FieldSelection& node) {
+    const std::vector<RecordField> fields =
+        list_row_fields(*arguments_[0]->type.row_type, printer_.context.catalog);
+    printer_.append_text("(");
+    print_expression(printer_, arguments_[0]);
+    printer_.append_text(").",
+                         format_identifier(fields[get_field_index(fields, node.number)].name));
+  }
+
+  // Each of these is not stored, or is replaced before it is printed.
+  void operator()(const resolved::Parameter& /*node*/) const { HOLDFAST_UNREACHABLE(); }
+  void operator()(const resolved::ColumnDefault& /*node*/) const { HOLDFAST_UNREACHABLE(); }
+  void operator()(const resolved::Output& /*node*/) const { HOLDFAST_UNREACHABLE(); }
+  void operator()(const resolved::Operand& /*node*/) const { HOLDFAST_UNREACHABLE(); }
+
+ private:
+  // Returns whether the printed literal has `type` by itself.
+  bool print_literal(const Value& value, TypeId type) {
+    // PostgreSQL has no cast between record[] and an array of a table's rows.
+    const bool is_untyped = type == TypeId::kUnknown || type == TypeId::kRecordArray;
+    if (value.is_null()) {
+      printer_.append_text("NULL");
+      return is_untyped;
+    }
+    if (type == TypeId::kBool) {
+      printer_.append_text(value.get_bool() ? "true" : "false");
+      return true;
+    }
+    ExecutionContext& execution = printer_.context.execution;
+    FormatSettings settings = execution.format_settings;
+    settings.extra_float_digits = 1;
+    const auto [named_type, named_value] =
+        get_function_registry().name_object_ids(type, value, execution);
+    const std::string text = format_text_value(named_type, named_value, settings);
+    const bool is_number = (type == TypeId::kInt4 ||
+                            (type == TypeId::kNumeric && text.find('.') != std::string::npos)) &&
+                           !text.starts_with('-');
+    printer_.append_text(is_number ? text : format_string_literal(text));
+    return is_number || is_untyped;
+  }
+
+  void print_type_label() {
+    printer_.append_text("::", format_value_type(expression_.type, printer_.context.catalog));
+  }
+
+  template <typename Print>
+  void print_operation(const Print& print_content) {
+    if (!printer_.context.is_pretty) printer_.append_text("(");
+    print_content();
+    if (!printer_.context.is_pretty) printer_.append_text(")");
+  }
+
+  void print_operand(const ResolvedExpression& parent, std::size_t index,
+                     ImplicitCasts implicit_casts = kShow) {
+    const ResolvedPtr& operand = parent.arguments[index];
+    const bool has_parentheses =
+        printer_.context.is_pretty &&
+        needs_parentheses(parent, index, get_printed_node(printer_, operand, implicit_casts));
+    if (has_parentheses) printer_.append_text("(");
+    print_expression(printer_, operand, implicit_casts);
+    if (has_parentheses) printer_.append_text(")");
+  }
+
+  // Prints the operands of `call`, with `symbol` before the last.
+  void print_operator(const ResolvedExpression& call, std::string_view symbol) {
+    const Function& function = get_callee(call);
+    const std::size_t last_index = call.arguments.size() - 1;
+    print_operation([&] {
+      for (std::size_t index = 0; index <= last_index; ++index) {
+        if (index == last_index) printer_.append_text(index > 0 ? " " : "", symbol, " ");
+        print_operand(call, index, get_cast_visibility(function, *call.arguments[index]));
+      }
+    });
+  }
+
+  void print_arguments() {
+    printer_.print_list(arguments_,
+                        [&](const ResolvedPtr& value) { print_expression(printer_, value); });
+  }
+
+  void print_call(std::string_view name) {
+    printer_.append_text(name, "(");
+    print_arguments();
+    printer_.append_text(")");
+  }
+
+  // Returns false if the call is printed like that of any other function.
+  bool print_special_call(std::string_view name) {
+    if (name == "timezone" && arguments_.size() == 2) {
+      printer_.append_text("(");
+      print_operand(expression_, 1, kHide);
+      printer_.append_text(" AT TIME ZONE ");
+      print_operand(expression_, 0, kHide);
+      printer_.append_text(")");
+      return true;
+    }
+    if (name == "extract") {
+      const std::string_view field =
+          std::get<resolved::Constant>(arguments_[0]->node).value.get_string();
+      printer_.append_text(
+          "EXTRACT(",
+          format_identifier(field) == field ? std::string(field) : format_string_literal(field),
+          " FROM ");
+      print_expression(printer_, arguments_[1], kHide);
+      printer_.append_text(")");
+      return true;
+    }
+    const char* pattern = find_special_syntax(name, arguments_.size());
+    if (pattern == nullptr) return false;
+    for (const char character : std::string_view(pattern)) {
+      if (absl::ascii_isdigit(static_cast<unsigned char>(character))) {
+        print_expression(printer_, arguments_[static_cast<std::size_t>(character - '0')], kHide);
+      } else {
+        printer_.text += character;
+      }
+    }
+    return true;
+  }
+
+  void print_compared_value(const ResolvedExpression& comparison, std::size_t index) {
+    const ResolvedPtr& value = comparison.arguments[index];
+    print_list_element(printer_, value, get_cast_visibility(get_callee(comparison), *value));
+  }
+
+  // Prints the argument at `index` of each of the node's comparisons.
+  void print_compared_row(std::size_t index) {
+    printer_.append_text("(");
+    printer_.print_list(arguments_, [&](const ResolvedPtr& comparison) {
+      print_compared_value(*comparison, index);
+    });
+    printer_.append_text(")");
+  }
+
+  // Prints the argument at `index` of `comparisons` as an operand of BETWEEN or IN, which restore
+  // the casts.
+  void print_compared_values(std::span<const ResolvedPtr> comparisons, std::size_t index) {
+    const ResolvedExpression& first = *comparisons.front();
+    if (comparisons.size() > 1) {
+      printer_.append_text("ROW(");
+      printer_.print_list(comparisons, [&](const ResolvedPtr& comparison) {
+        print_list_element(printer_, comparison->arguments[index], kHide);
+      });
+      printer_.append_text(")");
+    } else if (index == 1 && first.has_node<resolved::ArrayComparison>()) {
+      printer_.print_list(strip_implicit_casts(first.arguments[1])->arguments,
+                          [&](const ResolvedPtr& element) { print_expression(printer_, element); });
+    } else {
+      print_operand(first, index, kHide);
+    }
+  }
+
+  // Prints what precedes the query of ANY or ALL.
+  void print_quantifier(ast::Subquery::Kind kind) {
+    if (arguments_.size() == 1) {
+      const ResolvedExpression& comparison = *arguments_[0];
+      print_operand(comparison, 0,
+                    get_cast_visibility(get_callee(comparison), *comparison.arguments[0]));
+    } else {
+      print_compared_row(0);
+    }
+    const std::string_view name = get_callee(*arguments_[0]).name;
+    if (kind == ast::Subquery::Kind::kAny && name == "=") return printer_.append_text(" IN (");
+    printer_.append_text(" ", name, kind == ast::Subquery::Kind::kAll ? " ALL (" : " ANY (");
+  }
+
+  void print_over_clause(const resolved::Window& window) {
+    printer_.append_text(" OVER ");
+    if (window.name.empty()) return print_window(printer_, window);
+    printer_.append_text(format_identifier(window.name));
+  }
+
+  TreePrinter& printer_;
+  const ResolvedExpression& expression_;
+  const ResolvedList& arguments_;
+};
+
+}  // namespace
+
+void print_expression(TreePrinter& printer, const ResolvedPtr& expression,
+                      ImplicitCasts implicit_casts) {
+  check_stack_depth();
+  printer.context.execution.access.check_interrupts();
+  const ResolvedExpression& root = get_printed_node(printer, expression, implicit_casts);
+  std::visit(NodePrinter(printer, root), root.node);
+}
+
+void print_list_element(TreePrinter& printer, const ResolvedPtr& expression,
+                        ImplicitCasts implicit_casts) {
+  print_expression(printer, expression, implicit_casts);
+  if (!get_printed_node(printer, expression, implicit_casts).has_node<resolved::WholeRow>()) return;
+  printer.append_text("::", format_value_type(expression->type, printer.context.catalog));
+}
+
+bool has_call_syntax(const ResolvedExpression& expression) {
+  return expression
+             .has_node<resolved::KeywordCall, resolved::NullIf, resolved::ConditionalFunction>() ||
+         (expression.has_node<resolved::Call>() &&
+          !has_syntax(expression, resolved::CallSyntax::kOperator));
+}
+
+std::string format_value_type(const ValueType& type, CatalogReader& catalog) {
+  const ObjectId table_id = type.row_type != nullptr ? type.row_type->table_id : kNoObject;
+  if (const TablePtr table = table_id != kNoObject ? catalog.find_table(table_id) : nullptr) {
+    return find_type({}, table->name, catalog)
+               ? format_qualified_name(table->schema, table->name)
+               : format_relation_name(make_relation_entry(*table), catalog);
+  }
+  // `character` would mean character(1).
+  if (type.modifier == kNoTypeModifier && type.id == TypeId::kBpchar) return "bpchar";
+  if (type.modifier == kNoTypeModifier && type.id == TypeId::kBpcharArray) return "bpchar[]";
+  return replace_enum_references(format_type_name(type.id, type.modifier), catalog);
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,289 @@
+#include "sql/resolver/call_resolver.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/resolved/tree_walk.h"
+#include "sql/resolver/coercion.h"
+#include "sql/resolver/collation_derivation.h"
+#include "sql/resolver/expression_resolver.h"
+#include "sql/resolver/record_types.h"
+#include "sql/types/type_info.h"
+
+namespace holdfast::sql {
+namespace {
+
+constexpr std::size_t kMaxArgumentCount = 100;
+constexpr std::string_view kAggregateArguments = "aggregate function arguments";
+constexpr std::string_view kWindowArguments = "window function arguments";
+
+ResolvedPtr resolve_key(NameScope& scope, const ast::Expression& node, std::string_view operation) {
+  ResolvedPtr key = resolve_unknown_type(scope.state, resolve_expression(scope, node));
+  check_key_type(scope.state, key->type, operation, get_start_location(node));
+  return key;
+}
+
+std::vector<resolved::SortKey> resolve_order(NameScope& scope,
+                                             const std::vector<ast::SortItem>& items) {
+  std::vector<resolved::SortKey> keys;
+  keys.reserve(items.size());
+  for (const ast::SortItem& item : items) {
+    keys.push_back({resolve_key(scope, *item.expression, "ordering"), item.is_descending,
+                    item.is_nulls_first});
+  }
+  return keys;
+}
+
+class CallResolver {
+ public:
+  CallResolver(NameScope& scope, const ast::FunctionCall& node, ast::Location location)
+      : scope_(scope), state_(scope.state), node_(node), location_(location) {}
+
+  ResolvedPtr resolve_call() {
+    if (node_.arguments.size() > kMaxArgumentCount) {
+      throw_error(
+          sqlstate::kTooManyArguments,
+          fmt::format("cannot pass more than {} arguments to a function", kMaxArgumentCount));
+    }
+    const auto* window_function =
+        std::ranges::find(kWindowFunctions, node_.name, &WindowFunction::name);
+    if (window_function != kWindowFunctions.end()) return resolve_window_call(*window_function);
+    const std::span<const Function> overloads = state_.context.functions.find_functions(node_.name);
+    if (!overloads.empty() && overloads.front().is_aggregate()) {
+      return node_.window ? resolve_window_aggregate() : resolve_aggregate();
+    }
+
+    ResolvedList arguments = resolve_expressions(scope_, node_.arguments);
+    // JDBC passes a parameter of type void for the result of a call.
+    std::erase_if(arguments, [](const ResolvedPtr& argument) {
+      return argument->has_node<resolved::Parameter>() && argument->type.id == TypeId::kVoid;
+    });
+    const bool is_set_returning = !overloads.empty() && overloads.front().is_set_returning();
+    ResolvedPtr call = is_set_returning
+                           ? make_set_returning_call(state_, node_.name, arguments, location_)
+                       : overloads.empty() ? make_cast_or_call(arguments)
+                                           : make_function_call(arguments);
+    reject_aggregate_syntax();
+    if (is_set_returning && !scope_.clause.allows_generators) {
+      throw_error(sqlstate::kFeatureNotSupported,
+                  fmt::format("set-returning functions are not allowed in {}", scope_.clause.name));
+    }
+    return call;
+  }
+
+ private:
+  [[noreturn]] void throw_error(SqlState sqlstate, std::string message) const {
+    throw_error_at(location_, sqlstate, std::move(message));
+  }
+
+  ResolvedPtr make_function_call(const ResolvedList& arguments) {
+    using enum resolved::CallSyntax;
+    return make_call(state_, select_function(state_, node_.name, arguments, location_),
+                     node_.has_special_syntax ? kSpecial : kFunction, arguments, location_);
+  }
+
+  // As in PostgreSQL, a type's name is also a function that casts to it.
+  ResolvedPtr make_cast_or_call(const ResolvedList& arguments) {
+    const std::optional<TypeId> type = find_type_by_name(node_.name);
+    return type && arguments.size() == 1
+               ? coerce_explicitly(state_, arguments[0], {*type}, location_)
+               : make_function_call(arguments);
+  }
+
+  void reject_aggregate_syntax() const {
+    if (node_.window) {
+      throw_error(sqlstate::kWrongObjectType,
+                  fmt::format("OVER specified, but {} is not a window function nor an aggregate "
+                              "function",
+                              node_.name));
+    }
+    std::string syntax;
+    if (node_.filter != nullptr) syntax = "FILTER";
+    if (!node_.order_by.empty()) syntax = "ORDER BY";
+    if (node_.is_distinct) syntax = "DISTINCT";
+    if (node_.is_star) syntax = node_.name + "(*)";
+    if (syntax.empty()) return;
+    throw_error(
+        sqlstate::kWrongObjectType,
+        fmt::format("{} specified, but {} is not an aggregate function", syntax, node_.name));
+  }
+
+  ResolvedPtr make_aggregate_call() {
+    const ResolvedPtr call = make_function_call(resolve_expressions(scope_, node_.arguments));
+    if (node_.arguments.empty() && !node_.is_star) {
+      throw_error(
+          sqlstate::kWrongObjectType,
+          fmt::format("{}(*) must be used to call a parameterless aggregate function", node_.name));
+    }
+    resolved::AggregateCall aggregate{call->find_node<resolved::Call>()->function_id,
+                                      node_.is_distinct};
+    if (node_.filter != nullptr)
+      aggregate.filter = resolve_boolean(scope_, *node_.filter, "FILTER");
+    aggregate.order_by = resolve_order(scope_, node_.order_by);
+    if (node_.window) aggregate.window = resolve_window(scope_, *node_.window);
+    return make_resolved(std::move(aggregate), call->type, call->arguments, location_);
+  }
+
+  ResolvedPtr resolve_aggregate() {
+    const Clause clause = scope_.clause;
+    const ScopedAssignment guard(scope_.clause, {kAggregateArguments});
+    ResolvedPtr call = make_aggregate_call();
+    // Such an aggregate belongs to the outer query.
+    if (const TreeProperties properties = compute_properties(*call);
+        properties.has_outer_column && !properties.has_local_column) {
+      throw_error(sqlstate::kFeatureNotSupported,
+                  "an aggregate of only outer-query columns is not supported");
+    }
+    if (clause.name == kAggregateArguments) {
+      throw_error(sqlstate::kGroupingError, "aggregate function calls cannot be nested");
+    }
+    if (!clause.allows_aggregates) {
+      throw_error(sqlstate::kGroupingError,
+                  fmt::format("aggregate functions are not allowed in {}", clause.name));
+    }
+    if (node_.is_distinct) {
+      for (const ResolvedPtr& argument : call->arguments) {
+        check_key_type(state_, argument->type, "equality", location_);
+      }
+    }
+    if (!scope_.first_aggregate_location) scope_.first_aggregate_location = location_;
+    return call;
+  }
+
+  // Checks that a window call is valid here, and returns the clause of its arguments.
+  [[nodiscard]] Clause enter_window_call() const {
+    if (scope_.clause.name == kWindowArguments) {
+      throw_error(sqlstate::kWindowingError, "window function calls cannot be nested");
+    }
+    if (scope_.clause.name == kAggregateArguments) {
+      throw_error(sqlstate::kGroupingError,
+                  "aggregate function calls cannot contain window function calls");
+    }
+    if (!scope_.clause.allows_windows) {
+      throw_error(sqlstate::kWindowingError,
+                  fmt::format("window functions are not allowed in {}", scope_.clause.name));
+    }
+    if (node_.is_distinct) throw_unsupported("DISTINCT in a window function");
+    if (!node_.order_by.empty()) throw_unsupported("aggregate ORDER BY in a window function");
+    return {.name = kWindowArguments, .allows_aggregates = true};
+  }
+
+  ResolvedPtr resolve_window_aggregate() {
+    const ScopedAssignment guard(scope_.clause, enter_window_call());
+    return make_aggregate_call();
+  }
+
+  ResolvedPtr resolve_window_call(const WindowFunction& function) {
+    if (!node_.window) {
+      throw_error(sqlstate::kWrongObjectType,
+                  fmt::format("window function {} requires an OVER clause", node_.name));
+    }
+    const ScopedAssignment guard(scope_.clause, enter_window_call());
+    if (node_.filter != nullptr) {
+      throw_unsupported("FILTER in a window function that is not an aggregate");
+    }
+    ResolvedList arguments = resolve_expressions(scope_, node_.arguments);
+    const ValueType type = coerce_window_arguments(function, arguments);
+    return make_resolved(resolved::WindowCall{function.kind, resolve_window(scope_, *node_.window)},
+                         type, std::move(arguments), location_);
+  }
+
+  // Returns the result type.
+  ValueType coerce_window_arguments(const WindowFunction& function, ResolvedList& arguments) {
+    const auto throw_undefined_function = [&] {
+      std::vector<std::string> type_names;
+      for (const TypeId type : get_types(arguments)) type_names.push_back(format_type_name(type));
+      throw_error(
+          sqlstate::kUndefinedFunction,
+          fmt::format("function {}({}) does not exist", node_.name, fmt::join(type_names, ", ")));
+    };
+    if (arguments.size() < function.min_argument_count ||
+        arguments.size() > function.max_argument_count) {
+      throw_undefined_function();
+    }
+    const bool has_value = function.result_type == TypeId::kAnyElement;
+    if (const std::size_t index = has_value ? 1 : 0; index < arguments.size()) {
+      ResolvedPtr number =
+          try_coerce(state_, arguments[index], {TypeId::kInt4}, CastContext::kImplicit);
+      if (number == nullptr) throw_undefined_function();
+      arguments[index] = std::move(number);
+    }
+    if (!has_value) return {function.result_type};
+
+    const bool has_default = arguments.size() == 3;
+    ResolvedList values = {arguments.front()};
+    if (has_default) values.push_back(arguments.back());
+    ValueType type = coerce_to_common_type(state_, values, node_.name, location_);
+    arguments.front() = values.front();
+    if (has_default) arguments.back() = values.back();
+    type.modifier = kNoTypeModifier;
+    return type;
+  }
+
+  NameScope& scope_;
+  ResolverState& state_;
+  const ast::FunctionCall& node_;
+  ast::Location location_;
+};
+
+}  // namespace
+
+ResolvedPtr resolve_function_call(NameScope& scope, const ast::FunctionCall& node,
+                                  ast::Location location) {
+  return CallResolver(scope, node, location).resolve_call();
+}
+
+ResolvedPtr make_set_returning_call(ResolverState& state, std::string_view name,
+                                    ResolvedList arguments, ast::Location location) {
+  const ResolvedCall overload = select_function(state, name, arguments, location);
+  ResolvedPtr call =
+      make_call(state, overload, resolved::CallSyntax::kFunction, std::move(arguments), location);
+  if (overload.function->output_columns.size() < 2) return call;
+  const DerivedCollation collation = derive_collation(state, call->arguments);
+  RowType row_type;
+  for (const FunctionColumn& column : overload.function->output_columns) {
+    const TypeId type = column.type == TypeId::kAnyElement
+                            ? get_element_type(overload.argument_types[0])
+                            : column.type;
+    append_field(row_type, std::string(column.name), make_value_type({type}, collation));
+  }
+  return make_resolved(call->node, make_record_type(std::move(row_type)), call->arguments,
+                       location);
+}
+
+ResolvedPtr resolve_keyword_function(const ResolverState& state, const ast::KeywordFunction& node,
+                                     ast::Location location) {
+  std::string_view name = node.name;
+  if (name == "current_time") throw_unsupported("CURRENT_TIME, of type time with time zone,");
+  if (name == "current_timestamp") name = "now";
+  if (name == "current_catalog") name = "current_database";
+  if (name == "user" || name == "current_role") name = "current_user";
+  const ResolvedCall call = select_function(state, name, {}, location);
+  const TypeModifier modifier =
+      node.precision ? pack_type_modifier(call.result_type, std::span(&*node.precision, 1))
+                     : kNoTypeModifier;
+  return make_resolved(resolved::KeywordCall{call.function->id, node.name},
+                       make_value_type({call.result_type, modifier}), {}, location);
+}
+
+resolved::WindowPtr resolve_window(NameScope& scope, const ast::Window& node) {
+  resolved::Window window{.name = node.name,
+                          .is_rows_frame = node.frame.unit == ast::WindowFrame::Unit::kRows};
+  const auto resolve_bound = [&](const ast::FrameBound& bound) {
+    if (bound.offset != nullptr && !window.is_rows_frame) {
+      throw_unsupported("an offset in a RANGE or GROUPS window frame");
+    }
+    return resolved::FrameBound{bound.kind, resolve_row_count(scope, bound.offset, "ROWS")};
+  };
+  for (const ast::ExpressionPtr& key : node.partition_by) {
+    window.partition_by.push_back(resolve_key(scope, *key, "equality"));
+  }
+  window.order_by = resolve_order(scope, node.order_by);
+  window.frame_start = resolve_bound(node.frame.start);
+  window.frame_end = resolve_bound(node.frame.end);
+  return std::make_shared<const resolved::Window>(std::move(window));
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,78 @@
+#include "sql/resolver/collation_derivation.h"
+
+#include <fmt/format.h>
+
+namespace holdfast::sql {
+namespace {
+
+DerivedCollation merge_implicit_collations(DerivedCollation left, DerivedCollation right) {
+  if (left.is_indeterminate() || right.collation == Collation::kDefault) return left;
+  if (right.is_indeterminate() || left.collation == Collation::kDefault) return right;
+  if (left.collation != right.collation) left.conflicting_collation = right.collation;
+  return left;
+}
+
+}  // namespace
+
+DerivedCollation derive_collation(const ResolverState& state, const ResolvedList& operands) {
+  DerivedCollation result;
+  for (const ResolvedPtr& operand : operands) {
+    const DerivedCollation next = operand->type.collation;
+    if (!result.is_explicit) {
+      result = next.is_explicit ? next : merge_implicit_collations(result, next);
+    } else if (!next.is_explicit || next.collation == result.collation) {
+      continue;
+    } else if (!state.is_released_text()) {
+      throw_error_at(
+          operand->location, sqlstate::kCollationMismatch,
+          fmt::format(R"(collation mismatch between explicit collations "{}" and "{}")",
+                      get_collation_name(result.collation), get_collation_name(next.collation)));
+    } else if (is_ascii_collation(next.collation)) {
+      result = next;
+    }
+  }
+  return result;
+}
+
+ValueType make_value_type(ResolvedType type, DerivedCollation input_collation) {
+  ValueType result{type.type_id, type.type_modifier};
+  if (input_collation.collation == Collation::kDefault && !input_collation.is_explicit) {
+    if (type.type_id == TypeId::kName) result.collation = {Collation::kC};
+  } else if (is_collatable_type(type.type_id)) {
+    result.collation = input_collation;
+  }
+  return result;
+}
+
+ValueType make_reference_type(ValueType type) {
+  type.collation.is_explicit = false;
+  return type;
+}
+
+void check_collation_determinate(DerivedCollation collation, std::string_view operation) {
+  if (!collation.is_indeterminate()) return;
+  throw_error_at(ast::kNoLocation, sqlstate::kIndeterminateCollation,
+                 fmt::format("could not determine which collation to use for {}", operation),
+                 "Use the COLLATE clause to set the collation explicitly.");
+}
+
+FunctionId select_locale_variant(const Function& function, DerivedCollation input_collation) {
+  const bool has_locale = function.ascii_variant != nullptr;
+  if (has_locale || function.comparison_kind != ComparisonKind::kNone) {
+    check_collation_determinate(input_collation, has_locale ? function.name : "string comparison");
+  }
+  return has_locale && is_ascii_collation(input_collation.collation) ? function.ascii_variant->id
+                                                                     : function.id;
+}
+
+void check_key_collation(DerivedCollation collation, ast::Location location) {
+  if (!collation.is_indeterminate()) return;
+  throw_error_at(location, sqlstate::kCollationMismatch,
+                 fmt::format(R"(collation mismatch between implicit collations "{}" and "{}")",
+                             get_collation_name(collation.collation),
+                             get_collation_name(collation.conflicting_collation)),
+                 "You can choose the collation by applying the COLLATE clause to one or both "
+                 "expressions.");
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,382 @@
+#include "sql/resolver/comparison_resolver.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "sql/resolved/tree_walk.h"
+#include "sql/resolver/coercion.h"
+#include "sql/resolver/collation_derivation.h"
+#include "sql/resolver/expression_resolver.h"
+#include "sql/resolver/literals.h"
+#include "sql/resolver/query_resolver.h"
+#include "sql/resolver/record_types.h"
+#include "sql/types/type_info.h"
+
+namespace holdfast::sql {
+namespace {
+
+using enum ast::BooleanOperation::Kind;
+using enum resolved::SharedOperands::Syntax;
+
+// Collects the operands that several comparisons read but that must not be repeated.
+class SharedOperandList {
+ public:
+  // Replaces each of `operands` with an expression that the argument of wrap_result() may repeat.
+  void share_operands(ResolvedList& operands) {
+    constexpr std::size_t kMaxRepeatedNodeCount = 16;
+    for (ResolvedPtr& operand : operands) {
+      if (operand->type.id == TypeId::kUnknown) continue;
+      const TreeProperties properties = compute_properties(*operand);
+      if (properties.node_count <= kMaxRepeatedNodeCount && !properties.is_volatile &&
+          !properties.has_subquery) {
+        continue;
+      }
+      const resolved::Operand node{static_cast<std::uint32_t>(operands_.size())};
+      operands_.push_back(std::exchange(operand, make_resolved(node, operand->type)));
+    }
+  }
+
+  ResolvedPtr wrap_result(resolved::SharedOperands node, ResolvedPtr result) && {
+    if (operands_.empty()) return result;
+    operands_.push_back(result);
+    return make_resolved(node, result->type, std::move(operands_), result->location);
+  }
+
+ private:
+  ResolvedList operands_;
+};
+
+bool is_row(const ast::ExpressionPtr& expression) {
+  return std::holds_alternative<ast::RowConstructor>(expression->node);
+}
+
+// Returns the fields of a row constructor if `expands_row`, else the one value.
+ResolvedList resolve_fields(NameScope& scope, const ast::Expression& expression, bool expands_row) {
+  if (!expands_row) return {resolve_expression(scope, expression)};
+  return resolve_row_fields(scope, std::get<ast::RowConstructor>(expression.node).fields);
+}
+
+void check_field_counts(const ResolvedList& left, const ResolvedList& right,
+                        ast::Location location) {
+  if (left.size() != right.size()) {
+    throw_error_at(location, sqlstate::kSyntaxError,
+                   "unequal number of entries in row expressions");
+  }
+  if (left.empty()) {
+    throw_error_at(location, sqlstate::kFeatureNotSupported, "cannot compare rows of zero length");
+  }
+}
+
+// Returns the call of the operator `name` for each pair of fields.
+ResolvedList compare_fields(ResolverState& state, std::string_view name, const ResolvedList& left,
+                            const ResolvedList& right, ast::Location location) {
+  constexpr auto kRowOperators = std::to_array<std::string_view>({"=", "<>", "<", "<=", ">", ">="});
+  check_field_counts(left, right, location);
+  if (left.size() > 1 && std::ranges::count(kRowOperators, name) == 0) {
+    throw_error_at(
+        location, sqlstate::kFeatureNotSupported,
+        fmt::format("could not determine interpretation of row comparison operator {}", name));
+  }
+  ResolvedList comparisons;
+  for (std::size_t index = 0; index < left.size(); ++index) {
+    state.check_interrupts();
+    comparisons.push_back(make_operator_call(state, name, left[index], right[index], location));
+    if (comparisons.back()->type.id == TypeId::kBool) continue;
+    throw_error_at(location, sqlstate::kDatatypeMismatch,
+                   fmt::format("operator {} must yield type boolean, not type {}", name,
+                               format_type_name(comparisons.back()->type.id)));
+  }
+  return comparisons;
+}
+
+ResolvedPtr compare_rows(ResolverState& state, std::string_view name, const ResolvedList& left,
+                         const ResolvedList& right, ast::Location location) {
+  ResolvedList comparisons = compare_fields(state, name, left, right, location);
+  if (comparisons.size() == 1 || name == "=" || name == "<>") {
+    return make_boolean_operation(name == "=" ? kAnd : kOr, comparisons, location);
+  }
+  return make_resolved(resolved::RowComparison{}, {TypeId::kBool}, std::move(comparisons),
+                       location);
+}
+
+ResolvedPtr make_distinct_test(ResolverState& state, const ResolvedPtr& left,
+                               const ResolvedPtr& right, ast::Location location) {
+  return make_resolved(resolved::DistinctTest{}, {TypeId::kBool},
+                       {make_operator_call(state, "=", left, right, location)}, location);
+}
+
+ResolvedPtr make_array_comparison(ResolverState& state, std::string_view name, bool is_all,
+                                  const ResolvedPtr& left, ResolvedPtr array,
+                                  ast::Location location) {
+  const bool is_untyped = array->type.id == TypeId::kUnknown;
+  if (!is_untyped && !is_array_type(array->type.id)) {
+    throw_error_at(location, sqlstate::kWrongObjectType,
+                   "op ANY/ALL (array) requires array on right side");
+  }
+  const TypeId element_type = is_untyped ? TypeId::kUnknown : get_element_type(array->type.id);
+  const ResolvedCall call = select_operator(state, name, left->type.id, element_type, location);
+  if (call.result_type != TypeId::kBool) {
+    throw_error_at(location, sqlstate::kWrongObjectType,
+                   "op ANY/ALL (array) requires operator to yield boolean");
+  }
+  if (call.argument_types[1] != element_type) {
+    array = coerce_implicitly(state, array, get_array_type(call.argument_types[1]));
+  }
+  ResolvedList arguments = {coerce_implicitly(state, left, call.argument_types[0]),
+                            std::move(array)};
+  const resolved::ArrayComparison node{
+      select_locale_variant(*call.function, derive_collation(state, arguments)), is_all};
+  return make_resolved(node, {TypeId::kBool}, std::move(arguments), location);
+}
+
+bool is_independent_of_rows(const ResolvedPtr& value) {
+  if (value->has_node<resolved::Constant, resolved::Parameter>()) return true;
+  const TreeProperties properties = compute_properties(*value);
+  return !properties.has_local_column && !properties.has_outer_column &&
+         !properties.has_aggregate_or_window;
+}
+
+// Moves the elements that read no column into one array. Returns null if they cannot form one.
+ResolvedPtr extract_in_list_array(ResolverState& state, TypeId operand_type,
+                                  ResolvedList& elements) {
+  ResolvedList values;
+  ResolvedList other_elements;
+  std::ranges::partition_copy(elements, std::back_inserter(values),
+                              std::back_inserter(other_elements), is_independent_of_rows);
+  if (values.size() < 2) return nullptr;
+  std::vector<TypeId> types = get_types(values);
+  types.insert(types.begin(), operand_type);
+  const std::optional<TypeId> common_type = state.context.functions.find_common_type(types);
+  if (!common_type || *common_type == TypeId::kRecord) return nullptr;
+  const TypeId array_type = find_array_type(*common_type);
+  if (array_type == TypeId::kUnspecified) return nullptr;
+
+  elements = std::move(other_elements);
+  for (ResolvedPtr& value : values) {
+    state.check_interrupts();
+    value = coerce_implicitly(state, value, *common_type);
+  }
+  ValueType type = coerce_to_common_type(state, values, "IN", ast::kNoLocation);
+  type.id = array_type;
+  return make_resolved(resolved::ArrayConstructor{}, type, std::move(values));
+}
+
+// Returns the arguments of an ANY or ALL subquery.
+ResolvedList compare_with_outputs(NameScope& scope, const ast::Subquery& node,
+                                  const ResolvedQuery& query, ast::Location location) {
+  const ResolvedList operands = resolve_fields(scope, *node.left, is_row(node.left));
+  if (operands.size() != query.outputs.size()) {
+    throw_error_at(location, sqlstate::kSyntaxError,
+                   fmt::format("subquery has too {} columns",
+                               query.outputs.size() > operands.size() ? "many" : "few"));
+  }
+  ResolvedList columns;
+  for (const resolved::OutputColumn& output : query.outputs) {
+    columns.push_back(make_resolved(resolved::Operand{static_cast<std::uint32_t>(columns.size())},
+                                    make_reference_type(output.value->type)));
+  }
+  return compare_fields(scope.state, node.operator_name, operands, columns, location);
+}
+
+ValueType get_subquery_type(ast::Subquery::Kind kind, const ResolvedQuery& query,
+                            ast::Location location) {
+  using Kind = ast::Subquery::Kind;
+  if (kind == Kind::kRow) {
+    RowType row_type;
+    for (const resolved::OutputColumn& output : query.outputs) {
+      append_field(row_type, {}, output.value->type);
+    }
+    return make_record_type(std::move(row_type));
+  }
+  if (kind != Kind::kScalar && kind != Kind::kArray) return {TypeId::kBool};
+  if (query.outputs.size() != 1) {
+    throw_error_at(location, sqlstate::kSyntaxError, "subquery must return only one column");
+  }
+  ValueType type = make_reference_type(query.outputs[0].value->type);
+  if (kind == Kind::kScalar) return type;
+  return {get_array_type(type.id), type.modifier, type.collation};
+}
+
+}  // namespace
+
+ResolvedPtr make_boolean_operation(ast::BooleanOperation::Kind kind, const ResolvedList& operands,
+                                   ast::Location location) {
+  if (kind != kNot && operands.size() == 1) return operands.front();
+  ResolvedList arguments;
+  arguments.reserve(operands.size());
+  for (const ResolvedPtr& operand : operands) {
+    const auto* operation = operand->find_node<resolved::BooleanOperation>();
+    if (kind != kNot && operation != nullptr && operation->kind == kind) {
+      arguments.insert(arguments.end(), operand->arguments.begin(), operand->arguments.end());
+    } else {
+      arguments.push_back(operand);
+    }
+  }
+  return make_resolved(resolved::BooleanOperation{kind}, {TypeId::kBool}, std::move(arguments),
+                       location);
+}
+
+ResolvedPtr resolve_operator(NameScope& scope, const ast::OperatorCall& node,
+                             ast::Location location) {
+  ResolverState& state = scope.state;
+  if (node.left == nullptr) {
+    ResolvedPtr operand = resolve_expression(scope, *node.right);
+    const ResolvedCall call = call_with_location(location, [&] {
+      return state.context.functions.resolve_prefix_operator(node.name, operand->type.id);
+    });
+    return make_call(state, call, resolved::CallSyntax::kOperator, {std::move(operand)}, location);
+  }
+  if (is_row(node.left) && is_row(node.right)) {
+    const ResolvedList left = resolve_fields(scope, *node.left, /*expands_row=*/true);
+    const ResolvedList right = resolve_fields(scope, *node.right, /*expands_row=*/true);
+    return compare_rows(state, node.name, left, right, location);
+  }
+  if (is_row(node.left) && std::holds_alternative<ast::Subquery>(node.right->node)) {
+    throw_unsupported("comparing a row with a scalar subquery");
+  }
+  ResolvedPtr left = resolve_expression(scope, *node.left);
+  ResolvedPtr right = resolve_expression(scope, *node.right);
+  return make_operator_call(state, node.name, std::move(left), std::move(right), location);
+}
+
+ResolvedPtr resolve_value_test(NameScope& scope, const ast::ValueTest& node,
+                               ast::Location location) {
+  ResolvedPtr operand;
+  if (node.kind == ast::ValueTest::Kind::kNull) {
+    operand = resolve_expression(scope, *node.operand);
+  } else {
+    constexpr std::array kNames = {"NULL", "TRUE", "FALSE", "UNKNOWN"};
+    operand = resolve_boolean(
+        scope, *node.operand,
+        fmt::format("IS {}{}", node.is_negated ? "NOT " : "", kNames.at(to_integer(node.kind))));
+  }
+  // Unlike other contexts, IS NULL does not determine the type of a parameter.
+  if (!operand->has_node<resolved::Parameter>())
+    operand = resolve_unknown_type(scope.state, operand);
+  return make_resolved(resolved::ValueTest{node.kind, node.is_negated}, {TypeId::kBool},
+                       {std::move(operand)}, location);
+}
+
+ResolvedPtr resolve_distinct_test(NameScope& scope, const ast::DistinctTest& node,
+                                  ast::Location location) {
+  const bool compares_rows = is_row(node.left) && is_row(node.right);
+  const ResolvedList left = resolve_fields(scope, *node.left, compares_rows);
+  const ResolvedList right = resolve_fields(scope, *node.right, compares_rows);
+  check_field_counts(left, right, location);
+  // A comparison with a bare NULL needs no equality operator. IS NULL of a record tests its fields.
+  for (const auto& [value, other] : {std::pair{left[0], right[0]}, std::pair{right[0], left[0]}}) {
+    if (compares_rows || !is_null_constant(*other) || other->type.id != TypeId::kUnknown ||
+        value->type.id == TypeId::kRecord) {
+      continue;
+    }
+    return make_resolved(resolved::ValueTest{.is_negated = !node.is_negated}, {TypeId::kBool},
+                         {resolve_unknown_type(scope.state, value)}, location);
+  }
+  ResolvedList tests;
+  for (std::size_t index = 0; index < left.size(); ++index) {
+    tests.push_back(make_distinct_test(scope.state, left[index], right[index], location));
+  }
+  ResolvedPtr result = make_boolean_operation(kOr, tests, location);
+  return node.is_negated ? make_boolean_operation(kNot, {result}, location) : result;
+}
+
+ResolvedPtr resolve_between_test(NameScope& scope, const ast::BetweenTest& node,
+                                 ast::Location location) {
+  const bool compares_rows =
+      is_row(node.operand) && is_row(node.lower_bound) && is_row(node.upper_bound);
+  ResolvedList operand = resolve_fields(scope, *node.operand, compares_rows);
+  ResolvedList lower_bound = resolve_fields(scope, *node.lower_bound, compares_rows);
+  ResolvedList upper_bound = resolve_fields(scope, *node.upper_bound, compares_rows);
+  SharedOperandList shared_operands;
+  shared_operands.share_operands(operand);
+  if (node.is_symmetric) {
+    shared_operands.share_operands(lower_bound);
+    shared_operands.share_operands(upper_bound);
+  }
+  const auto compare_with = [&](std::string_view name, const ResolvedList& bound) {
+    // The first comparison decides the type of a parameter, and the later ones must see that type.
+    for (ResolvedPtr& field : operand) {
+      if (const auto* parameter = field->find_node<resolved::Parameter>()) {
+        field =
+            resolve_parameter(scope.state, static_cast<int>(parameter->index) + 1, field->location);
+      }
+    }
+    return compare_rows(scope.state, name, operand, bound, location);
+  };
+  const auto make_range_test = [&](const ResolvedList& lower, const ResolvedList& upper) {
+    return make_boolean_operation(node.is_negated ? kOr : kAnd,
+                                  {compare_with(node.is_negated ? "<" : ">=", lower),
+                                   compare_with(node.is_negated ? ">" : "<=", upper)},
+                                  location);
+  };
+  ResolvedList tests = {make_range_test(lower_bound, upper_bound)};
+  if (node.is_symmetric) tests.push_back(make_range_test(upper_bound, lower_bound));
+  return std::move(shared_operands)
+      .wrap_result({node.is_symmetric ? kBetweenSymmetric : kBetween, node.is_negated,
+                    static_cast<std::uint32_t>(operand.size())},
+                   make_boolean_operation(node.is_negated ? kAnd : kOr, tests, location));
+}
+
+ResolvedPtr resolve_in_list(NameScope& scope, const ast::InList& node, ast::Location location) {
+  ResolverState& state = scope.state;
+  const std::string_view name = node.is_negated ? "<>" : "=";
+  const bool compares_rows = is_row(node.operand) && std::ranges::all_of(node.elements, is_row);
+  ResolvedList operand = resolve_fields(scope, *node.operand, compares_rows);
+  SharedOperandList shared_operands;
+  ResolvedList tests;
+  if (compares_rows) {
+    if (node.elements.size() > 1) shared_operands.share_operands(operand);
+    for (const ast::ExpressionPtr& element : node.elements) {
+      tests.push_back(compare_rows(state, name, operand,
+                                   resolve_fields(scope, *element, compares_rows), location));
+    }
+  } else {
+    ResolvedList elements = resolve_expressions(scope, node.elements);
+    const ResolvedPtr array = extract_in_list_array(state, operand[0]->type.id, elements);
+    if (elements.size() + (array != nullptr ? 1 : 0) > 1) shared_operands.share_operands(operand);
+    if (array != nullptr) {
+      tests.push_back(
+          make_array_comparison(state, name, node.is_negated, operand[0], array, location));
+    }
+    for (const ResolvedPtr& element : elements) {
+      tests.push_back(compare_rows(state, name, operand, {element}, location));
+    }
+  }
+  return std::move(shared_operands)
+      .wrap_result({kIn, node.is_negated, static_cast<std::uint32_t>(operand.size())},
+                   make_boolean_operation(node.is_negated ? kAnd : kOr, tests, location));
+}
+
+ResolvedPtr resolve_array_comparison(NameScope& scope, const ast::ArrayComparison& node,
+                                     ast::Location location) {
+  const ResolvedPtr left = resolve_expression(scope, *node.left);
+  return make_array_comparison(scope.state, node.operator_name, node.is_all, left,
+                               resolve_expression(scope, *node.array), location);
+}
+
+ResolvedPtr resolve_subquery(NameScope& scope, const ast::Subquery& node, ast::Location location) {
+  if (scope.query == nullptr) {
+    const std::string_view plural_name = scope.clause.name;
+    throw_error_at(
+        location, sqlstate::kFeatureNotSupported,
+        fmt::format("cannot use subquery in {}", plural_name.substr(0, plural_name.size() - 1)));
+  }
+  ResolvedQueryPtr query;
+  {
+    const ScopedAssignment<std::string_view> guard(scope.nonrecursive_construct, "a subquery");
+    query = resolve_nested_query(scope, *node.query);
+  }
+  const ValueType type = get_subquery_type(node.kind, *query, location);
+  if (node.kind == ast::Subquery::Kind::kScalar) {
+    scope.state.subquery_names[node.query.get()] = query->outputs[0].name;
+  }
+  ResolvedList comparisons;
+  if (node.left != nullptr) comparisons = compare_with_outputs(scope, node, *query, location);
+  return make_resolved(resolved::Subquery{node.kind, query}, type, std::move(comparisons),
+                       location);
+}
+
+}  // namespace holdfast::sql

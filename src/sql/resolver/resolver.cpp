@@ -1,0 +1,63 @@
+#include "sql/resolver/resolver.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/catalog/enums.h"
+#include "sql/resolver/coercion.h"
+#include "sql/resolver/expression_resolver.h"
+#include "sql/resolver/query_resolver.h"
+#include "sql/types/type_info.h"
+
+namespace holdfast::sql {
+
+ResolvedStatement resolve_query(const ast::Query& query, std::vector<TypeId> parameter_types,
+                                const BindingContext& context) {
+  ResolverState state{.context = context, .parameter_types = std::move(parameter_types)};
+  NameScope root_scope{.state = state};
+  ResolvedQueryPtr result = resolve_nested_query(root_scope, query);
+  const auto unknown = std::ranges::find(state.parameter_types, TypeId::kUnknown);
+  if (unknown != state.parameter_types.end()) {
+    throw_sql_error(sqlstate::kIndeterminateDatatype,
+                    fmt::format("could not determine data type of parameter ${}",
+                                unknown - state.parameter_types.begin() + 1));
+  }
+  return {std::move(result), std::move(state.parameter_types), state.has_compared_literals};
+}
+
+ResolvedPtr resolve_standalone_expression(const ast::Expression& expression,
+                                          const ExpressionOptions& options,
+                                          const BindingContext& context) {
+  ResolverState state{.context = context};
+  NameScope scope{.state = state, .clause = {options.construct}};
+  if (options.table != nullptr) scope.relations.push_back(make_table_entry(*options.table, {}, 0));
+  return coerce_to_target(resolve_expression(scope, expression), options, context);
+}
+
+ResolvedPtr coerce_to_target(const ResolvedPtr& value, const ExpressionOptions& options,
+                             const BindingContext& context) {
+  ResolverState state{.context = context};
+  if (options.target_type == TypeId::kUnspecified) return resolve_unknown_type(state, value);
+  const ast::Location location = get_start_location(*value);
+  if (options.target_column_name.empty() && options.target_modifier == kNoTypeModifier) {
+    std::string_view construct = options.construct;
+    if (construct == "check constraints") construct = "CHECK";
+    if (construct == "index predicates") construct = "WHERE";
+    return coerce_argument(state, value, options.target_type, construct, location);
+  }
+  return coerce_to_column(state, value, {options.target_type, options.target_modifier},
+                          options.target_column_name, location);
+}
+
+ResolvedType resolve_type_name(const ast::TypeName& name, CatalogReader& catalog) {
+  return call_with_location(name.location, [&] {
+    const TypeId type_id = get_type(name.schema, name.name, catalog);
+    return ResolvedType{
+        name.is_array ? get_array_type(type_id) : type_id,
+        name.modifiers.empty() ? kNoTypeModifier : pack_type_modifier(type_id, name.modifiers)};
+  });
+}
+
+}  // namespace holdfast::sql

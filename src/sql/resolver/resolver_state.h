@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "sql/parser/error_location.h"
+#include "sql/resolved/resolved_query.h"
+#include "sql/resolver/binding_context.h"
+#include "sql/resolver/statement_size.h"
+#include "sql/resolver/syntax_properties.h"
+
+namespace holdfast::sql {
+
+// What all name scopes of one statement share.
+struct ResolverState {
+  const BindingContext& context;
+  std::vector<TypeId> parameter_types;  // kUnknown until inferred.
+  StatementSize size{context.execution};
+  std::size_t column_count = 0;  // Of all FROM items so far, except joins.
+  SubqueryNames subquery_names;
+  // Set once an expression can yield records with different field types (record_types.h).
+  std::optional<SqlError> record_key_error;
+  bool has_compared_literals = false;  // See ResolvedStatement.
+
+  [[nodiscard]] bool is_released_text() const { return context.released_text_rules != nullptr; }
+  void check_interrupts() const { context.execution.access.check_interrupts(); }
+};
+
+}  // namespace holdfast::sql
