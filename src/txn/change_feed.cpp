@@ -68,13 +68,11 @@ ChangeFeed::RangeEndsByBegin ChangeFeed::find_changed_ranges(Lsn last_lsn,
 void ChangeFeed::visit_changes(Lsn previous_lsn, Lsn last_lsn, ChangeVisitor visit) {
   access_.assert_write_thread();
   const TransactionTable& table = access_.get_manager().versions.get_table();
-  for (Lsn lsn = previous_lsn;;) {
+  table.visit_publications(previous_lsn, last_lsn, [&](const WriteSet& write_set) {
+    visit_changes(write_set, visit);
     check_interrupts_and_snapshot();
-    const WriteSetList write_sets = table.list_next_publication(lsn);
-    if (write_sets.empty() || write_sets.front()->commit_lsn > last_lsn) return;
-    lsn = write_sets.front()->commit_lsn;
-    for (const auto& write_set : write_sets) visit_changes(*write_set, visit);
-  }
+  });
+  check_interrupts_and_snapshot();
 }
 
 void ChangeFeed::visit_changes(const WriteSet& write_set, ChangeVisitor visit) {

@@ -6,6 +6,7 @@
 
 #include "common/background_job.h"
 #include "common/overloaded.h"
+#include "common/prefetch.h"
 #include "txn/system_trees.h"
 #include "txn/table_lock_key.h"
 
@@ -62,9 +63,9 @@ bool scan_covering_locks(const SessionLocks& locks, const LockRequest& request, 
                          LockIndex::HolderVisitor visit) {
   for (const auto& [savepoint_number, group] : locks.transaction_locks) {
     RecordLog<LockRequest>::Cursor cursor;
-    while (const std::optional<LockRequest> lock = group.requests.read_record(cursor)) {
+    while (const std::optional<LockRequest> lock = group->requests.read_record(cursor)) {
       if (lock->space == request.space && ((mode_mask >> to_integer(lock->mode)) & 1) != 0 &&
-          lock->target.contains(request.target) && visit(group.owner)) {
+          lock->target.contains(request.target) && visit(group->owner)) {
         return true;
       }
     }
@@ -105,7 +106,9 @@ void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const Loc
     index_.insert_lock({session_id, 0}, decode_value<LockRequest>(*bytes), 0);
   } else {
     if (locks.transaction_locks.empty()) ++transaction_count_;
-    LockGroup& group = locks.transaction_locks[request.savepoint_number];
+    std::unique_ptr<LockGroup>& entry = locks.transaction_locks[request.savepoint_number];
+    if (!entry) entry = std::make_unique<LockGroup>();
+    LockGroup& group = *entry;
     if (group.owner.generation == 0) {
       do {
         last_generation_ = std::max(1U, last_generation_ + 1);
@@ -195,12 +198,21 @@ void LockState::apply_dequeue(SessionLocks& locks) {
   --waiter_count_;
 }
 
+void LockState::prefetch_later_groups(const LockGroups& groups,
+                                      LockGroups::const_iterator entry) const {
+  constexpr std::ptrdiff_t kDistance = 8;
+  if (groups.end() - entry <= 2 * kDistance) return;
+  prefetch_memory(entry[2 * kDistance].second.get(), sizeof(LockGroup));
+  held_groups_.prefetch(entry[kDistance].second->owner.generation);
+}
+
 void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber first_number) {
   auto& groups = locks.transaction_locks;
   std::size_t released_count = 0;
-  for (auto entry = groups.lower_bound(first_number); entry != groups.end();
-       entry = groups.erase(entry)) {
-    LockGroup& group = entry->second;
+  const auto first_entry = groups.lower_bound(first_number);
+  for (auto entry = first_entry; entry != groups.end(); ++entry) {
+    prefetch_later_groups(groups, entry);
+    const LockGroup& group = *entry->second;
     held_groups_.erase(group.owner.generation);
     if (group.private_index) std::erase(large_groups_, &group);
     locks.transaction_memory_size -= get_memory_size(group);
@@ -209,10 +221,11 @@ void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber f
     if (released_count <= kMaxImmediateReleaseCount) {
       erase_from_index(group, [] {});
     } else {
-      released_locks_.push_back(std::move(group));
-      released_.notify_all();
+      released_locks_.push_back(std::move(entry->second));
     }
   }
+  groups.erase(first_entry, groups.end());
+  if (released_count > kMaxImmediateReleaseCount) released_.notify_all();
   const auto released_tables =
       std::ranges::remove_if(locks.table_locks, [&](const HeldTableLock& lock) {
         if (lock.savepoint_number < first_number) return false;
@@ -236,7 +249,10 @@ void LockState::transfer_transaction_locks(SessionId session_id, SessionId holde
   target.key_filter = source.key_filter;
   target.range_space_filter = source.range_space_filter;
   target.wake_ticket = source.wake_ticket;
-  for (auto& [savepoint_number, group] : target.transaction_locks) {
+  const LockGroups& groups = target.transaction_locks;
+  for (auto entry = groups.begin(); entry != groups.end(); ++entry) {
+    prefetch_later_groups(groups, entry);
+    LockGroup& group = *entry->second;
     group.session_id = held_groups_.at(group.owner.generation).session_id = holder_id;
   }
   for (HeldTableLock& lock : target.table_locks) {
@@ -268,7 +284,7 @@ void LockState::erase_from_index(const LockGroup& group, absl::FunctionRef<void(
 void LockState::free_released_locks() {
   while (true) {
     released_.wait_until([this] { return !released_locks_.empty(); });
-    LockGroup& group = released_locks_.front();
+    LockGroup& group = *released_locks_.front();
     erase_from_index(group, [this] { scheduler_.yield_if_due(); });
     if (group.requests.get_record_count() >= kMinLargeGroupLockCount) {
       destroy_in_background(scheduler_.get_loop(), std::move(group));
@@ -426,14 +442,14 @@ std::optional<LockRequest> LockState::read_next_lock(SessionId session_id,
       cursor.session_request = *bytes;
       return decode_value<LockRequest>(cursor.session_request);
     }
-  } else if (group != groups.end() &&
-             (group->second.owner.generation != cursor.generation || cursor.remaining_count == 0)) {
+  } else if (group != groups.end() && (group->second->owner.generation != cursor.generation ||
+                                       cursor.remaining_count == 0)) {
     group = groups.upper_bound(cursor.savepoint_number);
   }
   if (group == groups.end()) return std::nullopt;
-  const RecordLog<LockRequest>& requests = group->second.requests;
-  if (group->second.owner.generation != cursor.generation) {
-    cursor = {.generation = group->second.owner.generation,
+  const RecordLog<LockRequest>& requests = group->second->requests;
+  if (group->second->owner.generation != cursor.generation) {
+    cursor = {.generation = group->second->owner.generation,
               .savepoint_number = group->first,
               .remaining_count = requests.get_record_count()};
   }

@@ -4,8 +4,9 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <deque>
-#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -31,6 +32,9 @@ struct LockGroup {
   std::unique_ptr<LockIndex> private_index;
 };
 
+// An array, so that a pass over millions of groups can prefetch them.
+using LockGroups = boost::container::small_flat_map<SavepointNumber, std::unique_ptr<LockGroup>, 1>;
+
 struct HeldTableLock {
   TreeId table_id;
   LockMode mode;
@@ -41,7 +45,7 @@ struct HeldTableLock {
 struct SessionLocks {
   // A copy of those in `transaction_locks`, which every statement asks for again.
   absl::InlinedVector<HeldTableLock, 4> table_locks;
-  std::map<SavepointNumber, LockGroup> transaction_locks;
+  LockGroups transaction_locks;
   std::size_t transaction_memory_size = 0;
   // Bloom filters of the keys in `transaction_locks`, and of the spaces of its ranges. They spare
   // most new requests the search for a lock that covers them.
@@ -169,6 +173,8 @@ class LockState {
   void apply_dequeue(SessionLocks& locks);
   void apply_transaction_release(SessionLocks& locks, SavepointNumber first_number);
   void apply_session_release(SessionId session_id, SessionLocks& locks, const LockRequest& request);
+  // Prefetches the groups some way after `entry`, and their elements of `held_groups_`.
+  void prefetch_later_groups(const LockGroups& groups, LockGroups::const_iterator entry) const;
   void erase_from_index(const LockGroup& group, absl::FunctionRef<void()> after_each);
   void free_released_locks();
 
@@ -179,8 +185,9 @@ class LockState {
   std::vector<const LockGroup*> large_groups_;  // Held, and with a private index.
   SessionMap<SessionLocks> sessions_;
   absl::flat_hash_map<std::uint32_t, HeldGroup> held_groups_;  // By generation.
-  std::deque<LockGroup> released_locks_;  // Still in the index, but without effect.
-  std::uint64_t freed_group_count_ = 0;   // Of those that have left `released_locks_`.
+  std::deque<std::unique_ptr<LockGroup>>
+      released_locks_;                   // Still in the index, but without effect.
+  std::uint64_t freed_group_count_ = 0;  // Of those that have left `released_locks_`.
   std::uint32_t last_generation_ = 0;
   Ticket next_ticket_{1};
   std::uint64_t transaction_count_ = 0;

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "common/check.h"
-#include "common/prefetch.h"
 #include "txn/system_trees.h"
 
 namespace holdfast {
@@ -15,8 +14,6 @@ namespace {
 constexpr std::size_t kMaxPurgeSearchLength = 1024;
 // For one key and one step. A restarted statement has far fewer versions of a key.
 constexpr std::size_t kMaxDiscardCount = 256;
-// In write sets. Each latch would otherwise wait for the cache miss before it.
-constexpr std::size_t kPrefetchDistance = 8;
 // One write set in 2 to this power has the next higher level.
 constexpr int kBitCountPerSkipLevel = 4;
 // A skip pointer that saves fewer steps is not stored.
@@ -113,19 +110,27 @@ void TransactionTable::open_write_set(WriteId write_id, SessionId session_id,
 
 void TransactionTable::restore_write_set(std::shared_ptr<WriteSet> write_set) {
   write_set->capture_number_ = capture_number_;
+  write_set->seen_change_count_ = deferred_change_count_;
   index_.insert_write_set(write_set);
   memory_size_ += write_set->get_memory_size();
   checkpoint_size_ += write_set->get_checkpoint_size();
   if (write_set->has_written_system_tree(kCatalogTree)) ++catalog_writer_count_;
   if (write_set->state == WriteState::kRolledBack) return;
   if (write_set->state == WriteState::kReserved) {
-    add_to_reservation(write_set);
+    Reservation& reservation = reservations_[write_set->session_id];
+    reservation.add_range({write_set->id, write_set->id, write_set->get_memory_size()});
+    reservation.write_sets.push_back(std::move(write_set));
     return;
   }
   if (write_set->state == WriteState::kPublished) {
     restored_write_sets_.emplace(write_set->commit_lsn, write_set);
     retained_size_ += write_set->get_memory_size();
     return;
+  }
+  if (write_set->state == WriteState::kCommitting &&
+      find_transaction(write_set->session_id) == nullptr) {
+    const PendingCommit commit{write_set->commit_lsn, write_set->session_id};
+    pending_commits_.insert(std::ranges::upper_bound(pending_commits_, commit), commit);
   }
   add_to_transaction(std::move(write_set));
 }
@@ -137,11 +142,10 @@ void TransactionTable::add_to_transaction(std::shared_ptr<WriteSet> write_set) {
   } else {
     transaction.id = write_set->transaction_id;
     transaction.state = write_set->state;
-    if (transaction.is_committing()) {
-      const PendingCommit commit{write_set->commit_lsn, write_set->session_id};
-      pending_commits_.insert(std::ranges::upper_bound(pending_commits_, commit), commit);
-    }
   }
+  transaction.last_write_id = write_set->id;
+  write_set->preceding_size_ = transaction.memory_size;
+  write_set->preceding_tree_mask_ = transaction.system_tree_mask;
   transaction.memory_size += write_set->get_memory_size();
   transaction.system_tree_mask |= write_set->system_tree_mask;
   add_key_changes(transaction, write_set->key_change_mask);
@@ -156,48 +160,9 @@ void TransactionTable::erase_transaction(SessionId session_id) {
   transactions_.erase_value(session_id);
 }
 
-void TransactionTable::reserve_write_sets(SessionId session_id, WriteId first_write_id) {
-  undo_open_write_sets(session_id, first_write_id, WriteState::kReserved);
-}
-
-void TransactionTable::undo_open_write_sets(SessionId session_id, WriteId first_write_id,
-                                            WriteState state) {
-  while (has_open_writes(session_id, first_write_id)) {
-    Transaction& transaction = get_transaction(session_id);
-    HOLDFAST_CHECK(!transaction.is_committing());
-    auto& write_sets = transaction.write_sets;
-    if (write_sets.size() > kPrefetchDistance)
-      prefetch_memory(write_sets[write_sets.size() - 1 - kPrefetchDistance].get(),
-                      sizeof(WriteSet));
-    transaction.memory_size -= write_sets.back()->get_memory_size();
-    set_state(*write_sets.back(), state);
-    add_to_reservation(std::move(write_sets.back()));
-    write_sets.pop_back();
-    if (write_sets.empty()) erase_transaction(session_id);
-  }
-}
-
-void TransactionTable::add_to_reservation(std::shared_ptr<WriteSet> write_set) {
-  Reservation& reservation = reservations_[write_set->session_id];
-  write_set->reserved_size_ = write_set->get_memory_size();
-  reservation.memory_size += write_set->reserved_size_;
-  reservation.write_sets.push_back(std::move(write_set));
-}
-
-WriteSetList TransactionTable::roll_back_write_sets(SessionId session_id, WriteId first_write_id) {
-  if (const auto reservation = reservations_.find(session_id); reservation != reservations_.end()) {
-    for (const auto& write_set : reservation->second.write_sets)
-      set_state(*write_set, WriteState::kRolledBack);
-  }
-  undo_open_write_sets(session_id, first_write_id, WriteState::kRolledBack);
-  WriteSetList write_sets = std::move(reservations_.at(session_id).write_sets);
-  reservations_.erase(session_id);
-  return write_sets;
-}
-
 bool TransactionTable::has_open_writes(SessionId session_id, WriteId first_write_id) const {
   const Transaction* transaction = find_transaction(session_id);
-  return transaction != nullptr && transaction->write_sets.back()->id >= first_write_id;
+  return transaction != nullptr && transaction->last_write_id >= first_write_id;
 }
 
 std::set<SessionId> TransactionTable::list_writing_sessions() const {
@@ -205,77 +170,6 @@ std::set<SessionId> TransactionTable::list_writing_sessions() const {
   std::set<SessionId> session_ids(open_ids.begin(), open_ids.end());
   for (const auto& [session_id, reservation] : reservations_) session_ids.insert(session_id);
   return session_ids;
-}
-
-void TransactionTable::set_state(Transaction& transaction, WriteState state, Lsn commit_lsn) {
-  transaction.state = state;
-  if (state == WriteState::kPublished) retained_size_ += transaction.memory_size;
-  const auto& write_sets = transaction.write_sets;
-  for (std::size_t index = 0; index < write_sets.size() + kPrefetchDistance; ++index) {
-    if (index < write_sets.size()) prefetch_memory(write_sets[index].get(), sizeof(WriteSet));
-    if (index >= kPrefetchDistance)
-      set_state(*write_sets[index - kPrefetchDistance], state, commit_lsn);
-  }
-}
-
-void TransactionTable::set_state(WriteSet& write_set, WriteState state, Lsn commit_lsn) {
-  capture_write_set(write_set);
-  const std::lock_guard lock(index_.get_latch(write_set.id));
-  checkpoint_size_ -= write_set.get_checkpoint_size();
-  write_set.state = state;
-  checkpoint_size_ += write_set.get_checkpoint_size();
-  write_set.commit_lsn = commit_lsn;
-}
-
-void TransactionTable::start_commit(SessionId session_id, Lsn commit_lsn) {
-  Transaction& transaction = get_transaction(session_id);
-  HOLDFAST_CHECK(!transaction.is_committing());
-  set_state(transaction, WriteState::kCommitting, commit_lsn);
-  pending_commits_.push_back({commit_lsn, session_id});
-}
-
-std::optional<PendingCommit> TransactionTable::take_pending_commit(Lsn lsn) {
-  if (pending_commits_.empty() || pending_commits_.front().commit_lsn > lsn) return std::nullopt;
-  const PendingCommit commit = pending_commits_.front();
-  pending_commits_.pop_front();
-  return commit;
-}
-
-void TransactionTable::publish_transaction(SessionId session_id, Lsn commit_lsn) {
-  Transaction& transaction = get_transaction(session_id);
-  set_state(transaction, WriteState::kPublished, commit_lsn);
-  std::ranges::move(transaction.write_sets, std::back_inserter(published_write_sets_));
-  erase_transaction(session_id);
-}
-
-void TransactionTable::set_session(WriteSet& write_set, SessionId session_id) {
-  capture_write_set(write_set);
-  const std::lock_guard lock(index_.get_latch(write_set.id));
-  write_set.session_id = session_id;
-}
-
-void TransactionTable::transfer_write_sets(SessionId session_id, SessionId holder_id) {
-  Transaction& transaction = get_transaction(session_id);
-  auto write_sets = std::exchange(transaction.write_sets, {transaction.write_sets.back()});
-  transaction.memory_size = write_sets.back()->get_memory_size();
-  write_sets.pop_back();
-  for (std::shared_ptr<WriteSet>& write_set : write_sets) {
-    set_state(*write_set, WriteState::kOpen);
-    set_session(*write_set, holder_id);
-    add_to_transaction(std::move(write_set));
-  }
-  if (auto reservation = reservations_.extract(session_id)) {
-    for (const auto& write_set : reservation.mapped().write_sets)
-      set_session(*write_set, holder_id);
-    reservations_[holder_id] = std::move(reservation.mapped());
-  }
-}
-
-void TransactionTable::void_pending_commits() {
-  for (const auto& [commit_lsn, session_id] : pending_commits_) {
-    set_state(get_transaction(session_id), WriteState::kOpen, Lsn{});
-  }
-  pending_commits_.clear();
 }
 
 WriteSetList TransactionTable::purge_write_sets(Lsn lsn, std::size_t max_count) {
@@ -286,6 +180,7 @@ WriteSetList TransactionTable::purge_write_sets(Lsn lsn, std::size_t max_count) 
     if (restored_write_sets_.empty()) {
       purged_sets.push_back(std::move(published_write_sets_.front()));
       published_write_sets_.pop_front();
+      ++purged_count_;
     } else {
       purged_sets.push_back(std::move(restored_write_sets_.begin()->second));
       restored_write_sets_.erase(restored_write_sets_.begin());
@@ -307,7 +202,7 @@ Lsn TransactionTable::find_purge_lsn(std::size_t size) const {
   }
   auto write_set = published_write_sets_.begin();
   while (!is_last(**write_set)) ++write_set;
-  return (*write_set)->commit_lsn;
+  return update_state(**write_set).commit_lsn;
 }
 
 std::shared_ptr<WriteSetCapture> TransactionTable::start_capture() {
@@ -317,7 +212,7 @@ std::shared_ptr<WriteSetCapture> TransactionTable::start_capture() {
   return capture;
 }
 
-void TransactionTable::add_to_capture(WriteSet& write_set) {
+void TransactionTable::add_to_capture(WriteSet& write_set) const {
   write_set.capture_number_ = capture_number_;
   // No snapshot survives a restart, so a published write set matters only for its cleanup.
   const bool needs_records = write_set.state != WriteState::kPublished || write_set.has_tombstones;
@@ -334,6 +229,7 @@ void TransactionTable::visit_write_sets(
     WriteId end_id, absl::FunctionRef<void(const std::shared_ptr<WriteSet>&)> visit) const {
   for (auto write_set = index_.find_next_write_set({}); write_set && write_set->id < end_id;
        write_set = index_.find_next_write_set(get_successor(write_set->id))) {
+    update_state(*write_set);
     visit(write_set);
   }
 }
@@ -417,7 +313,7 @@ std::size_t TransactionTable::get_session_memory_size(SessionId session_id) cons
   const Transaction* transaction = find_transaction(session_id);
   const auto reservation = reservations_.find(session_id);
   return (transaction == nullptr ? 0 : transaction->memory_size) +
-         (reservation == reservations_.end() ? 0 : reservation->second.memory_size);
+         (reservation == reservations_.end() ? 0 : reservation->second.total.memory_size);
 }
 
 std::size_t TransactionTable::sum_reserved_size(SessionId session_id,
@@ -425,8 +321,8 @@ std::size_t TransactionTable::sum_reserved_size(SessionId session_id,
   const auto reservation = reservations_.find(session_id);
   if (reservation == reservations_.end()) return 0;
   std::size_t size = 0;
-  for (const auto& write_set : reservation->second.write_sets) {
-    if (write_set->id >= first_write_id) size += write_set->reserved_size_;
+  for (const ReservedRange& range : reservation->second.ranges) {
+    if (range.first_id >= first_write_id) size += range.memory_size;
   }
   return size;
 }
@@ -467,19 +363,28 @@ std::optional<Lsn> TransactionTable::get_oldest_pending_commit() const {
   return pending_commits_.front().commit_lsn;
 }
 
-WriteSetList TransactionTable::list_next_publication(Lsn lsn) const {
-  const auto get_commit_lsn = [](const auto& write_set) { return write_set->commit_lsn; };
-  const auto end = published_write_sets_.end();
-  const auto first = std::ranges::upper_bound(published_write_sets_, lsn, {}, get_commit_lsn);
-  return {first, std::find_if(first, end, [&](const auto& write_set) {
-            return write_set->commit_lsn != (*first)->commit_lsn;
-          })};
+void TransactionTable::visit_publications(Lsn previous_lsn, Lsn last_lsn,
+                                          absl::FunctionRef<void(const WriteSet&)> visit) const {
+  const auto count_through = [&](Lsn lsn) {
+    const auto get_commit_lsn = [&](const auto& write_set) {
+      return update_state(*write_set).commit_lsn;
+    };
+    return purged_count_ +
+           (std::ranges::upper_bound(published_write_sets_, lsn, {}, get_commit_lsn) -
+            published_write_sets_.begin());
+  };
+  const std::uint64_t end_number = count_through(last_lsn);
+  for (std::uint64_t number = count_through(previous_lsn);
+       number < end_number && number >= purged_count_; ++number) {
+    const std::shared_ptr<WriteSet> write_set = published_write_sets_[number - purged_count_];
+    visit(update_state(*write_set));
+  }
 }
 
 std::optional<Lsn> TransactionTable::get_oldest_published_commit() const {
   if (!restored_write_sets_.empty()) return restored_write_sets_.begin()->first;
   if (published_write_sets_.empty()) return std::nullopt;
-  return published_write_sets_.front()->commit_lsn;
+  return update_state(*published_write_sets_.front()).commit_lsn;
 }
 
 }  // namespace holdfast

@@ -7,10 +7,13 @@
 
 #include <array>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
 #include <shared_mutex>
+#include <span>
+#include <utility>
 #include <vector>
 
 #include "txn/session_map.h"
@@ -25,9 +28,10 @@ using WriteSetList = std::vector<std::shared_ptr<WriteSet>>;
 struct Transaction {
   WriteId id{};                          // That of its first write set, even a reserved one.
   WriteState state = WriteState::kOpen;  // That of all its write sets.
-  // The unions of the masks of its write sets, even undone ones.
+  // The unions of the masks of its write sets. The second includes undone ones.
   std::uint8_t system_tree_mask = 0;
   std::uint64_t key_change_mask = 0;
+  WriteId last_write_id{};  // That of the last element of `write_sets`.
   std::size_t memory_size = 0;
   absl::InlinedVector<std::shared_ptr<WriteSet>, 5> write_sets;  // Ascending, and never empty.
 
@@ -57,13 +61,27 @@ using WriteSetCapture = std::deque<CapturedWriteSet>;
 //     '---> (kReserved) ---> kRolledBack ------------> forgotten
 //
 // Rolled-back and purged write sets are handed to the caller, who forgets them after cleanup.
+//
+// A change of very many write sets is *deferred*: each gets it when this class next returns it, or
+// from continue_deferred_change(). So read the state of a write set only before the next
+// suspension.
 class TransactionTable {
  public:
+  static constexpr std::size_t kMaxImmediateCount = 4096;  // About 0.2 ms.
+
+  // `on_change_deferred` must arrange for calls of continue_deferred_change().
+  explicit TransactionTable(std::function<void()> on_change_deferred,
+                            std::size_t max_immediate_count = kMaxImmediateCount)
+      : on_change_deferred_(std::move(on_change_deferred)),
+        max_immediate_count_(max_immediate_count) {}
+
   [[nodiscard]] WriteSet* find_write_set(WriteId write_id) const {
-    return write_id < index_.get_oldest_id() ? nullptr : index_.find_write_set(write_id);
+    WriteSet* write_set =
+        write_id < index_.get_oldest_id() ? nullptr : index_.find_write_set(write_id);
+    return write_set == nullptr ? nullptr : &update_state(*write_set);
   }
   // The only function for other threads. Calls `visit` with the write set, or with null, while that
-  // cannot change.
+  // cannot change. While has_deferred_changes(), only one that has_ended() is up to date.
   template <typename Visitor>
   auto visit_latched_write_set(WriteId write_id, const Visitor& visit) const {
     const std::shared_lock lock(index_.get_latch(write_id));
@@ -99,6 +117,7 @@ class TransactionTable {
   void open_write_set(WriteId write_id, SessionId session_id, SavepointNumber savepoint_number);
   // Restores a write set from a checkpoint or an image. Unpublished ones must arrive in id order.
   void restore_write_set(std::shared_ptr<WriteSet> write_set);
+  // Precondition: has_open_writes().
   void reserve_write_sets(SessionId session_id, WriteId first_write_id);
   [[nodiscard]] WriteSetList roll_back_write_sets(SessionId session_id, WriteId first_write_id);
   void start_commit(SessionId session_id, Lsn commit_lsn);
@@ -113,13 +132,17 @@ class TransactionTable {
   [[nodiscard]] WriteSetList purge_write_sets(Lsn lsn, std::size_t max_count);
   void forget_write_set(WriteSet& write_set);
 
+  [[nodiscard]] bool has_deferred_changes() const { return !deferred_changes_.empty(); }
+  // Visits one write set for the oldest deferred change, which must exist.
+  void continue_deferred_change();
+
   // Starts a copy-on-write capture of the write sets that a restart needs, in constant time. It is
   // complete once capture_write_set() has been called for each write set that exists now and still
   // does. Precondition: the previous capture is complete or destroyed.
   [[nodiscard]] std::shared_ptr<WriteSetCapture> start_capture();
   // Must precede every change to `write_set`.
   void capture_write_set(WriteSet& write_set) {
-    if (write_set.capture_number_ != capture_number_) add_to_capture(write_set);
+    if (update_state(write_set).capture_number_ != capture_number_) add_to_capture(write_set);
   }
   // Calls `visit` for each write set below `end_id`, in id order. `visit` may suspend.
   void visit_write_sets(WriteId end_id,
@@ -171,9 +194,11 @@ class TransactionTable {
   }
   [[nodiscard]] std::optional<Lsn> get_oldest_pending_commit() const;
   [[nodiscard]] std::optional<Lsn> get_oldest_published_commit() const;
-  // Returns the write sets of the lowest published commit LSN above `lsn`, which must be that of an
-  // unexpired snapshot taken on this node as the primary, or a later one.
-  [[nodiscard]] WriteSetList list_next_publication(Lsn lsn) const;
+  // Visits the write sets that were published after `previous_lsn`, up to `last_lsn`. The former
+  // must be at least that of an unexpired snapshot taken on this node as the primary. `visit` may
+  // suspend, and the iteration ends early if that snapshot expires.
+  void visit_publications(Lsn previous_lsn, Lsn last_lsn,
+                          absl::FunctionRef<void(const WriteSet&)> visit) const;
   [[nodiscard]] bool has_open_writes(SessionId session_id, WriteId first_write_id) const;
   [[nodiscard]] bool has_reserved_writes(SessionId session_id) const {
     return reservations_.contains(session_id);
@@ -182,28 +207,75 @@ class TransactionTable {
   [[nodiscard]] std::set<SessionId> list_writing_sessions() const;
 
  private:
-  struct Reservation {
-    WriteSetList write_sets;
-    std::size_t memory_size = 0;
+  using WriteSetSpan = std::span<const std::shared_ptr<WriteSet>>;
+
+  // Applies to the write sets of `session_id` from `first_id` to `last_id` that are in `old_state`.
+  struct StateChange {
+    SessionId session_id;
+    WriteId first_id;
+    WriteId last_id;
+    WriteState old_state;
+    WriteState new_state;
+    Lsn commit_lsn{};
+    SessionId new_session_id;
   };
+  struct DeferredChange {
+    StateChange change;
+    std::uint32_t capture_number;  // Of the last capture that started before it.
+  };
+
+  struct ReservedRange {
+    WriteId first_id;
+    WriteId last_id;
+    std::size_t memory_size;  // When its write sets were reserved.
+  };
+  struct Reservation {
+    void add_range(const ReservedRange& range);
+
+    WriteSetList write_sets;
+    std::vector<ReservedRange> ranges;  // Each has write sets that were reserved together.
+    ReservedRange total;
+  };
+
+  WriteSet& update_state(WriteSet& write_set) const {
+    if (has_deferred_changes()) [[unlikely]]
+      apply_deferred_changes(write_set);
+    return write_set;
+  }
 
   [[nodiscard]] Transaction& get_transaction(SessionId session_id);
   // Returns null if there is no skip pointer, or if its target has another state than `write_set`.
   [[nodiscard]] const WriteSet* find_skip_target(const WriteSet& write_set, TreeId tree_id,
                                                  std::string_view key) const;
   void add_key_changes(Transaction& transaction, std::uint64_t key_change_mask);
-  void add_to_capture(WriteSet& write_set);
+  void add_to_capture(WriteSet& write_set) const;
   void erase_transaction(SessionId session_id);
-  // Gives the open write sets from `first_write_id` on `state`, and moves them to the reservation.
-  void undo_open_write_sets(SessionId session_id, WriteId first_write_id, WriteState state);
   // Calls `shrink`, which removes undo of a reserved write set, and updates the totals.
   void shrink_undo(WriteSet& write_set, absl::FunctionRef<void()> shrink);
   void add_to_transaction(std::shared_ptr<WriteSet> write_set);
-  void set_session(WriteSet& write_set, SessionId session_id);
-  void add_to_reservation(std::shared_ptr<WriteSet> write_set);
-  void set_state(Transaction& transaction, WriteState state, Lsn commit_lsn);
-  void set_state(WriteSet& write_set, WriteState state, Lsn commit_lsn = {});
 
+  // Defined in transaction_table_states.cpp.
+
+  // `write_sets` are those to which `change` applies.
+  void change_state(WriteSetSpan write_sets, const StateChange& change);
+  void apply_change(WriteSet& write_set, const StateChange& change) const;
+  void apply_deferred_changes(WriteSet& write_set) const;
+  // Changes all write sets of the session's transaction.
+  void set_state(SessionId session_id, WriteState state, Lsn commit_lsn, SessionId new_session_id);
+  void truncate_transaction(SessionId session_id, std::size_t write_set_count,
+                            const WriteSet& first_removed);
+  // Gives the open write sets from `first_write_id` on `state`, moves them to `output`, newest
+  // first, and returns their memory size. Precondition: has_open_writes().
+  std::size_t undo_open_write_sets(SessionId session_id, WriteId first_write_id, WriteState state,
+                                   WriteSetList& output);
+  // Changes the session's reserved write sets, if any, and removes them from the session.
+  [[nodiscard]] Reservation take_reservation(SessionId session_id, WriteState state,
+                                             SessionId new_session_id);
+
+  std::function<void()> on_change_deferred_;
+  std::size_t max_immediate_count_;
+  std::deque<DeferredChange> deferred_changes_;  // The unfinished ones, oldest first.
+  std::uint32_t deferred_change_count_ = 0;      // Including the finished ones.
   WriteSetIndex index_;
   SessionMap<Transaction> transactions_;
   // For each bit of Transaction::key_change_mask, the number of transactions that have it.
@@ -211,6 +283,7 @@ class TransactionTable {
   absl::btree_map<SessionId, Reservation> reservations_;
   std::deque<PendingCommit> pending_commits_;                   // In log order.
   std::deque<std::shared_ptr<WriteSet>> published_write_sets_;  // In commit order.
+  std::uint64_t purged_count_ = 0;  // Of the write sets that have left that queue.
   // The published write sets from a checkpoint or an image, which precede those above.
   absl::btree_multimap<Lsn, std::shared_ptr<WriteSet>> restored_write_sets_;
   absl::btree_set<WriteId> compacted_ids_;  // Reserved write sets that may have chunks to free.
@@ -218,8 +291,9 @@ class TransactionTable {
   std::weak_ptr<WriteSetCapture> capture_;
   std::uint32_t capture_number_ = 0;
   std::size_t memory_size_ = 0;
-  std::size_t retained_size_ = 0;
-  std::size_t checkpoint_size_ = 0;
+  // These two follow a deferred change as each write set gets it.
+  mutable std::size_t retained_size_ = 0;
+  mutable std::size_t checkpoint_size_ = 0;
   std::size_t catalog_writer_count_ = 0;
   std::uint64_t catalog_version_ = 0;
   mutable std::uint64_t visit_count_ = 0;

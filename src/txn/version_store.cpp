@@ -184,12 +184,17 @@ void VersionStore::apply_counter(const CounterRecord& record) {
 
 void VersionStore::apply_rollback(const RollbackRecord& record) {
   assembler_.discard_entry(record.session_id);
-  WriteSetList write_sets = table_.roll_back_write_sets(record.session_id, record.first_write_id);
-  // Otherwise finish_frame() could log a counter that a follower's cleaner has already erased.
-  for (const auto& write_set : write_sets) {
-    for (const TreeId id : write_set->allocated_ids) state_.counters.erase(id);
+  cleaner_.enqueue_rollback(table_.roll_back_write_sets(record.session_id, record.first_write_id));
+}
+
+// No statement waits for this, so it leaves most of the thread to them.
+void VersionStore::finish_deferred_changes() {
+  constexpr Duration kSlicePause = std::chrono::milliseconds(1);
+  for (std::size_t count = 1;; ++count) {
+    change_deferred_.wait_until([this] { return table_.has_deferred_changes(); });
+    table_.continue_deferred_change();
+    if (count % TransactionTable::kMaxImmediateCount == 0) scheduler_.sleep_for(kSlicePause);
   }
-  cleaner_.enqueue_rollback(std::move(write_sets));
 }
 
 void VersionStore::apply_publication(Lsn lsn) {
@@ -218,10 +223,7 @@ void VersionStore::apply_prepared_action(const PreparedHeader& transaction, Lsn 
   if (is_committed && table_.find_transaction(holder_id) != nullptr) {
     table_.publish_transaction(holder_id, commit_lsn);
   }
-  // After a commit, only reserved write sets can remain.
-  if (table_.find_transaction(holder_id) != nullptr || table_.has_reserved_writes(holder_id)) {
-    apply_rollback({holder_id, WriteId{}});
-  }
+  apply_rollback({holder_id, WriteId{}});  // After a commit, only reserved write sets remain.
   transaction_ids_.finish_transaction(
       holder_id, is_committed ? TransactionStatus::kCommitted : TransactionStatus::kAborted);
   holder_observer_.on_finished(holder_id);
@@ -322,6 +324,8 @@ void VersionStore::roll_back_writes(SessionId session_id, WriteId first_write_id
   if (table_.has_reserved_writes(session_id) ||
       (first_write_id < state_.next_write_id &&
        table_.has_open_writes(session_id, first_write_id))) {
+    // Later, a follower's cleaner may have erased a counter that these write sets have created.
+    log_changed_counters();
     emit_record(RollbackRecord{session_id, first_write_id});
   }
 }
@@ -360,10 +364,13 @@ void VersionStore::finish_recovery(HistoryId history_id, Random& random) {
   emit_record(RecoveryRecord{history_id, transaction_ids_.choose_id_after_recovery(now, random)});
 }
 
-void VersionStore::finish_frame(SnapshotHorizon workers) {
+void VersionStore::log_changed_counters() {
   for (const TreeId id : changed_counters_) emit_record(CounterRecord{id, get_counter(id)});
   changed_counters_.clear();
+}
 
+void VersionStore::finish_frame(SnapshotHorizon workers) {
+  log_changed_counters();
   const Lsn horizon = choose_purge_horizon(workers);
   // Followers may have write sets that this node's checkpoint omitted.
   const std::optional<Lsn> oldest_commit =
@@ -397,10 +404,7 @@ Lsn VersionStore::choose_purge_horizon(SnapshotHorizon workers) {
 bool VersionStore::has_written_system_tree(SessionId session_id, TreeId tree_id) const {
   const Transaction* transaction = table_.find_transaction(session_id);
   return transaction != nullptr &&
-         ((transaction->system_tree_mask >> to_integer(tree_id)) & 1) != 0 &&
-         std::ranges::any_of(transaction->write_sets, [&](const auto& write_set) {
-           return write_set->has_written_system_tree(tree_id);
-         });
+         ((transaction->system_tree_mask >> to_integer(tree_id)) & 1) != 0;
 }
 
 }  // namespace holdfast

@@ -175,6 +175,8 @@ class VersionStore {
   void apply_append(const AppendRecord& record);
   std::size_t append_to_leaf(TreeSlot& slot, WriteId write_id, TreeId tree_id,
                              std::span<const KeyValue> entries);
+  void log_changed_counters();
+  void finish_deferred_changes();
   void apply_counter(const CounterRecord& record);
   void apply_rollback(const RollbackRecord& record);
   void apply_publication(Lsn lsn);
@@ -200,10 +202,12 @@ class VersionStore {
   Lsn restored_lsn_{};  // The checkpoint lacked the undo of the commits up to this LSN.
   SnapshotRegistry snapshots_;
   SnapshotExpiry expiry_;
-  TransactionTable table_;
+  Signal change_deferred_{scheduler_};
+  TransactionTable table_{[this] { change_deferred_.notify_all(); }};
   std::string entry_buffer_;
   EntryAssembler assembler_;
   UndoCleaner cleaner_;
+  Task change_task_ = scheduler_.start_task([this] { finish_deferred_changes(); });
 };
 
 // Returns the `max_value_size` for the TreeSlot of `record`.

@@ -64,6 +64,9 @@ bool SnapshotReader::copy_recent_version(WorkerLink& link, TreeId tree_id,
     const Version version = decode_version(stored_entry);
     const Visibility visibility =
         task_.visit_latched_write_set(version.write_id, [&](const WriteSet* write_set) {
+          if (link.get_view().has_deferred_changes && write_set != nullptr &&
+              !write_set->has_ended())
+            return Visibility::kBlocked;
           const Visibility result =
               resolver_.get_visibility(write_set, mode, link.get_view().published_lsn, entry);
           if (result == Visibility::kHidden)

@@ -111,6 +111,9 @@ class WriteSet : public WriteSetHeader {
   [[nodiscard]] std::string_view find_previous_entry(TreeId tree_id, std::string_view key) const;
 
   [[nodiscard]] bool is_undone() const { return state >= WriteState::kRolledBack; }
+  [[nodiscard]] bool has_ended() const {
+    return state == WriteState::kPublished || state == WriteState::kRolledBack;
+  }
   [[nodiscard]] bool has_written_system_tree(TreeId tree_id) const {
     return ((system_tree_mask >> to_integer(tree_id)) & 1) != 0;
   }
@@ -165,10 +168,13 @@ class WriteSet : public WriteSetHeader {
   std::size_t uncleaned_entry_size_ = 0;
   std::size_t discarded_size_ = 0;      // Of the discarded records that are still uncleaned.
   std::size_t dropped_chunk_size_ = 0;  // Of the chunks that drop_first_record() has passed.
-  std::size_t reserved_size_ = 0;       // The memory size when it was reserved.
+  // The memory size and the system_tree_mask of its transaction when it was opened.
+  std::size_t preceding_size_ = 0;
+  std::uint8_t preceding_tree_mask_ = 0;
   bool is_indexed_ = false;
   bool continues_bulk_insert_ = false;
-  std::uint32_t capture_number_ = 0;  // Of the last capture that has it or precedes it.
+  std::uint32_t capture_number_ = 0;     // Of the last capture that has it or precedes it.
+  std::uint32_t seen_change_count_ = 0;  // Of the deferred changes that it has or follows.
 };
 
 }  // namespace holdfast
