@@ -15,6 +15,14 @@ SqlError make_unknown_outcome_error() {
 
 }  // namespace
 
+OrphanRequest make_orphan_request(ClientId client_id, const Request& request) {
+  return {.client_id = client_id,
+          .token = request.token,
+          .sequence_number = request.sequence_number,
+          .known_commit_lsn = request.known_commit_lsn,
+          .decision_evidence = find_decision_evidence(request.payload)};
+}
+
 SqlError make_termination_error() {
   return {sqlstate::kAdminShutdown, "terminating connection due to administrator command"};
 }
@@ -45,6 +53,12 @@ void EndedSessions::answer_request(const OrphanRequest& request) {
   request_queued_.notify_all();
 }
 
+bool EndedSessions::may_end_prepared_transaction(const OrphanRequest& request) const {
+  return request.decision_evidence == DecisionEvidence::kKeywords ||
+         (request.decision_evidence == DecisionEvidence::kUnknownStatement &&
+          !transactions_.versions.get_prepared_transactions().is_empty());
+}
+
 void EndedSessions::answer_requests() {
   while (true) {
     request_queued_.wait_until([this] { return !requests_.empty(); });
@@ -59,10 +73,11 @@ void EndedSessions::answer_requests() {
     const bool is_outcome_known =
         outcome ? outcome->sequence_number <= request.sequence_number
                 : retention_.covers_request(token_hash, request.known_commit_lsn);
+    const bool is_rolled_back = is_outcome_known && !may_end_prepared_transaction(request);
     reply.payload += make_fatal_payload(request.is_terminated ? make_termination_error()
-                                        : has_committed    ? make_lost_session_after_commit_error()
-                                        : is_outcome_known ? make_lost_session_error()
-                                                           : make_unknown_outcome_error());
+                                        : has_committed  ? make_lost_session_after_commit_error()
+                                        : is_rolled_back ? make_lost_session_error()
+                                                         : make_unknown_outcome_error());
     host_.send_message(request.client_id, std::move(reply), host_.get_record_writer().get_lsn());
     transactions_.scheduler.yield_if_due();
   }

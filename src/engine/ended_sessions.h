@@ -5,6 +5,7 @@
 #include "engine/engine.h"
 #include "engine/session_table.h"
 #include "request/commit_outcomes.h"
+#include "request/two_phase_commands.h"
 
 namespace holdfast {
 
@@ -15,7 +16,10 @@ struct OrphanRequest {
   SequenceNumber sequence_number;
   Lsn known_commit_lsn;
   bool is_terminated = false;  // By pg_terminate_backend().
+  DecisionEvidence decision_evidence = DecisionEvidence::kNone;
 };
+
+OrphanRequest make_orphan_request(ClientId client_id, const Request& request);
 
 SqlError make_termination_error();
 
@@ -34,6 +38,7 @@ class EndedSessions {
 
  private:
   void answer_requests();
+  [[nodiscard]] bool may_end_prepared_transaction(const OrphanRequest& request) const;
   void expire_outcomes(Duration period);
 
   PrimaryHost& host_;

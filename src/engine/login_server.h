@@ -6,6 +6,7 @@
 #include "engine/login.h"
 #include "engine/worker_pool.h"
 #include "sql/catalog/definitions.h"
+#include "txn/two_phase_commit.h"
 
 namespace holdfast {
 
@@ -13,8 +14,8 @@ namespace holdfast {
 class LoginServer {
  public:
   LoginServer(PrimaryHost& host, const EngineOptions& options, TransactionManager& transactions,
-              Random& random, SessionTable& sessions, EndedSessions& ended_sessions,
-              WorkerPool& workers);
+              PreparedLockRestorer& lock_restorer, Random& random, SessionTable& sessions,
+              EndedSessions& ended_sessions, WorkerPool& workers);
 
   void queue_call(ClientId client_id, std::variant<SaltRequest, OpenRequest> request);
 

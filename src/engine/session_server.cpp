@@ -32,12 +32,13 @@ SessionServer::SessionServer(const Resources& resources)
       options_(resources.options),
       transactions_(resources.transactions),
       commits_(resources.commits),
+      lock_restorer_(resources.lock_restorer),
       sessions_(resources.sessions),
       scheduler_(transactions_.scheduler),
       ended_sessions_(host_, options_, transactions_, sessions_),
       workers_(sessions_),
-      logins_(host_, options_, transactions_, resources.random, sessions_, ended_sessions_,
-              workers_),
+      logins_(host_, options_, transactions_, lock_restorer_, resources.random, sessions_,
+              ended_sessions_, workers_),
       purge_blocker_(transactions_.versions.restore_snapshot(Lsn{})),
       client_disconnected_(scheduler_),
       abandonment_task_(scheduler_.start_task([this] { close_abandoned_sessions(); })),
@@ -124,8 +125,7 @@ void SessionServer::handle_message(ClientId client_id, ClientMessage message) {
 void SessionServer::route_request(ClientId client_id, Request request) {
   const SessionRoute* route = sessions_.find_by_token(request.token);
   if (route == nullptr) {
-    return ended_sessions_.answer_request(
-        {client_id, request.token, request.sequence_number, request.known_commit_lsn});
+    return ended_sessions_.answer_request(make_orphan_request(client_id, request));
   }
   const SessionWorker::Admission admission{
       .is_throttled = !host_.has_stream_capacity(),
@@ -233,6 +233,7 @@ void SessionServer::close_abandoned_sessions() {
 
 void SessionServer::start_image_round(std::function<void(std::size_t)> pause_round) {
   image_task_ = scheduler_.start_task([this, pause = std::move(pause_round)] {
+    lock_restorer_.wait_until_finished();
     const TimePoint start_time = scheduler_.get_loop().get_time();
     ImageRound({host_.get_record_writer(), transactions_, commits_, sessions_, workers_, pause})
         .run_round();

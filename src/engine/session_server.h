@@ -22,6 +22,7 @@ class SessionServer {
     Random& random;
     TransactionManager& transactions;
     CommitCoordinator& commits;
+    PreparedLockRestorer& lock_restorer;
     SessionTable& sessions;
     // One element for each worker.
     std::deque<sql::SqlProcessor>& processors;
@@ -57,6 +58,7 @@ class SessionServer {
   const EngineOptions& options_;
   TransactionManager& transactions_;
   const CommitCoordinator& commits_;
+  PreparedLockRestorer& lock_restorer_;
   SessionTable& sessions_;
   Scheduler& scheduler_;
   EndedSessions ended_sessions_;

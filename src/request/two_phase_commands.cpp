@@ -1,6 +1,10 @@
 #include "request/two_phase_commands.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
+#include <optional>
+#include <string>
 
 #include "request/statement_scope.h"
 #include "request/transaction_block.h"
@@ -18,6 +22,14 @@ void reject_new_held_cursors(const Session& session) {
     throw_sql_error(sqlstate::kFeatureNotSupported,
                     "cannot PREPARE a transaction that has created a cursor WITH HOLD");
   }
+}
+
+bool has_decision_keywords(std::string_view text) {
+  const std::string lower_text = absl::AsciiStrToLower(std::string(text));
+  const auto has_word = [&](std::string_view word) {
+    return lower_text.find(word) != std::string::npos;
+  };
+  return has_word("prepared") && (has_word("commit") || has_word("rollback"));
 }
 
 }  // namespace
@@ -50,6 +62,33 @@ void request_decision(SessionEnvironment& environment, Session& session,
         command.is_commit ? Decision::kCommit : Decision::kRollback,
         [&](sql::RoleId owner_id) { return is_administrator || owner_id == context.role_id; });
   });
+}
+
+DecisionEvidence find_decision_evidence(std::string_view payload) try {
+  using enum postgres::FrontendType;
+  DecisionEvidence evidence = DecisionEvidence::kNone;
+  std::optional<std::string_view> parsed_name;
+  std::optional<std::string_view> known_portal_name;
+  while (!payload.empty()) {
+    const auto [type, body] = postgres::take_frontend_message(payload);
+    if ((type == kQuery || type == kParse) && has_decision_keywords(body)) {
+      return DecisionEvidence::kKeywords;
+    }
+    if (type == kParse) {
+      parsed_name = postgres::decode_parse(body).statement_name;
+    } else if (type == kBind) {
+      postgres::Bind bind;
+      postgres::decode_bind(body, bind);
+      const bool is_known = !bind.parameters.empty() || bind.statement_name == parsed_name;
+      known_portal_name = is_known ? std::optional(bind.portal_name) : std::nullopt;
+    } else if (type == kExecute &&
+               postgres::decode_execute(body).portal_name != known_portal_name) {
+      evidence = DecisionEvidence::kUnknownStatement;
+    }
+  }
+  return evidence;
+} catch (const SqlException&) {
+  return DecisionEvidence::kUnknownStatement;
 }
 
 }  // namespace holdfast

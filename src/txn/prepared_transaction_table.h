@@ -58,6 +58,7 @@ class PreparedTransactionTable {
   [[nodiscard]] std::vector<PreparedTransaction> copy_transactions() const;
   // Returns nothing if there are kMaxPreparedCount transactions.
   [[nodiscard]] std::optional<SessionId> find_free_holder_id() const;
+  [[nodiscard]] bool is_empty() const { return transactions_.empty(); }
   // The bytes of all lock chunks.
   [[nodiscard]] std::size_t get_lock_size() const { return lock_size_; }
 

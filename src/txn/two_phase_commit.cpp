@@ -102,12 +102,22 @@ void start_decision(TransactionManager& manager, SessionId session_id, std::stri
   manager.versions.append_decision({session_id, transaction->holder_id, decision});
 }
 
-void restore_prepared_locks(TransactionManager& manager) {
-  const PreparedTransactionTable& table = manager.versions.get_prepared_transactions();
+void PreparedLockRestorer::start_restoring() {
+  is_restoring_ = true;
+  task_ = manager_.scheduler.start_task([this] {
+    restore_locks();
+    is_restoring_ = false;
+    finished_.notify_all();
+  });
+}
+
+// Without sessions, nothing changes the table while this is suspended.
+void PreparedLockRestorer::restore_locks() {
+  const PreparedTransactionTable& table = manager_.versions.get_prepared_transactions();
   table.visit_prepared([&](const PreparedTransaction& transaction) {
     for (const auto& chunk : transaction.lock_chunks) {
-      for (Decoder decoder(*chunk); !decoder.is_at_end();) {
-        manager.locks.get_state().apply_record(
+      for (Decoder decoder(*chunk); !decoder.is_at_end(); manager_.scheduler.yield_if_due()) {
+        manager_.locks.get_state().apply_record(
             {transaction.holder_id, GrantRecord{decoder.read_value<LockRequest>()}});
       }
     }

@@ -30,8 +30,26 @@ void log_prepared_locks(TransactionManager& manager, SessionId session_id, Inter
 void start_decision(TransactionManager& manager, SessionId session_id, std::string_view global_id,
                     Decision decision, absl::FunctionRef<bool(TreeId owner_id)> is_permitted);
 
-// Grants the logged locks of all prepared transactions, after a recovery. Followers get them from
-// the image round.
-void restore_prepared_locks(TransactionManager& manager);
+// Grants the logged locks of all prepared transactions after a recovery, in a task that yields.
+// Until it has finished, no session may open and no image round may start.
+class PreparedLockRestorer {
+ public:
+  explicit PreparedLockRestorer(TransactionManager& manager)
+      : manager_(manager), finished_(manager.scheduler) {}
+
+  void start_restoring();
+  // Returns at once unless start_restoring() was called.
+  void wait_until_finished() {
+    finished_.wait_until([this] { return !is_restoring_; });
+  }
+
+ private:
+  void restore_locks();
+
+  TransactionManager& manager_;
+  bool is_restoring_ = false;
+  Signal finished_;
+  Task task_;
+};
 
 }  // namespace holdfast

@@ -187,6 +187,25 @@ TEST_F(PreparedTransactionTest, TellsALostSessionThatItsCommandSucceeded) {
   EXPECT_TRUE(second_session.repeat_request().starts_with(kCommitted));
 }
 
+TEST_F(PreparedTransactionTest, NeverTellsALostDecisionThatTheTransactionWasRolledBack) {
+  const auto execute_named_statement = [](TestSession& lost_session) {
+    std::string payload;
+    postgres::append_bind(payload, {.statement_name = "parsed_earlier"});
+    postgres::append_execute(payload, {});
+    postgres::append_message(payload, postgres::FrontendType::kSync);
+    return lost_session.run_messages(std::move(payload));
+  };
+  session.run_query(fmt::format("{}; PREPARE TRANSACTION 'sale'", kSell));
+  restart_all_nodes();
+  EXPECT_EQ(session.run_query("COMMIT PREPARED 'sale'"), "E:08007");
+  EXPECT_EQ(execute_named_statement(session), "E:08007");
+  EXPECT_EQ(session.run_query("COMMIT"), "E:40P02");
+
+  EXPECT_EQ(run_query("COMMIT PREPARED 'sale'"), kCommitted);
+  EXPECT_EQ(session.run_query("Rollback /* too late */ Prepared 'sale'"), "E:08007");
+  EXPECT_EQ(execute_named_statement(session), "E:40P02");
+}
+
 TEST_F(PreparedTransactionTest, RefusesATransactionBeyondTheLimit) {
   EXPECT_EQ(query_value("current_setting('max_prepared_transactions')"),
             std::to_string(kMaxPreparedCount));
