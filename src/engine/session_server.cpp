@@ -39,7 +39,7 @@ SessionServer::SessionServer(const Resources& resources)
       workers_(sessions_),
       logins_(host_, options_, transactions_, lock_restorer_, resources.random, sessions_,
               ended_sessions_, workers_),
-      purge_blocker_(transactions_.versions.restore_snapshot(Lsn{})),
+      purge_blocker_(transactions_.versions.restore_snapshot(CommitSequence{})),
       client_disconnected_(scheduler_),
       abandonment_task_(scheduler_.start_task([this] { close_abandoned_sessions(); })),
       // After each wait, it queues behind the calls of the restarted waiters and of new requests.
@@ -93,9 +93,9 @@ void SessionServer::stop_serving() {
 SnapshotHorizon SessionServer::finish_frame() {
   SnapshotHorizon horizon;
   for (SessionWorker& worker : workers_.get_workers()) {
-    const auto [oldest_lsn, published_lsn] = worker.get_link().finish_frame();
-    horizon = {std::min(horizon.oldest_lsn, oldest_lsn),
-               std::min(horizon.published_lsn, published_lsn)};
+    const auto [oldest_sequence, published_sequence] = worker.get_link().finish_frame();
+    horizon = {std::min(horizon.oldest_sequence, oldest_sequence),
+               std::min(horizon.published_sequence, published_sequence)};
   }
   return horizon;
 }

@@ -12,7 +12,7 @@ std::optional<Snapshot> pin_view(WorkerLink& link, const PortalPosition* positio
       position->view->mode == sql::ConcurrencyMode::kTwoPhaseLocking) {
     return std::nullopt;
   }
-  return link.pin_snapshot(position->view->snapshot_lsn);
+  return link.pin_snapshot(position->view->snapshot_sequence);
 }
 
 }  // namespace
@@ -20,7 +20,8 @@ std::optional<Snapshot> pin_view(WorkerLink& link, const PortalPosition* positio
 void Session::restore_primary_state(WorkerLink& link) {
   handle.emplace(link, id, transaction->block_state != BlockState::kIdle);
   if (transaction->block_state == BlockState::kIdle) return;
-  if (transaction->snapshot_lsn) snapshot_pin = link.pin_snapshot(*transaction->snapshot_lsn);
+  if (transaction->snapshot_sequence)
+    snapshot_pin = link.pin_snapshot(*transaction->snapshot_sequence);
   for (const auto& [name, portal] : portals.get_slots()) {
     if (!portal.value.is_held ||
         portal.value.savepoint_serial > transaction->first_savepoint_serial) {

@@ -55,7 +55,7 @@ struct Attachment {
 // What a query sees.
 struct ReadView {
   sql::ConcurrencyMode mode;
-  Lsn snapshot_lsn;
+  CommitSequence snapshot_sequence;
   WriteId write_id_limit;
   // For the rows that a cursor locks before they are fetched, which must stay locked while it is
   // open.
@@ -123,7 +123,7 @@ struct TransactionState {
   WallTime start_time;
   // Both are fixed by the first query.
   std::optional<sql::ConcurrencyMode> concurrency_mode;
-  std::optional<Lsn> snapshot_lsn;
+  std::optional<CommitSequence> snapshot_sequence;
   // The settings before the first SET.
   std::optional<AssignedSettings> initial_settings;
   // The value of SessionCounters::savepoint_count at the start. Portals that are not held, or that

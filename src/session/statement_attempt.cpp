@@ -17,7 +17,7 @@ void StatementAttempt::resume_attempt(absl::FunctionRef<bool()> has_stored_outco
     TransactionManager& manager = session_.handle->get_link().get_manager();
     is_waiting = manager.locks.get_state().find_waiter(session_.id) != nullptr;
     if (const MirroredAttempt* attempt = manager.attempts.find_attempt(session_.id)) {
-      inherited_snapshot_lsn_ = attempt->snapshot_lsn;
+      inherited_snapshot_sequence_ = attempt->snapshot_sequence;
       effect_log = attempt->effect_log;
     }
     is_committing = has_stored_outcome();
@@ -51,7 +51,7 @@ void StatementAttempt::finish_attempt() {
 
 void StatementAttempt::discard_attempt() {
   is_resumed_ = false;
-  inherited_snapshot_lsn_.reset();
+  inherited_snapshot_sequence_.reset();
   effects_.reset();
 }
 
@@ -71,12 +71,15 @@ AttemptEffects& StatementAttempt::get_effects() {
 
 void StatementAttempt::mirror_snapshot(DataAccess& access) {
   // The first attempt's snapshot stays mirrored, so that each restart knows if it has another one.
-  if (!inherited_snapshot_lsn_ && access.get_reader().has_own_snapshot())
-    access.get_manager().attempts.set_snapshot(session_.id, access.get_reader().get_snapshot_lsn());
+  if (!inherited_snapshot_sequence_ && access.get_reader().has_own_snapshot())
+    access.get_manager().attempts.set_snapshot(session_.id,
+                                               access.get_reader().get_snapshot_sequence());
 }
 
 void StatementAttempt::check_snapshot_restored(const SnapshotReader& reader) const {
-  if (!inherited_snapshot_lsn_ || inherited_snapshot_lsn_ == reader.get_snapshot_lsn()) return;
+  if (!inherited_snapshot_sequence_ ||
+      inherited_snapshot_sequence_ == reader.get_snapshot_sequence())
+    return;
   throw SqlException({.sqlstate = sqlstate::kSerializationFailure,
                       .message = "could not restart a statement that releases advisory locks",
                       .detail = "Its snapshot from before a takeover has expired, or predates a "

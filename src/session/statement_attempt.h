@@ -49,7 +49,8 @@ class StatementAttempt {
   // Returns to the mirrored snapshot, if any, unless it has expired or `is_usable()` is false
   // there.
   void restore_snapshot(SnapshotReader& reader, absl::FunctionRef<bool()> is_usable) const {
-    if (inherited_snapshot_lsn_) reader.restore_snapshot(*inherited_snapshot_lsn_, is_usable);
+    if (inherited_snapshot_sequence_)
+      reader.restore_snapshot(*inherited_snapshot_sequence_, is_usable);
   }
   // Throws 40001 if that has failed. Precedes the release of an advisory lock.
   void check_snapshot_restored(const SnapshotReader& reader) const;
@@ -71,7 +72,7 @@ class StatementAttempt {
 
   Session& session_;
   bool is_resumed_ = false;
-  std::optional<Lsn> inherited_snapshot_lsn_;
+  std::optional<CommitSequence> inherited_snapshot_sequence_;
   std::unique_ptr<AttemptEffects> effects_;  // Most steps have none.
 };
 

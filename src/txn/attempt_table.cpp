@@ -12,7 +12,7 @@ void AttemptTable::apply_record(const AttemptRecord& record) {
   std::string& log = entry->second.effect_log;
   std::visit(Overloaded{
                  [&](const AttemptSnapshotRecord& change) {
-                   entry->second.snapshot_lsn = change.snapshot_lsn;
+                   entry->second.snapshot_sequence = change.snapshot_sequence;
                  },
                  [&](const AttemptLogRecord& change) {
                    if (change.offset > log.size()) return;
@@ -39,23 +39,24 @@ void AttemptTable::emit_record(const AttemptRecord& record) {
   apply_record(record);
 }
 
-void AttemptTable::set_snapshot(SessionId session_id, Lsn snapshot_lsn) {
+void AttemptTable::set_snapshot(SessionId session_id, CommitSequence snapshot_sequence) {
   const MirroredAttempt* attempt = find_attempt(session_id);
-  if (attempt == nullptr || attempt->snapshot_lsn != snapshot_lsn)
-    emit_record({session_id, AttemptSnapshotRecord{snapshot_lsn}});
+  if (attempt == nullptr || attempt->snapshot_sequence != snapshot_sequence)
+    emit_record({session_id, AttemptSnapshotRecord{snapshot_sequence}});
 }
 
-void AttemptTable::set_snapshot_pins(absl::FunctionRef<std::optional<Snapshot>(Lsn)> make_pin) {
+void AttemptTable::set_snapshot_pins(
+    absl::FunctionRef<std::optional<Snapshot>(CommitSequence)> make_pin) {
   for (auto& [session_id, attempt] : attempts_) {
-    if (attempt.snapshot_lsn) attempt.snapshot_pin = make_pin(*attempt.snapshot_lsn);
+    if (attempt.snapshot_sequence) attempt.snapshot_pin = make_pin(*attempt.snapshot_sequence);
   }
 }
 
 void AttemptTable::produce_image(SessionId session_id,
                                  absl::FunctionRef<void(const AttemptRecord&)> consume) const {
   const MirroredAttempt* attempt = find_attempt(session_id);
-  if (attempt != nullptr && attempt->snapshot_lsn)
-    consume({session_id, AttemptSnapshotRecord{*attempt->snapshot_lsn}});
+  if (attempt != nullptr && attempt->snapshot_sequence)
+    consume({session_id, AttemptSnapshotRecord{*attempt->snapshot_sequence}});
   for (std::size_t offset = 0;; offset += kFragmentSize) {
     attempt = find_attempt(session_id);
     if (attempt == nullptr || offset >= attempt->effect_log.size()) return;
@@ -66,7 +67,7 @@ void AttemptTable::produce_image(SessionId session_id,
 
 void AttemptTable::add_to_digest(SessionId session_id, Digest& digest) const {
   if (const MirroredAttempt* attempt = find_attempt(session_id))
-    digest.add_values(attempt->snapshot_lsn, attempt->effect_log);
+    digest.add_values(attempt->snapshot_sequence, attempt->effect_log);
 }
 
 }  // namespace holdfast

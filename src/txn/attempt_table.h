@@ -16,7 +16,7 @@
 namespace holdfast {
 
 struct AttemptSnapshotRecord {
-  Lsn snapshot_lsn;
+  CommitSequence snapshot_sequence;
 };
 
 // Overwrites a part of the effect log, and limits the log to `log_size`. It has no effect on a log
@@ -38,9 +38,9 @@ struct AttemptRecord {
 
 // What the next attempt of a statement needs of the earlier ones; see session/statement_attempt.h.
 struct MirroredAttempt {
-  std::optional<Lsn> snapshot_lsn;
+  std::optional<CommitSequence> snapshot_sequence;
   std::string effect_log;
-  std::optional<Snapshot> snapshot_pin;  // On a primary that has inherited `snapshot_lsn`.
+  std::optional<Snapshot> snapshot_pin;  // On a primary that has inherited `snapshot_sequence`.
 };
 
 // The mirrored attempts of the running statements. Unlike the state of their sessions, these belong
@@ -52,7 +52,7 @@ class AttemptTable {
 
   // Primary: each of these appends a record to the stream and applies it, without suspending.
   void set_record_writer(RecordWriter& writer) { writer_ = &writer; }
-  void set_snapshot(SessionId session_id, Lsn snapshot_lsn);
+  void set_snapshot(SessionId session_id, CommitSequence snapshot_sequence);
   // Precondition: the table has the bytes of `log` before `changed_offset`.
   void set_effect_log(SessionId session_id, std::string_view log, std::size_t changed_offset) {
     emit_record(
@@ -63,7 +63,7 @@ class AttemptTable {
   }
 
   // Replaces the pin of every snapshot.
-  void set_snapshot_pins(absl::FunctionRef<std::optional<Snapshot>(Lsn)> make_pin);
+  void set_snapshot_pins(absl::FunctionRef<std::optional<Snapshot>(CommitSequence)> make_pin);
   // `consume` may suspend once it has used its record.
   void produce_image(SessionId session_id,
                      absl::FunctionRef<void(const AttemptRecord&)> consume) const;

@@ -18,7 +18,7 @@ ChangeFeed::ChangeFeed(DataAccess& access, TreeId tree_id, std::function<void()>
       tree_id_(tree_id),
       on_progress_(std::move(on_progress)),
       snapshot_(take_snapshot()),
-      counted_lsn_(snapshot_->get_snapshot_lsn()) {
+      counted_sequence_(snapshot_->get_snapshot_sequence()) {
   access_.get_manager().versions.start_recording_inserts(
       tree_id_, access_.get_manager().transaction_memory_limit / kRecordingMemoryDivisor);
 }
@@ -29,20 +29,23 @@ std::size_t ChangeFeed::advance_snapshot(Visitor visit_old, Visitor visit_new,
                                          StepCounter count_steps) {
   std::unique_ptr<DataAccess> new_snapshot = take_snapshot();
   const RangeEndsByBegin ranges =
-      find_changed_ranges(new_snapshot->get_snapshot_lsn(), count_steps);
+      find_changed_ranges(new_snapshot->get_snapshot_sequence(), count_steps);
   const std::size_t old_count = visit_ranges(*snapshot_, ranges, visit_old, count_steps);
   snapshot_ = std::move(new_snapshot);
   return old_count + visit_ranges(*snapshot_, ranges, visit_new, count_steps);
 }
 
-void ChangeFeed::reset_new_step_count() { counted_lsn_ = take_snapshot()->get_snapshot_lsn(); }
+void ChangeFeed::reset_new_step_count() {
+  counted_sequence_ = take_snapshot()->get_snapshot_sequence();
+}
 
 std::size_t ChangeFeed::count_new_steps() {
   // Only the write sets after `snapshot_` are certain to be retained.
-  const Lsn previous_lsn = std::max(counted_lsn_, snapshot_->get_snapshot_lsn());
+  const CommitSequence previous_sequence =
+      std::max(counted_sequence_, snapshot_->get_snapshot_sequence());
   reset_new_step_count();
   std::size_t change_count = 0;
-  visit_changes(previous_lsn, counted_lsn_,
+  visit_changes(previous_sequence, counted_sequence_,
                 [&](std::string_view, std::string_view) { ++change_count; });
   return change_count * kStepCountPerChange;
 }
@@ -53,7 +56,7 @@ std::unique_ptr<DataAccess> ChangeFeed::take_snapshot() const {
                                       access_.get_interrupts());
 }
 
-ChangeFeed::RangeEndsByBegin ChangeFeed::find_changed_ranges(Lsn last_lsn,
+ChangeFeed::RangeEndsByBegin ChangeFeed::find_changed_ranges(CommitSequence last_sequence,
                                                              StepCounter count_steps) {
   RangeEndsByBegin ranges;
   const auto add_range = [&](std::string_view first_key, std::string_view last_key) {
@@ -61,14 +64,15 @@ ChangeFeed::RangeEndsByBegin ChangeFeed::find_changed_ranges(Lsn last_lsn,
     range->second = std::max(range->second, get_next_key(last_key));
     count_steps(is_new ? 1 : kStepCountPerChange);
   };
-  visit_changes(snapshot_->get_snapshot_lsn(), last_lsn, add_range);
+  visit_changes(snapshot_->get_snapshot_sequence(), last_sequence, add_range);
   return ranges;
 }
 
-void ChangeFeed::visit_changes(Lsn previous_lsn, Lsn last_lsn, ChangeVisitor visit) {
+void ChangeFeed::visit_changes(CommitSequence previous_sequence, CommitSequence last_sequence,
+                               ChangeVisitor visit) {
   access_.assert_write_thread();
   const TransactionTable& table = access_.get_manager().versions.get_table();
-  table.visit_publications(previous_lsn, last_lsn, [&](const WriteSet& write_set) {
+  table.visit_publications(previous_sequence, last_sequence, [&](const WriteSet& write_set) {
     visit_changes(write_set, visit);
     check_interrupts_and_snapshot();
   });

@@ -43,8 +43,9 @@ class ChangeFeed {
       absl::FunctionRef<void(std::string_view first_key, std::string_view last_key)>;
 
   [[nodiscard]] std::unique_ptr<DataAccess> take_snapshot() const;
-  RangeEndsByBegin find_changed_ranges(Lsn last_lsn, StepCounter count_steps);
-  void visit_changes(Lsn previous_lsn, Lsn last_lsn, ChangeVisitor visit);
+  RangeEndsByBegin find_changed_ranges(CommitSequence last_sequence, StepCounter count_steps);
+  void visit_changes(CommitSequence previous_sequence, CommitSequence last_sequence,
+                     ChangeVisitor visit);
   void visit_changes(const WriteSet& write_set, ChangeVisitor visit);
   std::size_t visit_ranges(DataAccess& snapshot, const RangeEndsByBegin& ranges, Visitor visit,
                            StepCounter count_steps);
@@ -55,7 +56,7 @@ class ChangeFeed {
   TreeId tree_id_;
   std::function<void()> on_progress_;
   std::unique_ptr<DataAccess> snapshot_;
-  Lsn counted_lsn_;
+  CommitSequence counted_sequence_;
 };
 
 }  // namespace holdfast

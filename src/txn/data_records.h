@@ -76,9 +76,9 @@ struct PublishRecord {
   Lsn lsn;
 };
 
-// No snapshot older than `lsn` remains.
+// No snapshot older than `sequence` remains.
 struct PurgeRecord {
-  Lsn lsn;
+  CommitSequence sequence;
 };
 
 // Publishes the commit records up to `published_lsn` and voids the others.

@@ -40,7 +40,7 @@ RowTracker::Change RowTracker::follow_next_marker() {
     const WriteSet* write_set = versions.get_table().find_write_set(version.write_id);
     if (write_set == nullptr) break;
     if (write_set->state == WriteState::kPublished) {
-      const Position position(write_set->commit_lsn, write_set->id);
+      const Position position(write_set->commit_sequence, write_set->id);
       if (position <= position_) break;
       oldest_version = version;
       if (version.is_tombstone) tombstone_position = position;

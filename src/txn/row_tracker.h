@@ -27,7 +27,7 @@ class RowTracker {
       : access_(access),
         tree_id_(tree_id),
         key_(key),
-        position_(access.get_reader().get_snapshot_lsn(), WriteId{~std::uint64_t{0}}) {}
+        position_(access.get_reader().get_snapshot_sequence(), WriteId{~std::uint64_t{0}}) {}
 
   // Applies the markers that were published since the snapshot or the previous call. May suspend.
   [[nodiscard]] Change follow_markers();
@@ -40,7 +40,7 @@ class RowTracker {
 
  private:
   // The commit and the write set, which order the markers of the keys that one row has had.
-  using Position = std::pair<Lsn, WriteId>;
+  using Position = std::pair<CommitSequence, WriteId>;
 
   Change follow_next_marker();
 

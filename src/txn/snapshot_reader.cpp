@@ -110,7 +110,7 @@ std::uint64_t SnapshotReader::estimate_entry_count(TreeId tree_id) const {
 }
 
 std::optional<std::uint64_t> SnapshotReader::get_stable_catalog_version() const {
-  if (task_.is_snapshot_expired(resolver_.get_snapshot_lsn())) return std::nullopt;
+  if (task_.is_snapshot_expired(resolver_.get_snapshot_sequence())) return std::nullopt;
   if (const WorkerLink* link = task_.find_worker_link())
     return link->get_view().stable_catalog_version;
   task_.assert_write_thread();
@@ -119,14 +119,14 @@ std::optional<std::uint64_t> SnapshotReader::get_stable_catalog_version() const 
 
 void SnapshotReader::refresh_snapshot() {
   if (!owns_snapshot_ || (!has_snapshot() && !keeps_snapshot_)) return;
-  resolver_.set_snapshot_lsn(task_.get_published_lsn());
-  task_.pin_snapshot(resolver_.get_snapshot_lsn());
+  resolver_.set_snapshot_sequence(task_.get_published_sequence());
+  task_.pin_snapshot(resolver_.get_snapshot_sequence());
 }
 
 void SnapshotReader::release_snapshot() {
   if (keeps_snapshot_ || !owns_snapshot_) return;
   task_.unpin_snapshot();
-  resolver_.set_snapshot_lsn(kNoSnapshotLsn);
+  resolver_.set_snapshot_sequence(kNoSnapshot);
 }
 
 void SnapshotReader::keep_snapshot() {
@@ -134,11 +134,12 @@ void SnapshotReader::keep_snapshot() {
   if (!has_snapshot()) refresh_snapshot();
 }
 
-void SnapshotReader::restore_snapshot(Lsn lsn, absl::FunctionRef<bool()> is_usable) {
-  if (!owns_snapshot_ || task_.is_snapshot_expired(lsn)) return;
-  const Lsn current_lsn = resolver_.get_snapshot_lsn();
-  resolver_.set_snapshot_lsn(lsn);
-  if (!is_usable()) resolver_.set_snapshot_lsn(current_lsn);
+void SnapshotReader::restore_snapshot(CommitSequence sequence,
+                                      absl::FunctionRef<bool()> is_usable) {
+  if (!owns_snapshot_ || task_.is_snapshot_expired(sequence)) return;
+  const CommitSequence current_sequence = resolver_.get_snapshot_sequence();
+  resolver_.set_snapshot_sequence(sequence);
+  if (!is_usable()) resolver_.set_snapshot_sequence(current_sequence);
 }
 
 }  // namespace holdfast

@@ -28,7 +28,7 @@ class SnapshotReader {
         resolver_(resolver),
         locks_(locks),
         owns_snapshot_(owner == SnapshotOwner::kStatement) {
-    task.pin_snapshot(resolver.get_snapshot_lsn());
+    task.pin_snapshot(resolver.get_snapshot_sequence());
   }
 
   std::optional<Entry> read_entry(TreeId tree_id, std::string_view key, ReadMode mode);
@@ -57,8 +57,8 @@ class SnapshotReader {
   [[nodiscard]] std::optional<std::uint64_t> get_stable_catalog_version() const;
 
   // Together these reproduce the statement's view for a cursor.
-  [[nodiscard]] Lsn get_snapshot_lsn() const {
-    return has_snapshot() ? resolver_.get_snapshot_lsn() : Lsn{};
+  [[nodiscard]] CommitSequence get_snapshot_sequence() const {
+    return has_snapshot() ? resolver_.get_snapshot_sequence() : CommitSequence{};
   }
   [[nodiscard]] WriteId get_write_id_limit() const { return resolver_.get_write_id_limit(); }
   [[nodiscard]] bool has_own_snapshot() const { return owns_snapshot_ && has_snapshot(); }
@@ -72,9 +72,9 @@ class SnapshotReader {
   void release_snapshot();
   // Makes Entry::is_newer_than_snapshot report at least the commits from now on.
   void keep_snapshot();
-  // Returns the statement's own snapshot to `lsn`, which the caller retains, unless that has
+  // Returns the statement's own snapshot to `sequence`, which the caller retains, unless that has
   // expired or `is_usable()` is false there.
-  void restore_snapshot(Lsn lsn, absl::FunctionRef<bool()> is_usable);
+  void restore_snapshot(CommitSequence sequence, absl::FunctionRef<bool()> is_usable);
   // Throws 72000 if the snapshot has expired. Must follow the last suspension of a read.
   void check_snapshot() const { resolver_.check_snapshot(kFirstUserTree, ReadMode::kSnapshot); }
 
@@ -82,9 +82,11 @@ class SnapshotReader {
   friend class Scanner;
 
   // No commit is newer than a released snapshot.
-  static constexpr Lsn kNoSnapshotLsn = SnapshotHorizon::kUnbounded;
+  static constexpr CommitSequence kNoSnapshot = SnapshotHorizon::kUnbounded;
 
-  [[nodiscard]] bool has_snapshot() const { return resolver_.get_snapshot_lsn() != kNoSnapshotLsn; }
+  [[nodiscard]] bool has_snapshot() const {
+    return resolver_.get_snapshot_sequence() != kNoSnapshot;
+  }
   bool find_entry(TreeLookup& lookup, TreeId tree_id, ReadMode mode, Entry& entry,
                   ConflictUse use = ConflictUse::kLock) HOLDFAST_ON_WRITE_THREAD;
 

@@ -32,9 +32,9 @@ WorkerLink* StatementTask::find_worker_link() const {
   return is_on_write_thread() ? nullptr : &thread_.handle->get_link();
 }
 
-Lsn StatementTask::get_published_lsn() const {
-  return is_on_write_thread() ? manager_.versions.get_published_lsn()
-                              : thread_.handle->get_link().get_view().published_lsn;
+CommitSequence StatementTask::get_published_sequence() const {
+  return is_on_write_thread() ? manager_.versions.get_published_sequence()
+                              : thread_.handle->get_link().get_view().published_sequence;
 }
 
 WriteId StatementTask::get_next_write_id() const {
@@ -42,9 +42,9 @@ WriteId StatementTask::get_next_write_id() const {
                               : thread_.handle->get_next_write_id();
 }
 
-void StatementTask::pin_snapshot(Lsn lsn) {
-  *thread_.snapshot_pin = is_on_write_thread() ? manager_.versions.restore_snapshot(lsn)
-                                               : thread_.handle->get_link().pin_snapshot(lsn);
+void StatementTask::pin_snapshot(CommitSequence sequence) {
+  *thread_.snapshot_pin = is_on_write_thread() ? manager_.versions.restore_snapshot(sequence)
+                                               : thread_.handle->get_link().pin_snapshot(sequence);
 }
 
 void StatementTask::check_long_wait() const {

@@ -67,7 +67,7 @@ class StatementTask {
   [[nodiscard]] Scheduler& get_scheduler() const { return *thread_.scheduler; }
   [[nodiscard]] Interrupts& get_interrupts() const { return *thread_.interrupts; }
   [[nodiscard]] MemoryBudget& get_memory_budget() const { return manager_.memory_budget; }
-  [[nodiscard]] Lsn get_published_lsn() const;
+  [[nodiscard]] CommitSequence get_published_sequence() const;
   // Above the ids of the transaction's write sets, and at most those of its later ones.
   [[nodiscard]] WriteId get_next_write_id() const;
   template <typename Visitor>
@@ -75,12 +75,12 @@ class StatementTask {
     return manager_.versions.get_table().visit_latched_write_set(write_id, visit);
   }
 
-  // Retains the versions of `lsn` instead of the previous ones. A pin that run_on_write_thread()
-  // has made ends with that call, and leaves the worker's pin alone.
-  void pin_snapshot(Lsn lsn);
+  // Retains the versions of `sequence` instead of the previous ones. A pin that
+  // run_on_write_thread() has made ends with that call, and leaves the worker's pin alone.
+  void pin_snapshot(CommitSequence sequence);
   void unpin_snapshot() { thread_.snapshot_pin->reset(); }
-  [[nodiscard]] bool is_snapshot_expired(Lsn lsn) const {
-    return manager_.versions.is_snapshot_expired(lsn);
+  [[nodiscard]] bool is_snapshot_expired(CommitSequence sequence) const {
+    return manager_.versions.is_snapshot_expired(sequence);
   }
 
   // Yields if the time slice is used, and throws on a cancel or a timeout. Reads and writes call

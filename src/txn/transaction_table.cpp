@@ -123,13 +123,13 @@ void TransactionTable::restore_write_set(std::shared_ptr<WriteSet> write_set) {
     return;
   }
   if (write_set->state == WriteState::kPublished) {
-    restored_write_sets_.emplace(write_set->commit_lsn, write_set);
+    restored_write_sets_.emplace(write_set->commit_sequence, write_set);
     retained_size_ += write_set->get_memory_size();
     return;
   }
   if (write_set->state == WriteState::kCommitting &&
       find_transaction(write_set->session_id) == nullptr) {
-    const PendingCommit commit{write_set->commit_lsn, write_set->session_id};
+    const PendingCommit commit{write_set->commit_sequence, write_set->session_id};
     pending_commits_.insert(std::ranges::upper_bound(pending_commits_, commit), commit);
   }
   add_to_transaction(std::move(write_set));
@@ -172,11 +172,11 @@ std::set<SessionId> TransactionTable::list_writing_sessions() const {
   return session_ids;
 }
 
-WriteSetList TransactionTable::purge_write_sets(Lsn lsn, std::size_t max_count) {
+WriteSetList TransactionTable::purge_write_sets(CommitSequence sequence, std::size_t max_count) {
   WriteSetList purged_sets;
   while (purged_sets.size() < max_count) {
-    const std::optional<Lsn> commit_lsn = get_oldest_published_commit();
-    if (!commit_lsn || *commit_lsn > lsn) break;
+    const std::optional<CommitSequence> commit_sequence = get_oldest_published_commit();
+    if (!commit_sequence || *commit_sequence > sequence) break;
     if (restored_write_sets_.empty()) {
       purged_sets.push_back(std::move(published_write_sets_.front()));
       published_write_sets_.pop_front();
@@ -190,19 +190,19 @@ WriteSetList TransactionTable::purge_write_sets(Lsn lsn, std::size_t max_count) 
   return purged_sets;
 }
 
-Lsn TransactionTable::find_purge_lsn(std::size_t size) const {
+CommitSequence TransactionTable::find_purge_sequence(std::size_t size) const {
   std::size_t freed_size = 0;
   std::size_t write_set_count = 0;
   const auto is_last = [&](const WriteSet& write_set) {
     freed_size += write_set.get_memory_size();
     return freed_size >= size || ++write_set_count == kMaxPurgeSearchLength;
   };
-  for (const auto& [commit_lsn, write_set] : restored_write_sets_) {
-    if (is_last(*write_set)) return commit_lsn;
+  for (const auto& [commit_sequence, write_set] : restored_write_sets_) {
+    if (is_last(*write_set)) return commit_sequence;
   }
   auto write_set = published_write_sets_.begin();
   while (!is_last(**write_set)) ++write_set;
-  return update_state(**write_set).commit_lsn;
+  return update_state(**write_set).commit_sequence;
 }
 
 std::shared_ptr<WriteSetCapture> TransactionTable::start_capture() {
@@ -358,33 +358,29 @@ void TransactionTable::mark_system_tree(WriteSet& write_set, TreeId tree_id) {
   if (tree_id == kCatalogTree) ++catalog_writer_count_;
 }
 
-std::optional<Lsn> TransactionTable::get_oldest_pending_commit() const {
-  if (pending_commits_.empty()) return std::nullopt;
-  return pending_commits_.front().commit_lsn;
-}
-
-void TransactionTable::visit_publications(Lsn previous_lsn, Lsn last_lsn,
+void TransactionTable::visit_publications(CommitSequence previous_sequence,
+                                          CommitSequence last_sequence,
                                           absl::FunctionRef<void(const WriteSet&)> visit) const {
-  const auto count_through = [&](Lsn lsn) {
-    const auto get_commit_lsn = [&](const auto& write_set) {
-      return update_state(*write_set).commit_lsn;
+  const auto count_through = [&](CommitSequence sequence) {
+    const auto get_sequence = [&](const auto& write_set) {
+      return update_state(*write_set).commit_sequence;
     };
     return purged_count_ +
-           (std::ranges::upper_bound(published_write_sets_, lsn, {}, get_commit_lsn) -
+           (std::ranges::upper_bound(published_write_sets_, sequence, {}, get_sequence) -
             published_write_sets_.begin());
   };
-  const std::uint64_t end_number = count_through(last_lsn);
-  for (std::uint64_t number = count_through(previous_lsn);
+  const std::uint64_t end_number = count_through(last_sequence);
+  for (std::uint64_t number = count_through(previous_sequence);
        number < end_number && number >= purged_count_; ++number) {
     const std::shared_ptr<WriteSet> write_set = published_write_sets_[number - purged_count_];
     visit(update_state(*write_set));
   }
 }
 
-std::optional<Lsn> TransactionTable::get_oldest_published_commit() const {
+std::optional<CommitSequence> TransactionTable::get_oldest_published_commit() const {
   if (!restored_write_sets_.empty()) return restored_write_sets_.begin()->first;
   if (published_write_sets_.empty()) return std::nullopt;
-  return update_state(*published_write_sets_.front()).commit_lsn;
+  return update_state(*published_write_sets_.front()).commit_sequence;
 }
 
 }  // namespace holdfast

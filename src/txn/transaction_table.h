@@ -39,7 +39,7 @@ struct Transaction {
 };
 
 struct PendingCommit {
-  Lsn commit_lsn;
+  CommitSequence commit_sequence;
   SessionId session_id;
 
   friend auto operator<=>(const PendingCommit&, const PendingCommit&) = default;
@@ -120,16 +120,17 @@ class TransactionTable {
   // Precondition: has_open_writes().
   void reserve_write_sets(SessionId session_id, WriteId first_write_id);
   [[nodiscard]] WriteSetList roll_back_write_sets(SessionId session_id, WriteId first_write_id);
-  void start_commit(SessionId session_id, Lsn commit_lsn);
-  // Removes the oldest pending commit if its LSN is at most `lsn`. The caller must publish it.
-  std::optional<PendingCommit> take_pending_commit(Lsn lsn);
-  void publish_transaction(SessionId session_id, Lsn commit_lsn);
+  void start_commit(SessionId session_id, CommitSequence commit_sequence);
+  // Removes the oldest pending commit if its sequence is at most `sequence`. The caller must
+  // publish it.
+  std::optional<PendingCommit> take_pending_commit(CommitSequence sequence);
+  void publish_transaction(SessionId session_id, CommitSequence commit_sequence);
   // Moves all write sets of the committing transaction but the last one to `holder_id`, where they
   // are open again. Its reserved write sets move too.
   void transfer_write_sets(SessionId session_id, SessionId holder_id);
   void void_pending_commits();
-  // Returns at most `max_count` of the oldest write sets that were published up to `lsn`.
-  [[nodiscard]] WriteSetList purge_write_sets(Lsn lsn, std::size_t max_count);
+  // Returns at most `max_count` of the oldest write sets that were published up to `sequence`.
+  [[nodiscard]] WriteSetList purge_write_sets(CommitSequence sequence, std::size_t max_count);
   void forget_write_set(WriteSet& write_set);
 
   [[nodiscard]] bool has_deferred_changes() const { return !deferred_changes_.empty(); }
@@ -171,9 +172,9 @@ class TransactionTable {
   [[nodiscard]] std::size_t get_memory_size() const { return memory_size_; }
   // Of the published write sets that are not yet purged.
   [[nodiscard]] std::size_t get_retained_size() const { return retained_size_; }
-  // Returns the LSN up to which a purge frees `size` bytes, or an earlier commit's if that takes
-  // too many write sets for one step. Precondition: 0 < `size` <= get_retained_size().
-  [[nodiscard]] Lsn find_purge_lsn(std::size_t size) const;
+  // Returns the sequence up to which a purge frees `size` bytes, or an earlier commit's if that
+  // takes too many write sets for one step. Precondition: 0 < `size` <= get_retained_size().
+  [[nodiscard]] CommitSequence find_purge_sequence(std::size_t size) const;
   // Of the session's unpublished write sets, including reserved ones at their size of that time.
   [[nodiscard]] std::size_t get_session_memory_size(SessionId session_id) const;
   // Of its reserved write sets from `first_write_id` on.
@@ -192,12 +193,11 @@ class TransactionTable {
   [[nodiscard]] const std::deque<PendingCommit>& get_pending_commits() const {
     return pending_commits_;
   }
-  [[nodiscard]] std::optional<Lsn> get_oldest_pending_commit() const;
-  [[nodiscard]] std::optional<Lsn> get_oldest_published_commit() const;
-  // Visits the write sets that were published after `previous_lsn`, up to `last_lsn`. The former
-  // must be at least that of an unexpired snapshot taken on this node as the primary. `visit` may
-  // suspend, and the iteration ends early if that snapshot expires.
-  void visit_publications(Lsn previous_lsn, Lsn last_lsn,
+  [[nodiscard]] std::optional<CommitSequence> get_oldest_published_commit() const;
+  // Visits the write sets that were published after `previous_sequence`, up to `last_sequence`. The
+  // former must be at least that of an unexpired snapshot taken on this node as the primary.
+  // `visit` may suspend, and the iteration ends early if that snapshot expires.
+  void visit_publications(CommitSequence previous_sequence, CommitSequence last_sequence,
                           absl::FunctionRef<void(const WriteSet&)> visit) const;
   [[nodiscard]] bool has_open_writes(SessionId session_id, WriteId first_write_id) const;
   [[nodiscard]] bool has_reserved_writes(SessionId session_id) const {
@@ -216,7 +216,7 @@ class TransactionTable {
     WriteId last_id;
     WriteState old_state;
     WriteState new_state;
-    Lsn commit_lsn{};
+    CommitSequence commit_sequence{};
     SessionId new_session_id;
   };
   struct DeferredChange {
@@ -261,7 +261,8 @@ class TransactionTable {
   void apply_change(WriteSet& write_set, const StateChange& change) const;
   void apply_deferred_changes(WriteSet& write_set) const;
   // Changes all write sets of the session's transaction.
-  void set_state(SessionId session_id, WriteState state, Lsn commit_lsn, SessionId new_session_id);
+  void set_state(SessionId session_id, WriteState state, CommitSequence commit_sequence,
+                 SessionId new_session_id);
   void truncate_transaction(SessionId session_id, std::size_t write_set_count,
                             const WriteSet& first_removed);
   // Gives the open write sets from `first_write_id` on `state`, moves them to `output`, newest
@@ -285,7 +286,7 @@ class TransactionTable {
   std::deque<std::shared_ptr<WriteSet>> published_write_sets_;  // In commit order.
   std::uint64_t purged_count_ = 0;  // Of the write sets that have left that queue.
   // The published write sets from a checkpoint or an image, which precede those above.
-  absl::btree_multimap<Lsn, std::shared_ptr<WriteSet>> restored_write_sets_;
+  absl::btree_multimap<CommitSequence, std::shared_ptr<WriteSet>> restored_write_sets_;
   absl::btree_set<WriteId> compacted_ids_;  // Reserved write sets that may have chunks to free.
   absl::btree_multimap<TreeId, std::size_t> recording_limits_;
   std::weak_ptr<WriteSetCapture> capture_;

@@ -38,7 +38,7 @@ void TransactionTable::apply_change(WriteSet& write_set, const StateChange& chan
   const std::lock_guard lock(index_.get_latch(write_set.id));
   checkpoint_size_ -= write_set.get_checkpoint_size();
   write_set.state = change.new_state;
-  write_set.commit_lsn = change.commit_lsn;
+  write_set.commit_sequence = change.commit_sequence;
   write_set.session_id = change.new_session_id;
   checkpoint_size_ += write_set.get_checkpoint_size();
   if (change.new_state == WriteState::kPublished) retained_size_ += write_set.get_memory_size();
@@ -70,40 +70,41 @@ void TransactionTable::continue_deferred_change() {
   change.first_id = get_successor(write_set->id);
 }
 
-void TransactionTable::set_state(SessionId session_id, WriteState state, Lsn commit_lsn,
-                                 SessionId new_session_id) {
+void TransactionTable::set_state(SessionId session_id, WriteState state,
+                                 CommitSequence commit_sequence, SessionId new_session_id) {
   Transaction& transaction = get_transaction(session_id);
   change_state(transaction.write_sets, {.session_id = session_id,
                                         .first_id = transaction.id,
                                         .last_id = transaction.last_write_id,
                                         .old_state = std::exchange(transaction.state, state),
                                         .new_state = state,
-                                        .commit_lsn = commit_lsn,
+                                        .commit_sequence = commit_sequence,
                                         .new_session_id = new_session_id});
 }
 
-void TransactionTable::start_commit(SessionId session_id, Lsn commit_lsn) {
+void TransactionTable::start_commit(SessionId session_id, CommitSequence commit_sequence) {
   HOLDFAST_CHECK(!get_transaction(session_id).is_committing());
-  set_state(session_id, WriteState::kCommitting, commit_lsn, session_id);
-  pending_commits_.push_back({commit_lsn, session_id});
+  set_state(session_id, WriteState::kCommitting, commit_sequence, session_id);
+  pending_commits_.push_back({commit_sequence, session_id});
 }
 
-std::optional<PendingCommit> TransactionTable::take_pending_commit(Lsn lsn) {
-  if (pending_commits_.empty() || pending_commits_.front().commit_lsn > lsn) return std::nullopt;
+std::optional<PendingCommit> TransactionTable::take_pending_commit(CommitSequence sequence) {
+  if (pending_commits_.empty() || pending_commits_.front().commit_sequence > sequence)
+    return std::nullopt;
   const PendingCommit commit = pending_commits_.front();
   pending_commits_.pop_front();
   return commit;
 }
 
-void TransactionTable::publish_transaction(SessionId session_id, Lsn commit_lsn) {
-  set_state(session_id, WriteState::kPublished, commit_lsn, session_id);
+void TransactionTable::publish_transaction(SessionId session_id, CommitSequence commit_sequence) {
+  set_state(session_id, WriteState::kPublished, commit_sequence, session_id);
   std::ranges::move(get_transaction(session_id).write_sets,
                     std::back_inserter(published_write_sets_));
   erase_transaction(session_id);
 }
 
 void TransactionTable::void_pending_commits() {
-  for (const auto& [commit_lsn, session_id] : pending_commits_) {
+  for (const auto& [commit_sequence, session_id] : pending_commits_) {
     set_state(session_id, WriteState::kOpen, {}, session_id);
   }
   pending_commits_.clear();

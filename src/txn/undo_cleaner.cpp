@@ -38,13 +38,13 @@ void UndoCleaner::enqueue_rollback(WriteSetList batch) {
   changed_.notify_all();
 }
 
-void UndoCleaner::start_purge(Lsn lsn) {
-  purged_lsn_ = lsn;
+void UndoCleaner::start_purge(CommitSequence sequence) {
+  purged_sequence_ = sequence;
   if (!is_purging()) take_purged_sets();
 }
 
 void UndoCleaner::take_purged_sets() {
-  purged_sets_ = table_.purge_write_sets(purged_lsn_, kMaxPurgeBatchSize);
+  purged_sets_ = table_.purge_write_sets(purged_sequence_, kMaxPurgeBatchSize);
   // Most commits leave nothing to clean, and waking the task would cost a loop iteration.
   if (purged_sets_.size() <= kMaxImmediateBatchSize &&
       std::ranges::all_of(purged_sets_, can_forget_immediately)) {
@@ -118,7 +118,7 @@ void UndoCleaner::drop_purged_ids(std::size_t first_index) {
 // A later DROP or TRUNCATE may free the disk space for which the purge waits.
 void UndoCleaner::extend_purge() {
   const std::size_t first_index = purged_sets_.size();
-  std::ranges::move(table_.purge_write_sets(purged_lsn_, kMaxPurgeBatchSize),
+  std::ranges::move(table_.purge_write_sets(purged_sequence_, kMaxPurgeBatchSize),
                     std::back_inserter(purged_sets_));
   drop_purged_ids(first_index);
 }
@@ -198,7 +198,7 @@ void UndoCleaner::clean_entry(TreeId tree_id, std::string_view key,
 bool UndoCleaner::is_purged_tombstone(const Version& version) const {
   if (!version.is_tombstone) return false;
   const WriteSet& write_set = *table_.find_write_set(version.write_id);
-  return write_set.state == WriteState::kPublished && write_set.commit_lsn <= purged_lsn_;
+  return write_set.state == WriteState::kPublished && write_set.commit_sequence <= purged_sequence_;
 }
 
 }  // namespace holdfast

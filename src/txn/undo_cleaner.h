@@ -25,8 +25,8 @@ class UndoCleaner {
               std::function<void(TreeId)> drop_id);
 
   void enqueue_rollback(WriteSetList batch);
-  // Purges the write sets that were published up to `lsn`, a bounded batch at a time.
-  void start_purge(Lsn lsn);
+  // Purges the write sets that were published up to `sequence`, a bounded batch at a time.
+  void start_purge(CommitSequence sequence);
   [[nodiscard]] bool is_purging() const { return !purged_sets_.empty(); }
   [[nodiscard]] bool is_rolling_back() const {
     return !rollback_batches_.empty() || !scan_batches_.empty();
@@ -53,7 +53,7 @@ class UndoCleaner {
   PageStore& store_;
   TransactionTable& table_;
   std::function<void(TreeId)> drop_id_;
-  Lsn purged_lsn_{};
+  CommitSequence purged_sequence_{};
   // A task removes the front of its queue only when it has finished it.
   std::deque<WriteSetList> rollback_batches_;
   std::deque<WriteSetList> scan_batches_;  // At most two: later write sets join the second.

@@ -42,22 +42,25 @@ struct ChainPosition {
 // Chooses the version of an entry that one statement sees. No function suspends.
 class VersionResolver {
  public:
-  VersionResolver(const StatementTask& task, Lsn snapshot_lsn, WriteId write_id_limit)
-      : task_(task), snapshot_lsn_(snapshot_lsn), write_id_limit_(write_id_limit) {}
+  VersionResolver(const StatementTask& task, CommitSequence snapshot_sequence,
+                  WriteId write_id_limit)
+      : task_(task), snapshot_sequence_(snapshot_sequence), write_id_limit_(write_id_limit) {}
 
-  [[nodiscard]] Lsn get_snapshot_lsn() const { return snapshot_lsn_; }
-  void set_snapshot_lsn(Lsn lsn) { snapshot_lsn_ = lsn; }
+  [[nodiscard]] CommitSequence get_snapshot_sequence() const { return snapshot_sequence_; }
+  void set_snapshot_sequence(CommitSequence sequence) { snapshot_sequence_ = sequence; }
   // The transaction's write sets from this id on belong to the current command.
   [[nodiscard]] WriteId get_write_id_limit() const { return write_id_limit_; }
   void set_write_id_limit(WriteId write_id) { write_id_limit_ = write_id; }
 
-  // Treats the commits after `published_lsn` as pending. Sets the flags of `entry`.
+  // Treats the commits after `published_sequence` as pending. Sets the flags of `entry`.
   [[gnu::always_inline]] Visibility get_visibility(const WriteSet* write_set, ReadMode mode,
-                                                   Lsn published_lsn, Entry& entry) const {
+                                                   CommitSequence published_sequence,
+                                                   Entry& entry) const {
     if (write_set == nullptr) return Visibility::kVisible;
     if (write_set->state == WriteState::kRolledBack) return Visibility::kHidden;
-    if (write_set->state == WriteState::kPublished && write_set->commit_lsn <= published_lsn) {
-      const bool is_newer = write_set->commit_lsn > snapshot_lsn_;
+    if (write_set->state == WriteState::kPublished &&
+        write_set->commit_sequence <= published_sequence) {
+      const bool is_newer = write_set->commit_sequence > snapshot_sequence_;
       if (is_newer && mode == ReadMode::kSnapshot) return Visibility::kHidden;
       entry.is_newer_than_snapshot = is_newer;
     } else if (write_set->session_id == task_.get_session_id()) {
@@ -79,7 +82,7 @@ class VersionResolver {
       HOLDFAST_ON_WRITE_THREAD;
   // Must follow the last suspension of a read, because a purge also removes keys and trees.
   void check_snapshot(TreeId tree_id, ReadMode mode) const {
-    if (task_.is_snapshot_expired(snapshot_lsn_) &&
+    if (task_.is_snapshot_expired(snapshot_sequence_) &&
         (mode != ReadMode::kLatest || tree_id >= kFirstUserTree)) {
       throw_snapshot_too_old();
     }
@@ -91,7 +94,7 @@ class VersionResolver {
       const ChainPosition& position) const HOLDFAST_ON_WRITE_THREAD;
 
   const StatementTask& task_;
-  Lsn snapshot_lsn_;
+  CommitSequence snapshot_sequence_;
   WriteId write_id_limit_;
 };
 

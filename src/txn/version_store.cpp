@@ -22,7 +22,7 @@ VersionStore::VersionStore(Scheduler& scheduler, PageStore& pages,
         pages_.drop_tree(id);
       }) {
   if (!checkpoint.empty()) restore_checkpoint(checkpoint);
-  shared_state_.purged_lsn = state_.purged_lsn;
+  shared_state_.purged_sequence = state_.purged_sequence;
   pages_.get_disk_space().set_undo_size_source([this] {
     return table_.get_checkpoint_size() + assembler_.count_received_bytes() +
            prepared_.get_lock_size();
@@ -68,10 +68,10 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
           },
           [&](const CommitRecord& commit) {
             assembler_.discard_entry(commit.session_id);
-            table_.start_commit(commit.session_id, lsn);
+            table_.start_commit(commit.session_id, get_commit_sequence(lsn));
           },
           [&](const PublishRecord& publication) { apply_publication(publication.lsn); },
-          [&](const PurgeRecord& purge) { apply_purge(purge.lsn); },
+          [&](const PurgeRecord& purge) { apply_purge(purge.sequence); },
           [&](const EpochStartRecord& start) { apply_epoch_start(start, lsn); },
           [&](const ExpireRecord& expiry) {
             TreeSlot slot(pages_, expiry.tree_id, expiry.key, 0);
@@ -199,19 +199,21 @@ void VersionStore::finish_deferred_changes() {
 
 void VersionStore::apply_publication(Lsn lsn) {
   state_.published_lsn = std::max(state_.published_lsn, lsn);
-  while (const std::optional<PendingCommit> commit = table_.take_pending_commit(lsn)) {
-    const auto [commit_lsn, session_id] = *commit;
+  while (const std::optional<PendingCommit> commit =
+             table_.take_pending_commit(get_commit_sequence(lsn))) {
+    const auto [commit_sequence, session_id] = *commit;
     if (const PreparedTransaction* transaction = prepared_.find_by_session(session_id)) {
-      apply_prepared_action(*transaction, commit_lsn);
+      apply_prepared_action(*transaction, commit_sequence);
       prepared_.finish_action(session_id);
     }
-    table_.publish_transaction(session_id, commit_lsn);
+    table_.publish_transaction(session_id, commit_sequence);
     transaction_ids_.finish_transaction(session_id, TransactionStatus::kCommitted);
     if (on_published_) on_published_(session_id);
   }
 }
 
-void VersionStore::apply_prepared_action(const PreparedHeader& transaction, Lsn commit_lsn) {
+void VersionStore::apply_prepared_action(const PreparedHeader& transaction,
+                                         CommitSequence commit_sequence) {
   const SessionId holder_id = transaction.holder_id;
   if (transaction.state == PreparedState::kPreparing) {
     table_.transfer_write_sets(transaction.session_id, holder_id);
@@ -221,7 +223,7 @@ void VersionStore::apply_prepared_action(const PreparedHeader& transaction, Lsn 
   }
   const bool is_committed = transaction.state == PreparedState::kCommitting;
   if (is_committed && table_.find_transaction(holder_id) != nullptr) {
-    table_.publish_transaction(holder_id, commit_lsn);
+    table_.publish_transaction(holder_id, commit_sequence);
   }
   apply_rollback({holder_id, WriteId{}});  // After a commit, only reserved write sets remain.
   transaction_ids_.finish_transaction(
@@ -229,10 +231,10 @@ void VersionStore::apply_prepared_action(const PreparedHeader& transaction, Lsn 
   holder_observer_.on_finished(holder_id);
 }
 
-void VersionStore::apply_purge(Lsn lsn) {
-  state_.purged_lsn = lsn;
-  store_relaxed(shared_state_.purged_lsn, lsn);
-  cleaner_.start_purge(lsn);
+void VersionStore::apply_purge(CommitSequence sequence) {
+  state_.purged_sequence = sequence;
+  store_relaxed(shared_state_.purged_sequence, sequence);
+  cleaner_.start_purge(sequence);
   table_.free_discarded_undo();
 }
 
@@ -371,31 +373,34 @@ void VersionStore::log_changed_counters() {
 
 void VersionStore::finish_frame(SnapshotHorizon workers) {
   log_changed_counters();
-  const Lsn horizon = choose_purge_horizon(workers);
+  const CommitSequence horizon = choose_purge_horizon(workers);
   // Followers may have write sets that this node's checkpoint omitted.
-  const std::optional<Lsn> oldest_commit =
-      state_.purged_lsn < restored_lsn_ ? state_.purged_lsn : table_.get_oldest_published_commit();
-  if (horizon > state_.purged_lsn && oldest_commit && *oldest_commit <= horizon) {
+  const std::optional<CommitSequence> oldest_commit = state_.purged_sequence < restored_sequence_
+                                                          ? state_.purged_sequence
+                                                          : table_.get_oldest_published_commit();
+  if (horizon > state_.purged_sequence && oldest_commit && *oldest_commit <= horizon) {
     emit_record(PurgeRecord{horizon});
   }
 }
 
-Lsn VersionStore::choose_purge_horizon(SnapshotHorizon workers) {
-  const auto find_horizon = [&](Lsn min_lsn) {
-    return std::min({snapshots_.find_oldest_lsn(min_lsn).value_or(state_.published_lsn),
-                     std::max(workers.oldest_lsn, min_lsn), workers.published_lsn});
+CommitSequence VersionStore::choose_purge_horizon(SnapshotHorizon workers) {
+  const auto find_horizon = [&](CommitSequence min_sequence) {
+    return std::min(
+        {snapshots_.find_oldest_sequence(min_sequence).value_or(get_published_sequence()),
+         std::max(workers.oldest_sequence, min_sequence), workers.published_sequence});
   };
-  const Lsn horizon = find_horizon(state_.purged_lsn);
+  const CommitSequence horizon = find_horizon(state_.purged_sequence);
   const std::size_t excess_size = expiry_.compute_excess_size(table_.get_retained_size());
   // Undo that no snapshot needs goes first.
   if (excess_size == 0 || cleaner_.is_purging() ||
       table_.get_oldest_published_commit() <= horizon) {
     return horizon;
   }
-  const Lsn forced_horizon = find_horizon(table_.find_purge_lsn(excess_size));
+  const CommitSequence forced_horizon = find_horizon(table_.find_purge_sequence(excess_size));
   if (forced_horizon <= horizon) return horizon;
   spdlog::warn(
-      "snapshots before LSN {} are too old and fail with SQLSTATE 72000: the oldest retains {} "
+      "snapshots before commit sequence {} are too old and fail with SQLSTATE 72000: the oldest "
+      "retains {} "
       "bytes of undo, and over three quarters of total_memory_limit are in use",
       to_integer(forced_horizon), table_.get_retained_size());
   return forced_horizon;

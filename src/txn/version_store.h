@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <optional>
+#include <ranges>
 #include <string>
 
 #include "common/digest.h"
@@ -99,16 +100,26 @@ class VersionStore {
 
   void set_holder_observer(HolderObserver observer) { holder_observer_ = std::move(observer); }
 
-  [[nodiscard]] Snapshot take_snapshot() { return {snapshots_, state_.published_lsn}; }
-  // Lsn{} stands for the oldest snapshot that has not expired.
-  [[nodiscard]] Snapshot restore_snapshot(Lsn lsn) {
-    return {snapshots_, lsn == Lsn{} ? state_.purged_lsn : lsn};
+  [[nodiscard]] Snapshot take_snapshot() { return {snapshots_, get_published_sequence()}; }
+  // CommitSequence{} stands for the oldest snapshot that has not expired.
+  [[nodiscard]] Snapshot restore_snapshot(CommitSequence sequence) {
+    return {snapshots_, sequence == CommitSequence{} ? state_.purged_sequence : sequence};
   }
   // An expired snapshot has lost versions, on every node, and retains none. Thread-safe.
-  [[nodiscard]] bool is_snapshot_expired(Lsn lsn) const {
-    return lsn < load_relaxed(shared_state_.purged_lsn);
+  [[nodiscard]] bool is_snapshot_expired(CommitSequence sequence) const {
+    return sequence < load_relaxed(shared_state_.purged_sequence);
   }
-  [[nodiscard]] Lsn get_purged_lsn() const { return load_relaxed(shared_state_.purged_lsn); }
+  [[nodiscard]] CommitSequence get_purged_sequence() const {
+    return load_relaxed(shared_state_.purged_sequence);
+  }
+  [[nodiscard]] CommitSequence get_published_sequence() const {
+    return get_commit_sequence(state_.published_lsn);
+  }
+  // Returns the frame of each commit record that is neither published nor voided, in log order.
+  [[nodiscard]] auto get_pending_commit_lsns() const {
+    return table_.get_pending_commits() | std::views::transform(&PendingCommit::commit_sequence) |
+           std::views::transform(get_frame_lsn);
+  }
   [[nodiscard]] Lsn get_published_lsn() const { return state_.published_lsn; }
   // Every later write set has this id or a higher one.
   [[nodiscard]] WriteId get_next_write_id() const { return state_.next_write_id; }
@@ -144,7 +155,7 @@ class VersionStore {
     WriteId next_write_id{1};
     TreeId next_id = kFirstUserTree;
     Lsn published_lsn{};
-    Lsn purged_lsn{};
+    CommitSequence purged_sequence{};
     std::map<TreeId, std::int64_t> counters;
   };
 
@@ -157,7 +168,7 @@ class VersionStore {
 
   // A copy for other threads.
   struct alignas(kFalseSharingSize) SharedState {
-    Lsn purged_lsn{};
+    CommitSequence purged_sequence{};
   };
 
   void restore_checkpoint(std::string_view checkpoint);
@@ -166,7 +177,7 @@ class VersionStore {
   [[nodiscard]] bool needs_abort_record(SessionId session_id) const {
     return transaction_ids_.find_id(session_id) || prepared_.find_by_session(session_id) != nullptr;
   }
-  [[nodiscard]] Lsn choose_purge_horizon(SnapshotHorizon workers);
+  [[nodiscard]] CommitSequence choose_purge_horizon(SnapshotHorizon workers);
   void apply_write(TreeSlot& slot, const WriteRecord& record);
   void apply_write(TreeSlot& slot, const AssembledWriteRecord& record);
   // Stores `entry`, the version that `record` writes. Neither reads the bytes of its payload.
@@ -180,8 +191,8 @@ class VersionStore {
   void apply_counter(const CounterRecord& record);
   void apply_rollback(const RollbackRecord& record);
   void apply_publication(Lsn lsn);
-  void apply_prepared_action(const PreparedHeader& transaction, Lsn commit_lsn);
-  void apply_purge(Lsn lsn);
+  void apply_prepared_action(const PreparedHeader& transaction, CommitSequence commit_sequence);
+  void apply_purge(CommitSequence sequence);
   void apply_epoch_start(const EpochStartRecord& record, Lsn lsn);
   [[nodiscard]] WriteSet& edit_write_set(WriteId write_id);
 
@@ -199,7 +210,7 @@ class VersionStore {
   SharedState shared_state_;
   absl::btree_set<TreeId> changed_counters_;
   std::set<WriteId> skipped_ids_;
-  Lsn restored_lsn_{};  // The checkpoint lacked the undo of the commits up to this LSN.
+  CommitSequence restored_sequence_{};  // The checkpoint lacked the undo of the commits up to here.
   SnapshotRegistry snapshots_;
   SnapshotExpiry expiry_;
   Signal change_deferred_{scheduler_};

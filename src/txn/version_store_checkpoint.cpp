@@ -140,7 +140,7 @@ void VersionStore::restore_checkpoint(std::string_view checkpoint) {
       checkpoint, [this](std::size_t min_size) { return pages_.take_opened_metadata(min_size); });
   state_ = decoder.read_value<ScalarState>();
   if (has_outcome_state) restore_outcome_state(decoder);
-  restored_lsn_ = state_.published_lsn;
+  restored_sequence_ = get_published_sequence();
   WriteSetList write_sets;
   while (!decoder.is_at_end()) {
     if (decoder.peek_value<WriteId>() == WriteId{}) {
@@ -172,7 +172,7 @@ void VersionStore::restore_checkpoint(std::string_view checkpoint) {
     if (write_set->state == WriteState::kRolledBack) rolled_back_sets.push_back(write_set);
   }
   cleaner_.enqueue_rollback(std::move(rolled_back_sets));
-  apply_purge(state_.purged_lsn);
+  apply_purge(state_.purged_sequence);
 }
 
 void VersionStore::add_to_digest(Digest& digest) {
@@ -184,7 +184,7 @@ void VersionStore::add_to_digest(Digest& digest) {
   }
   table_.visit_write_sets(state_.next_write_id, [&](const std::shared_ptr<WriteSet>& write_set) {
     digest.add_values(write_set->id, write_set->transaction_id, write_set->session_id,
-                      write_set->state, write_set->commit_lsn, write_set->allocated_ids,
+                      write_set->state, write_set->commit_sequence, write_set->allocated_ids,
                       write_set->dropped_ids);
   });
 

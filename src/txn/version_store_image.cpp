@@ -13,12 +13,12 @@ constexpr std::size_t kImageRecordSize = std::size_t{8} << 10;
 
 void VersionStore::append_undo_images(const std::function<void(std::size_t)>& pause_round) {
   // A follower that sees the start of the round has the undo of every later publication.
-  const Lsn published_lsn = state_.published_lsn;
+  const CommitSequence published_sequence = get_published_sequence();
   table_.visit_write_sets(state_.next_write_id, [&](const std::shared_ptr<WriteSet>& write_set) {
     RecordLog<UndoRecord>::Cursor cursor;
-    bool has_records =
-        write_set->state == WriteState::kPublished && write_set->commit_lsn <= published_lsn;
-    const auto is_retained = [&] { return write_set->commit_lsn > state_.purged_lsn; };
+    bool has_records = write_set->state == WriteState::kPublished &&
+                       write_set->commit_sequence <= published_sequence;
+    const auto is_retained = [&] { return write_set->commit_sequence > state_.purged_sequence; };
     std::optional<UndoRecord> record;  // What remains to be sent of the last one that was read.
     while (has_records && is_retained()) {
       UndoImageRecord image{*write_set, {}};
@@ -50,7 +50,9 @@ void VersionStore::append_undo_images(const std::function<void(std::size_t)>& pa
 
 void VersionStore::apply_undo_image(const UndoImageRecord& image) {
   const WriteSetHeader& header = image.header;
-  if (header.commit_lsn > restored_lsn_ || header.commit_lsn <= state_.purged_lsn) return;
+  if (header.commit_sequence > restored_sequence_ ||
+      header.commit_sequence <= state_.purged_sequence)
+    return;
   if (header.state != WriteState::kPublished) {
     throw DecodeError("undo image of a write set that is not published");
   }

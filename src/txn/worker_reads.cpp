@@ -68,7 +68,7 @@ bool SnapshotReader::copy_recent_version(WorkerLink& link, TreeId tree_id,
               !write_set->has_ended())
             return Visibility::kBlocked;
           const Visibility result =
-              resolver_.get_visibility(write_set, mode, link.get_view().published_lsn, entry);
+              resolver_.get_visibility(write_set, mode, link.get_view().published_sequence, entry);
           if (result == Visibility::kHidden)
             previous_entry = write_set->find_previous_entry(tree_id, entry.key);
           return result;

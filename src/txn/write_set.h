@@ -13,6 +13,7 @@
 #include "common/encoding.h"
 #include "common/ids.h"
 #include "common/record_log.h"
+#include "txn/commit_sequence.h"
 #include "txn/lock_request.h"
 
 namespace holdfast {
@@ -73,7 +74,7 @@ struct WriteSetHeader {
   SessionId session_id;
   SavepointNumber savepoint_number{};  // Of its implicit locks.
   WriteState state = WriteState::kOpen;
-  Lsn commit_lsn{};  // Meaningful in kCommitting and kPublished.
+  CommitSequence commit_sequence{};  // Meaningful in kCommitting and kPublished.
   bool has_tombstones = false;
   std::uint8_t system_tree_mask = 0;  // Bit N: it wrote the system tree N.
   // Bit N: it inserted or erased a key in a tree whose id is N modulo 64.

@@ -405,10 +405,10 @@ MUTATIONS = {
         )
     ],
     "threads 5: a worker's snapshots stop the purge": [
-        (LINK, "SnapshotHorizon{oldest_lsn,", "SnapshotHorizon{view_.published_lsn,")
+        (LINK, "SnapshotHorizon{oldest_sequence,", "SnapshotHorizon{view_.published_sequence,")
     ],
     "threads 5: the purge waits for the pins of inherited sessions": [
-        (SERVER, "purge_blocker_(transactions_.versions.restore_snapshot(Lsn{})),", "")
+        (SERVER, "purge_blocker_(transactions_.versions.restore_snapshot(CommitSequence{})),", "")
     ],
     "threads 6: a reply waits for the frame of its session record": [
         (WORKER, "is_implied_by_commit ?", "link_.has_thread() ?")

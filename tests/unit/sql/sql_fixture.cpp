@@ -182,7 +182,7 @@ void TestSession::execute_session_command(const Statement& statement) {
       database_.processor->describe_statement(statement.get_inner_statement(), {}, context);
       block_.value().cursors.emplace(
           command.name, Cursor{std::string(statement.get_text()),
-                               versions.restore_snapshot(context.access.get_snapshot_lsn()),
+                               versions.restore_snapshot(context.access.get_snapshot_sequence()),
                                context.access.get_write_id_limit(), ""});
     });
     return "DECLARE CURSOR";
@@ -205,7 +205,7 @@ void TestSession::fetch_rows(Cursor& cursor, std::uint64_t row_count) {
   if (!cursor.position) return;
   const Statement statement =
       database_.processor->parse_script(cursor.text).at(0).get_inner_statement();
-  run_in_view(false, {cursor.snapshot.get_lsn(), cursor.write_id_limit},
+  run_in_view(false, {cursor.snapshot.get_sequence(), cursor.write_id_limit},
               [&](ExecutionContext& context) {
                 cursor.position =
                     execute_query(statement, *cursor.position, row_count, context).resume_position;
@@ -229,10 +229,10 @@ void TestSession::run_in_view(bool is_read_only_query, AccessOptions options,
              (block_ ? block_->is_read_only : is_read_only_query)) {
     mode = ConcurrencyMode::kTransactionSnapshot;
     if (block_ && !block_->snapshot) block_->snapshot = transactions.versions.take_snapshot();
-    options.snapshot_lsn =
-        block_ ? block_->snapshot->get_lsn() : transactions.versions.get_published_lsn();
+    options.snapshot_sequence =
+        block_ ? block_->snapshot->get_sequence() : transactions.versions.get_published_sequence();
   } else {
-    options.snapshot_lsn.reset();
+    options.snapshot_sequence.reset();
   }
 
   const WriteId first_write_id = transactions.versions.get_next_write_id();

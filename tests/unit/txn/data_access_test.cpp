@@ -796,7 +796,7 @@ TEST_F(DataAccessTest, MatchesAModelUnderRandomOperations) {
       if (random.generate_bool(0.7)) continue;
       ASSERT_EQ(scan_rows(start_statement(session_id)), merge_rows(index)) << "step " << step;
       for (const auto& [snapshot, rows] : snapshots) {
-        ASSERT_EQ(scan_rows(start_statement(SessionId{9}, {snapshot.get_lsn()})), rows);
+        ASSERT_EQ(scan_rows(start_statement(SessionId{9}, {snapshot.get_sequence()})), rows);
       }
     }
 

@@ -14,30 +14,30 @@ namespace {
 
 constexpr SessionId kSessionId{1};
 
-void commit_transaction(TransactionTable& table, SessionId session_id, Lsn lsn) {
-  table.start_commit(session_id, lsn);
-  table.take_pending_commit(lsn);
+void commit_transaction(TransactionTable& table, SessionId session_id, CommitSequence sequence) {
+  table.start_commit(session_id, sequence);
+  table.take_pending_commit(sequence);
 }
 
 TEST(TransactionEndTest, ChangesFewWriteSetsInOneStep) {
   constexpr std::uint64_t kStatementCount = 100'000;
   constexpr std::size_t kMaxChangeCountPerStep = 10'000;
-  constexpr Lsn kLsn{1};
+  constexpr CommitSequence kSequence{1};
   const std::map<std::string, std::function<void(TransactionTable&)>> endings = {
       {"commit",
        [](TransactionTable& table) {
-         commit_transaction(table, kSessionId, kLsn);
-         table.publish_transaction(kSessionId, kLsn);
+         commit_transaction(table, kSessionId, kSequence);
+         table.publish_transaction(kSessionId, kSequence);
        }},
       {"voided commit",
        [](TransactionTable& table) {
-         table.start_commit(kSessionId, kLsn);
+         table.start_commit(kSessionId, kSequence);
          table.void_pending_commits();
        }},
       {"prepare",
        [](TransactionTable& table) {
          table.reserve_write_sets(kSessionId, WriteId{kStatementCount / 2});
-         commit_transaction(table, kSessionId, kLsn);
+         commit_transaction(table, kSessionId, kSequence);
          table.transfer_write_sets(kSessionId, kFirstHolderId);
        }},
       {"rollback",
@@ -68,7 +68,8 @@ class RandomTableUser {
   RandomTableUser(std::uint64_t seed, std::size_t max_immediate_count)
       : random_(seed), table_([] {}, max_immediate_count) {
     for (std::uint64_t number = 1; number <= 2000; ++number) {
-      change_session(static_cast<SessionId>(random_.generate_between(1, 2)), Lsn{number});
+      change_session(static_cast<SessionId>(random_.generate_between(1, 2)),
+                     CommitSequence{number});
       observe_table();
     }
     while (table_.has_deferred_changes()) table_.continue_deferred_change();
@@ -84,7 +85,7 @@ class RandomTableUser {
                    random_.generate_below(std::min<std::uint64_t>(to_integer(next_id_), 20))};
   }
 
-  void change_session(SessionId session_id, Lsn lsn) {
+  void change_session(SessionId session_id, CommitSequence sequence) {
     const WriteId first_id = choose_recent_id();
     const std::uint64_t choice =
         table_.has_open_writes(session_id, first_id) ? random_.generate_below(16) : 16;
@@ -94,15 +95,15 @@ class RandomTableUser {
       observations.push_back(
           encode_value(table_.roll_back_write_sets(session_id, first_id).size()));
     } else if (choice == 2) {
-      table_.start_commit(session_id, lsn);
+      table_.start_commit(session_id, sequence);
       table_.void_pending_commits();
     } else if (choice <= 4) {
-      commit_transaction(table_, session_id, lsn);
+      commit_transaction(table_, session_id, sequence);
       if (choice == 4) {
-        end_prepared_transaction(lsn);
+        end_prepared_transaction(sequence);
         table_.transfer_write_sets(session_id, kFirstHolderId);
       }
-      table_.publish_transaction(session_id, lsn);
+      table_.publish_transaction(session_id, sequence);
     } else {
       table_.open_write_set(next_id_, session_id, {});
       table_.remember_write(*table_.find_write_set(next_id_), {kFirstUserTree, "key", {}});
@@ -110,9 +111,9 @@ class RandomTableUser {
     }
   }
 
-  void end_prepared_transaction(Lsn lsn) {
+  void end_prepared_transaction(CommitSequence sequence) {
     if (table_.find_transaction(kFirstHolderId) != nullptr && random_.generate_bool(0.5)) {
-      table_.publish_transaction(kFirstHolderId, lsn);
+      table_.publish_transaction(kFirstHolderId, sequence);
     }
     for (const auto& write_set : table_.roll_back_write_sets(kFirstHolderId, {})) {
       table_.forget_write_set(*write_set);
@@ -127,7 +128,7 @@ class RandomTableUser {
     if (random_.generate_bool(0.5) && table_.has_deferred_changes())
       table_.continue_deferred_change();
     if (random_.generate_bool(0.05)) {
-      for (const auto& write_set : table_.purge_write_sets(Lsn{~std::uint64_t{0}}, 8)) {
+      for (const auto& write_set : table_.purge_write_sets(CommitSequence{~std::uint64_t{0}}, 8)) {
         observations.push_back(encode_value<WriteSetHeader>(*write_set));
         table_.forget_write_set(*write_set);
       }
