@@ -131,7 +131,8 @@ bool download_backup(PairAccess& pair, const BackupOrigin& origin, const FileDes
     }
     write_bytes(output, output_path, piece.bytes);
     // One large sync at the end would delay the commits of any node that shares the disk.
-    if (sync_file_range(output.get_value(), 0, 0,
+    if (output_path != "-" &&
+        sync_file_range(output.get_value(), 0, 0,
                         SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) != 0) {
       throw_system_error("cannot write " + output_path.string());
     }
@@ -144,13 +145,24 @@ bool download_backup(PairAccess& pair, const BackupOrigin& origin, const FileDes
   return true;
 }
 
+// A stream cannot start again from another node, and its reader verifies it.
+void stream_backup(PairAccess& pair, const BackupOrigin& origin) {
+  if (isatty(STDOUT_FILENO) != 0)
+    throw std::runtime_error("--output - needs a pipe or a file, not a terminal");
+  if (!download_backup(pair, origin, FileDescriptor(dup(STDOUT_FILENO)), "-")) {
+    throw std::runtime_error("the backup is incomplete; choose another node with --node");
+  }
+}
+
 void run_backup(const AdminOptions& options, const BackupCommand& command) {
-  if (fs::exists(command.output_path) && !fs::is_regular_file(command.output_path)) {
+  if (command.output_path != "-" && fs::exists(command.output_path) &&
+      !fs::is_regular_file(command.output_path)) {
     throw std::runtime_error(command.output_path.string() + " is not a regular file");
   }
   FleetClient fleet = create_fleet_client(options);
   PairAccess pair(options, fleet, select_pair(fleet.fetch_directory(), command.pair_name));
   const std::vector<BackupOrigin> origins = list_origins(pair, command);
+  if (command.output_path == "-") return stream_backup(pair, origins.at(0));
 
   const fs::path partial_path = command.output_path.string() + kPartialSuffix;
   const auto lock_file = [&](const FileDescriptor& file) {
@@ -250,8 +262,9 @@ void add_backup_commands(CLI::App& parent) {
   const auto backup = std::make_shared<BackupCommand>();
   add_admin_command(
       parent, "backup", "Write a consistent backup of a running pair to a file",
-      {mark_required(define_path("output", "The backup file, which is replaced atomically",
-                                 backup->output_path)),
+      {mark_required(define_path(
+           "output", "The backup file, which is replaced atomically, or - for standard output",
+           backup->output_path)),
        define_pair_option(backup->pair_name),
        define_name("node",
                    "The node to read from (default: a spare, else the standby, else the primary)",

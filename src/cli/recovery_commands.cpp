@@ -72,7 +72,7 @@ void print_inspections(const PairAccess& pair, const std::vector<DirectoryNode>&
       fmt::print("  {}: {}{}\n", node.name, node.state == NodeState::kRetired ? "retired, " : "",
                  answer);
     } else {
-      fmt::print("  {}: arbiter{}\n", node.name, inspection == nullptr ? ", " + answer : "");
+      fmt::print("  {}: arbiter{}\n", node.name, inspection == nullptr ? ", unreachable" : "");
     }
   }
   std::fflush(stdout);

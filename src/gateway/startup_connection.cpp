@@ -171,9 +171,10 @@ void StartupConnection::start_login(postgres::StartupMessage message) {
 void StartupConnection::select_pair() {
   const auto entry = clients_.find(database_name_);
   if (entry == clients_.end()) {
-    throw SqlException({.sqlstate = sqlstate::kInvalidCatalogName,
-                        .message = fmt::format("database \"{}\" does not exist", database_name_),
-                        .hint = "The database name is the name of a pair."});
+    throw SqlException(
+        {.sqlstate = sqlstate::kInvalidCatalogName,
+         .message = fmt::format("database \"{}\" does not exist", database_name_),
+         .hint = "The database name must be the name of exactly one pair; see `holdfast status`."});
   }
   client_ = &entry->second;
 }

@@ -125,6 +125,15 @@ def test_backups_are_matched_by_their_headers_and_not_by_their_order(create_clus
         assert query_column(restored.open_connection(index), "TABLE origin") == [index]
 
 
+def test_backup_is_written_to_standard_output(cluster, create_cluster, tmp_path):
+    commit_sale(cluster, 1)
+    command = [HOLDFAST_PROGRAM, "backup", "--data-dir", cluster.directory, "--output=-"]
+    content = subprocess.check_output(command, cwd=tmp_path)
+    assert list(tmp_path.iterdir()) == []
+    (tmp_path / "backup").write_bytes(content)
+    assert list_sales(create_cluster(backups=[tmp_path / "backup"], spares=0)) == [1]
+
+
 def test_restore_creates_the_first_node_of_a_new_pair(create_cluster, tmp_path):
     cluster = create_cluster(spares=0, buffer_pool="16MB")
     table = LargeTable(cluster, size_mib=2)
