@@ -27,7 +27,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kStatusTimeout = std::chrono::seconds(2);
 constexpr Duration kPieceTimeout = std::chrono::seconds(30);
 constexpr std::chrono::seconds kProgressTimeout{15};
 constexpr const char* kPartialSuffix = ".partial";

@@ -9,6 +9,10 @@ namespace holdfast {
 
 PairId generate_pair_id();
 
+inline RecordId get_record_id(const DirectoryPair& pair) {
+  return {pair.record_id.first, pair.record_id.second};
+}
+
 // Applies publish_pair() to the fields of `record` that the directory copies.
 void publish_record(FleetDirectory& directory, const Configuration& record);
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <tuple>
 
 #include "fleet/directory.h"
 
@@ -25,12 +26,10 @@ std::optional<EtcdWitness> parse_witness(const StoredValue& stored) try {
 
 bool supersedes_witness(const Configuration& record, const LogDescription& log,
                         const EtcdWitness& witness) {
-  if (record.forced_epoch != witness.record.forced_epoch) {
-    return record.forced_epoch > witness.record.forced_epoch;
-  }
   const Position position = witness.last_commit.position;
-  return !log.lacks_position(position) && std::pair(log.published_lsn, record.version) >
-                                              std::pair(position.lsn, witness.record.version);
+  if (is_binding(witness.last_commit, record) && log.lacks_position(position)) return false;
+  return std::tuple(record.forced_epoch, log.published_lsn, record.version) >
+         std::tuple(witness.record.forced_epoch, position.lsn, witness.record.version);
 }
 
 }  // namespace

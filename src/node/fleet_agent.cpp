@@ -107,9 +107,7 @@ void FleetAgent::maintain_pair(const ReplicaReport& report) {
     });
     // A later entry shows that the report is outdated.
     const DirectoryPair* pair = fleet_.get_directory().find_pair(report.record.pair_id);
-    if (pair == nullptr ||
-        RecordId{pair->record_id.first, pair->record_id.second} > report.record.get_id())
-      return;
+    if (pair == nullptr || get_record_id(*pair) > report.record.get_id()) return;
     run_action("data nodes", [&] { maintainer_.repair_data_nodes(report.view); });
     run_action("arbiters", [&] { maintainer_.repair_arbiters(report.view); });
   }
@@ -189,21 +187,38 @@ NodeHoldings FleetAgent::get_holdings(const FleetDirectory& directory,
   return holdings;
 }
 
+// No node tells a voter that was down that its pair has removed it, or was deleted.
+void FleetAgent::update_record(const Configuration& record) {
+  const FleetDirectory& directory = fleet_.get_directory();
+  const auto entry = directory.pairs.find(record.pair_id);
+  if (record.is_deleted || entry == directory.pairs.end()) return;
+  const DirectoryPair& pair = entry->second;
+  if (pair.is_deleted) {
+    Configuration deletion = make_forced_deletion(record);
+    deletion.name = pair.name;
+    return handlers_.on_record(std::move(deletion));
+  }
+  if (record.find_voter(get_name()) == nullptr || get_record_id(pair) <= record.get_id() ||
+      std::ranges::count(pair.voters, get_name(), &DirectoryVoter::node_name) > 0) {
+    return;
+  }
+  std::vector<AdminCall> calls;
+  for (const DirectoryNode& node : directory.list_data_nodes(record.pair_id)) {
+    calls.push_back({record.pair_id, node.peer_address, StatusRequest{}});
+  }
+  for (const AdminReply& reply : admin_client_.send_requests(calls, FleetClient::kStatusTimeout)) {
+    const auto* status = std::get_if<ReplicaStatus>(&reply);
+    if (status != nullptr && status->record) handlers_.on_record(*status->record);
+  }
+}
+
 void FleetAgent::follow_directory(const AgentInput& input) {
   std::map<std::string, std::string> addresses;
   for (const auto& [name, node] : fleet_.get_directory().nodes) addresses[name] = node.peer_address;
   if (std::exchange(peer_addresses_, addresses) != addresses)
     handlers_.on_peer_addresses(addresses);
 
-  for (const Configuration& record : input.records) {
-    const auto& pairs = fleet_.get_directory().pairs;
-    const auto entry = pairs.find(record.pair_id);
-    if (entry != pairs.end() && entry->second.is_deleted && !record.is_deleted) {
-      Configuration deletion = make_forced_deletion(record);
-      deletion.name = entry->second.name;
-      handlers_.on_record(std::move(deletion));
-    }
-  }
+  for (const Configuration& record : input.records) update_record(record);
   if (input.replica || input.stored_log.condition == DataCondition::kClosed) return;
 
   if (!is_migration_checked_ && input.stored_log.condition != DataCondition::kEmpty) {

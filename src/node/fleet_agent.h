@@ -54,7 +54,7 @@ struct FleetAgentHandlers {
   std::function<void(IdleState)> on_idle_state;
   // The peer address of every registered node, by name.
   std::function<void(std::map<std::string, std::string>)> on_peer_addresses;
-  // The first record of a new or upgraded pair, or a deletion.
+  // The first record of a new or upgraded pair, a deletion, or a record of another voter.
   std::function<void(Configuration)> on_record;
   // Called in each step of a node with a replica, even if no witness answers.
   std::function<void(WitnessReport)> on_witness_report;
@@ -90,6 +90,7 @@ class FleetAgent {
   void register_self(FleetDirectory& directory, const AgentInput& input);
   [[nodiscard]] NodeHoldings get_holdings(const FleetDirectory& directory,
                                           const AgentInput& input) const;
+  void update_record(const Configuration& record);
   void follow_directory(const AgentInput& input);
   std::string describe_retirement(PairId pair_id, const LogDescription& log);
   [[nodiscard]] const std::string& get_name() const { return options_.registration.name; }

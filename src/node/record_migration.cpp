@@ -75,7 +75,7 @@ std::optional<Configuration> migrate_record(FleetClient& fleet, const std::strin
 
   const std::string key = kReleasedRecordPrefix + pair_name;
   for (StoredValue stored = etcd.read_value(key); stored.revision != 0;) {
-    const Configuration record = parse_configuration(stored.value);
+    Configuration record = parse_configuration(stored.value);
     // The recovery compares the record's positions with the logs, and refuses an outdated one.
     if (log.data_id != DataId{} && log.data_id != record.data_id) break;
     const auto& pairs = fleet.get_directory().pairs;

@@ -5,7 +5,14 @@ import json
 from holdfast_tools.cluster import run_holdfast, wait_until
 from node_tools import kill_nodes
 from recorded_workload import run_recorded_workload
-from recovery_tools import commit_sale, list_sales, run_command, run_nodes, wait_for_activity
+from recovery_tools import (
+    commit_sale,
+    list_sales,
+    power_off,
+    run_command,
+    run_nodes,
+    wait_for_activity,
+)
 
 
 def list_arbiter_names(cluster):
@@ -55,6 +62,28 @@ def test_arbiters_of_the_pool_become_data_nodes_and_retired_nodes_arbiters(creat
                 wait_until(lambda name=node.name: name in run_command(cluster, "pool", "list"))
                 run_command(cluster, "status", "--wait", "30s")
             wait_until(lambda name=node.name: name in list_arbiter_names(cluster))
+
+
+def test_arbiter_that_was_replaced_during_its_reboot_learns_that(create_cluster):
+    cluster = create_cluster(pool_nodes=1, buffer_pool="16MB")
+    cluster.restart_with_node_options(replacement_delay="1s")
+    arbiter = cluster.list_arbiters()[0]
+    power_off(cluster, [arbiter])
+    wait_until(lambda: list_arbiter_names(cluster) == ["arbiter2", "pool-node1"])
+    cluster.stop_processes()
+    cluster.start_processes()
+    wait_until(lambda: arbiter.fetch_status()["arbiter_of"] == [], timeout_s=10)
+    assert arbiter.fetch_status()["ready"]
+
+
+def test_rebooted_arbiter_is_ready_only_once_its_pair_has_noted_that(cluster):
+    arbiter = cluster.list_arbiters()[0]
+    kill_nodes(cluster, cluster.fetch_pair().nodes)
+    power_off(cluster, [arbiter])
+    with run_nodes(cluster, [arbiter]):
+        assert not wait_for_activity(arbiter, "voting")["ready"]
+        with run_nodes(cluster, cluster.fetch_pair().nodes):
+            wait_until(lambda: arbiter.fetch_status()["ready"])
 
 
 def test_pair_on_two_machines_is_refused(create_cluster):
