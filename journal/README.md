@@ -31,6 +31,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Witnesses of commits](commit-witnesses.md)
 - [Model check of the recovery rules](recovery-model.md)
 - [Forced promotion](forced-promotion.md)
+- [A directory that the nodes can rebuild](fleet-directory-ids.md)
 - [Backup](backup.md)
 
 ## Storage, transactions and scheduling

@@ -225,10 +225,7 @@ std::string format_fleet_table(const ordered_json& fleet) {
     }
     if (pair.at("nodes").empty()) rows.push_back({pair.at("name"), sync_state, "-"});
   }
-  for (const char* group : {"pool", "arbiters"}) {
-    for (const ordered_json& node : fleet.at(group))
-      rows.push_back(format_node_row("-", "-", node));
-  }
+  for (const ordered_json& node : fleet.at("pool")) rows.push_back(format_node_row("-", "-", node));
   return fmt::format("{}{}{} of {} pairs in sync\n", align_columns(rows), notes, in_sync_count,
                      fleet.at("pairs").size());
 }

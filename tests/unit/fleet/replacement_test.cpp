@@ -101,7 +101,7 @@ TEST_F(ReplacementTest, ReplacesANodeWithOneOfTheSameKind) {
 
 TEST_F(ReplacementTest, FillsThePlaceOfARemovedNodeAtOnce) {
   add_nodes({"d"});
-  directory.nodes.erase("c");
+  retire_node(kPairId, "c");
   repair_pair({kPairId, "a", "b"});
   EXPECT_THAT(list_pair("sales"), ElementsAre("a", "b", "d"));
 }
