@@ -7,8 +7,9 @@ PERMIT = "replication/reply_permit.cpp"
 PUBLICATION = "replication/publication_rule.cpp"
 CONTROLLER = "failover/role_controller.cpp"
 RESOURCES = "failover/replica_resources.cpp"
-TRANSITIONS = "failover/transitions.cpp"
-FENCE = "failover/promotion_fence.cpp"
+POLICY = "failover/role_policy.cpp"
+VOTER = "failover/local_voter.cpp"
+MAINTAINER = "failover/record_maintainer.cpp"
 SEARCH = "failover/candidate_search.cpp"
 RECOVERY = "failover/recovery.cpp"
 RECOVERY_STEPS = "failover/role_controller_recovery.cpp"
@@ -64,25 +65,24 @@ MUTATIONS = {
         (RESOURCES, "prepare_promotion() { receiver_.reset();", "prepare_promotion() {"),
         (RESOURCES, "if (!primary_) primary_ =", "receiver_.reset(); if (!primary_) primary_ ="),
     ],
-    "the WAL is synced before a compare-and-swap": [
+    "the WAL is synced before a proposal": [
         ("replication/local_log.cpp", "!= position) wal_->sync_entries();", "!= position) {}")
     ],
-    "an unanswered compare-and-swap is repeated": [
+    "a timeout decides no proposal": [
         (
-            "failover/configuration_tracker.cpp",
-            "while (get_epoch() <= replaced_epoch)",
-            "while (get_epoch() <= replaced_epoch && (!has_warned || !latest_))",
+            CONTROLLER,
+            "(next, current); });",
+            "(next, current); }, context_.loop.get_time() + Duration(50000));",
         ),
         (
             CONTROLLER,
-            "member, barrier), configuration_.epoch)) return;",
-            "member, barrier), configuration_.epoch)) "
-            "return resources_.get_primary()->cancel_admission();",
+            "member, barrier))) return;",
+            "member, barrier))) return resources_.get_primary()->cancel_admission();",
         ),
     ],
     "members are named by incarnation": [
         (
-            TRANSITIONS,
+            POLICY,
             "configuration.get_mirror() == self.member",
             "configuration.get_mirror() && "
             "configuration.get_mirror()->node_name == self.member.node_name",
@@ -102,11 +102,11 @@ MUTATIONS = {
     ],
     "a candidate needs the volatile state": [
         (SEARCH, "feed->is_live() && progress.has_volatile_state &&", ""),
-        (TRANSITIONS, "return spare.has_volatile_state &&", "return"),
-        (TRANSITIONS, "configuration.candidate && !self.has_volatile_state", "false"),
+        (POLICY, "return spare.has_volatile_state &&", "return"),
+        (POLICY, "configuration.candidate && !self.has_volatile_state", "false"),
     ],
     "a candidate that has lost the volatile state gives up": [
-        (TRANSITIONS, "configuration.candidate && !self.has_volatile_state", "false")
+        (POLICY, "configuration.candidate && !self.has_volatile_state", "false")
     ],
     "the partner's acknowledgements do not count during a search": [
         (SEARCH, "set_mirror_frozen(true)", "set_mirror_frozen(false)")
@@ -115,16 +115,14 @@ MUTATIONS = {
         (CONTROLLER, "if (configuration_.candidate) published_lsn =", "if (false) published_lsn =")
     ],
     "a member waits for a candidate": [
-        (TRANSITIONS, "if (!has_possible_candidate(observation)) return true;", "return true;")
+        (POLICY, "if (!has_possible_candidate(observation)) return true;", "return true;")
     ],
-    "a handover waits for a candidate": [
-        (TRANSITIONS, "if (search.has_candidate ||", "if (true ||")
-    ],
+    "a handover waits for a candidate": [(POLICY, "if (search.has_candidate ||", "if (true ||")],
     "an echo needs large packets": [
         ("failover/peer_monitor.cpp", "message.padding.resize(kEchoPaddingSize);", "")
     ],
     "a primary that cannot write a change asks for a takeover": [
-        (TRANSITIONS, "primary->requests_takeover", "false")
+        (POLICY, "primary->requests_takeover", "false")
     ],
     "a restarted primary waits for its candidate": [
         (
@@ -134,23 +132,13 @@ MUTATIONS = {
         )
     ],
     "a node that loses a second partner waits longer": [
-        (TRANSITIONS, "(loss.is_repeated &&", "(false &&")
+        (POLICY, "(loss.is_repeated &&", "(false &&")
     ],
     "the member with the worse link waits longer": [
-        (TRANSITIONS, "loss.link_rating == LinkRating::kWorse ||", "")
+        (POLICY, "loss.link_rating == LinkRating::kWorse ||", "")
     ],
     "the member with the worse link is the last to continue alone": [
-        (TRANSITIONS, "if (observation.loss.link_rating != LinkRating::kGood &&", "if (false &&")
-    ],
-    "a partner that the spare has lost too is replaced at once": [
-        (
-            "failover/link_comparison.cpp",
-            "other_time_since_delay > time_since_delay + options.failure_timeout",
-            "true",
-        )
-    ],
-    "a member with a recent delay does not continue alone on a tie": [
-        ("failover/link_comparison.cpp", ": LinkRating::kUncertain", ": LinkRating::kGood")
+        (POLICY, "if (may_have_lossy_link &&", "if (false &&")
     ],
     "a spare leaves a source that does not hear it": [
         (RECOVERY, "std::max(health.silence, health.reported_silence)", "health.silence")
@@ -161,22 +149,9 @@ MUTATIONS = {
     "a primary that hears no client hands over early": [
         ("failover/switchover_policy.cpp", "peer.lossy_client_ids.size() > 1", "false")
     ],
-    "a member without clients gives way": [
-        (TRANSITIONS, "return kNoClientTimeoutCount;", "return 1;")
-    ],
-    "a member with fewer clients gives way": [
-        (TRANSITIONS, "if (has_fewer_clients)", "if (false)")
-    ],
-    "a lost check of a slow etcd is repeated": [
-        ("failover/configuration_tracker.cpp", "finish_probe(true);", "")
-    ],
-    "a requested switchover checks etcd twice": [
+    "a member with fewer clients gives way": [(POLICY, "if (has_fewer_clients)", "if (false)")],
+    "a requested switchover checks the quorum twice": [
         ("failover/role_controller_handover.cpp", "switchover_.is_requested()", "false")
-    ],
-    "a member acts on the silence that its partner reports": [(CONTROLLER, "is_unheard ||", "")],
-    "stopped echoes of a lossy partner get no grace period": [(CONTROLLER, "is_lossy ||", "")],
-    "a slow etcd is not checked before a dead member is replaced": [
-        (CONTROLLER, "(probe_ && observe_partner().is_known_dead &&", "(false &&")
     ],
     "a lossy client that is cut off from the primary gets a handover": [
         (
@@ -210,22 +185,11 @@ MUTATIONS = {
     "a recovery needs proof that a member has ended": [
         (RECOVERY, "member.resources == ExclusiveResources{}", "true")
     ],
-    "a slow etcd still gets the position": [
-        (
-            "failover/progress_recorder.cpp",
-            "(*record, timeout)",
-            "(*record, context_.options.store_timeout)",
-        )
-    ],
     "recovery catches up from a spare": [
         (RECOVERY, "peer.log.end_position > end_position", "peer.log.end_position < Position{}")
     ],
     "recovery respects a start position that has advanced": [
-        (
-            "failover/configuration_tracker.cpp",
-            "next.start_position < latest_->configuration.start_position",
-            "false",
-        )
+        (CONTROLLER, "next.start_position < current.start_position", "false")
     ],
     "recovery first equalizes both logs": [
         (RECOVERY, "if (is_behind) return select_catch_up(observation, *peer);", ""),
@@ -242,9 +206,6 @@ MUTATIONS = {
             "log.end_position < peer->log.end_position",
             "log.end_position.lsn < peer->log.end_position.lsn",
         )
-    ],
-    "recovery keeps the published LSN of etcd": [
-        (RECOVERY, "Recover{configuration.published_lsn}", "Recover{log.end_position.lsn}")
     ],
     "a node follows no older epoch": [
         (
@@ -288,32 +249,30 @@ MUTATIONS = {
             "session_.progress.edit().arrival_time = loop_.get_wall_time();",
         )
     ],
-    "a role change first checks that etcd answers": [
-        (CONTROLLER, "!tracker_.check_availability(max_age)", "false && max_age > Duration{}")
+    "a role change first checks that a quorum answers": [
+        (CONTROLLER, "!register_.check_quorum(max_age)", "false")
     ],
-    "a follower that loses its primary reads etcd": [
-        (
-            CONTROLLER,
-            "remain.needs_polling || has_lost_source",
-            "remain.needs_polling && resources_.get_receiver() == nullptr",
-        )
+    "a follower decides an abandoned proposal": [
+        (MAINTAINER, "register_.is_proposed_as_member()", "false")
     ],
-    "an isolated node waits longer": [
-        (TRANSITIONS, "loss.duration >= timeout_count *", "loss.duration >= 0 * timeout_count *")
+    "a voter answers only with a synced state": [
+        (VOTER, "synced = store_.get_synced();", "synced = store_.get_current();")
     ],
-    "a promoted node waits for the fence": [(TRANSITIONS, "observation.is_fence_pending", "false")],
-    "replies wait for a recent read of the record": [
-        (STREAM, "expiry_time, context_.reply_deadline", "expiry_time, TimePoint::max()")
+    "a voter rejects a clone": [(VOTER, "if (voter == nullptr ||", "if (true ||")],
+    "the primary names the new id of a rebooted voter": [
+        (MAINTAINER, "register_.has_discontinuous_voter()", "false")
     ],
-    "a pair with a spare needs a lease": [(FENCE, "has_spare() ?", "false ?")],
-    "a lease needs an answer of etcd": [
-        (FENCE, "if (request_time) {", "request_time = start_time; {")
+    "a reboot renews the continuity id": [
+        ("failover/voter_store.cpp", "random.generate_value<std::uint64_t>() | 1", "1")
     ],
-    "the standby passes its lease on": [
-        (FENCE, "*echo_time + peer.remaining_lease", "TimePoint{}")
+    "a confirmation lapses": [
+        ("failover/pair_register.cpp", "rule_ = QuorumRule::kStandard;", ";")
     ],
-    "a member that may have missed an epoch skips some": [
-        ("failover/configuration_tracker.cpp", "if (unused_epoch &&", "if (false &&")
+    "a commit is in continuity memory before its reply": [
+        (STREAM, "context_.on_commit_published(position);", "")
+    ],
+    "a recovery skips epochs": [
+        (CONTROLLER, "next.epoch = choose_unused_epoch(", "choose_unused_epoch(")
     ],
     "a commit record in a bypassed epoch is a witness": [
         ("replication/local_log.cpp", "description.last_commit_lsn = entry.position.lsn;", "")
@@ -325,7 +284,7 @@ MUTATIONS = {
         (RECOVERY, "member.resources.address_id == 0", "true")
     ],
     "a handover offer is valid only in its epoch": [
-        (TRANSITIONS, "&& primary->handover->epoch == configuration.epoch", "")
+        (POLICY, "&& primary->handover->epoch == configuration.epoch", "")
     ],
     "an abandoned handover keeps the published commits": [
         (

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <utility>
+
 #include "common/ids.h"
 
 namespace holdfast::testing {

@@ -10,7 +10,7 @@
 namespace holdfast::testing {
 
 AdminReply SimulatedOperator::send_request(const SimulatedNode& node, const AdminRequest& request) {
-  const AdminError no_reply{"no reply"};
+  AdminError no_reply{"no reply"};
   if (!node.is_running()) return no_reply;
   std::optional<AdminReply> reply;
   Signal finished(world_.scheduler);
