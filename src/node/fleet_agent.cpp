@@ -138,13 +138,13 @@ void FleetAgent::check_namesake(const DirectoryNode& namesake, const AgentInput&
   const nlohmann::json other =
       fleet_.fetch_statuses({namesake}, FleetClient::kLivenessTimeout).front();
   if (other.is_null()) return;
-  if (input.replica) {
-    const ReplicaStatus& own = input.replica->status;
-    if (std::tuple(own.epoch, own.role != Role::kSpare, own.has_volatile_state) >
-        std::tuple(other.at("epoch").get<Epoch>(), other.at("role") != "spare",
-                   other.at("has_volatile_state") == true)) {
-      return;
-    }
+  const ReplicaStatus own = input.replica ? input.replica->status : ReplicaStatus{};
+  const bool is_other_member = other.at("role") == "primary" || other.at("role") == "standby";
+  if (std::tuple(own.epoch, own.role != Role::kSpare, own.has_volatile_state,
+                 input.is_continuous && !input.records.empty()) >
+      std::tuple(other.at("epoch").get<Epoch>(), is_other_member,
+                 other.at("has_volatile_state") == true, other.value("continuous", true))) {
+    return;
   }
   throw RegistrationError(
       fmt::format("a node named \"{}\" is already running at {}; give this one another name",

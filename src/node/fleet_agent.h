@@ -32,6 +32,7 @@ struct FleetAgentOptions {
 // The state of a node, as far as its agent needs it.
 struct AgentInput {
   std::vector<Configuration> records;  // VoterHost::list_records().
+  bool is_continuous = false;          // VoterHost::is_continuous().
   std::optional<ReplicaReport> replica;
   LogDescription stored_log;  // Without a replica: the data directory, once it has been read.
 };

@@ -53,12 +53,14 @@ def test_clones_do_not_commit_although_their_originals_are_silent(
 
 def start_copy(cluster, name):
     """Start a copy of the node's data directory on the host of a gateway. Return its process."""
-    index = cluster.node_names.index(name)
+    index = cluster.process_names.index(name)
     copy_name = f"{name}.copy"
     shutil.copytree(cluster.directory / "data" / name, cluster.directory / "data" / copy_name)
-    ports = enumerate(["client", "peer", "status"], 7451 + 3 * index)
+    ports = enumerate(
+        ["peer", "status"] + ["client"] * (name in cluster.node_names), 7451 + 3 * index
+    )
     options = [f"--{kind}-address={cluster.get_address(GATEWAYS[1], port)}" for port, kind in ports]
-    cluster.start_process(copy_name, f"--name={name}", *options, host=GATEWAYS[1])
+    cluster.start_process(copy_name, f"--name={name.replace('.', '-')}", *options, host=GATEWAYS[1])
     return cluster.processes[copy_name]
 
 
@@ -80,3 +82,15 @@ def test_copies_that_register_first_do_not_stop_the_originals(create_networked_c
     assert [process.wait(30) for process in copies] == [1, 1]
     assert cluster.fetch_pair().epoch == epoch
     connection.execute("COMMIT")
+
+
+def test_copy_that_registers_first_does_not_stop_an_arbiter(create_networked_cluster):
+    cluster = create_networked_cluster(spares=0, voter_count=3)
+    [arbiter] = cluster.arbiter_names
+    cluster.kill_processes(ETCD_MEMBERS[0])
+    hosts = [*cluster.node_names, ETCD_MEMBERS[0]]
+    with cluster.network.drop_links(list_two_way_links(hosts, [*ETCD_MEMBERS[1:], GATEWAYS[1]])):
+        copy = start_copy(cluster, arbiter)
+        wait_until(lambda: "voting" in (cluster.directory / f"logs/{arbiter}.copy.log").read_text())
+    assert copy.wait(30) == 1
+    assert cluster.fetch_node_status(arbiter)["ready"]

@@ -101,7 +101,10 @@ def test_retired_node_stops_a_pair_that_resumed_without_its_commits(create_clust
     with run_nodes(cluster, [late_node]):
         for node in old_nodes:
             wait_for_activity(node, "retired")
-        assert list_sales(cluster) == [1, 2]
+        # The gateway refuses an epoch below that of the abandoned history, which is random.
+        os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
+    cluster.start_processes()
+    assert list_sales(cluster) == [1, 2]
 
 
 def test_restored_etcd_needs_no_operator(create_cluster):

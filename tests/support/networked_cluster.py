@@ -154,7 +154,7 @@ class NetworkedCluster(Cluster):
             f"--peer-address={self.get_address(host, PEER_PORT)}",
             f"--status-address={self.get_address(host, STATUS_PORT)}",
         ]
-        if name in ARBITERS:
+        if host in ETCD_MEMBERS:
             return [HOLDFAST_PROGRAM, "arbiter", *options]
         return [
             HOLDFAST_PROGRAM,
