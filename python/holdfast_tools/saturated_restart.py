@@ -9,7 +9,7 @@ from pathlib import Path
 
 from holdfast_tools.benchmark_cluster import run_benchmark, start_cluster
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, wait_until
-from holdfast_tools.workload import WORKLOAD_DIRECTORY
+from holdfast_tools.workload import load_workload
 
 MAX_READY_TIME_S = 15
 
@@ -48,17 +48,7 @@ def restart_node(cluster: Cluster, role: str) -> float:
 
 
 def run_restarts(arguments: argparse.Namespace, cluster: Cluster) -> bool:
-    service_option = f"--set=service_count={arguments.services}"
-    command = [
-        "psql",
-        "-Xq",
-        "-vON_ERROR_STOP=1",
-        service_option,
-        "-fschema.sql",
-        "-fload.sql",
-        cluster.uri,
-    ]
-    subprocess.run(command, cwd=WORKLOAD_DIRECTORY, check=True, stdout=subprocess.DEVNULL)
+    load_workload(cluster.uri, arguments.services)
     command = [
         str(HOLDFAST_PROGRAM),
         "bench",

@@ -1,6 +1,5 @@
 #include "bench/benchmark.h"
 
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 
@@ -10,7 +9,10 @@
 #include <list>
 #include <thread>
 
+#include "bench/buyer_worker.h"
+#include "bench/integer_query.h"
 #include "bench/report.h"
+#include "bench/sale_check.h"
 #include "bench/worker_process.h"
 
 namespace holdfast::bench {
@@ -29,58 +31,29 @@ TimePoint get_time() {
   return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
 }
 
-std::uint64_t choose_worker_count(const BenchmarkOptions& options) {
+std::uint64_t choose_worker_count(const BenchmarkOptions& options, std::string_view flag,
+                                  std::uint64_t session_count) {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) throw_system_error("cannot get the open file limit");
   const std::uint64_t max_session_count =
       std::max<std::uint64_t>(limit.rlim_cur, kReservedDescriptorCount + 1) -
       kReservedDescriptorCount;
-  const std::uint64_t min_worker_count = 1 + (options.session_count - 1) / max_session_count;
+  const std::uint64_t min_worker_count = 1 + (session_count - 1) / max_session_count;
   const std::uint64_t worker_count =
       options.worker_count.value_or(std::max(kDefaultWorkerCount, min_worker_count));
   if (worker_count < min_worker_count) {
-    throw std::runtime_error(fmt::format(
-        "--sessions {} needs at least --workers {}, because a process may open {} files",
-        options.session_count, min_worker_count, limit.rlim_cur));
+    throw std::runtime_error(
+        fmt::format("{} {} needs at least --workers {}, because a process may open {} files", flag,
+                    session_count, min_worker_count, limit.rlim_cur));
   }
-  return std::min(worker_count, options.session_count);
+  return std::min(worker_count, session_count);
 }
 
 // Also fills the key cache of `target`, which the workers inherit.
 std::int64_t fetch_service_count(Target& target, Duration timeout) {
-  const auto throw_failure = [&](const std::string& cause) {
-    throw std::runtime_error(fmt::format("cannot count the services at {}/{}: {}",
-                                         target.uri.address, target.uri.database, cause));
-  };
-  SystemEventLoop loop;
-  Timer timeout_timer(loop, [&] { throw_failure("no answer before --timeout expired"); });
-  timeout_timer.start_after(timeout);
-  std::optional<ServerConnection> connection;
-  bool is_query_sent = false;
-  std::int64_t service_count = 0;
-  const auto handle_message = [&](const postgres::BackendMessage& message) {
-    if (message.type == postgres::BackendType::kErrorResponse) {
-      throw_failure(describe_error(postgres::decode_error(message.body)) +
-                    "; load schema.sql and load.sql of bench/workload first");
-    } else if (message.type == postgres::BackendType::kDataRow) {
-      std::vector<postgres::FieldValue> fields;
-      postgres::decode_data_row(message.body, fields);
-      if (fields.size() != 1 ||
-          !absl::SimpleAtoi(std::string(fields[0].value_or("")), &service_count)) {
-        throw_failure("the answer is not an integer");
-      }
-    } else if (message.type == postgres::BackendType::kReadyForQuery) {
-      if (std::exchange(is_query_sent, true)) {
-        loop.request_stop();
-        return;
-      }
-      std::string query;
-      postgres::append_query(query, "SELECT count(*) FROM services");
-      connection->send_messages(query);
-    }
-  };
-  connection.emplace(loop, target, "", ServerConnection::Handlers{handle_message, throw_failure});
-  loop.run_until_stopped();
+  const IntegerQuery query{"SELECT count(*) FROM services", "count the services",
+                           "schema.sql and load.sql"};
+  const std::int64_t service_count = fetch_integer_rows(target, query, timeout).at(0).at(0);
   if (service_count < kMinServiceCount) {
     throw std::runtime_error(fmt::format(
         "the database has {} services; run load.sql with a service_count of at least {}",
@@ -105,8 +78,9 @@ void wait_for_sessions(const BenchmarkOptions& options, Workers& workers) {
   const TimePoint start_time = get_time();
   TimePoint report_time = start_time + seconds(1);
   TimePoint deadline = start_time + options.timeout;
+  const std::uint64_t session_count = options.session_count + options.buyer_count;
   std::uint64_t ready_count = 0;
-  while (!have_workers_finished(workers) && ready_count < options.session_count) {
+  while (!have_workers_finished(workers) && ready_count < session_count) {
     std::this_thread::sleep_for(kPollInterval);
     const TimePoint now = get_time();
     const std::uint64_t previous_count =
@@ -116,10 +90,10 @@ void wait_for_sessions(const BenchmarkOptions& options, Workers& workers) {
       throw std::runtime_error(
           fmt::format("only {} of {} sessions were ready when --timeout expired; check the "
                       "server's limits on connections and open files",
-                      ready_count, options.session_count));
+                      ready_count, session_count));
     }
     if (now >= report_time) {
-      fmt::print(stderr, "connecting: {} of {} sessions\n", ready_count, options.session_count);
+      fmt::print(stderr, "connecting: {} of {} sessions\n", ready_count, session_count);
       report_time = now + seconds(1);
     }
   }
@@ -170,9 +144,23 @@ void sample_progress_until_finished(const BenchmarkOptions& options, Workers& wo
   }
 }
 
+void start_buyer_workers(const BenchmarkOptions& options, Target& target, Workers& workers) {
+  if (options.databases.size() > 1) {
+    throw std::runtime_error(fmt::format("--buyers needs one database, but --databases names {}",
+                                         options.databases.size()));
+  }
+  check_sale_is_unopened(target, options.timeout);
+  const std::uint64_t worker_count = choose_worker_count(options, "--buyers", options.buyer_count);
+  for (const auto& groups : plan_load(options.databases, options.buyer_count, worker_count)) {
+    workers.emplace_back([&](WorkerProgress& progress) {
+      return std::vector{run_buyer_worker(options, groups.front(), target, progress)};
+    });
+  }
+}
+
 RunResult run_workers(const BenchmarkOptions& options) {
-  const auto plan =
-      plan_load(options.databases, options.session_count, choose_worker_count(options));
+  const auto plan = plan_load(options.databases, options.session_count,
+                              choose_worker_count(options, "--sessions", options.session_count));
   ConnectionUri uri = options.uri;
   if (const char* password = std::getenv("PGPASSWORD"); password != nullptr && !uri.password)
     uri.password = password;
@@ -187,6 +175,7 @@ RunResult run_workers(const BenchmarkOptions& options) {
     workers.emplace_back(
         [&](WorkerProgress& progress) { return run_worker(options, groups, targets, progress); });
   }
+  if (options.buyer_count > 0) start_buyer_workers(options, targets.front(), workers);
   wait_for_sessions(options, workers);
   const TimePoint start_time = choose_start_time(options);
   for (const WorkerProcess& worker : workers) worker.get_progress().start_time = start_time;
@@ -196,6 +185,8 @@ RunResult run_workers(const BenchmarkOptions& options) {
     for (std::size_t index = 0; index < targets.size(); ++index)
       result.statistics[index].add_statistics((*worker.poll_statistics())[index]);
   }
+  if (options.buyer_count > 0)
+    check_purchases(targets.front(), options.timeout, result.statistics.front());
   return result;
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <random>
 #include <stdexcept>
 
 namespace holdfast::bench {
@@ -49,6 +50,21 @@ std::vector<std::vector<SessionGroup>> plan_load(std::span<const WeightedDatabas
     session_counts[worker_index] += group.session_count;
   }
   return plan;
+}
+
+std::uint64_t derive_seed(std::uint64_t seed, std::uint64_t stream_index) {
+  std::seed_seq sequence{seed, seed >> 32, stream_index};
+  return std::mt19937_64(sequence)();
+}
+
+std::string choose_source_host(const BenchmarkOptions& options, std::uint64_t session_index) {
+  // Linux has about 28,000 ports for each source address, and allocates the second half slowly.
+  constexpr std::uint64_t kSessionsPerSourceHost = 10'000;
+  if (options.session_count + options.buyer_count <= kSessionsPerSourceHost ||
+      !options.uri.address.starts_with("127.")) {
+    return "";
+  }
+  return fmt::format("127.0.0.{}", 2 + session_index / kSessionsPerSourceHost);
 }
 
 }  // namespace holdfast::bench

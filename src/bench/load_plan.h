@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "bench/benchmark_options.h"
@@ -26,5 +27,11 @@ struct SessionGroup {
 std::vector<std::vector<SessionGroup>> plan_load(std::span<const WeightedDatabase> databases,
                                                  std::uint64_t session_count,
                                                  std::uint64_t worker_count);
+
+// Returns a different seed for each `stream_index`.
+std::uint64_t derive_seed(std::uint64_t seed, std::uint64_t stream_index);
+
+// Returns the local address for a session's connection, or "" for any. Buyers follow the sessions.
+std::string choose_source_host(const BenchmarkOptions& options, std::uint64_t session_index);
 
 }  // namespace holdfast::bench

@@ -27,9 +27,45 @@ std::string format_latency_line(std::string_view name, const LatencyHistogram& h
   return line + '\n';
 }
 
+std::string format_latency_heading(std::string_view title) {
+  return fmt::format("{:<24}{:>11}{:>10}{:>10}{:>10}{:>10}{:>10}\n", title, "count", "p50", "p90",
+                     "p99", "p99.9", "max");
+}
+
+std::string format_sale_report(const BenchmarkOptions& options, const Statistics& statistics) {
+  const SaleStatistics& sale = statistics.sale;
+  std::string report = fmt::format(
+      "sale: {} buyers, {} checkouts, {} seats abandoned, {} seats sold\n", options.buyer_count,
+      sale.checkout_count, sale.abandoned_checkout_count, sale.purchases.size());
+  report += format_latency_heading("buyers' latency, ms");
+  LatencyHistogram statement_latencies;
+  for (auto index = static_cast<std::size_t>(BuyerStep::kPrepare); index < kBuyerSteps.size();
+       ++index) {
+    report += format_latency_line(kBuyerSteps[index].name, sale.latencies[index]);
+    statement_latencies.add_histogram(sale.latencies[index]);
+  }
+  report +=
+      format_latency_line("all buyers' statements", statement_latencies) +
+      format_latency_line("login", sale.latencies[static_cast<std::size_t>(BuyerStep::kLogIn)]) +
+      format_latency_line("buyers' send delay", sale.send_delays);
+
+  LatencyHistogram warmup_latencies;
+  LatencyHistogram worst_latencies;
+  std::chrono::seconds end_offset{};
+  for (const LatencyHistogram& latencies : statistics.latencies_by_second) {
+    if (++end_offset <= options.warmup) {
+      warmup_latencies.add_histogram(latencies);
+    } else if (latencies.compute_quantile(0.99) > worst_latencies.compute_quantile(0.99)) {
+      worst_latencies = latencies;
+    }
+  }
+  return report + format_latency_heading("bookings' latency, ms") +
+         format_latency_line("before the opening", warmup_latencies) +
+         format_latency_line("worst second after it", worst_latencies);
+}
+
 std::string format_latency_table(const Statistics& statistics) {
-  std::string table = fmt::format("{:<24}{:>11}{:>10}{:>10}{:>10}{:>10}{:>10}\n", "latency, ms",
-                                  "count", "p50", "p90", "p99", "p99.9", "max");
+  std::string table = format_latency_heading("latency, ms");
   constexpr auto kLockWaitIndex = static_cast<std::size_t>(StatementKind::kFetchFirst);
   for (std::size_t index = 0; index < kStatementKindCount; ++index) {
     if (index == kLockWaitIndex) continue;
@@ -114,6 +150,7 @@ std::string format_report(const BenchmarkOptions& options, const Statistics& sta
                           to_milliseconds(stall.latency), get_definition(stall.statement).name,
                           to_seconds(stall.due_offset));
   }
+  if (options.buyer_count > 0) report += format_sale_report(options, statistics);
 
   report += fmt::format("whole run: {} commits", statistics.commit_count);
   std::string examples;

@@ -7,14 +7,24 @@
 
 namespace holdfast::bench {
 
+std::string_view get_begin_statement(BookingIsolation isolation) {
+  return isolation == BookingIsolation::kReadCommitted ? "BEGIN ISOLATION LEVEL READ COMMITTED"
+                                                       : get_definition(StatementKind::kBegin).text;
+}
+
+void append_prepared_execution(std::string& output, const postgres::Bind& bind) {
+  postgres::append_bind(output, bind);
+  postgres::append_describe(output, {.kind = postgres::ObjectKind::kPortal});
+  postgres::append_execute(output, {});
+  postgres::append_message(output, postgres::FrontendType::kSync);
+}
+
 RequestEncoder::RequestEncoder(QueryProtocol protocol, BookingIsolation isolation)
     : protocol_(protocol) {
   for (std::size_t index = 0; index < kStatementKindCount; ++index) {
     const auto kind = static_cast<StatementKind>(index);
-    std::string_view text = get_definition(kind).text;
-    if (kind == StatementKind::kBegin && isolation == BookingIsolation::kReadCommitted) {
-      text = "BEGIN ISOLATION LEVEL READ COMMITTED";
-    }
+    const std::string_view text =
+        kind == StatementKind::kBegin ? get_begin_statement(isolation) : get_definition(kind).text;
     templates_.push_back(parse_template(absl::StrCat("s", index), text));
   }
 }
@@ -49,10 +59,7 @@ std::string_view RequestEncoder::encode_statement(const Transaction& transaction
   }
   bind_.statement_name = statement.name;
   bind_.parameters.assign(values_.begin(), values_.end());
-  postgres::append_bind(output_, bind_);
-  postgres::append_describe(output_, {.kind = postgres::ObjectKind::kPortal});
-  postgres::append_execute(output_, {});
-  postgres::append_message(output_, postgres::FrontendType::kSync);
+  append_prepared_execution(output_, bind_);
   return output_;
 }
 

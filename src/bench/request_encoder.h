@@ -10,6 +10,11 @@
 
 namespace holdfast::bench {
 
+std::string_view get_begin_statement(BookingIsolation isolation);
+
+// Appends `bind`, and the Describe, Execute and Sync with which libpq follows it.
+void append_prepared_execution(std::string& output, const postgres::Bind& bind);
+
 // Builds the messages that libpq would send for the workload's statements. Each result is answered
 // by one ReadyForQuery, and is valid until the next call.
 class RequestEncoder {

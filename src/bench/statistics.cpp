@@ -77,7 +77,22 @@ void Statistics::add_timeline_latency(Duration offset, Duration latency) {
   get_or_append(latencies_by_second, offset / std::chrono::seconds(1)).add_sample(latency);
 }
 
+FailureKind classify_error(std::string_view sqlstate) {
+  if (sqlstate == "40001" || sqlstate == "40P01") return FailureKind::kAbort;
+  return sqlstate == "40000" ? FailureKind::kRefusal : FailureKind::kError;
+}
+
+void SaleStatistics::add_statistics(const SaleStatistics& other) {
+  for (std::size_t index = 0; index < latencies.size(); ++index)
+    latencies[index].add_histogram(other.latencies[index]);
+  send_delays.add_histogram(other.send_delays);
+  checkout_count += other.checkout_count;
+  abandoned_checkout_count += other.abandoned_checkout_count;
+  purchases.insert(purchases.end(), other.purchases.begin(), other.purchases.end());
+}
+
 void Statistics::add_statistics(const Statistics& other) {
+  sale.add_statistics(other.sale);
   for (std::size_t index = 0; index < kStatementKindCount; ++index) {
     latencies[index].add_histogram(other.latencies[index]);
   }

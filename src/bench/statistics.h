@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/sale_workload.h"
 #include "bench/workload.h"
 #include "common/event_loop.h"
 
@@ -33,6 +34,8 @@ enum class FailureKind : std::uint8_t {
 };
 inline constexpr std::size_t kFailureKindCount = 4;
 
+FailureKind classify_error(std::string_view sqlstate);
+
 struct Failures {
   std::uint64_t count = 0;
   std::string example;
@@ -59,6 +62,17 @@ struct Booking {
   std::int64_t customer_id = 0;
 };
 
+// What the buyers measure from the opening on. Their failures count with those of the bookings.
+struct SaleStatistics {
+  std::vector<LatencyHistogram> latencies = std::vector<LatencyHistogram>(kBuyerSteps.size());
+  LatencyHistogram send_delays;
+  std::uint64_t checkout_count = 0;
+  std::uint64_t abandoned_checkout_count = 0;  // Of those that got a seat.
+  std::vector<Purchase> purchases;             // Acknowledged ones.
+
+  void add_statistics(const SaleStatistics& other);
+};
+
 struct Statistics {
   // Of the statements that were due in the measurement period, including those that failed.
   std::vector<LatencyHistogram> latencies = std::vector<LatencyHistogram>(kStatementKindCount);
@@ -75,6 +89,7 @@ struct Statistics {
   // Of the statements that were answered in each second, without kFetchFirst.
   std::vector<LatencyHistogram> latencies_by_second;
   std::vector<Booking> acknowledged_bookings;  // Recorded only for --result.
+  SaleStatistics sale;
 
   [[nodiscard]] const Failures& get_failures(FailureKind kind) const {
     return failures[static_cast<std::size_t>(kind)];

@@ -18,10 +18,6 @@ using enum StatementKind;
 using postgres::BackendType;
 using postgres::TransactionStatus;
 
-constexpr std::size_t kMaxConcurrentLogins = 32;
-// Linux has about 28,000 ports for each source address, and allocates the second half slowly.
-constexpr std::uint64_t kSessionsPerSourceHost = 10'000;
-constexpr Duration kStartPollInterval = std::chrono::milliseconds(10);
 // Bounds the time for which an overloaded run works off its backlog after the end.
 constexpr Duration kLateStartLimit = std::chrono::seconds(1);
 
@@ -38,23 +34,12 @@ struct Session {
   std::optional<ServerConnection> connection;
 };
 
-FailureKind classify_error(std::string_view sqlstate) {
-  if (sqlstate == "40001" || sqlstate == "40P01") return FailureKind::kAbort;
-  return sqlstate == "40000" ? FailureKind::kRefusal : FailureKind::kError;
-}
-
 std::string describe_statement(const Transaction& transaction) {
   const Variables& variables = transaction.variables;
   if (transaction.statement == kLookup)
     return fmt::format("lookup of customer {}", variables.customer_id);
   return fmt::format("{} for service {}, coach {}", get_definition(transaction.statement).name,
                      variables.service_id, variables.coach);
-}
-
-// Returns a different seed for each `stream_index`.
-std::uint64_t derive_seed(std::uint64_t seed, std::uint64_t stream_index) {
-  std::seed_seq sequence{seed, seed >> 32, stream_index};
-  return std::mt19937_64(sequence)();
 }
 
 // Drives one SessionGroup. Calls `on_finished` once, when its last transaction has ended.
@@ -87,14 +72,9 @@ class GroupDriver {
 
   void open_session() {
     const std::uint64_t session_index = group_.first_session_index + sessions_.size();
-    std::string source_host;
-    if (options_.session_count > kSessionsPerSourceHost &&
-        target_.uri.address.starts_with("127.")) {
-      source_host = fmt::format("127.0.0.{}", 2 + session_index / kSessionsPerSourceHost);
-    }
     Session& session = sessions_.emplace_back();
     session.connection.emplace(
-        loop_, target_, source_host,
+        loop_, target_, choose_source_host(options_, session_index),
         ServerConnection::Handlers{
             .on_message = [this,
                            &session](const auto& message) { handle_message(session, message); },

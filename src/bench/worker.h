@@ -13,6 +13,9 @@
 
 namespace holdfast::bench {
 
+inline constexpr std::size_t kMaxConcurrentLogins = 32;  // Of one group, before the start.
+inline constexpr Duration kStartPollInterval = std::chrono::milliseconds(10);
+
 // Lies in memory that a worker process shares with its parent.
 struct alignas(64) WorkerProgress {
   // Set by the parent once the sessions of all workers are ready.

@@ -197,3 +197,28 @@ def test_mass_takeover_script_loses_nothing(tmp_path, monkeypatch, arguments, ex
         result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
     assert expected_text in result.stdout
+
+
+def test_sale_opening_sells_each_seat_once_through_a_takeover(workload):
+    cluster = workload.cluster
+    assert "load sale.sql" in run_bench(cluster.uri, "--buyers=10").stderr
+    run_psql(cluster.uri, "--file=sale.sql")
+    with start_bench(cluster.uri, "--buyers=300", "--rate=200", "--duration=5s") as process:
+        cluster.kill_node("primary")
+        report = process.communicate()[0]
+    assert "0 aborts, 0 refusals, 0 errors, 0 wrong answers" in report
+    with cluster.open_connection() as connection:
+        counts = connection.execute(
+            "SELECT count(*), count(DISTINCT train * 10000 + seat) FROM sale_tickets"
+        ).fetchone()
+    assert counts == (get_count(report, "seats sold"),) * 2
+    assert min(*counts, get_count(report, "seats abandoned")) > 50
+    assert "sold already" in run_bench(cluster.uri, "--buyers=10").stderr
+
+
+def test_sale_opening_reports_a_ticket_without_a_commit(postgres_uri):
+    insert = "--command=INSERT INTO sale_tickets (train, seat, buyer_id) VALUES (2, 3, 77)"
+    run_psql(postgres_uri, "--file=sale.sql", insert)
+    result = run_bench(postgres_uri, "--buyers=20", "--rate=100", "--isolation=read-committed")
+    assert "0 errors, 1 wrong answers" in result.stdout
+    assert "differ in train 2, seat 3, buyer 77" in result.stdout
