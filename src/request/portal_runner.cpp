@@ -51,6 +51,12 @@ class LimitedConsumer final : public RowConsumer {
                   fmt::format("portal \"{}\" cannot be run", name));
 }
 
+void stage_query(SessionEnvironment& environment, Session& session, const sql::OpenQuery& query) {
+  if (query.plan == nullptr) return;
+  stage_string(environment, session, *query.plan);
+  stage_string(environment, session, query.literals);
+}
+
 // A held cursor of an earlier transaction reads no table.
 std::vector<TreeId> list_cursor_objects(const Session& session) {
   std::vector<TreeId> ids;
@@ -94,15 +100,11 @@ PortalRunner::Result PortalRunner::advance_portal(const std::string& name, RowCo
   }
   Result result = run_portal(portal, position, consumer, purpose);
   // A statement's own snapshot ends with its last row, and the unnamed portal at the next Sync.
-  // A new primary may lack the memory to parse a long text.
-  const std::optional<TreeId> tree_id = std::exchange(repeatable_tree_id_, std::nullopt);
-  if (tree_id && position != nullptr && !name.empty() &&
-      portal.source->text.size() <= sql::kMaxCachedTextSize &&
+  if (std::exchange(is_repeatable_, false) && position != nullptr && !name.empty() &&
       position->view->mode != sql::ConcurrencyMode::kStatementSnapshot) {
-    repeatable_read_ = {name, *position->view, *tree_id, position->resume_position};
+    repeatable_read_ = {name, *position->view, position->query_state};
   }
-  if (!pinned_catalog_.empty())
-    session_.portals.edit(name).pinned_catalog = std::exchange(pinned_catalog_, {});
+  if (opened_query_.plan) session_.portals.edit(name).query = std::exchange(opened_query_, {});
   session_.set_portal_position(name, result.position);
   return result;
 }
@@ -117,7 +119,7 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
   if (!fixes_snapshot) TransactionBlock(environment_, session_).require_block("LOCK TABLE", true);
   std::optional<StatementScope> scope;
   if (position != nullptr) {
-    scope.emplace(environment_, session_, portal, *position->view);
+    scope.emplace(environment_, session_, *position->view);
   } else {
     scope.emplace(environment_, session_, purpose);
     scope->use_literal_analysis(source);
@@ -134,13 +136,20 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
                    consumer.is_full() ? Pausing::kNever : Pausing::kWhenFull);
   sink.expect_columns_of(source);
   if (position == nullptr) sink.stage_when_full(portal);
-  if (position != nullptr) sink.set_spools(position->spools);
+  sql::ExecutionContext& context = scope->get_context();
+  SessionSegmentStorage segments(environment_, session_, context.access,
+                                 position != nullptr ? position->query_number : 0);
+  const sql::PauseOptions pause{&segments, consumer.has_row_limit()};
+  const auto parameters = decode_stored_values(portal.parameters);
   sql::ExecutionResult execution;
   try {
-    execution = environment_.sql.execute_statement(
-        statement, source.parameter_types, decode_stored_values(portal.parameters),
-        position != nullptr ? std::string_view(position->resume_position) : std::string_view(),
-        scope->get_context(), sink);
+    execution = position != nullptr
+                    ? environment_.sql.continue_query(statement, portal.query, parameters,
+                                                      position->query_state, pause, context, sink)
+                    : environment_.sql.execute_statement(statement, source.parameter_types,
+                                                         parameters, pause, context, sink);
+    stage_query(environment_, session_, execution.query);
+    if (execution.state) stage_string(environment_, session_, execution.state->operator_state);
   } catch (const SqlException&) {
     // The error tells the client about the data, and a savepoint lets the transaction continue.
     if (fixes_snapshot) scope->fix_transaction_view();
@@ -148,17 +157,17 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
   }
   if (fixes_snapshot) scope->finish_step();
 
-  pinned_catalog_ = std::move(execution.pinned_catalog);
-  repeatable_tree_id_ = execution.repeatable_tree_id;
-  Result result{{.spools = sink.finish_spools(),
-                 .stored_rows = sink.finish_storing(portal.is_held && !execution.resume_position),
+  opened_query_ = std::move(execution.query);
+  is_repeatable_ = execution.is_repeatable;
+  Result result{{.query_number = segments.finish_step(execution.state),
+                 .stored_rows = sink.finish_storing(portal.is_held && !execution.state),
                  .command_tag = std::string(execution.command_tag),
                  .has_row_count = execution.row_count.has_value(),
                  .returns_rows = sink.returns_rows()}};
   description_ = sink.take_description();
-  if (execution.resume_position) {
+  if (execution.state) {
     result.position.view = scope->get_view();
-    result.position.resume_position = std::move(*execution.resume_position);
+    result.position.query_state = std::move(*execution.state);
   } else if (position == nullptr && !result.position.stored_rows) {
     result.row_count = execution.row_count;
   }
@@ -173,7 +182,7 @@ PortalRunner::Result PortalRunner::deliver_stored_rows(const Portal& portal,
     position.stored_rows =
         read_stored_rows(session_, std::move(*position.stored_rows), consumer, scope.get_context());
   } else {
-    consumer.start_result(binder_.describe_source(*portal.source), scope.get_context());
+    consumer.start_result(binder_.describe_result(portal), scope.get_context());
   }
   return {std::move(position)};
 }
@@ -232,7 +241,7 @@ PortalRunner::Result PortalRunner::run_fetch(const sql::FetchCommand& command,
 void PortalRunner::store_started_portal(const std::string& name, Portal portal,
                                         const PortalPosition& position) {
   if (description_) portal.read_object_ids = description_->read_object_ids;
-  portal.pinned_catalog = std::move(pinned_catalog_);
+  portal.query = std::move(opened_query_);
   session_.store_portal(name, std::move(portal));
   session_.set_portal_position(name, position);
 }
@@ -242,14 +251,13 @@ void PortalRunner::open_portal(const std::string& name, Portal portal) {
   const StatementSource& source = *portal.source;
   const std::optional<sql::Statement>& statement = binder_.get_statement(source);
   std::optional<StatementScope> scope;
-  sql::StatementAnalysis analysis;
+  sql::OpenedSelect select;
   if (statement && statement->get_kind() != sql::StatementKind::kSessionCommand) {
     scope.emplace(environment_, session_, Purpose::kQuery);
     scope->use_literal_analysis(source);
-    analysis =
-        environment_.sql.open_select(*statement, source.parameter_types, scope->get_context());
+    select = environment_.sql.open_select(*statement, source.parameter_types, scope->get_context());
   }
-  const DescriptionPointer& description = analysis.description;
+  const DescriptionPointer& description = select.description;
   if (description) {
     check_result_columns(source, *description);
     if (description->parameter_types.size() > source.parameter_types.size()) {
@@ -257,15 +265,10 @@ void PortalRunner::open_portal(const std::string& name, Portal portal) {
           sqlstate::kUndefinedParameter,
           fmt::format("there is no parameter ${}", description->parameter_types.size()));
     }
+    stage_query(environment_, session_, select.query);
     scope->finish_step();
     portal.read_object_ids = description->read_object_ids;
-    portal.pinned_catalog = std::move(analysis.pinned_catalog);
-    if (analysis.literal_dependency_hash && !source.literal_analysis) {
-      StatementSource analyzed_source = source;
-      analyzed_source.literal_analysis =
-          scope->make_literal_analysis(analysis.literal_dependency_hash);
-      portal.source = environment_.statement_pool.intern_source(std::move(analyzed_source));
-    }
+    portal.query = std::move(select.query);
   }
   session_.store_portal(name, std::move(portal));
   if (description) session_.set_portal_position(name, {.view = scope->get_view()});

@@ -11,9 +11,9 @@
 
 namespace holdfast {
 
-// Produces the rows of bound statements. A query that can resume by key is opened anew in each
-// step; any other statement runs to its end in the first step, and stores the rows that the
-// consumer did not take. Each function may suspend, and changes the session last.
+// Produces the rows of bound statements. A query pauses when its consumer is full (see
+// sql/open_query.h). Any other statement runs to its end in the first step, and stores the rows
+// that the consumer did not take. Each function may suspend, and changes the session last.
 class PortalRunner {
  public:
   struct Result {
@@ -60,8 +60,8 @@ class PortalRunner {
   StatementBinder binder_;
   // These three are from the latest run_statement().
   DescriptionPointer description_;
-  sql::CatalogEntries pinned_catalog_;
-  std::optional<TreeId> repeatable_tree_id_;
+  sql::OpenQuery opened_query_;
+  bool is_repeatable_ = false;
   std::optional<RepeatableRead> repeatable_read_;
 };
 

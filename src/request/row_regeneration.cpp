@@ -14,15 +14,13 @@ bool regenerate_rows(SessionEnvironment& environment, Session& session) {
   try {
     StatementBinder binder(environment, session);
     const Portal& portal = binder.get_portal(recipe.read.portal_name);
-    const sql::Statement& query = *binder.get_statement(*portal.source);
-    StatementScope scope(environment, session, portal, recipe.read.view);
+    StatementScope scope(environment, session, recipe.read.view);
     ReplyWriter writer(environment, session, rows, {.max_row_count = recipe.row_count},
                        recipe.formats);
     StoringSink sink(environment, session, writer, scope.get_context(),
                      StoringSink::Pausing::kWhenFull);
-    environment.sql.repeat_query(query, portal.source->parameter_types,
-                                 decode_stored_values(portal.parameters), recipe.read.tree_id,
-                                 recipe.read.resume_position, scope.get_context(), sink);
+    environment.sql.repeat_query(portal.query, decode_stored_values(portal.parameters),
+                                 recipe.read.state, scope.get_context(), sink);
   } catch (const SqlException&) {
     return false;
   }

@@ -16,8 +16,7 @@ namespace holdfast {
 struct RepeatableRead {
   std::string portal_name;
   ReadView view;
-  TreeId tree_id;
-  std::string resume_position;  // Before the step.
+  sql::QueryState state;  // Before the step.
 };
 
 struct RowRecipe {

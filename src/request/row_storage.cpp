@@ -2,11 +2,22 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "request/statement_binding.h"
 #include "request/string_staging.h"
 #include "sql/types/storage_encoding.h"
 
 namespace holdfast {
+namespace {
+
+void run_on_owner(SessionEnvironment& environment, const Session& session, const DataAccess& access,
+                  absl::FunctionRef<void()> function) {
+  access.is_on_write_thread() ? environment.directory.run_on_owner(session.id, function)
+                              : function();
+}
+
+}  // namespace
 
 void StoringSink::start_result(const DescriptionPointer& description) {
   if (source_ != nullptr) check_result_columns(*source_, *description);
@@ -24,110 +35,35 @@ bool StoringSink::write_row(std::span<const sql::Value> row) {
       stage_portal(environment_, session_, *unstaged_portal_, &context_.access);
     }
   }
-  locked_rows_ = {};
   return pausing_ == Pausing::kNever || !is_consumer_full_;
 }
 
 [[gnu::noinline]] void StoringSink::store_row(std::span<const sql::Value> row) {
-  append_encoded(chunk_, locked_rows_);
   append_varint(chunk_, row.size());
   for (const sql::Value& value : row) sql::append_stored_value(chunk_, value);
-  store_chunk_if_full();
-}
-
-void StoringSink::append_spooled_row(sql::SpoolId spool_id, std::string_view row) {
-  if (output_spool_id_ != spool_id) {
-    finish_output_spool();
-    output_spool_id_ = spool_id;
-    output_spools_[spool_id].first_chunk_id = chunk_count_;
+  if (chunk_.size() < kChunkSize) return;
+  stage_string(environment_, session_, chunk_, &context_.access);
+  store_chunk();
+  if (stored_size_ > environment_.statement_memory_limit) {
+    throw SqlException(
+        {.sqlstate = sqlstate::kOutOfMemory,
+         .message = "result exceeds the statement memory limit",
+         .detail = fmt::format("The result of a write or of a cursor WITH HOLD is stored, up to "
+                               "statement_memory_limit ({} bytes).",
+                               environment_.statement_memory_limit),
+         .hint = "Request the rows in several queries."});
   }
-  append_encoded(chunk_, row);
-  store_chunk_if_full();
-}
-
-void StoringSink::finish_output_spool() {
-  if (!output_spool_id_) return;
-  if (!chunk_.empty()) store_chunk();
-  output_spools_[*output_spool_id_].end_chunk_id = chunk_count_;
-}
-
-void StoringSink::keep_spool(sql::SpoolId spool_id) {
-  if (const auto entry = input_spools_.find(spool_id); entry != input_spools_.end())
-    entry->second.is_kept = true;
-}
-
-void StoringSink::rewind_spool(sql::SpoolId spool_id) {
-  InputSpool& spool = input_spools_[spool_id];
-  spool = {{spool.first_chunk_id, spool.unread_rows.end_chunk_id}, spool.first_chunk_id};
-}
-
-std::optional<std::string_view> StoringSink::read_spooled_row(sql::SpoolId spool_id) {
-  InputSpool& spool = input_spools_[spool_id];
-  SpooledRows& rows = spool.unread_rows;
-  if (rows.first_chunk_id == rows.end_chunk_id) return std::nullopt;
-  context_.access.check_interrupts();
-  if (spool.chunk.empty())
-    run_on_owner([&] { spool.chunk = *session_.row_chunks.find(rows.first_chunk_id); });
-  Decoder decoder(spool.chunk.substr(rows.offset));
-  const auto row = decoder.read_value<std::string_view>();
-  rows.offset = spool.chunk.size() - decoder.get_remaining_bytes().size();
-  if (decoder.is_at_end()) {
-    ++rows.first_chunk_id;
-    rows.offset = 0;
-    spool.chunk = {};
-  }
-  return row;
-}
-
-Spools StoringSink::finish_spools() {
-  finish_output_spool();
-  if (output_spool_id_) {
-    const std::uint64_t first_chunk_id = session_.counters->row_chunk_count;
-    session_.counters.edit().row_chunk_count += std::exchange(chunk_count_, 0);
-    for (auto& [spool_id, rows] : output_spools_) {
-      rows.first_chunk_id += first_chunk_id;
-      rows.end_chunk_id += first_chunk_id;
-    }
-  }
-  for (const auto& [spool_id, spool] : input_spools_) {
-    const SpooledRows& rows = spool.unread_rows;
-    const std::uint64_t end_id = spool.is_kept ? rows.first_chunk_id : rows.end_chunk_id;
-    for (std::uint64_t id = spool.first_chunk_id; id < end_id; ++id) session_.row_chunks.erase(id);
-    if (spool.is_kept) output_spools_[spool_id] = rows;
-  }
-  return std::move(output_spools_);
-}
-
-void StoringSink::store_chunk_if_full() {
-  if (chunk_.size() >= kChunkSize) {
-    stage_string(environment_, session_, chunk_, &context_.access);
-    store_chunk();
-    if (stored_size_ > environment_.statement_memory_limit) {
-      throw SqlException(
-          {.sqlstate = sqlstate::kOutOfMemory,
-           .message = "result exceeds the statement memory limit",
-           .detail = fmt::format("Only a scan of one table in index order is streamed; other "
-                                 "results are stored, up to statement_memory_limit ({} bytes).",
-                                 environment_.statement_memory_limit),
-           .hint = "Request the rows in several queries."});
-    }
-    session_.memory_charge.check_growth("session");
-    context_.access.wait_for_stream_capacity();
-  }
+  session_.memory_charge.check_growth("session");
+  context_.access.wait_for_stream_capacity();
 }
 
 void StoringSink::store_chunk() {
   stored_size_ += chunk_.size();
-  run_on_owner([&] {
+  run_on_owner(environment_, session_, context_.access, [&] {
     session_.row_chunks.edit(session_.counters->row_chunk_count + chunk_count_++) =
         std::exchange(chunk_, {});
     environment_.mark_changed(session_);
   });
-}
-
-void StoringSink::run_on_owner(absl::FunctionRef<void()> function) {
-  context_.access.is_on_write_thread() ? environment_.directory.run_on_owner(session_.id, function)
-                                       : function();
 }
 
 std::optional<StoredRows> StoringSink::finish_storing(bool must_keep_columns) {
@@ -141,6 +77,50 @@ std::optional<StoredRows> StoringSink::finish_storing(bool must_keep_columns) {
                     .copy_format = description_->copy_format};
 }
 
+void SessionSegmentStorage::write_segment(sql::SegmentId id, sql::SharedBytes bytes) {
+  stage_string(environment_, session_, *bytes, &access_);
+  unpaced_size_ += bytes->size();
+  run_on_owner(environment_, session_, access_, [&] {
+    if (query_number_ == 0) query_number_ = session_.counters->query_count + 1;
+    session_.row_segments.edit({query_number_, id}) = std::move(bytes);
+    environment_.mark_changed(session_);
+  });
+  session_.memory_charge.check_growth("session");
+  if (unpaced_size_ < kChunkSize) return;
+  unpaced_size_ = 0;
+  access_.wait_for_stream_capacity();
+}
+
+std::vector<sql::SharedBytes> SessionSegmentStorage::read_segments(
+    std::span<const sql::SegmentRange> ranges) {
+  std::vector<sql::SharedBytes> segments;
+  run_on_owner(environment_, session_, access_, [&] {
+    for (const sql::SegmentRange& range : ranges) {
+      for (std::uint64_t index = range.begin_index; index < range.end_index; ++index)
+        segments.push_back(*session_.row_segments.find(
+            std::pair(query_number_, sql::SegmentId{range.store_id, index})));
+    }
+  });
+  return segments;
+}
+
+QueryNumber SessionSegmentStorage::finish_step(const std::optional<sql::QueryState>& state) {
+  if (query_number_ == 0) return 0;
+  if (query_number_ > session_.counters->query_count)
+    session_.counters.edit().query_count = query_number_;
+  std::vector<sql::SegmentRange> ranges;
+  if (state) ranges = state->segment_ranges;
+  std::ranges::sort(ranges, {}, &sql::SegmentRange::store_id);
+  sql::SegmentId gap_begin;
+  for (const sql::SegmentRange& range : ranges) {
+    session_.row_segments.erase_range({query_number_, gap_begin},
+                                      {query_number_, {range.store_id, range.begin_index}});
+    gap_begin = {range.store_id, range.end_index};
+  }
+  session_.row_segments.erase_range({query_number_, gap_begin}, {query_number_ + 1, {}});
+  return query_number_;
+}
+
 StoredRows read_stored_rows(Session& session, StoredRows rows, RowConsumer& consumer,
                             sql::ExecutionContext& context) {
   consumer.start_result(describe_stored_rows(rows), context);
@@ -150,12 +130,10 @@ StoredRows read_stored_rows(Session& session, StoredRows rows, RowConsumer& cons
     context.access.check_interrupts();
     const std::string_view chunk = *session.row_chunks.find(rows.first_chunk_id);
     Decoder decoder(chunk.substr(rows.offset));
-    const bool is_outdated =
-        sql::has_written_locked_row(decoder.read_value<std::string_view>(), context.access);
     row.resize(decoder.read_varint());
     std::string_view input = decoder.get_remaining_bytes();
     for (sql::Value& value : row) sql::read_stored_value(input, value);
-    if (!is_outdated) consumer.add_row(row);
+    consumer.add_row(row);
     rows.offset = input.empty() ? 0 : chunk.size() - input.size();
     if (input.empty()) ++rows.first_chunk_id;
   }

@@ -334,16 +334,16 @@ DescriptionPointer StatementBinder::describe_command(
 
 DescriptionPointer StatementBinder::describe_portal(std::string_view name) {
   const Portal& portal = get_portal(name);
-  const StatementSource& source = *portal.source;
   const PortalPosition* position = session_.portal_positions.find(name);
-  if (position != nullptr && position->stored_rows) {
-    return describe_stored_rows(*position->stored_rows);
-  }
-  if (position == nullptr || !position->view) return describe_source(source);
-  const sql::Statement& statement = *get_statement(source);
-  StatementScope scope(environment_, session_, portal, *position->view);
-  return environment_.sql.describe_statement(statement, source.parameter_types,
-                                             scope.get_context());
+  return position != nullptr && position->stored_rows ? describe_stored_rows(*position->stored_rows)
+                                                      : describe_result(portal);
+}
+
+DescriptionPointer StatementBinder::describe_result(const Portal& portal) {
+  if (portal.query.plan == nullptr) return describe_source(*portal.source);
+  const sql::Statement& statement = *get_statement(*portal.source);
+  StatementScope scope(environment_, session_, Purpose::kDescription);
+  return environment_.sql.describe_open_query(statement, portal.query, scope.get_context());
 }
 
 const StatementPointer& StatementBinder::get_prepared_statement(std::string_view name) const {

@@ -38,6 +38,8 @@ class StatementBinder {
   const std::optional<sql::Statement>& get_statement(const StatementSource& source);
   [[nodiscard]] DescriptionPointer describe_source(const StatementSource& source);
   [[nodiscard]] DescriptionPointer describe_portal(std::string_view name);
+  // Precondition: `portal` has no stored rows.
+  [[nodiscard]] DescriptionPointer describe_result(const Portal& portal);
   // These throw 26000 and 34000.
   [[nodiscard]] const StatementPointer& get_prepared_statement(std::string_view name) const;
   [[nodiscard]] const Portal& get_portal(std::string_view name,

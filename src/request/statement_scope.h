@@ -21,8 +21,7 @@ class StatementScope final : private sql::SessionServices {
 
   StatementScope(SessionEnvironment& environment, Session& session, Purpose purpose);
   // Continues the query of a portal.
-  StatementScope(SessionEnvironment& environment, Session& session, const Portal& portal,
-                 const ReadView& view);
+  StatementScope(SessionEnvironment& environment, Session& session, const ReadView& view);
   // Like PostgreSQL, keeps sequence values even after an error.
   ~StatementScope() override;
 

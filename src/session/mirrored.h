@@ -124,6 +124,11 @@ class MirroredMap {
   void erase_from(const Key& first_key) {
     for (auto slot = slots_.lower_bound(first_key); slot != slots_.end();) erase_slot(slot++);
   }
+  // Erases the keys in [first_key, end_key).
+  void erase_range(const Key& first_key, const Key& end_key) {
+    for (auto slot = slots_.lower_bound(first_key); slot != slots_.end() && slot->first < end_key;)
+      erase_slot(slot++);
+  }
 
   [[nodiscard]] bool is_changed() const { return !changed_keys_.empty() || !erased_keys_.empty(); }
   void append_changes(std::string& output, auto& codec) {

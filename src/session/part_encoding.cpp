@@ -2,9 +2,10 @@
 
 namespace holdfast {
 
-bool PartEncoder::append_reference(std::string& output, std::string_view bytes) {
+bool PartEncoder::append_reference(std::string& output, std::string_view bytes,
+                                   std::size_t max_size) {
   const std::optional<std::uint32_t> index =
-      dictionary_ != nullptr ? dictionary_->intern_string(bytes) : std::nullopt;
+      dictionary_ != nullptr ? dictionary_->intern_string(bytes, max_size) : std::nullopt;
   append_encoded(output, index);
   if (index) referenced_size_ += bytes.size();
   return index.has_value();
@@ -34,6 +35,32 @@ void PartEncoder::append_value(std::string& output, const Portal& portal) {
 
 void PartDecoder::read_into(Decoder& decoder, Portal& portal) {
   boost::pfr::for_each_field(portal, [&](auto& field) { read_into(decoder, field); });
+}
+
+void PartEncoder::append_value(std::string& output, const sql::OpenQuery& query) {
+  append_encoded(output, query.plan != nullptr);
+  if (query.plan == nullptr) return;
+  if (!append_reference(output, *query.plan, StreamDictionary::kMaxPlanSize))
+    append_value(output, query.plan);
+  append_value(output, query.literals);
+}
+
+void PartDecoder::read_into(Decoder& decoder, sql::OpenQuery& query) {
+  query = {};
+  if (!decoder.read_value<bool>()) return;
+  if (const auto index = decoder.read_value<std::optional<std::uint32_t>>()) {
+    query.plan = dictionary_.get_shared_string(*index);
+    referenced_size_ += query.plan->size();
+  } else {
+    read_into(decoder, query.plan);
+  }
+  read_into(decoder, query.literals);
+}
+
+void PartDecoder::read_into(Decoder& decoder, sql::SharedBytes& bytes) {
+  std::string content;
+  read_into(decoder, content);
+  bytes = std::make_shared<const std::string>(std::move(content));
 }
 
 void PartEncoder::append_value(std::string& output, const IdleStatement& statement) {

@@ -22,6 +22,10 @@ class PartEncoder {
   }
   void append_value(std::string& output, const StatementPointer& source);
   void append_value(std::string& output, const Portal& portal);
+  void append_value(std::string& output, const sql::OpenQuery& query);
+  void append_value(std::string& output, const sql::SharedBytes& bytes) {
+    append_value(output, *bytes);
+  }
   void append_value(std::string& output, const IdleStatement& statement);
   // A mask, and the fields that differ from their defaults.
   static void append_value(std::string& output, const RequestProgress& progress);
@@ -33,7 +37,8 @@ class PartEncoder {
 
  private:
   // Appends an optional index. Returns false if it is absent, so that the value must follow.
-  bool append_reference(std::string& output, std::string_view bytes);
+  bool append_reference(std::string& output, std::string_view bytes,
+                        std::size_t max_size = StreamDictionary::kMaxStringSize);
 
   StreamDictionary* dictionary_;
   StagedStrings* staged_;
@@ -52,6 +57,8 @@ class PartDecoder {
   }
   void read_into(Decoder& decoder, StatementPointer& source);
   void read_into(Decoder& decoder, Portal& portal);
+  void read_into(Decoder& decoder, sql::OpenQuery& query);
+  void read_into(Decoder& decoder, sql::SharedBytes& bytes);
   void read_into(Decoder& decoder, IdleStatement& statement);
   static void read_into(Decoder& decoder, RequestProgress& progress);
 

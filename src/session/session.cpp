@@ -47,12 +47,9 @@ void Session::set_portal_position(const std::string& name, const PortalPosition&
 
 void Session::erase_portal_position(std::string_view name) {
   if (const PortalPosition* position = portal_positions.find(name)) {
-    const auto erase_chunks = [this](const auto& rows) {
-      for (auto chunk_id = rows.first_chunk_id; chunk_id < rows.end_chunk_id; ++chunk_id)
-        row_chunks.erase(chunk_id);
-    };
-    if (position->stored_rows) erase_chunks(*position->stored_rows);
-    for (const auto& [spool_id, rows] : position->spools) erase_chunks(rows);
+    if (const std::optional<StoredRows>& rows = position->stored_rows)
+      row_chunks.erase_range(rows->first_chunk_id, rows->end_chunk_id);
+    row_segments.erase_range({position->query_number, {}}, {position->query_number + 1, {}});
     portal_positions.erase(name);
   }
 }

@@ -106,7 +106,10 @@ struct Session : SessionState {
   void update_measurements();
   // Cancels the task and resets everything below that a follower's session does not have.
   void drop_primary_state();
-  void discard_unfinished_chunks() { row_chunks.erase_from(counters->row_chunk_count); }
+  void discard_unfinished_chunks() {
+    row_chunks.erase_from(counters->row_chunk_count);
+    row_segments.erase_from({counters->query_count + 1, {}});
+  }
 
   [[nodiscard]] bool is_request_in_progress() const { return !reply.get_status(); }
   // Returns whether a simple Query with several statements is running.

@@ -13,6 +13,7 @@
 #include "protocol/postgres_messages.h"
 #include "protocol/session_messages.h"
 #include "session/mirrored.h"
+#include "session/portal.h"
 #include "session/reply_buffer.h"
 #include "session/settings.h"
 #include "session/statement_pool.h"
@@ -52,68 +53,6 @@ struct Attachment {
   std::optional<SequenceNumber> continued_number;
 };
 
-// What a query sees.
-struct ReadView {
-  sql::ConcurrencyMode mode;
-  CommitSequence snapshot_sequence;
-  WriteId write_id_limit;
-  // For the rows that a cursor locks before they are fetched, which must stay locked while it is
-  // open.
-  SavepointNumber savepoint_number;
-  std::string search_path;
-};
-
-// A protocol portal or a SQL cursor. These fields never change once it has a position.
-struct Portal {
-  StatementPointer source;
-  std::string parameters;  // sql/types/storage_encoding.h
-  std::vector<postgres::Format> result_formats;
-  bool is_held = false;
-  // The value of SessionCounters::savepoint_count when the portal was created.
-  std::uint64_t savepoint_serial = 0;
-  std::vector<TreeId> read_object_ids;  // Of its StatementDescription.
-  sql::CatalogEntries pinned_catalog;   // Set when the portal gets its ReadView.
-};
-
-template <>
-inline constexpr bool kHasLargeStrings<StatementSource> = true;
-
-// Rows that a portal has produced and not yet delivered, as chunks in SessionState::row_chunks.
-struct StoredRows {
-  std::uint64_t first_chunk_id = 0;
-  std::uint64_t end_chunk_id = 0;
-  std::uint64_t offset = 0;  // In the first chunk.
-  std::vector<sql::ResultColumn> columns;
-  std::optional<sql::CopyFormat> copy_format;
-};
-
-// The rows of one spool of a paused query (sql/planner/deferred_locks.h), in the same chunks.
-struct SpooledRows {
-  std::uint64_t first_chunk_id = 0;
-  std::uint64_t end_chunk_id = 0;
-  std::uint64_t offset = 0;  // In the first chunk.
-};
-using Spools = std::map<std::uint32_t, SpooledRows>;  // By sql::SpoolId.
-
-// A portal without a position has not started.
-struct PortalPosition {
-  // Present while the query has more rows to compute.
-  std::optional<ReadView> view;
-  std::string resume_position;
-  Spools spools;
-  std::optional<StoredRows> stored_rows;
-  // For a FETCH that has paused: the rows that it has moved over.
-  std::optional<std::uint64_t> fetched_row_count;
-  std::string command_tag;
-  bool has_row_count = false;
-  bool returns_rows = false;
-
-  [[nodiscard]] bool is_finished() const {
-    return !view && !fetched_row_count &&
-           (!stored_rows || stored_rows->first_chunk_id == stored_rows->end_chunk_id);
-  }
-};
-
 enum class BlockState : std::uint8_t { kIdle, kImplicit, kExplicit, kFailed };
 
 struct TransactionState {
@@ -151,6 +90,7 @@ struct Savepoint {
 struct SessionCounters {
   std::uint64_t savepoint_count = 0;
   std::uint64_t row_chunk_count = 0;
+  QueryNumber query_count = 0;
 };
 
 struct SequenceValues {
@@ -240,7 +180,7 @@ struct SessionState {
     visit(state.row_chunks), visit(state.savepoints), visit(state.settings), visit(state.copy_in);
     visit(state.advisory_lock_counts), visit(state.attachment), visit(state.identity);
     visit(state.idle_statement), visit(state.copy_loader_state);
-    visit(state.staged_strings);
+    visit(state.row_segments), visit(state.staged_strings);
   }
 
   // An estimate for the parts that can be large. The maps count as they were last mirrored.
@@ -262,9 +202,11 @@ struct SessionState {
   MirroredHashMap<std::string, StatementPointer> statements;
   MirroredMap<std::string, Portal> portals;
   MirroredMap<std::string, PortalPosition> portal_positions;
-  // Chunks from SessionCounters::row_chunk_count on belong to the unfinished step. They are the one
-  // part that a step changes early, so that a large result is mirrored as it is produced.
+  // Chunks from SessionCounters::row_chunk_count on belong to the unfinished step. They and the
+  // segments are the parts that a step changes early, so that rows are mirrored as they are
+  // produced.
   MirroredMap<std::uint64_t, std::string> row_chunks;
+  RowSegments row_segments;  // Those that no position names belong to the unfinished step.
   Mirrored<SessionCounters> counters;
   Mirrored<TransactionState> transaction;
   MirroredMap<std::uint64_t, Savepoint> savepoints;  // By serial, from 1.

@@ -13,8 +13,9 @@ constexpr std::size_t kMaxEntryCount = 1024;
 
 }  // namespace
 
-std::optional<std::uint32_t> StreamDictionary::intern_string(std::string_view bytes) {
-  if (bytes.empty() || bytes.size() > kMaxStringSize) return std::nullopt;
+std::optional<std::uint32_t> StreamDictionary::intern_string(std::string_view bytes,
+                                                             std::size_t max_size) {
+  if (bytes.empty() || bytes.size() > max_size) return std::nullopt;
   const auto entry = indexes_by_string_.find(absl::string_view(bytes.data(), bytes.size()));
   if (entry != indexes_by_string_.end()) return entry->second;
   if (indexes_by_string_.size() == kMaxEntryCount) return std::nullopt;
@@ -38,12 +39,13 @@ void StreamDictionary::apply_entry(const Entry& entry) {
     throw DecodeError(fmt::format("dictionary index {} is out of range", entry.index));
   }
   if (entry.index >= received_entries_.size()) received_entries_.resize(entry.index + 1);
-  received_entries_[entry.index].bytes = entry.bytes;
+  received_entries_[entry.index].bytes = std::make_shared<const std::string>(entry.bytes);
   received_entries_[entry.index].statement.reset();
 }
 
-std::string_view StreamDictionary::get_string(std::uint32_t index) const {
-  if (index >= received_entries_.size() || received_entries_[index].bytes.empty()) {
+const sql::SharedBytes& StreamDictionary::get_shared_string(std::uint32_t index) const {
+  if (index >= received_entries_.size() || received_entries_[index].bytes == nullptr ||
+      received_entries_[index].bytes->empty()) {
     throw DecodeError(fmt::format("dictionary index {} is undefined", index));
   }
   return received_entries_[index].bytes;

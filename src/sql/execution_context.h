@@ -122,22 +122,14 @@ struct FormatSettings;  // Defined in sql/types: the time zone and other output 
 // Values of kCatalogTree by key. Nothing stands for a key that was absent.
 using CatalogEntries = std::map<std::string, std::optional<std::string>, std::less<>>;
 
-// The settings whose text a function other than current_setting reads.
-struct SettingTexts {
-  std::optional<std::string> time_zone;
-  std::optional<std::string> search_path;
-
-  friend bool operator==(const SettingTexts&, const SettingTexts&) = default;
-};
-
 // Everything that one execution of a statement may use.
 struct ExecutionContext {
   DataAccess& access;
   SessionServices& session;
   Authorizer& authorizer;
   Random& random;
-  EventLoop& loop;                  // For clock_timestamp() only.
-  FormatSettings& format_settings;  // executor/buffer_settings.h replaces them temporarily.
+  EventLoop& loop;  // For clock_timestamp() only.
+  FormatSettings& format_settings;
   ConcurrencyMode concurrency_mode;
   bool is_read_only;  // A statement that writes or locks rows fails with 25006.
   // Whether a plain query takes table locks. Without them it reads the definitions of its snapshot.
@@ -157,24 +149,15 @@ struct ExecutionContext {
   std::size_t memory_limit;
   // For DDL: StatementDescription::read_object_ids of the session's open cursors.
   std::span<const TreeId> cursor_object_ids;
-  // Present if an earlier step has opened the query and taken its table locks. Binding reads these
-  // entries instead of the catalog.
-  const CatalogEntries* pinned_catalog = nullptr;
-  // For a cursor: the current savepoint, which may follow that of `access`.
-  std::optional<SavepointNumber> fetch_savepoint_number;
   // For the input of string literals. Null: `format_settings`.
   const FormatSettings* literal_settings = nullptr;
-  // Set while executor/buffer_settings.h replaces `format_settings`.
-  const SettingTexts* replaced_setting_texts = nullptr;
 
   [[nodiscard]] std::optional<std::string> get_time_zone_text() const {
-    return replaced_setting_texts != nullptr ? replaced_setting_texts->time_zone
-                                             : session.get_setting("timezone");
+    return session.get_setting("timezone");
   }
   // Unlike `search_path`, this follows set_config.
   [[nodiscard]] std::optional<std::string> get_search_path_text() const {
-    return replaced_setting_texts != nullptr ? replaced_setting_texts->search_path
-                                             : session.get_setting("search_path");
+    return session.get_setting("search_path");
   }
   [[nodiscard]] const FormatSettings& get_literal_settings() const {
     return *(literal_settings != nullptr ? literal_settings : &format_settings);

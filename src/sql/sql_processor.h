@@ -24,7 +24,6 @@ enum class StatementKind : std::uint8_t {
 
 class PlanCache;
 class StatementCache;
-struct ResumePosition;
 struct StatementData;
 namespace ast {
 struct Statement;
@@ -103,26 +102,34 @@ class SqlProcessor {
                                       std::span<const TypeId> parameter_types,
                                       ExecutionContext& context);
 
-  // For a SELECT without nested DML, checks its privileges and takes its table locks. The result
-  // has no description for any other statement. Precondition: the kind is not kSessionCommand.
-  StatementAnalysis open_select(const Statement& statement, std::span<const TypeId> parameter_types,
-                                ExecutionContext& context);
+  // For a SELECT without nested DML, checks its privileges, takes its table locks and fixes its
+  // plan. The result has no description for any other statement. Precondition: the kind is not
+  // kSessionCommand.
+  OpenedSelect open_select(const Statement& statement, std::span<const TypeId> parameter_types,
+                           ExecutionContext& context);
 
   // Takes table locks, plans or reuses a plan, and runs it. `parameter_types` are those of the
-  // description. `resume_position` is empty, or comes from a call with the same statement,
-  // parameters and snapshot. Precondition: the kind is kReadOnlyQuery or kOther.
+  // description. Precondition: the kind is kReadOnlyQuery or kOther.
   ExecutionResult execute_statement(const Statement& statement,
                                     std::span<const TypeId> parameter_types,
-                                    std::span<const Value> parameters,
-                                    std::string_view resume_position, ExecutionContext& context,
-                                    RowSink& sink);
+                                    std::span<const Value> parameters, const PauseOptions& pause,
+                                    ExecutionContext& context, RowSink& sink);
 
-  // Produces the rows of an execute_statement() call again, on any node. Checks no privilege or
-  // memory limit and takes no lock, because that call did. Precondition: the call had the same
-  // arguments and view and returned `tree_id`, and its transaction has done nothing since.
-  void repeat_query(const Statement& query, std::span<const TypeId> parameter_types,
-                    std::span<const Value> parameters, TreeId tree_id,
-                    std::string_view resume_position, ExecutionContext& context, RowSink& sink);
+  // Runs the next step of a `query` that one of the previous two has returned for `statement`, on
+  // any node. Precondition: the parameters, the transaction and the snapshot are the same.
+  ExecutionResult continue_query(const Statement& statement, const OpenQuery& query,
+                                 std::span<const Value> parameters, const QueryState& state,
+                                 const PauseOptions& pause, ExecutionContext& context,
+                                 RowSink& sink);
+  std::shared_ptr<const StatementDescription> describe_open_query(const Statement& statement,
+                                                                  const OpenQuery& query,
+                                                                  ExecutionContext& context);
+
+  // Produces the rows of a continue_query() call again. Checks no memory limit and takes no lock,
+  // because that call did. Precondition: the call had the same arguments and view and was
+  // repeatable, and its transaction has done nothing since.
+  void repeat_query(const OpenQuery& query, std::span<const Value> parameters,
+                    const QueryState& state, ExecutionContext& context, RowSink& sink);
 
   // Loads the complete rows of one piece of COPY FROM STDIN input, which may end anywhere. `state`
   // is empty for the first piece, and carries the partial row and the counters to the next one, on
@@ -144,13 +151,7 @@ class SqlProcessor {
   struct BoundPlan;
 
   BoundPlan bind_plan(const StatementData& statement, std::span<const TypeId> parameter_types,
-                      const ResumePosition* position, ExecutionContext& context);
-  static ExecutionResult run_plan(const BoundPlan& bound, const ast::Statement& syntax,
-                                  std::optional<ResumePosition>& position,
-                                  ExecutionContext& context, RowSink& sink);
-  static ExecutionResult run_explain(const BoundPlan& bound, bool is_analyze,
-                                     std::vector<std::string> lines, ExecutionContext& context,
-                                     RowSink& sink);
+                      ExecutionContext& context);
 
   CacheStatistics statistics_;
   std::unique_ptr<StatementCache> statements_;

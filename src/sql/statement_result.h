@@ -12,6 +12,7 @@
 
 #include "common/ids.h"
 #include "sql/execution_context.h"
+#include "sql/open_query.h"
 #include "sql/types/value.h"
 
 namespace holdfast::sql {
@@ -37,7 +38,7 @@ struct StatementDescription {
   std::optional<std::vector<ResultColumn>> columns;
   // Present for COPY. COPY TO produces the rows that copy/copy_to.h describes.
   std::optional<CopyFormat> copy_format;
-  // For a SELECT without nested DML: its relations, and the tree in which it would resume.
+  // For a SELECT without nested DML: its relations, and the trees that it scans.
   std::vector<TreeId> read_object_ids;
 };
 
@@ -46,7 +47,11 @@ struct StatementAnalysis {
   // Present if the value of a literal depends on a setting or the clock. It identifies the catalog
   // entries and the search path that gave the literals their types.
   std::optional<std::uint64_t> literal_dependency_hash;
-  CatalogEntries pinned_catalog;  // For ExecutionContext::pinned_catalog.
+};
+
+struct OpenedSelect {
+  std::shared_ptr<const StatementDescription> description;
+  OpenQuery query;
 };
 
 class RowSink {
@@ -55,8 +60,8 @@ class RowSink {
 
   // Called once, before any row, with the description of the plan that runs.
   virtual void start_result(const std::shared_ptr<const StatementDescription>& description) = 0;
-  // `row` is valid during the call. Returns false to ask for a pause: a resumable query then stops
-  // without reading or locking another row, and any other statement continues to its end.
+  // `row` is valid during the call. Returns false to ask for a pause. A query that writes no rows
+  // then stops if it has a PauseOptions::storage, and any other statement continues to its end.
   virtual bool write_row(std::span<const Value> row) = 0;
 };
 
@@ -71,13 +76,9 @@ struct ExecutionResult {
   std::string_view command_tag;
   // Rows returned or affected by this call; present if the tag is followed by a count.
   std::optional<std::uint64_t> row_count;
-  // Present if the query paused. It holds the chosen index, the last key and the LIMIT state, and
-  // is valid on any node of the pair.
-  std::optional<std::string> resume_position;
-  // For ExecutionContext::pinned_catalog, if the query paused and its context had none.
-  CatalogEntries pinned_catalog;
-  // The tree that the query scanned, if repeat_query() can produce these rows again.
-  std::optional<TreeId> repeatable_tree_id;
+  std::optional<QueryState> state;  // Present if the query has paused.
+  OpenQuery query;                  // With `state`, unless the query was open already.
+  bool is_repeatable = false;       // SqlProcessor::repeat_query() can produce these rows again.
 };
 
 }  // namespace holdfast::sql

@@ -123,12 +123,15 @@ def test_statement_and_transaction_memory_are_limited(stable_cluster):
     connection = cluster.open_connection()
     for statement in (
         "SELECT g FROM generate_series(1, 10000000) g ORDER BY -g",
-        "SELECT g FROM generate_series(1, 10000000) g",
+        "DECLARE held CURSOR WITH HOLD FOR SELECT g FROM generate_series(1, 10000000) g",
+        "SELECT DISTINCT lpad(g::text, 1000) FROM generate_series(1, 100000) g",
         "SELECT " + join_numbered("repeat('x', 1000000 + {})", 40),
         f"SELECT 1 IN ({join_numbered('{}', 100_000)})",
     ):
         error = get_error(connection, statement)
         assert error.sqlstate == OUT_OF_MEMORY and "statement_memory_limit" in str(error)
+    streamed_rows = "SELECT lpad(g::text, 1000) FROM generate_series(1, 40000) g"
+    assert connection.execute(streamed_rows).rowcount == 40_000
     many_values = "SELECT sum(length(repeat('x', 1000000 + g))) FROM generate_series(1, 100) g"
     assert query_value(connection, many_values) == 100_005_050
 

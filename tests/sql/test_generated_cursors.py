@@ -2,7 +2,6 @@
 
 import os
 
-import psycopg
 import pytest
 from holdfast_tools.cluster import run_cluster, run_holdfast
 from sql_oracle.locking_cursors import check_locking_cursors
@@ -87,21 +86,3 @@ def test_a_window_over_large_rows_locks_only_fetched_rows(cluster):
             reader.execute(f"DECLARE bunks CURSOR FOR SELECT lag(note) OVER () FROM ({query}) q")
             reader.execute("FETCH bunks")
             assert observer.execute(query).rowcount == 2
-
-
-@pytest.mark.parametrize("order", ["id", "-id"])
-def test_a_cursor_that_cannot_pause_returns_no_outdated_row(cluster, order):
-    with cluster.open_connection() as reader, reader.transaction(force_rollback=True):
-        reader.execute(
-            "CREATE TABLE sleeper (id int PRIMARY KEY, is_taken bool);"
-            "INSERT INTO sleeper SELECT generate_series(1, 4), false;"
-            "DECLARE sleepers CURSOR FOR WITH RECURSIVE"
-            f" free AS (SELECT * FROM sleeper ORDER BY {order} FOR UPDATE),"
-            " drawn (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM drawn WHERE random() < 2)"
-            " SELECT (SELECT is_taken FROM free OFFSET n LIMIT 1) FROM drawn LIMIT 4"
-        )
-        reader.execute("FETCH sleepers")
-        reader.execute("UPDATE sleeper SET is_taken = true WHERE id IN (1, 4)")
-        assert reader.execute("FETCH 2 sleepers").fetchall() == [(False,), (False,)]
-        with pytest.raises(psycopg.errors.FeatureNotSupported):
-            reader.execute("FETCH sleepers")

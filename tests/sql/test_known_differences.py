@@ -19,16 +19,6 @@ SCRIPTS_BY_CAUSE = {
         "TRUNCATE parts",
         "ROLLBACK",
     ],
-    "a cursor cannot pause within a volatile, recursive WITH query": [
-        "CREATE TABLE seats AS SELECT id, false AS is_taken FROM generate_series(1, 9) id",
-        "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR"
-        " WITH RECURSIVE free AS (SELECT * FROM seats ORDER BY id FOR UPDATE),"
-        " numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 3 + random() / 2)"
-        " SELECT (SELECT is_taken FROM free WHERE id = n LIMIT 1) FROM numbers LIMIT 3",
-        "FETCH c",
-        "UPDATE seats SET is_taken = true WHERE id = 2; FETCH c",
-        "ROLLBACK",
-    ],
 }
 
 

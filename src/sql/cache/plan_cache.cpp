@@ -1,16 +1,16 @@
 #include "sql/cache/plan_cache.h"
 
 #include <algorithm>
-#include <set>
 
 #include "common/check.h"
 #include "common/overloaded.h"
-#include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/catalog/standard_functions.h"
+#include "sql/planner/plan_encoding.h"
 #include "sql/planner/planner.h"
 #include "sql/resolver/literals.h"
 #include "sql/types/enum_type.h"
+#include "sql/types/storage_encoding.h"
 #include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
 #include "txn/table_lock_key.h"
@@ -19,8 +19,6 @@ namespace holdfast::sql {
 namespace {
 
 constexpr std::size_t kMaxPlansPerShape = 8;
-// A statement keeps its executor while it waits for a lock. More are built on demand.
-constexpr std::size_t kMaxIdleExecutorCount = 64;
 
 std::string_view get_shape_key(const StatementData& statement) {
   return {reinterpret_cast<const char*>(&statement.shape->id), sizeof(statement.shape->id)};
@@ -54,28 +52,15 @@ const ast::Query& get_query(const ast::Statement& syntax) {
 }
 
 // Covers the plan, the table definitions that it holds and its idle executors.
-std::size_t estimate_plan_size(const StatementData& statement, const StatementPlan& plan) {
-  return (std::size_t{16} << 10) * (1 + plan.table_locks.size()) + 64 * statement.text.size() +
+std::size_t estimate_plan_size(const StatementPlan& plan, std::size_t text_size) {
+  return (std::size_t{16} << 10) * (1 + plan.table_locks.size()) + 64 * text_size +
          512 * std::size_t{plan.slot_count};
-}
-
-std::vector<TreeId> list_read_objects(const StatementPlan& plan) {
-  std::vector<TreeId> ids;
-  // A statement that writes has run to its end before its first row is fetched.
-  if (plan.command != CommandKind::kSelect ||
-      std::ranges::any_of(plan.ctes, &CtePlan::is_data_modifying)) {
-    return ids;
-  }
-  for (const TableLock& lock : plan.table_locks) ids.push_back(lock.table_id);
-  if (plan.resumable_scan != nullptr) ids.push_back(get_scanned_tree(*plan.resumable_scan));
-  return ids;
 }
 
 // Waits for the DDL in progress on the tables that `catalog` has found. Returns whether the
 // statement then sees other definitions, which may also have been published during the binding.
 bool wait_for_new_definitions(const CatalogReader& catalog, ExecutionContext& context) {
   DataAccess& access = context.access;
-  if (context.pinned_catalog != nullptr) return false;
   for (const auto& [id, table] : catalog.get_found_tables()) {
     if (access.get_locks().is_key_contended(kTableLockSpace, make_table_lock_key(id),
                                             LockMode::kAccessShare))
@@ -94,7 +79,6 @@ PreparedPlan::PreparedPlan(const StatementData& statement, const Options& option
   const ast::Statement syntax = get_own_syntax(statement);
   while (true) {
     CatalogReader catalog(context);
-    if (context.pinned_catalog != nullptr) catalog.pin_entries(*context.pinned_catalog);
     std::exception_ptr failure;
     try {
       plan_query(statement, syntax, options, catalog, context);
@@ -128,23 +112,17 @@ void PreparedPlan::plan_query(const StatementData& statement, const ast::Stateme
   const std::vector<ast::Location> locations =
       options.is_shared ? list_literal_locations(statement) : std::vector<ast::Location>();
 
-  plan_ = plan_statement(
+  set_plan(plan_statement(
       get_query(syntax),
       {.parameter_count = syntax.parameter_count,
        .parameter_types = parameter_types,
        .literal_locations = locations,
-       .resumed_tree_id = options.resumed_tree_id,
-       .table_statistics = options.table_statistics,
        .is_for_cursor = session_statement != nullptr &&
                         std::holds_alternative<DeclareCursorCommand>(session_statement->command),
        .is_for_explain = std::holds_alternative<ast::Explain>(syntax.node)},
-      {get_function_registry(), catalog, context});
+      {get_function_registry(), catalog, context}));
   read_set_ = catalog.get_read_set();
-  outdated_table_ids_ = find_outdated_tables(list_written_tables(*plan_), catalog);
-  description_ = std::make_shared<const StatementDescription>(
-      StatementDescription{.parameter_types = plan_->parameter_types,
-                           .columns = plan_->columns,
-                           .read_object_ids = list_read_objects(*plan_)});
+  outdated_table_ids_ = find_outdated_tables(list_written_tables(get_plan()), catalog);
   if (options.is_shared) bind_literals(statement);
 }
 
@@ -154,10 +132,10 @@ void PreparedPlan::bind_literals(const StatementData& statement) {
     LiteralBinding& binding = literal_bindings_.emplace_back();
     const bool has_sign = statement.literals[index].has_minus_sign;
     binding.includes_sign =
-        has_sign && plan_->literal_types[location_index] != TypeId::kUnspecified;
+        has_sign && get_plan().literal_types[location_index] != TypeId::kUnspecified;
     const std::size_t literal_index = location_index + (has_sign && !binding.includes_sign ? 1 : 0);
-    binding.type = plan_->literal_types[literal_index];
-    binding.parameter_index = plan_->parameter_types.size() + literal_index;
+    binding.type = get_plan().literal_types[literal_index];
+    binding.literal_index = literal_index;
     if (binding.type == TypeId::kUnspecified) {
       binding.constant_token = get_token_text(statement, index);
     }
@@ -190,31 +168,31 @@ bool PreparedPlan::has_session_dependent_literal(const StatementData& statement)
       return true;
     }
   }
-  return plan_->has_session_dependent_literal;
+  return get_plan().has_session_dependent_literal;
 }
 
-CatalogEntries PreparedPlan::list_unlocked_entries() const {
-  std::set<std::string> locked_keys;
-  for (const TableLock& lock : plan_->table_locks)
-    locked_keys.insert(make_definition_key(lock.table_id));
-  CatalogEntries entries;
-  for (const auto& entry : read_set_.get_entries()) {
-    if (!locked_keys.contains(entry.first)) entries.insert(entry);
+OpenQuery PreparedPlan::open_query(std::span<const Value> literals, DataAccess& access) {
+  if (encoded_plan_ == nullptr) {
+    encoded_plan_ = std::make_shared<const std::string>(
+        encode_plan(get_plan(), [&] { access.check_interrupts(); }));
   }
-  return entries;
+  OpenQuery query{encoded_plan_};
+  for (const Value& literal : literals) append_stored_value(query.literals, literal);
+  return query;
 }
 
 bool PreparedPlan::parse_literals(const StatementData& statement, const FormatSettings& settings,
                                   LiteralValues& values) const {
   std::string buffer;
+  values.resize(get_plan().literal_types.size());
   try {
     for (std::size_t index = 0; index < literal_bindings_.size(); ++index) {
       const LiteralBinding& binding = literal_bindings_[index];
       if (binding.type == TypeId::kUnspecified) continue;
       const std::string_view token = get_token_text(statement, index, binding.includes_sign);
-      values.push_back(parse_text_value(
+      values[binding.literal_index] = parse_text_value(
           binding.type, token.front() == '\'' ? unquote_string_token(token, buffer) : token,
-          settings));
+          settings);
     }
   } catch (const SqlException&) {
     return false;
@@ -222,45 +200,32 @@ bool PreparedPlan::parse_literals(const StatementData& statement, const FormatSe
   return true;
 }
 
-void PreparedPlan::use_executor(std::span<const Value> parameters, std::span<const Value> literals,
-                                ExecutionContext& context,
-                                absl::FunctionRef<void(PlanExecutor&)> execute) {
-  ExecutorPool& pool =
-      context.access.is_on_write_thread() ? write_thread_executors_ : worker_executors_;
-  if (pool.empty()) pool.push_back(std::make_unique<PlanExecutor>(plan_, context));
-  // An executor that throws is not reused.
-  std::unique_ptr<PlanExecutor> executor = std::move(pool.back());
-  pool.pop_back();
-  const std::span<Value> values = executor->get_parameters();
-  std::ranges::copy(parameters, values.begin());
-  for (auto literal = literals.begin(); const LiteralBinding& binding : literal_bindings_) {
-    if (binding.type != TypeId::kUnspecified) values[binding.parameter_index] = *literal++;
-  }
-  execute(*executor);
-  if (pool.size() < kMaxIdleExecutorCount) pool.push_back(std::move(executor));
-}
-
 PreparedPlanPtr PlanCache::get_plan(const StatementData& statement,
                                     std::span<const TypeId> parameter_types,
                                     ExecutionContext& context) {
   PreparedPlanPtr cached_plan = find_plan(statement, parameter_types, context);
-  const auto is_current = [&](const PreparedPlan& plan) {
-    return plan.get_read_set().is_current(context.access,
-                                          get_catalog_read_mode(context.concurrency_mode));
-  };
-  const CatalogEntries* pinned_entries = context.pinned_catalog;
   if (cached_plan &&
-      (pinned_entries == nullptr ||
-       std::ranges::includes(cached_plan->get_read_set().get_entries(), *pinned_entries)) &&
-      is_current(*cached_plan) && !is_plan_outdated(cached_plan->get_plan(), context.access)) {
+      cached_plan->get_read_set().is_current(context.access,
+                                             get_catalog_read_mode(context.concurrency_mode)) &&
+      !is_plan_outdated(cached_plan->get_plan(), context.access)) {
     return cached_plan;
   }
   ++statistics_.plan_count;
   auto plan = std::make_shared<PreparedPlan>(
       statement, PreparedPlan::Options{.parameter_types = parameter_types, .is_shared = true},
       context);
-  if (statement.shape->is_cacheable && (pinned_entries == nullptr || is_current(*plan)))
-    add_plan(statement, plan, cached_plan);
+  if (statement.shape->is_cacheable) add_plan(statement, plan, cached_plan);
+  return plan;
+}
+
+ExecutablePlanPtr PlanCache::get_plan(const OpenQuery& query, DataAccess& access) {
+  if (const ExecutablePlanPtr* plan = decoded_plans_.find_value(*query.plan)) return *plan;
+  auto plan = std::make_shared<ExecutablePlan>(
+      decode_plan(*query.plan, [&] { access.check_interrupts(); }));
+  constexpr std::size_t kEncodedBytesPerTextByte = 4;
+  decoded_plans_.insert_value(
+      *query.plan, plan,
+      estimate_plan_size(plan->get_plan(), query.plan->size() / kEncodedBytesPerTextByte));
   return plan;
 }
 
@@ -287,7 +252,7 @@ void PlanCache::add_plan(const StatementData& statement, PreparedPlanPtr plan,
   plans.resize(std::min(plans.size(), kMaxPlansPerShape));
   std::size_t size = 0;
   for (const PreparedPlanPtr& kept_plan : plans) {
-    size += estimate_plan_size(statement, kept_plan->get_plan());
+    size += estimate_plan_size(kept_plan->get_plan(), statement.text.size());
   }
   plans_.insert_value(get_shape_key(statement), std::move(plans), size);
 }

@@ -1,17 +1,13 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-#include <absl/functional/function_ref.h>
-
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "sql/cache/executable_plan.h"
 #include "sql/cache/lru_cache.h"
 #include "sql/cache/statement_cache.h"
-#include "sql/executor/plan_executor.h"
 
 namespace holdfast::sql {
 
@@ -20,36 +16,26 @@ inline bool takes_table_locks(const ast::Statement& syntax, const ExecutionConte
   return syntax.has_write_or_lock ? !context.is_read_only : context.locks_read_tables;
 }
 
-using LiteralValues = absl::InlinedVector<Value, 4>;
-
-// A plan, the conditions under which it may be reused, and executors that are ready to run it.
-class PreparedPlan {
+// The plan of a statement, and the conditions under which it may be reused.
+class PreparedPlan : public ExecutablePlan {
  public:
   struct Options {
     std::span<const TypeId> parameter_types;
     // Binds the statement's literals as parameters where the planner can.
     bool is_shared = false;
-    std::optional<TreeId> resumed_tree_id;
-    std::span<const TableStatistics> table_statistics;
   };
 
   // Plans the query of `statement`, which is a query, EXPLAIN, COPY TO, DECLARE or PREPARE. It
   // always binds the statement's own text, so that error positions are right.
   PreparedPlan(const StatementData& statement, const Options& options, ExecutionContext& context);
 
-  [[nodiscard]] const StatementPlan& get_plan() const { return *plan_; }
   [[nodiscard]] const CatalogReadSet& get_read_set() const { return read_set_; }
-  // The description of the query itself.
-  [[nodiscard]] const std::shared_ptr<const StatementDescription>& get_description() const {
-    return description_;
-  }
   // The tables that the plan may write, and that had an outdated index when it was made.
   [[nodiscard]] std::span<const ObjectId> get_outdated_table_ids() const {
     return outdated_table_ids_;
   }
-  // Returns the entries from which a later step can bind the same query, whatever DDL commits
-  // meanwhile. Those that the table locks protect are omitted.
-  [[nodiscard]] CatalogEntries list_unlocked_entries() const;
+  // May suspend. Precondition: the plan can pause.
+  [[nodiscard]] OpenQuery open_query(std::span<const Value> literals, DataAccess& access);
   // Precondition: the plan serves `statement`.
   [[nodiscard]] bool has_session_dependent_literal(const StatementData& statement) const;
 
@@ -57,39 +43,28 @@ class PreparedPlan {
   [[nodiscard]] bool matches_statement(const StatementData& statement,
                                        std::span<const TypeId> parameter_types) const;
 
-  // Appends the values of the literals of `statement` that the plan binds as parameters. Returns
-  // false if one is not valid input for its type.
+  // Returns false if a literal of `statement` is not valid input for its type.
   [[nodiscard]] bool parse_literals(const StatementData& statement, const FormatSettings& settings,
                                     LiteralValues& values) const;
-  // Calls `execute` with an executor that has these values.
-  void use_executor(std::span<const Value> parameters, std::span<const Value> literals,
-                    ExecutionContext& context, absl::FunctionRef<void(PlanExecutor&)> execute);
 
  private:
   // How the plan uses one LiteralToken.
   struct LiteralBinding {
     TypeId type = TypeId::kUnspecified;  // kUnspecified: the plan holds `constant_token`.
-    std::size_t parameter_index = 0;
+    std::size_t literal_index = 0;       // In StatementPlan::literal_types.
     bool includes_sign = false;
     std::string constant_token;
   };
-
-  using ExecutorPool = std::vector<std::unique_ptr<PlanExecutor>>;
 
   void plan_query(const StatementData& statement, const ast::Statement& syntax,
                   const Options& options, CatalogReader& catalog, ExecutionContext& context);
   void bind_literals(const StatementData& statement);
 
-  // The write thread reads it while the worker changes the reference count before it.
-  alignas(kFalseSharingSize) StatementPlanPtr plan_;
   CatalogReadSet read_set_;
-  std::shared_ptr<const StatementDescription> description_;
   std::vector<TypeId> requested_types_;
   std::vector<ObjectId> outdated_table_ids_;
   std::vector<LiteralBinding> literal_bindings_;
-  // Each thread keeps its idle executors in its own CPU cache.
-  ExecutorPool worker_executors_;
-  alignas(kFalseSharingSize) ExecutorPool write_thread_executors_;
+  SharedBytes encoded_plan_;  // Null until a query is opened.
 };
 
 using PreparedPlanPtr = std::shared_ptr<PreparedPlan>;
@@ -99,13 +74,17 @@ using PreparedPlanPtr = std::shared_ptr<PreparedPlan>;
 class PlanCache {
  public:
   PlanCache(std::size_t capacity_bytes, CacheStatistics& statistics)
-      : statistics_(statistics), plans_(capacity_bytes) {}
+      : statistics_(statistics), plans_(capacity_bytes), decoded_plans_(capacity_bytes / 4) {}
 
   // Returns a plan that is current in the statement's view of the catalog. May suspend.
   PreparedPlanPtr get_plan(const StatementData& statement, std::span<const TypeId> parameter_types,
                            ExecutionContext& context);
+  // Decodes the plan of `query`, unless an equal one is cached. May suspend.
+  ExecutablePlanPtr get_plan(const OpenQuery& query, DataAccess& access);
 
-  [[nodiscard]] std::size_t get_size_bytes() const { return plans_.get_size_bytes(); }
+  [[nodiscard]] std::size_t get_size_bytes() const {
+    return plans_.get_size_bytes() + decoded_plans_.get_size_bytes();
+  }
 
  private:
   PreparedPlanPtr find_plan(const StatementData& statement, std::span<const TypeId> parameter_types,
@@ -115,6 +94,7 @@ class PlanCache {
 
   CacheStatistics& statistics_;
   LruCache<std::vector<PreparedPlanPtr>> plans_;  // By shape id. The newest plan is first.
+  LruCache<ExecutablePlanPtr> decoded_plans_;     // By OpenQuery::plan.
 };
 
 }  // namespace holdfast::sql

@@ -83,9 +83,6 @@ class CatalogReader {
   explicit CatalogReader(const ExecutionContext& context)
       : CatalogReader(context, get_catalog_read_mode(context.concurrency_mode)) {}
 
-  // Makes lookups find `entries` instead of the stored ones. Must precede every lookup.
-  void pin_entries(const CatalogEntries& entries) { read_set_.values_by_key_ = entries; }
-
   // These two include the built-in schemas. The read set does not cover the list.
   std::optional<SchemaDefinition> find_schema(std::string_view name);
   std::vector<SchemaDefinition> list_schemas();

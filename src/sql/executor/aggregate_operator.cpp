@@ -63,7 +63,11 @@ class GroupedAggregate {
   }
 
   void store_result(std::size_t group_index) {
-    evaluator_.get_slots()[call_.result_slot] = run_function_code(function_, [&] {
+    evaluator_.get_slots()[call_.result_slot] = compute_result(group_index);
+  }
+
+  Value compute_result(std::size_t group_index) {
+    return run_function_code(function_, [&] {
       return accumulators_[group_index]->get_result(evaluator_.make_call_context(*call_.call));
     });
   }
@@ -153,21 +157,30 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
         input_(executor.build_operator(*node.input)),
         key_values_(node.group_keys.size()),
         group_keys_(runtime_),
-        group_rows_(runtime_) {
+        group_rows_(runtime_),
+        remaining_rows_(runtime_) {
     aggregates_.reserve(node.calls.size());
     for (const AggregateCall& call : node.calls) aggregates_.emplace_back(call, evaluator_);
     for (const SlotAssignment& key : node.group_keys) group_slots_.push_back(key.slot);
     for (const SlotAssignment& value : node.dependent_values) group_slots_.push_back(value.slot);
+    output_slots_ = group_slots_;
+    for (const AggregateCall& call : node.calls) output_slots_.push_back(call.result_slot);
   }
 
   void start_rows() override {
     clear_batch();
+    remaining_rows_.clear();
     input_.start_rows();
     has_pending_row_ = false;
     is_input_finished_ = false;
   }
 
   bool read_next() override {
+    if (!remaining_rows_.is_empty()) {
+      runtime_.check_interrupts();
+      restore_slots(remaining_rows_.pop_row(), slots_, output_slots_);
+      return true;
+    }
     if (group_index_ == group_rows_.get_row_count()) {
       if (is_input_finished_) return false;
       compute_batch();
@@ -180,8 +193,31 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
     return true;
   }
 
+  [[nodiscard]] bool is_finished() const override {
+    return is_input_finished_ && group_index_ == group_rows_.get_row_count() &&
+           remaining_rows_.is_empty();
+  }
+
+  void serialize_state(OperatorState& state) override {
+    for (; group_index_ < group_rows_.get_row_count(); ++group_index_) {
+      runtime_.check_interrupts();
+      row_ = group_rows_.get_row(group_index_);
+      for (GroupedAggregate& aggregate : aggregates_)
+        append_stored_value(row_, aggregate.compute_result(group_index_));
+      remaining_rows_.push_row(row_, state);
+    }
+    clear_batch();
+    remaining_rows_.serialize_rows(state);
+    state.serialize_fields(has_pending_row_, is_input_finished_);
+    if (!has_pending_row_) return;
+    state.keep_slots();
+    state.serialize_fields(key_values_, key_);
+    input_.serialize_state(state);
+  }
+
   void finish_execution() override {
     clear_batch();
+    remaining_rows_.clear();
     for (Value& value : key_values_) value.assign_null();
     trim_scratch_string(key_);
     trim_scratch_string(batch_key_);
@@ -279,7 +315,8 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
   Operator& input_;
   std::vector<GroupedAggregate> aggregates_;
   std::vector<Slot> group_slots_;
-  std::vector<Value> key_values_;  // Of the input's current row, like `key_`.
+  std::vector<Slot> output_slots_;  // Those, and the result slots of the calls.
+  std::vector<Value> key_values_;   // Of the input's current row, like `key_`.
   std::string key_;
   std::string batch_key_;
   std::string row_;
@@ -289,6 +326,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
   KeyTable group_keys_;
   RowBuffer group_rows_;  // The values of `group_slots_` for each group.
   std::size_t group_index_ = 0;
+  RowQueue remaining_rows_;  // Replaces the batch at a pause.
 };
 
 }  // namespace

@@ -13,7 +13,7 @@ class VirtualScanOperator final : public NodeOperator<VirtualScanNode> {
       : NodeOperator(node, executor), rows_(runtime_) {}
 
   void start_rows() override {
-    row_index_ = 0;
+    position_ = {};
     if (is_generated_) return;
     rows_.clear();
     std::string encoded_row;
@@ -33,11 +33,11 @@ class VirtualScanOperator final : public NodeOperator<VirtualScanNode> {
   }
 
   bool read_next() override {
-    if (row_index_ == rows_.get_row_count()) return false;
     runtime_.check_interrupts();
-    std::string_view row = rows_.get_row(row_index_++);
+    std::optional<std::string_view> row = rows_.read_row(position_);
+    if (!row) return false;
     for (const ColumnSlot& column : node_.target.columns) {
-      read_stored_value(row, slots_[column.slot]);
+      read_stored_value(*row, slots_[column.slot]);
     }
     return true;
   }
@@ -47,10 +47,16 @@ class VirtualScanOperator final : public NodeOperator<VirtualScanNode> {
     rows_.clear();
   }
 
+  void serialize_reused_state(OperatorState& state) override {
+    state.serialize_fields(is_generated_);
+    if (is_generated_) rows_.serialize_rows(state);
+  }
+  void serialize_state(OperatorState& state) override { state.serialize_fields(position_); }
+
  private:
   bool is_generated_ = false;
-  RowBuffer rows_;
-  std::size_t row_index_ = 0;
+  RowStore rows_;
+  RowStore::Position position_;
 };
 
 class SortOperator final : public NodeOperator<SortNode> {
@@ -58,20 +64,39 @@ class SortOperator final : public NodeOperator<SortNode> {
   SortOperator(const SortNode& node, PlanExecutor& executor)
       : NodeOperator(node, executor),
         input_(executor.build_operator(*node.input)),
-        sorter_(runtime_) {}
+        sorter_(runtime_),
+        remaining_rows_(runtime_) {}
 
   void start_rows() override { is_sorted_ = false; }
 
   bool read_next() override {
     if (!std::exchange(is_sorted_, true)) sort_input();
-    if (row_index_ == sorter_.get_row_count()) return false;
+    if (is_finished()) return false;
     runtime_.check_interrupts();
-    restore_slots(sorter_.get_row(row_index_++), slots_, node_.kept_slots);
+    restore_slots(
+        remaining_rows_.is_empty() ? sorter_.get_row(row_index_++) : remaining_rows_.pop_row(),
+        slots_, node_.kept_slots);
     return true;
+  }
+
+  [[nodiscard]] bool is_finished() const override {
+    return row_index_ == sorter_.get_row_count() && remaining_rows_.is_empty();
+  }
+
+  void serialize_state(OperatorState& state) override {
+    for (; row_index_ < sorter_.get_row_count(); ++row_index_) {
+      runtime_.check_interrupts();
+      remaining_rows_.push_row(sorter_.get_row(row_index_), state);
+    }
+    is_sorted_ = true;
+    row_index_ = 0;
+    sorter_.clear();
+    remaining_rows_.serialize_rows(state);
   }
 
   void finish_execution() override {
     sorter_.clear();
+    remaining_rows_.clear();
     trim_scratch_string(key_);
     trim_scratch_string(row_);
   }
@@ -86,6 +111,7 @@ class SortOperator final : public NodeOperator<SortNode> {
   void sort_input() {
     row_index_ = 0;
     sorter_.clear();
+    remaining_rows_.clear();
     if (const std::optional<std::uint64_t> limit = evaluate_count(node_.limit)) {
       sorter_.set_row_limit(*limit + evaluate_count(node_.offset).value_or(0));
     }
@@ -106,6 +132,7 @@ class SortOperator final : public NodeOperator<SortNode> {
 
   Operator& input_;
   RowSorter sorter_;
+  RowQueue remaining_rows_;  // Replaces `sorter_` at a pause.
   bool is_sorted_ = false;
   std::size_t row_index_ = 0;
   std::string key_;
@@ -144,6 +171,12 @@ class DistinctOperator final : public NodeOperator<DistinctNode> {
     trim_scratch_string(key_);
   }
 
+  void serialize_state(OperatorState& state) override {
+    state.serialize_fields(previous_key_);
+    seen_keys_.serialize_keys(state);
+    input_.serialize_state(state);
+  }
+
  private:
   Operator& input_;
   KeyTable seen_keys_;
@@ -159,21 +192,24 @@ class SetOperationOperator final : public NodeOperator<SetOperationNode> {
         left_(executor.build_operator(*node.left.plan)),
         right_(executor.build_operator(*node.right.plan)),
         keys_(runtime_),
-        counts_(runtime_) {}
+        counts_(runtime_),
+        changed_indexes_(runtime_),
+        count_log_(runtime_) {}
 
   void start_rows() override {
     finish_execution();
     right_.start_rows();
-    while (right_.read_next()) ++load_row(node_.right).right_count;
+    while (right_.read_next()) ++edit_counts(load_row(node_.right)).unmatched_right_count;
     left_.start_rows();
   }
 
   bool read_next() override {
     while (left_.read_next()) {
-      RowCounts& counts = load_row(node_.left);
-      ++counts.left_count;
-      if (!node_.is_all && counts.left_count > 1) continue;
-      const bool has_match = counts.left_count <= counts.right_count;
+      const std::size_t index = load_row(node_.left);
+      if (!node_.is_all && counts_[index].has_left_row) continue;
+      if (!node_.is_all) edit_counts(index).has_left_row = true;
+      const bool has_match = counts_[index].unmatched_right_count > 0;
+      if (has_match) --edit_counts(index).unmatched_right_count;
       if (has_match == node_.is_intersect) return true;
     }
     return false;
@@ -182,16 +218,54 @@ class SetOperationOperator final : public NodeOperator<SetOperationNode> {
   void finish_execution() override {
     keys_.clear();
     counts_.clear();
+    changed_indexes_.clear();
+    count_log_.clear();
     trim_scratch_string(key_);
+  }
+
+  void serialize_state(OperatorState& state) override {
+    log_changed_counts();
+    keys_.serialize_keys(state);
+    count_log_.serialize_rows(state);
+    if (state.is_loading()) replay_count_log();
+    left_.serialize_state(state);
   }
 
  private:
   struct RowCounts {
-    std::uint64_t left_count;
-    std::uint64_t right_count;
+    std::uint64_t unmatched_right_count;
+    bool has_left_row;
+    bool is_changed;  // Its index is in `changed_indexes_`.
   };
+  using LoggedCounts = std::pair<std::uint32_t, RowCounts>;
 
-  RowCounts& load_row(const RowSource& source) {
+  RowCounts& edit_counts(std::size_t index) {
+    RowCounts& counts = counts_[index];
+    if (!std::exchange(counts.is_changed, true))
+      changed_indexes_.push_back(static_cast<std::uint32_t>(index));
+    return counts;
+  }
+
+  void log_changed_counts() {
+    for (const std::uint32_t index : changed_indexes_) {
+      runtime_.check_interrupts();
+      counts_[index].is_changed = false;
+      count_log_.append_row(encode_value(LoggedCounts(index, counts_[index])));
+    }
+    changed_indexes_.clear();
+  }
+
+  void replay_count_log() {
+    counts_.grow_to_size(keys_.get_key_count());
+    for (RowStore::Position position; const auto row = count_log_.read_row(position);) {
+      runtime_.check_interrupts();
+      const auto [index, counts] = decode_value<LoggedCounts>(*row);
+      counts_[index] = counts;
+    }
+  }
+
+  // Returns the index of the row's key.
+  std::size_t load_row(const RowSource& source) {
     for (std::size_t index = 0; index < node_.slots.size(); ++index) {
       slots_[node_.slots[index].slot] = evaluator_.evaluate_expression(*source.outputs[index]);
     }
@@ -199,13 +273,15 @@ class SetOperationOperator final : public NodeOperator<SetOperationNode> {
     append_slot_keys(key_, node_.slots);
     const KeyTable::Insertion insertion = keys_.insert_key(key_);
     if (insertion.is_new) counts_.push_back({});
-    return counts_[insertion.index];
+    return insertion.index;
   }
 
   Operator& left_;
   Operator& right_;
   KeyTable keys_;
-  ChunkedVector<RowCounts> counts_;
+  ChunkedVector<RowCounts> counts_;               // Parallel to `keys_`.
+  ChunkedVector<std::uint32_t> changed_indexes_;  // Since the last pause.
+  RowStore count_log_;  // LoggedCounts. The last one for each index applies.
   std::string key_;
 };
 

@@ -7,6 +7,7 @@
 #include <bit>
 #include <boost/endian/conversion.hpp>
 
+#include "sql/executor/operator_state.h"
 #include "sql/types/storage_encoding.h"
 
 namespace holdfast::sql {
@@ -79,6 +80,15 @@ void restore_slots(std::string_view input, Value* values, std::span<const Slot> 
   for (const Slot slot : slots) read_stored_value(input, values[slot]);
 }
 
+void RowBuffer::serialize_rows(OperatorState& state) {
+  store_.serialize_rows(state);
+  if (!state.is_loading()) return;
+  for (RowStore::Position position; const auto row = store_.read_row(position);) {
+    runtime_->check_interrupts();
+    rows_.push_back(*row);
+  }
+}
+
 std::size_t KeyTable::find_bucket(std::string_view key, std::uint32_t hash) const {
   const std::size_t mask = buckets_.size() - 1;
   const std::uint64_t packed_key = pack_short_key(key);
@@ -109,6 +119,18 @@ KeyTable::Insertion KeyTable::insert_key(std::string_view key) {
     bucket = {hash, static_cast<std::uint32_t>(get_key_count()), pack_short_key(key)};
   }
   return {bucket.key_number - 1, is_new};
+}
+
+void KeyTable::serialize_keys(OperatorState& state) {
+  keys_.serialize_rows(state);
+  if (!state.is_loading() || get_key_count() == 0) return;
+  buckets_.grow_to_size(std::bit_ceil(2 * get_key_count()));
+  for (std::uint32_t index = 0; index < get_key_count(); ++index) {
+    runtime_->check_interrupts();
+    const std::string_view key = get_key(index);
+    const std::uint32_t hash = hash_key(key);
+    buckets_[find_bucket(key, hash)] = {hash, index + 1, pack_short_key(key)};
+  }
 }
 
 void KeyTable::grow_buckets() {

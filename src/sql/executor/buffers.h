@@ -17,6 +17,7 @@
 
 #include "common/encoding.h"
 #include "sql/binder/expression.h"
+#include "sql/executor/row_store.h"
 #include "sql/executor/statement_runtime.h"
 
 namespace holdfast::sql {
@@ -124,24 +125,24 @@ class ByteArena {
 void append_slots(std::string& output, const Value* values, std::span<const Slot> slots);
 void restore_slots(std::string_view input, Value* values, std::span<const Slot> slots);
 
-// Each pause stores this much of a buffer again. A larger one is stored once, or computed again.
-inline constexpr std::size_t kMaxSavedResultSize = std::size_t{64} << 10;
-
-// A sequence of encoded rows.
+// A RowStore whose rows can be read in any order.
 class RowBuffer {
  public:
-  explicit RowBuffer(StatementRuntime& runtime) : arena_(runtime), rows_(runtime) {}
+  explicit RowBuffer(StatementRuntime& runtime)
+      : runtime_(&runtime), store_(runtime), rows_(runtime) {}
 
   [[nodiscard]] std::size_t get_row_count() const { return rows_.size(); }
   [[nodiscard]] std::string_view get_row(std::size_t index) const { return rows_[index]; }
-  void append_row(std::string_view row) { rows_.push_back(arena_.copy_bytes(row)); }
+  void append_row(std::string_view row) { rows_.push_back(store_.append_row(row)); }
   void clear() {
     rows_.clear();
-    arena_.clear();
+    store_.clear();
   }
+  void serialize_rows(OperatorState& state);
 
  private:
-  ByteArena arena_;
+  StatementRuntime* runtime_;
+  RowStore store_;
   ChunkedVector<std::string_view> rows_;
 };
 
@@ -165,6 +166,8 @@ class KeyTable {
     buckets_.clear();
     keys_.clear();
   }
+  // Saves only the keys. Loading hashes them again.
+  void serialize_keys(OperatorState& state);
 
  private:
   struct Bucket {

@@ -24,7 +24,7 @@ class RecursiveUnionOperator final : public NodeOperator<RecursiveUnionNode> {
     while (true) {
       if ((is_in_initial_step_ ? initial_ : recursive_).read_next()) {
         if (accept_row(is_in_initial_step_ ? node_.initial : node_.recursive)) return true;
-      } else if (step_rows_.get_row_count() == 0) {
+      } else if (step_rows_.is_empty()) {
         return false;
       } else {
         std::swap(executor_.get_work_table(node_.cte_index), step_rows_);
@@ -39,6 +39,15 @@ class RecursiveUnionOperator final : public NodeOperator<RecursiveUnionNode> {
     step_rows_.clear();
     seen_keys_.clear();
     trim_scratch_string(scratch_);
+  }
+
+  void serialize_state(OperatorState& state) override {
+    state.serialize_fields(is_in_initial_step_);
+    step_rows_.serialize_rows(state);
+    seen_keys_.serialize_keys(state);
+    if (is_in_initial_step_) return initial_.serialize_state(state);
+    executor_.get_work_table(node_.cte_index).serialize_rows(state);
+    recursive_.serialize_state(state);
   }
 
  private:
@@ -59,7 +68,7 @@ class RecursiveUnionOperator final : public NodeOperator<RecursiveUnionNode> {
   Operator& recursive_;
   std::vector<Slot> output_slots_;
   bool is_in_initial_step_ = true;
-  RowBuffer step_rows_;
+  RowStore step_rows_;
   KeyTable seen_keys_;
   std::string scratch_;
 };
@@ -68,30 +77,20 @@ class CteScanOperator final : public NodeOperator<CteScanNode> {
  public:
   CteScanOperator(const CteScanNode& node, PlanExecutor& executor) : NodeOperator(node, executor) {}
 
-  void start_rows() override { row_index_ = 0; }
-  void resume_rows(Decoder& state) override { row_index_ = state.read_varint(); }
-
-  bool save_state(PausedState& state) override {
-    append_varint(state.bytes, row_index_);
-    return true;
-  }
+  void start_rows() override { position_ = {}; }
+  void serialize_state(OperatorState& state) override { state.serialize_fields(position_); }
 
   bool read_next() override {
     runtime_.check_interrupts();
-    const std::optional<std::string_view> row = read_row(row_index_++);
+    const std::optional<std::string_view> row =
+        node_.is_work_table ? executor_.get_work_table(node_.cte_index).read_row(position_)
+                            : executor_.get_cte(node_.cte_index).read_row(position_);
     if (row) restore_slots(*row, slots_, node_.slots);
     return row.has_value();
   }
 
  private:
-  std::optional<std::string_view> read_row(std::size_t index) {
-    if (!node_.is_work_table) return executor_.get_cte(node_.cte_index).read_row(index);
-    const RowBuffer& work_table = executor_.get_work_table(node_.cte_index);
-    if (index == work_table.get_row_count()) return std::nullopt;
-    return work_table.get_row(index);
-  }
-
-  std::size_t row_index_ = 0;
+  RowStore::Position position_;
 };
 
 class ResetCtesOperator final : public NodeOperator<ResetCtesNode> {
@@ -100,14 +99,17 @@ class ResetCtesOperator final : public NodeOperator<ResetCtesNode> {
       : NodeOperator(node, executor), input_(executor.build_operator(*node.input)) {}
 
   void start_rows() override {
-    for (const std::uint32_t index : node_.cte_indexes) {
-      executor_.get_cte(index).clear();
-      executor_.get_buffer_settings().erase_settings({BufferId::Kind::kCte, index});
-    }
+    for (const std::uint32_t index : node_.cte_indexes) executor_.get_cte(index).clear();
     input_.start_rows();
   }
 
   bool read_next() override { return input_.read_next(); }
+
+  void serialize_state(OperatorState& state) override {
+    for (const std::uint32_t index : node_.cte_indexes)
+      executor_.get_cte(index).serialize_state(state);
+    input_.serialize_state(state);
+  }
 
  private:
   Operator& input_;

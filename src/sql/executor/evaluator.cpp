@@ -75,6 +75,10 @@ bool Evaluator::evaluate_arguments(const Expression& call, std::span<Value> argu
 void Evaluator::clear_values() {
   for (Value& value : slots_) value.assign_null();
   for (Value& value : parameters_) value.assign_null();
+  clear_cached_values();
+}
+
+void Evaluator::clear_cached_values() {
   for (std::optional<Value>& value : cache_) value.reset();
   for (const std::unique_ptr<ArraySet>& set : array_sets_) set->keys.clear();
   array_sets_.clear();

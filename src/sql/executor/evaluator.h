@@ -104,6 +104,8 @@ class Evaluator {
 
   // Drops all values of the finished execution. May suspend.
   void clear_values();
+  // Drops only those of kCached expressions.
+  void clear_cached_values();
 
  private:
   // The elements of an array that is constant within an execution.

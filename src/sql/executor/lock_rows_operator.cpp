@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "sql/executor/lock_collector.h"
-#include "sql/executor/locked_rows.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/executor/row_locking.h"
 #include "sql/types/storage_encoding.h"
@@ -23,7 +22,7 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
 
   void start_rows() override {
     input_values_.clear();
-    is_resumed_ = has_loaded_newer_row_ = false;
+    is_resumed_ = false;
     if (!node_.lock_order.empty() &&
         runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking)
       lock_in_sort_order();
@@ -38,9 +37,7 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
         if (!load_latest_rows(/*takes_locks=*/false)) continue;
         restore_input_row();
       }
-      if (!load_latest_rows(/*takes_locks=*/true)) continue;
-      executor_.report_locks(*this);
-      return true;
+      if (load_latest_rows(/*takes_locks=*/true)) return true;
     }
     return false;
   }
@@ -50,43 +47,16 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
     if (collector_) collector_->clear();
   }
 
-  bool save_state(PausedState& state) override {
-    std::string values;
-    for (const Value& value : input_values_) append_stored_value(values, value);
-    append_encoded(state.bytes, values);
-    // A scan that resumed on a later snapshot could meet that row again, under its new index key.
-    state.must_spool_input = has_loaded_newer_row_ && reads_without_locks();
-    swap_input_row();
-    const bool is_saved = input_.save_state(state);
-    swap_input_row();
-    return is_saved;
-  }
-
-  void resume_rows(Decoder& state) override {
+  void serialize_state(OperatorState& state) override {
     is_resumed_ = true;
-    has_loaded_newer_row_ = false;
-    for (auto values = state.read_value<std::string_view>(); !values.empty();)
-      read_stored_value(values, input_values_.emplace_back());
-    swap_input_row();
-    input_.resume_rows(state);
-    swap_input_row();
-  }
-
-  void append_locked_rows(std::string& locked_rows) const override {
-    for (const LockRowsNode::Target& target : node_.targets) {
-      const Value& key = slots_[*target.slots.key_slot];
-      if (key.is_null()) continue;
-      append_locked_row(locked_rows, target.slots.table->tree_id, key.get_string(),
-                        runtime_.get_access());
-    }
+    state.serialize_fields(input_values_);
+    input_.serialize_state(state);
   }
 
  private:
   void lock_in_sort_order() {
     if (first_pass_ == nullptr) {
-      const auto* spool = std::get_if<SpoolNode>(&node_.input->operation);
-      const auto& sort =
-          std::get<SortNode>((spool != nullptr ? spool->input : node_.input)->operation);
+      const auto& sort = std::get<SortNode>(node_.input->operation);
       first_pass_ =
           &executor_.build_collecting_operator(*sort.input, collector_.emplace(node_, evaluator_));
     }
@@ -118,12 +88,13 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
                                            : read_latest_row(table, key_, runtime_);
       if (!row) return false;
       if (!row->is_newer_than_snapshot && !has_lost_snapshot(target)) continue;
-      has_loaded_newer_row_ |= row->is_newer_than_snapshot;
       const std::string earlier_columns = encode_columns(target);
       save_input_row();
       decoders_[index].decode_row(key_, row->value, slots_);
       key.assign_string(key_);
       has_changed |= row->is_newer_than_snapshot || encode_columns(target) != earlier_columns;
+      if (takes_locks && row->is_newer_than_snapshot && reads_without_locks())
+        executor_.exclude_row(*target.slots.key_slot);
     }
     return !has_changed || evaluator_.test_condition(node_.recheck);
   }
@@ -170,7 +141,6 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
   Operator* first_pass_ = nullptr;
   std::string key_;
   bool is_resumed_ = false;
-  bool has_loaded_newer_row_ = false;  // In this execution.
   // Parallel to LockRowsNode::modified_slots once a newer version is loaded, and otherwise empty.
   std::vector<Value> input_values_;
 };

@@ -2,28 +2,14 @@
 
 // The run-time counterparts of plan nodes. planner/plan.h states what each one does.
 
-#include <functional>
 #include <memory>
 
-#include "common/encoding.h"
+#include "sql/executor/operator_state.h"
 #include "sql/planner/plan.h"
 
 namespace holdfast::sql {
 
 class PlanExecutor;
-
-// What the operators save when a query pauses. See planner/deferred_locks.h.
-struct PausedState {
-  std::string bytes;
-  // They run in this order once the pause is certain, and may overwrite any slot.
-  std::vector<std::function<void()>> spool_writes;
-  bool has_large_subquery_result = false;  // Each later execution might compute it again.
-  bool must_spool_input = false;           // From a LockRowsNode to the SpoolNode below it.
-
-  void write_spools() const {
-    for (const std::function<void()>& write_spool : spool_writes) write_spool();
-  }
-};
 
 // An iterator that leaves each row in the executor's slots. It is built once and then serves many
 // executions. Every function may suspend. After an exception, only start_rows() or
@@ -40,23 +26,24 @@ class Operator {
   virtual bool skip_row() { return read_next(); }
   // Releases the operator's own scanners and buffers at the end of an execution.
   virtual void finish_execution() {}
-  // Appends the table rows that were locked for the current row, unless an operator has buffered
-  // the row since. See locked_rows.h.
-  virtual void append_locked_rows(std::string& /*locked_rows*/) const {}
-
-  // Appends what resume_rows() needs besides the slots, which it leaves unchanged. Returns false if
-  // the query cannot pause, and then the iteration continues. Precondition: there is a current row.
-  virtual bool save_state(PausedState& /*state*/) { return false; }
-  // Stores a buffer that a later start_rows() would reuse. A pause calls this last, for every
-  // operator.
-  virtual void store_reusable_buffer() {}
-  // Returns whether the state is large and no input row is left, so that a pause should rather
-  // store the remaining rows.
-  [[nodiscard]] virtual bool is_state_large() const { return false; }
   // Returns whether the current row is known to be the last one.
   [[nodiscard]] virtual bool is_finished() const { return false; }
-  // Replaces start_rows() in a later execution, after the slots are restored.
-  virtual void resume_rows(Decoder& /*state*/) {}
+
+  // A pause calls these three in order. None of them advances an input or changes a slot, and the
+  // iteration can continue afterwards. To load a state, an executor whose last execution has
+  // finished calls the last two in place of start_rows(), and then assigns the slots.
+
+  // Releases whatever refers to the DataAccess of the step. Called for every operator.
+  virtual void finish_step() {}
+  // Saves or loads what start_rows() would keep. Called for every operator.
+  virtual void serialize_reused_state(OperatorState& /*state*/) {}
+  // Saves or loads the rest of the iteration, including each input that it will advance without a
+  // restart. Precondition: there is a current row.
+  virtual void serialize_state(OperatorState& state) = 0;
+
+  // The row whose key is in `key_slot` has been returned in a newer version than its scan has read.
+  // That scan must not return it again under its new index key, if it resumes on a later snapshot.
+  virtual void exclude_row(Slot /*key_slot*/) {}
 
   // Hints for prefetching, which an operator may pass to the input that drives it.
 
@@ -72,11 +59,12 @@ using OperatorPtr = std::unique_ptr<Operator>;
 OperatorPtr make_operator(const ScanNode& node, PlanExecutor& executor);
 // streaming_operators.cpp
 OperatorPtr make_operator(const ValuesNode& node, PlanExecutor& executor);
-OperatorPtr make_operator(const GenerateNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const FilterNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const ProjectNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const LimitNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const AppendNode& node, PlanExecutor& executor);
+// generate_operator.cpp
+OperatorPtr make_operator(const GenerateNode& node, PlanExecutor& executor);
 // buffering_operators.cpp
 OperatorPtr make_operator(const VirtualScanNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const SortNode& node, PlanExecutor& executor);
@@ -95,8 +83,6 @@ OperatorPtr make_operator(const CteScanNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const ResetCtesNode& node, PlanExecutor& executor);
 // lock_rows_operator.cpp
 OperatorPtr make_operator(const LockRowsNode& node, PlanExecutor& executor);
-// spool_operator.cpp
-OperatorPtr make_operator(const SpoolNode& node, PlanExecutor& executor);
 // write_operators.cpp
 OperatorPtr make_operator(const InsertNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const UpdateNode& node, PlanExecutor& executor);

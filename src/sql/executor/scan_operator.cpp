@@ -5,7 +5,6 @@
 #include "common/short_copy.h"
 #include "sql/executor/key_range_iterator.h"
 #include "sql/executor/lock_collector.h"
-#include "sql/executor/locked_rows.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/executor/row_filter.h"
 #include "sql/executor/row_locking.h"
@@ -58,9 +57,6 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         table_(*node.target.table),
         tree_id_(get_scanned_tree(node)),
         is_secondary_(is_secondary_scan(node)),
-        position_(executor.get_plan().resumable_scan == &node ? &executor.get_position()
-                  : node.is_pausable                          ? &own_position_
-                                                              : nullptr),
         ranges_(node, evaluator_),
         index_key_slots_(find_index_key_slots(node)),
         filter_(table_, remove_columns(node.target.columns, index_key_slots_), node.filter,
@@ -70,23 +66,39 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         collector_(executor.get_lock_collector()),
         is_collected_(collector_ != nullptr && collector_->register_scan(node)) {
     if (node.lock) latest_row_decoder_ = make_slot_decoder(table_, node.target.columns);
+    if (is_secondary_ && node.later_lock && node.later_lock->wait_action == WaitAction::kSkipLocked)
+      excluded_row_keys_.emplace(runtime_);
   }
 
   void add_inner_scan(const ScanNode& scan) override { prefetcher_.add_inner_scan(scan); }
   void expect_row_count(std::uint64_t count) override { prefetcher_.expect_row_count(count); }
 
   void start_rows() override {
-    start_scan(position_ == &executor_.get_position() && executor_.is_resuming());
+    resume_key_.reset();
+    if (excluded_row_keys_) excluded_row_keys_->clear();
+    start_scan();
   }
 
-  bool save_state(PausedState& state) override {
-    append_encoded(state.bytes, own_position_);
-    return true;
+  [[nodiscard]] bool is_finished() const override {
+    return node_.is_unique_lookup &&
+           std::ranges::count(node_.equalities, KeyEquality::Kind::kAnyOf, &KeyEquality::kind) == 0;
   }
 
-  void resume_rows(Decoder& state) override {
-    own_position_ = state.read_value<ResumePosition>();
-    start_scan(/*is_resumed=*/true);
+  void finish_step() override {
+    if (current_key_ && (scanner_ || node_.is_unique_lookup)) resume_key_ = *current_key_;
+    current_key_.reset();
+    scanner_.reset();
+  }
+
+  void serialize_state(OperatorState& state) override {
+    is_paused_ = true;
+    state.serialize_fields(resume_key_, key_values_);
+    if (excluded_row_keys_) excluded_row_keys_->serialize_keys(state);
+  }
+
+  void exclude_row(Slot key_slot) override {
+    if (excluded_row_keys_ && node_.target.key_slot == key_slot)
+      excluded_row_keys_->insert_key(slots_[key_slot].get_string());
   }
 
   bool read_next() override {
@@ -111,35 +123,30 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     return read_next();
   }
 
-  void append_locked_rows(std::string& locked_rows) const override {
-    if (node_.lock) append_locked_row(locked_rows, table_.tree_id, row_key_, runtime_.get_access());
-  }
-
   void finish_execution() override {
     scanner_.reset();
+    current_key_.reset();
     ranges_.clear_values();
+    trim_scratch_string(key_values_);
+    if (excluded_row_keys_) excluded_row_keys_->clear();
   }
 
  private:
-  void start_scan(bool is_resumed) {
+  // Starts after `resume_key_`, if that is present.
+  void start_scan() {
+    is_paused_ = false;
+    current_key_.reset();
     scanner_.reset();
     unlocked_range_.reset();
     segment_entry_count_ = 0;
     choose_locking();
-    resume_key_.reset();
-    if (is_resumed) resume_key_ = position_->last_key;
-    ranges_.start_ranges(position_ != nullptr ? &position_->key_values : nullptr, is_resumed);
+    ranges_.start_ranges(executor_.can_pause() ? &key_values_ : nullptr, resume_key_.has_value());
     filter_.bind_parameters();
     key_suffix_.clear();
     // Without a hint the filter alone rejects the rows, so a large value is not worth encoding.
     if (last_key_value_ != nullptr && last_key_value_->get_heap_size() == 0) {
       append_key_value(key_suffix_, node_.index->keys.back().type_id, *last_key_value_);
     }
-  }
-
-  void record_position(std::string_view key) {
-    position_ == &own_position_ ? copy_key(key, own_position_.last_key)
-                                : executor_.set_current_key(key);
   }
 
   [[gnu::always_inline]] bool find_next_row() {
@@ -152,8 +159,11 @@ class ScanOperator final : public NodeOperator<ScanNode> {
           continue;
         }
         prefetcher_.observe_entry(*scanner_, *entry);
+        current_key_ = entry->key;
         if (is_secondary_ ? accept_index_entry(*entry) : accept_table_entry(*entry)) return true;
       }
+      // Not earlier, because only now do the slots hold the rows that the key conditions read.
+      if (is_paused_) start_scan();
       if (!ranges_.advance_range()) return false;
       key_prefix_ = {static_cast<std::uint32_t>(node_.equalities.size()),
                      static_cast<std::uint32_t>(ranges_.get_prefix().size())};
@@ -185,7 +195,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         // Rows that are locked only above a join or a sort could move ahead and be read twice.
         if (!node_.later_lock) read_mode_ = ReadMode::kLatest;
         // A row is read before it is locked, and the snapshot shows whether it changed in between.
-        runtime_.get_access().keep_snapshot();
+        runtime_.get_access().get_reader().keep_snapshot();
       } else {
         read_mode_ =
             lock.wait_action == WaitAction::kWait ? ReadMode::kLocking : ReadMode::kLockingNoWait;
@@ -202,7 +212,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     if (range_lock_ && !is_segmented) lock_range(range);
     // Statements on the same range queue here, before either has locked a row.
     if (is_collected_)
-      runtime_.get_access().lock_range(tree_id_, range, get_two_phase_mode(node_.later_lock->mode));
+      runtime_.get_access().get_locks().lock_range(tree_id_, range,
+                                                   get_two_phase_mode(node_.later_lock->mode));
     if (resume_key_ && is_forward) range.begin = std::max(range.begin, get_next_key(*resume_key_));
     if (resume_key_ && !is_forward && (!range.end || *resume_key_ < *range.end)) {
       range.end = resume_key_;
@@ -231,7 +242,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     KeyRange segment = *unlocked_range_;
     const std::size_t entry_count = 1 + segment_entry_count_ / kEntriesPerExtraEntry;
     segment_entry_count_ += entry_count;
-    Scanner preview(access, tree_id_, segment, node_.direction, ReadMode::kLatest);
+    Scanner preview(access.get_reader(), tree_id_, segment, node_.direction, ReadMode::kLatest);
     const Entry* last_entry = nullptr;
     for (std::size_t count = 0; count < entry_count; ++count) last_entry = preview.read_next();
     if (last_entry == nullptr) {
@@ -247,8 +258,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
 
   // Precondition: `range_lock_` is set.
   void lock_range(const KeyRange& range) {
-    if (!runtime_.get_access().lock_range(tree_id_, range, range_lock_->mode,
-                                          get_wait_policy(*range_lock_))) {
+    if (!runtime_.get_access().get_locks().lock_range(tree_id_, range, range_lock_->mode,
+                                                      get_wait_policy(*range_lock_))) {
       throw_row_lock_unavailable(table_);
     }
   }
@@ -260,6 +271,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
       runtime_.check_interrupts();
       return false;
     }
+    current_key_ = key;
     if (is_collected_ && !is_secondary_) collector_->add_row(key);
     const std::optional<Entry> entry = read_entry(tree_id_, key);
     if (!entry) return false;
@@ -269,16 +281,15 @@ class ScanOperator final : public NodeOperator<ScanNode> {
 
   std::optional<Entry> read_entry(TreeId tree_id, std::string_view key) {
     DataAccess& access = runtime_.get_access();
-    if (range_lock_ &&
-        !access.lock_entry(tree_id, key, range_lock_->mode, get_wait_policy(*range_lock_))) {
+    if (range_lock_ && !access.get_locks().lock_entry(tree_id, key, range_lock_->mode,
+                                                      get_wait_policy(*range_lock_))) {
       throw_row_lock_unavailable(table_);
     }
-    return access.read_entry(tree_id, key, read_mode_);
+    return access.get_reader().read_entry(tree_id, key, read_mode_);
   }
 
   // Precondition: the entry's row is loaded.
   [[gnu::always_inline]] bool accept_table_entry(const Entry& entry) {
-    if (position_ != nullptr) record_position(entry.key);
     if (node_.target.key_slot || node_.lock) copy_key(entry.key, row_key_);
     return accept_loaded_row();
   }
@@ -288,9 +299,9 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   }
 
   bool load_indexed_row(const Entry& entry) {
-    if (position_ != nullptr) record_position(entry.key);
     if (read_mode_ == ReadMode::kLatest) index_entry_key_ = entry.key;
     row_key_ = get_indexed_row_key(*node_.index, entry.key, entry.value);
+    if (excluded_row_keys_ && excluded_row_keys_->find_key(row_key_)) return false;
     if (is_collected_)
       collector_->add_row(row_key_, tree_id_, node_.is_unique_lookup ? index_entry_key_ : "");
     if (!node_.is_index_only) {
@@ -318,9 +329,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     }
     // Under two-phase locking the row is locked already, unless only its index entry was read.
     const bool is_locked = range_lock_ && !(is_secondary_ && node_.is_index_only);
-    if (!is_locked && !runtime_.is_repetition() && !lock_loaded_row()) return false;
-    executor_.report_locks(*this);
-    return true;
+    return is_locked || runtime_.is_repetition() || lock_loaded_row();
   }
 
   bool lock_loaded_row() {
@@ -334,7 +343,9 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     if (!recheck_row(lock_latest_row(table_, row_key_, *node_.lock, runtime_))) return false;
     // Without a snapshot or a range lock, the row may have moved to an entry that is still ahead.
     return !is_secondary_ || read_mode_ != ReadMode::kLatest ||
-           access.read_entry(tree_id_, index_entry_key_, ReadMode::kLatest).has_value();
+           access.get_reader()
+               .read_entry(tree_id_, index_entry_key_, ReadMode::kLatest)
+               .has_value();
   }
 
   bool recheck_row(const std::optional<Entry>& latest_row) {
@@ -349,8 +360,6 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   const TableDefinition& table_;
   const TreeId tree_id_;
   const bool is_secondary_;
-  ResumePosition own_position_;     // With ScanNode::is_pausable.
-  ResumePosition* const position_;  // That one, the one of the resumable scan, or null.
   KeyRangeIterator ranges_;
   const std::vector<std::optional<Slot>> index_key_slots_;
   RowFilter filter_;
@@ -364,7 +373,12 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   ReadMode read_mode_ = ReadMode::kSnapshot;
   // Taken on each range, on each looked-up key and on each row that an index entry refers to.
   std::optional<RowLock> range_lock_;
-  std::optional<std::string> resume_key_;
+  // The key of the last entry that was read. It refers to `scanner_` or `ranges_`.
+  std::optional<std::string_view> current_key_;
+  std::optional<std::string> resume_key_;      // Its value at the last pause.
+  std::string key_values_;                     // See KeyRangeIterator::start_ranges().
+  bool is_paused_ = false;                     // The scan has not been advanced since a pause.
+  std::optional<KeyTable> excluded_row_keys_;  // See exclude_row().
   std::optional<Scanner> scanner_;
   // Of a limited scan: the rest of the current range, and the entries in the segments so far.
   std::optional<KeyRange> unlocked_range_;

@@ -17,24 +17,25 @@ class StatementRuntime {
   StatementRuntime(const StatementRuntime&) = delete;
   StatementRuntime& operator=(const StatementRuntime&) = delete;
 
-  // Precondition: release_all_memory() followed the previous statement.
+  // Precondition: release_all_memory() followed the previous statement, or this one continues it.
   void set_context(ExecutionContext& context, bool is_repetition) {
     context_ = &context;
     is_repetition_ = is_repetition;
     if (get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking)
-      get_access().release_snapshot();
+      get_access().get_reader().release_snapshot();
   }
 
   [[nodiscard]] ExecutionContext& get_context() const { return *context_; }
   [[nodiscard]] DataAccess& get_access() const { return context_->access; }
   [[nodiscard]] ConcurrencyMode get_concurrency_mode() const { return context_->concurrency_mode; }
-  // See PlanExecutor::repeat_plan().
+  // See StepOptions.
   [[nodiscard]] bool is_repetition() const { return is_repetition_; }
   void check_interrupts() const { context_->access.check_interrupts(); }
 
   // Throws 53200 past ExecutionContext::memory_limit or the node's budget, except in a repetition.
   void charge_memory(std::size_t size);
   void release_memory(std::size_t size) { charge_.set_size(charge_.get_size() - size); }
+  [[nodiscard]] std::size_t get_charged_size() const { return charge_.get_size(); }
 
   // Charges a computed value for as long as the statement has a copy of it, unless it is small.
   void charge_value(const Value& value) {

@@ -1,7 +1,6 @@
 #include "sql/executor/subquery_runner.h"
 
 #include "sql/types/key_encoding.h"
-#include "sql/types/storage_encoding.h"
 
 namespace holdfast::sql {
 
@@ -14,21 +13,16 @@ SubqueryRunner::SubqueryRunner(const SubqueryPlan& plan, Operator& input, Evalua
       rows_with_null_(runtime_),
       keys_(runtime_) {}
 
-void SubqueryRunner::assign_operands(const ExpressionList& operands) {
-  if (plan_.kind == SubqueryKind::kAny) evaluator_.assign_slots(plan_.operand_slots, operands);
-}
-
-void SubqueryRunner::fill_buffer() {
-  call_unless_failed(failure_, [this] {
-    if (plan_.kind == SubqueryKind::kAny) return buffer_rows();
-    cached_result_ = run_without_operands();
-  });
-}
-
-Value SubqueryRunner::compute_result() {
-  if (plan_.kind != SubqueryKind::kAny)
-    return plan_.is_correlated ? run_without_operands() : *cached_result_;
+Value SubqueryRunner::compute_result(const ExpressionList& operands) {
+  if (plan_.kind != SubqueryKind::kAny) {
+    if (plan_.is_correlated) return run_without_operands();
+    if (!cached_result_)
+      call_unless_failed(failure_, [this] { cached_result_ = run_without_operands(); });
+    return *cached_result_;
+  }
+  evaluator_.assign_slots(plan_.operand_slots, operands);
   if (plan_.is_correlated) return test_streamed_rows();
+  if (!is_buffered_) call_unless_failed(failure_, [this] { buffer_rows(); });
   return plan_.is_hashable ? test_hashed_rows() : test_buffered_rows(rows_);
 }
 
@@ -36,7 +30,6 @@ void SubqueryRunner::clear_results() {
   failure_ = nullptr;
   cached_result_.reset();
   is_buffered_ = false;
-  buffered_size_ = 0;
   rows_.clear();
   rows_with_null_.clear();
   keys_.clear();
@@ -103,34 +96,16 @@ void SubqueryRunner::buffer_current_row() {
   scratch_.clear();
   append_slots(scratch_, slots, plan_.row_slots);
   rows_.append_row(scratch_);
-  buffered_size_ += scratch_.size();
   if (has_null) rows_with_null_.append_row(scratch_);
 }
 
-bool SubqueryRunner::is_result_large() const {
-  return buffered_size_ + (cached_result_ ? cached_result_->get_heap_size() : 0) >
-         kMaxSavedResultSize;
-}
-
-void SubqueryRunner::encode_result(absl::FunctionRef<void(std::string_view)> write_part) const {
-  std::string value;
-  if (cached_result_) append_stored_value(value, *cached_result_);
-  write_part(value);
-  for (std::size_t index = 0; index < rows_.get_row_count(); ++index) {
-    runtime_.check_interrupts();
-    write_part(rows_.get_row(index));
-  }
-}
-
-void SubqueryRunner::restore_result(std::string_view encoded_result) {
-  is_buffered_ = plan_.kind == SubqueryKind::kAny;
-  if (!is_buffered_) return read_stored_value(encoded_result, cached_result_.emplace());
-  while (!encoded_result.empty()) {
-    runtime_.check_interrupts();
-    for (const Slot slot : plan_.row_slots)
-      read_stored_value(encoded_result, evaluator_.get_slots()[slot]);
-    buffer_current_row();
-  }
+void SubqueryRunner::serialize_state(OperatorState& state) {
+  state.serialize_failure(failure_);
+  state.serialize_fields(cached_result_, is_buffered_);
+  if (!is_buffered_) return;
+  rows_.serialize_rows(state);
+  rows_with_null_.serialize_rows(state);
+  keys_.serialize_keys(state);
 }
 
 Value SubqueryRunner::test_hashed_rows() {
@@ -144,11 +119,11 @@ Value SubqueryRunner::test_hashed_rows() {
   return test_buffered_rows(rows_with_null_);
 }
 
-Value SubqueryRunner::test_buffered_rows(const RowBuffer& rows) {
+Value SubqueryRunner::test_buffered_rows(const RowStore& rows) {
   Value result = Value::from_bool(false);
-  for (std::size_t index = 0; index < rows.get_row_count(); ++index) {
+  for (RowStore::Position position; const auto row = rows.read_row(position);) {
     runtime_.check_interrupts();
-    restore_slots(rows.get_row(index), evaluator_.get_slots(), plan_.row_slots);
+    restore_slots(*row, evaluator_.get_slots(), plan_.row_slots);
     Value row_result = evaluator_.evaluate_expression(*plan_.test);
     // A hashable test gets here only when no row can be equal, so the first NULL decides.
     if (row_result.is_true() || (row_result.is_null() && plan_.is_hashable)) return row_result;

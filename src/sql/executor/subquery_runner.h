@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <exception>
 #include <optional>
 #include <string>
@@ -29,24 +27,11 @@ class SubqueryRunner {
  public:
   SubqueryRunner(const SubqueryPlan& plan, Operator& input, Evaluator& evaluator);
 
-  // An evaluation calls these in order, and fill_buffer() only if needs_buffer().
-  void assign_operands(const ExpressionList& operands);
-  [[nodiscard]] bool needs_buffer() const {
-    return !plan_.is_correlated && !cached_result_ && !is_buffered_;
-  }
-  void fill_buffer();
-  Value compute_result();
+  Value compute_result(const ExpressionList& operands);
   // Called at the end of an execution. May suspend.
   void clear_results();
-
-  // A paused query keeps the result of an uncorrelated subquery. Each pause stores a small one
-  // again. A large one is computed again if it is repeatable, and otherwise stored once.
-  [[nodiscard]] bool has_result() const { return cached_result_ || is_buffered_; }
-  [[nodiscard]] bool is_result_large() const;
-  // Passes the encoded result in parts.
-  void encode_result(absl::FunctionRef<void(std::string_view)> write_part) const;
-  // Takes the concatenation of the next parts.
-  void restore_result(std::string_view encoded_result);
+  // Saves or loads the result of an uncorrelated subquery. No pause interrupts its computation.
+  void serialize_state(OperatorState& state);
 
  private:
   Value run_without_operands();
@@ -55,7 +40,7 @@ class SubqueryRunner {
   void buffer_rows();
   void buffer_current_row();
   Value test_hashed_rows();
-  Value test_buffered_rows(const RowBuffer& rows);
+  Value test_buffered_rows(const RowStore& rows);
 
   const SubqueryPlan& plan_;
   Operator& input_;
@@ -65,9 +50,8 @@ class SubqueryRunner {
   std::optional<Value> cached_result_;
   // For an uncorrelated kAny.
   bool is_buffered_ = false;
-  std::size_t buffered_size_ = 0;
-  RowBuffer rows_;            // Without duplicates if the test is hashable.
-  RowBuffer rows_with_null_;  // Only if the test is hashable.
+  RowStore rows_;            // Without duplicates if the test is hashable.
+  RowStore rows_with_null_;  // Only if the test is hashable.
   KeyTable keys_;
   std::string scratch_;
 };

@@ -2,7 +2,6 @@
 #include <functional>
 
 #include "common/check.h"
-#include "sql/executor/pausable_row_buffer.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/functions/function_failure.h"
 
@@ -31,16 +30,15 @@ class WindowFunction {
  public:
   // `load_row` puts the partition's row with the given index into the slots. `count_rows` returns
   // the partition's row count or its argument, whichever is less.
-  WindowFunction(const WindowCall& call, PlanExecutor& executor, bool is_lazy,
+  WindowFunction(const WindowCall& call, PlanExecutor& executor,
                  std::function<void(std::int64_t)> load_row,
                  std::function<std::int64_t(std::int64_t)> count_rows)
       : call_(call),
         evaluator_(executor.get_evaluator()),
-        pausing_executor_(is_lazy ? &executor : nullptr),
         runtime_(executor.get_runtime()),
         load_row_(std::move(load_row)),
         count_rows_(std::move(count_rows)),
-        argument_rows_(executor),
+        argument_rows_(runtime_),
         arguments_(call.aggregate ? call.aggregate->arguments.size() : 0) {}
 
   void evaluate_frame_offsets() {
@@ -56,23 +54,15 @@ class WindowFunction {
     return call_.kind != Kind::kRowNumber && call_.kind != Kind::kRank &&
            call_.kind != Kind::kDenseRank;
   }
-  [[nodiscard]] bool is_state_large() const { return argument_rows_.is_large(); }
 
-  // A later execution accumulates the saved arguments again.
-  void save_state(PausedState& state) const {
-    std::string bucket_count;
-    if (bucket_count_) append_stored_value(bucket_count, *bucket_count_);
-    append_encoded(state.bytes, std::pair(start_offset_, end_offset_));
-    append_encoded(state.bytes, bucket_count);
-    argument_rows_.save_rows(state);
-  }
-
-  void restore_state(Decoder& state) {
-    std::tie(start_offset_, end_offset_) =
-        state.read_value<std::pair<std::int64_t, std::int64_t>>();
-    auto bucket_count = state.read_value<std::string_view>();
-    if (!bucket_count.empty()) bucket_count_ = read_stored_value(bucket_count);
-    argument_rows_.restore_rows(state);
+  void serialize_state(OperatorState& state) {
+    bool has_accumulator = accumulator_ != nullptr;
+    state.serialize_fields(start_offset_, end_offset_, bucket_count_, has_accumulator);
+    if (!has_accumulator) return;
+    if (state.is_loading()) accumulator_ = call_.aggregate->function->create_accumulator();
+    accumulator_->serialize_state(state);
+    state.serialize_fields(accumulated_rows_);
+    argument_rows_.serialize_rows(state);
   }
 
   void clear_partition() {
@@ -246,23 +236,11 @@ class WindowFunction {
     for (; accumulated_rows_.end < frame.end; ++accumulated_rows_.end) {
       runtime_.check_interrupts();
       if (!load_arguments(accumulated_rows_.end)) continue;
-      run_accumulator([&] { accumulator_->add_row(arguments_, context); });
+      run_function_code(function, [&] { accumulator_->add_row(arguments_, context); });
       runtime_.release_memory(std::exchange(charged_size_, accumulator_->get_heap_size()));
       runtime_.charge_memory(charged_size_);
     }
-    Value result;
-    run_accumulator([&] { result = accumulator_->get_result(context); });
-    return result;
-  }
-
-  // A JSON aggregate formats its arguments, which a later fetch must do with the same settings.
-  template <typename Step>
-  void run_accumulator(const Step& step) {
-    const Function& function = *call_.aggregate->function;
-    const auto run_step = [&] { run_function_code(function, step); };
-    if (pausing_executor_ == nullptr || !function.name.starts_with("json")) return run_step();
-    pausing_executor_->compute_buffer({BufferId::Kind::kWindowAggregate, call_.result_slot},
-                                      run_step);
+    return run_function_code(function, [&] { return accumulator_->get_result(context); });
   }
 
   void reset_accumulator() {
@@ -272,14 +250,13 @@ class WindowFunction {
 
   const WindowCall& call_;
   Evaluator& evaluator_;
-  PlanExecutor* pausing_executor_;
   StatementRuntime& runtime_;
   std::function<void(std::int64_t)> load_row_;
   std::function<std::int64_t(std::int64_t)> count_rows_;
   std::optional<Value> bucket_count_;
   std::int64_t start_offset_ = 0;
   std::int64_t end_offset_ = 0;
-  PausableRowBuffer argument_rows_;
+  RowBuffer argument_rows_;
   std::vector<Value> arguments_;
   std::string row_;
   std::unique_ptr<Accumulator> accumulator_;
@@ -293,12 +270,11 @@ class WindowOperator final : public NodeOperator<WindowNode> {
   WindowOperator(const WindowNode& node, PlanExecutor& executor)
       : NodeOperator(node, executor),
         input_(executor.build_operator(*node.input)),
-        rows_(executor),
-        peer_group_ends_(runtime_) {
+        rows_(runtime_) {
     functions_.reserve(node.calls.size());
     for (const WindowCall& call : node.calls) {
       functions_.emplace_back(
-          call, executor, node.is_lazy, [this](std::int64_t index) { load_row(index); },
+          call, executor, [this](std::int64_t index) { load_row(index); },
           [this](std::int64_t max_count) { return count_rows(max_count); });
     }
   }
@@ -311,36 +287,12 @@ class WindowOperator final : public NodeOperator<WindowNode> {
     if (input_.read_next()) pending_row_ = encode_row();
   }
 
-  [[nodiscard]] bool is_state_large() const override {
-    return is_input_finished_ &&
-           (rows_.is_large() || std::ranges::any_of(functions_, &WindowFunction::is_state_large));
-  }
-
-  // Precondition: WindowNode::is_lazy.
-  bool save_state(PausedState& state) override {
-    append_encoded(state.bytes, std::pair(position_.row_index, first_row_index_));
-    append_encoded(state.bytes, is_input_finished_);
-    rows_.save_rows(state);
-    for (const WindowFunction& function : functions_) function.save_state(state);
-    if (is_input_finished_) return true;
-    load_last_row();
-    const bool is_saved = input_.save_state(state);
-    reload_row(position_.row_index);
-    return is_saved;
-  }
-
-  void resume_rows(Decoder& state) override {
-    const auto [row_index, first_row_index] =
-        state.read_value<std::pair<std::int64_t, std::int64_t>>();
-    start_lazy_partition(row_index);
-    first_row_index_ = first_row_index;
-    is_input_finished_ = state.read_value<bool>();
-    rows_.restore_rows(state);
-    for (WindowFunction& function : functions_) function.restore_state(state);
-    if (is_input_finished_) return;
-    load_last_row();
-    input_.resume_rows(state);
-    reload_row(row_index);
+  void serialize_state(OperatorState& state) override {
+    state.serialize_fields(position_, first_row_index_, is_input_finished_, pending_row_);
+    rows_.serialize_rows(state);
+    for (WindowFunction& function : functions_) function.serialize_state(state);
+    if (node_.is_lazy ? !is_input_finished_ : pending_row_.has_value())
+      input_.serialize_state(state);
   }
 
   bool read_next() override {
@@ -350,10 +302,7 @@ class WindowOperator final : public NodeOperator<WindowNode> {
     }
     runtime_.check_interrupts();
     if (node_.is_lazy && count_rows(position_.row_index + 1) == position_.row_index) return false;
-    if (position_.row_index == position_.peers.end) {
-      position_.peers = {position_.row_index,
-                         peer_group_ends_[static_cast<std::size_t>(position_.peer_group_number++)]};
-    }
+    if (position_.row_index == position_.peers.end) start_peer_group();
     loaded_row_index_.reset();
     for (WindowFunction& function : functions_) function.store_result(position_);
     load_row(position_.row_index);
@@ -367,20 +316,27 @@ class WindowOperator final : public NodeOperator<WindowNode> {
   }
 
  private:
+  // The first byte of a buffered row. The values of WindowNode::kept_slots follow.
+  enum class RowTag : char { kFirstPeer, kLaterPeer };
+
+  void restore_row(std::string_view row) { restore_slots(row.substr(1), slots_, node_.kept_slots); }
+
+  [[nodiscard]] std::string_view get_row(std::int64_t index) const {
+    return rows_.get_row(static_cast<std::size_t>(index - first_row_index_));
+  }
+
   void load_row(std::int64_t index) {
-    if (std::exchange(loaded_row_index_, index) == index) return;
-    restore_slots(rows_.get_row(static_cast<std::size_t>(index - first_row_index_)), slots_,
-                  node_.kept_slots);
+    if (std::exchange(loaded_row_index_, index) != index) restore_row(get_row(index));
   }
 
-  void reload_row(std::int64_t index) {
-    loaded_row_index_.reset();
-    load_row(index);
-  }
-
-  // The input continues from the slots of that row.
-  void load_last_row() {
-    if (rows_.get_row_count() > 0) reload_row(get_read_row_count() - 1);
+  void start_peer_group() {
+    std::int64_t end = position_.row_index + 1;
+    while (end < position_.row_count && RowTag{get_row(end).front()} == RowTag::kLaterPeer) {
+      runtime_.check_interrupts();
+      ++end;
+    }
+    position_.peers = {position_.row_index, end};
+    ++position_.peer_group_number;
   }
 
   [[nodiscard]] std::int64_t get_read_row_count() const {
@@ -400,7 +356,8 @@ class WindowOperator final : public NodeOperator<WindowNode> {
   // Reads the input until the partition has `max_count` rows. Returns how many of those exist.
   std::int64_t count_rows(std::int64_t max_count) {
     while (node_.is_lazy && !is_input_finished_ && get_read_row_count() < max_count) {
-      load_last_row();
+      // The input continues from the slots of its last row.
+      if (rows_.get_row_count() > 0) restore_row(get_row(get_read_row_count() - 1));
       loaded_row_index_.reset();
       is_input_finished_ = !input_.read_next();
       if (is_input_finished_) break;
@@ -413,8 +370,8 @@ class WindowOperator final : public NodeOperator<WindowNode> {
     return std::min(max_count, get_read_row_count());
   }
 
-  const std::string& encode_row() {
-    row_.clear();
+  const std::string& encode_row(RowTag tag = RowTag::kFirstPeer) {
+    row_.assign(1, static_cast<char>(tag));
     append_slots(row_, slots_, node_.kept_slots);
     return row_;
   }
@@ -429,37 +386,33 @@ class WindowOperator final : public NodeOperator<WindowNode> {
     position_ = {};
     first_row_index_ = 0;
     rows_.clear();
-    peer_group_ends_.clear();
     for (WindowFunction& function : functions_) function.clear_partition();
   }
 
   void read_partition() {
     clear_partition();
-    restore_slots(*std::exchange(pending_row_, std::nullopt), slots_, node_.kept_slots);
+    restore_row(*std::exchange(pending_row_, std::nullopt));
     const std::string partition_key = encode_keys(node_.partition_keys);
     std::string order_key = encode_keys(node_.order_keys);
-    while (true) {
-      rows_.append_row(encode_row());
+    for (RowTag tag = RowTag::kFirstPeer;;) {
+      rows_.append_row(encode_row(tag));
       ++position_.row_count;
       if (!input_.read_next()) break;
       if (encode_keys(node_.partition_keys) != partition_key) {
         pending_row_ = encode_row();
         break;
       }
-      if (std::string key = encode_keys(node_.order_keys); key != order_key) {
-        order_key = std::move(key);
-        peer_group_ends_.push_back(position_.row_count);
-      }
+      std::string key = encode_keys(node_.order_keys);
+      tag = key == order_key ? RowTag::kLaterPeer : RowTag::kFirstPeer;
+      order_key = std::move(key);
     }
-    peer_group_ends_.push_back(position_.row_count);
   }
 
   Operator& input_;
   std::vector<WindowFunction> functions_;
-  PausableRowBuffer rows_;
+  RowBuffer rows_;
   std::int64_t first_row_index_ = 0;  // Of `rows_`. A lazy window drops rows that no call reads.
   bool is_input_finished_ = false;    // For a lazy window.
-  ChunkedVector<std::int64_t> peer_group_ends_;
   WindowPosition position_;
   std::optional<std::int64_t> loaded_row_index_;
   std::optional<std::string> pending_row_;  // The first row of the next partition.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "sql/executor/index_check.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/executor/row_locking.h"
@@ -15,6 +16,8 @@ class WriteOperator : public NodeOperator<Node> {
  public:
   void start_rows() override { input_.start_rows(); }
   void finish_execution() override { writer_.clear_values(); }
+  // A statement that writes runs to its end in one step.
+  void serialize_state(OperatorState& /*state*/) override { HOLDFAST_UNREACHABLE(); }
 
  protected:
   WriteOperator(const Node& node, PlanExecutor& executor)
@@ -35,8 +38,8 @@ class WriteOperator : public NodeOperator<Node> {
   // Any expression may run a data-modifying CTE, so none is evaluated between this and the write.
   bool is_row_written(std::string_view key) {
     if (!can_repeat_rows_) return false;
-    const std::optional<Entry> row =
-        this->runtime_.get_access().read_entry(table_.tree_id, key, ReadMode::kCurrent);
+    const std::optional<Entry> row = this->runtime_.get_access().get_reader().read_entry(
+        table_.tree_id, key, ReadMode::kCurrent);
     return !row || row->is_from_current_command;
   }
 
@@ -102,7 +105,8 @@ class InsertOperator final : public WriteOperator<InsertNode> {
     while (const std::optional<TableWriter::Conflict> conflict = writer_.insert_row_unless_conflict(
                row, action.arbiter_indexes, get_conflict_use(action))) {
       if (needs_entry_lock(*conflict, action)) {
-        if (runtime_.get_access().lock_key_if_present(conflict->tree_id, conflict->entry_key))
+        if (runtime_.get_access().get_reader().lock_key_if_present(conflict->tree_id,
+                                                                   conflict->entry_key))
           return false;
         continue;
       }
@@ -134,23 +138,23 @@ class InsertOperator final : public WriteOperator<InsertNode> {
     const bool is_secondary = conflict.tree_id != table_.tree_id;
     const auto has_entry = [&] {
       const std::optional<Entry> entry =
-          access.read_entry(conflict.tree_id, conflict.entry_key, ReadMode::kCurrent);
+          access.get_reader().read_entry(conflict.tree_id, conflict.entry_key, ReadMode::kCurrent);
       return entry && entry->value == conflict.row_key;
     };
     if (action.is_update) {
-      access.lock_key(table_.tree_id, conflict.row_key, action.lock_mode);
+      access.get_locks().lock_key(table_.tree_id, conflict.row_key, action.lock_mode);
     } else if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking) {
       // DO NOTHING depends on the conflict, which only two-phase locking must preserve.
-      access.lock_key_if_present(table_.tree_id, conflict.row_key);
+      access.get_reader().lock_key_if_present(table_.tree_id, conflict.row_key);
     }
     if (is_secondary && !has_entry()) return std::nullopt;
-    const std::uint64_t wait_count = access.get_lock_wait_count();
-    const std::optional<Entry> row =
-        access.read_conflict(table_.tree_id, conflict.row_key, get_conflict_use(action));
+    const std::uint64_t wait_count = access.get_locks().get_lock_wait_count();
+    const std::optional<Entry> row = access.get_reader().read_conflict(
+        table_.tree_id, conflict.row_key, get_conflict_use(action));
     // The writer of the row may have removed the entry during the wait.
-    if (access.get_lock_wait_count() != wait_count) return std::nullopt;
+    if (access.get_locks().get_lock_wait_count() != wait_count) return std::nullopt;
     if (!row && is_secondary &&
-        !access.has_changed_since_snapshot(table_.tree_id, conflict.row_key)) {
+        !access.get_reader().has_changed_since_snapshot(table_.tree_id, conflict.row_key)) {
       throw_index_corrupted(
           table_, *std::ranges::find(table_.indexes, conflict.tree_id, &IndexDefinition::tree_id),
           "An entry refers to a row that does not exist.");

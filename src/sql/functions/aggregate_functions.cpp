@@ -5,6 +5,7 @@
 #include "sql/types/comparison.h"
 #include "sql/types/interval.h"
 #include "sql/types/numeric.h"
+#include "sql/types/value_archive.h"
 
 namespace holdfast::sql {
 namespace {
@@ -17,6 +18,7 @@ class CountAccumulator final : public Accumulator {
   [[nodiscard]] Value get_result(const CallContext&) const override {
     return Value::from_integer(row_count_);
   }
+  void serialize_state(ValueArchive& archive) override { archive.serialize_fields(row_count_); }
 
  private:
   std::int64_t row_count_ = 0;
@@ -31,6 +33,9 @@ class FoldAccumulator : public Accumulator {
   }
   [[nodiscard]] Value get_result(const CallContext&) const override { return state_; }
   [[nodiscard]] std::size_t get_heap_size() const override { return state_.get_heap_size(); }
+  void serialize_state(ValueArchive& archive) override {
+    archive.serialize_fields(state_, row_count_);
+  }
 
  protected:
   [[nodiscard]] std::int64_t get_row_count() const { return row_count_; }
@@ -52,6 +57,7 @@ class ExtremeAccumulator final : public Accumulator {
   }
   [[nodiscard]] Value get_result(const CallContext&) const override { return state_; }
   [[nodiscard]] std::size_t get_heap_size() const override { return state_.get_heap_size(); }
+  void serialize_state(ValueArchive& archive) override { archive.serialize_fields(state_); }
 
  private:
   Value state_;
@@ -101,6 +107,10 @@ class IntegerSumAccumulator final : public Accumulator {
     if (context.result_type == kNumeric) return sum;
     return Value::from_integer(convert_numeric_to_integer(sum, kInt8));
   }
+  void serialize_state(ValueArchive& archive) override {
+    archive.serialize_bits(sum_);
+    archive.serialize_fields(row_count_);
+  }
 
  private:
   Int128 sum_ = 0;
@@ -128,6 +138,10 @@ class FloatVarianceAccumulator final : public Accumulator {
     if (divisor <= 0) return {};
     const double variance = squared_deviations_ / divisor;
     return Value::from_float(kIsDeviation ? std::sqrt(variance) : variance);
+  }
+  void serialize_state(ValueArchive& archive) override {
+    for (double* number : {&row_count_, &sum_, &squared_deviations_})
+      archive.serialize_bits(*number);
   }
 
  private:
@@ -160,6 +174,9 @@ class NumericVarianceAccumulator final : public Accumulator {
     if (!kIsDeviation || !is_finite_numeric(variance)) return variance;
     return get_numeric_square_root(variance, get_numeric_scale(variance));
   }
+  void serialize_state(ValueArchive& archive) override {
+    archive.serialize_fields(row_count_, sum_, sum_of_squares_);
+  }
 
  private:
   std::int64_t row_count_ = 0;
@@ -190,6 +207,9 @@ class StringAccumulator final : public Accumulator {
     return has_input_ ? Value::from_string(text_) : Value();
   }
   [[nodiscard]] std::size_t get_heap_size() const override { return text_.size(); }
+  void serialize_state(ValueArchive& archive) override {
+    archive.serialize_fields(text_, has_input_);
+  }
 
  private:
   std::string text_;
@@ -206,6 +226,9 @@ class ArrayAccumulator final : public Accumulator {
     return elements_.empty() ? Value() : Value::from_array(elements_);
   }
   [[nodiscard]] std::size_t get_heap_size() const override { return heap_size_; }
+  void serialize_state(ValueArchive& archive) override {
+    archive.serialize_fields(elements_, heap_size_);
+  }
 
  private:
   std::vector<Value> elements_;

@@ -14,6 +14,7 @@ namespace holdfast::sql {
 
 struct ExecutionContext;
 struct FormatSettings;
+class ValueArchive;
 
 using Arguments = std::span<const Value>;
 
@@ -43,10 +44,13 @@ class Accumulator {
   [[nodiscard]] virtual Value get_result(const CallContext& context) const = 0;
   // The approximate heap bytes that grow with the input, for the statement's memory limit.
   [[nodiscard]] virtual std::size_t get_heap_size() const { return 0; }
+  // Saves the state when a query pauses, or loads it into a new accumulator.
+  virtual void serialize_state(ValueArchive& archive) = 0;
 };
 
 // The rows of one call of a set-returning function. It does not reference the arguments or the
 // CallContext it was created with. The caller checks for interrupts between rows.
+// They may depend only on the arguments and the time zone, because a cursor repeats the call.
 class RowGenerator {
  public:
   virtual ~RowGenerator() = default;

@@ -4,6 +4,7 @@
 #include "sql/types/datetime.h"
 #include "sql/types/json.h"
 #include "sql/types/type_info.h"
+#include "sql/types/value_archive.h"
 #include "sql/types/value_errors.h"
 #include "sql/types/wire_format.h"
 
@@ -128,6 +129,12 @@ class JsonAccumulator final : public Accumulator {
     return make_document(json_ + (kKind == JsonKind::kObject ? " }" : "]"), context);
   }
   [[nodiscard]] std::size_t get_heap_size() const override { return json_.size(); }
+  void serialize_state(ValueArchive& archive) override {
+    bool has_members = json_.size() > 1;
+    archive.serialize_fields(has_members);
+    if (archive.is_loading() && has_members) writer_.begin_element();
+    archive.serialize_fields(json_);
+  }
 
  private:
   std::string json_;

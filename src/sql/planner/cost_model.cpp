@@ -45,27 +45,14 @@ double get_assumed_row_count(std::uint64_t entry_count) {
   return std::max(static_cast<double>(entry_count), kMinAssumedRowCount);
 }
 
-bool is_index_usable(const PlannerState& state, const TableRelation& table,
-                     const BoundIndex& index) {
-  const auto statistics =
-      std::ranges::find(state.table_statistics, table.table->tree_id, &TableStatistics::tree_id);
-  // A resumed query keeps the indexes with which it began, also if they are outdated here.
-  return state.resumed_tree_id == index.definition->tree_id ||
-         std::ranges::count(statistics->index_ids, index.definition->tree_id) > 0;
-}
-
 double register_table(PlannerState& state, const TableRelation& table) {
   if (table.table->kind == RelationKind::kVirtualTable) return kUnknownRowCount;
   const TreeId tree_id = table.table->tree_id;
-  auto statistics = std::ranges::find(state.table_statistics, tree_id, &TableStatistics::tree_id);
-  if (statistics == state.table_statistics.end()) {
-    statistics = state.table_statistics.insert(
-        statistics, {tree_id, state.access.estimate_entry_count(tree_id)});
-    for (const BoundIndex& index : table.indexes) {
-      if (!index.is_outdated) statistics->index_ids.push_back(index.definition->tree_id);
-    }
-  }
-  const double rows = get_assumed_row_count(statistics->entry_count);
+  auto size = std::ranges::find(state.table_sizes, tree_id, &TableSize::tree_id);
+  if (size == state.table_sizes.end())
+    size = state.table_sizes.insert(
+        size, {tree_id, state.access.get_reader().estimate_entry_count(tree_id)});
+  const double rows = get_assumed_row_count(size->entry_count);
   if (state.distinct_counts.contains(table.first_slot)) return rows;
 
   for (Slot slot = table.first_slot; slot < table.get_key_slot(); ++slot) {
@@ -74,7 +61,7 @@ double register_table(PlannerState& state, const TableRelation& table) {
   // The keys of an index contribute equally. One that is not unique is presumably still selective.
   constexpr double kNonUniqueExponent = 0.7;
   for (const BoundIndex& index : table.indexes) {
-    if (!is_index_usable(state, table, index)) continue;
+    if (index.is_outdated) continue;
     const double exponent = index.definition->is_unique ? 1 : kNonUniqueExponent;
     const double count = std::pow(rows, exponent / static_cast<double>(index.keys.size()));
     for (const ExpressionPtr& key : index.keys) {

@@ -21,10 +21,6 @@ inline constexpr double kUnknownRowCount = 100;  // Of a function or a CTE.
 // indexes after it has grown.
 double get_assumed_row_count(std::uint64_t entry_count);
 
-// Returns whether a scan may use `index`. Precondition: its table is registered.
-bool is_index_usable(const PlannerState& state, const TableRelation& table,
-                     const BoundIndex& index);
-
 // Returns the assumed row count, and records the table's size and its columns' distinct counts.
 double register_table(PlannerState& state, const TableRelation& table);
 

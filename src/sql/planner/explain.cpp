@@ -63,8 +63,6 @@ class PlanDescriber {
       define_slots(projection->assignments);
       return describe_plan(*projection->input);
     }
-    if (const auto* spool = std::get_if<SpoolNode>(&node.operation))
-      return describe_plan(*spool->input);
     if (const auto* append = std::get_if<AppendNode>(&node.operation);
         append != nullptr && append->has_fallback)
       return describe_plan(*append->inputs.front().plan);
@@ -182,7 +180,6 @@ class PlanDescriber {
     text.title = node.slots.empty() ? "Result" : "Values Scan";
   }
   static void describe_node(const FilterNode& /*node*/, NodeText& /*text*/) {}
-  static void describe_node(const SpoolNode& /*node*/, NodeText& /*text*/) {}
   static void describe_node(const ProjectNode& /*node*/, NodeText& /*text*/) {}
 
   void describe_node(const GenerateNode& node, NodeText& text) {
@@ -224,6 +221,7 @@ class PlanDescriber {
   }
 
   void describe_node(const SortNode& node, NodeText& text) {
+    if (node.keys.empty()) return start_node(text, "Materialize", {node.input});
     start_node(text, node.limit == nullptr ? "Sort" : "Top-N Sort", {node.input});
     std::vector<std::string> keys;
     for (const SortKey& key : node.keys) {

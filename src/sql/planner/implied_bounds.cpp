@@ -66,29 +66,44 @@ std::int64_t get_local_bound(std::int64_t timestamp, const CallContext& context)
   return convert_civil_day_to_date(split_timestamp(local).day);
 }
 
-// `name` appears in EXPLAIN.
 template <auto kFunction>
-ExpressionPtr make_bound_call(std::string_view name, const ExpressionPtr& value, TypeId value_type,
-                              TypeId result_type) {
-  static const Function kDefinition{
-      name, {TypeId::kAny}, TypeId::kAny, call_adapted<kFunction>, Volatility::kStable};
+Function make_bound_function(std::string_view unique_name, std::string_view name) {
+  return make_internal_function(
+      unique_name,
+      {name, {TypeId::kAny}, TypeId::kAny, call_adapted<kFunction>, Volatility::kStable});
+}
+
+const Function kPatternLowerBound =
+    make_bound_function<get_like_prefix>("pattern_lower_bound", "lower_bound");
+const Function kPatternUpperBound =
+    make_bound_function<get_like_upper_bound>("pattern_upper_bound", "upper_bound");
+const Function kTimeLowerBound =
+    make_bound_function<get_local_bound<true>>("time_lower_bound", "lower_bound");
+const Function kTimeUpperBound =
+    make_bound_function<get_local_bound<false>>("time_upper_bound", "upper_bound");
+
+ExpressionPtr make_bound_call(const Function& function, const ExpressionPtr& value,
+                              TypeId value_type, TypeId result_type) {
   return make_expression({.kind = ExpressionKind::kCall,
                           .type_id = result_type,
                           .arguments = {value},
-                          .function = &kDefinition,
+                          .function = &function,
                           .argument_types = {value_type}});
 }
 
 }  // namespace
 
+std::vector<const Function*> list_bound_functions() {
+  return {&kPatternLowerBound, &kPatternUpperBound, &kTimeLowerBound, &kTimeUpperBound};
+}
+
 std::vector<KeyComparison> find_pattern_bounds(const ExpressionPtr& key,
                                                const ExpressionPtr& pattern) {
   constexpr TypeId kText = TypeId::kText;
   if (pattern->kind != ExpressionKind::kConstant && pattern->literal_usage == nullptr) {
-    return {{kGreaterOrEqual, key,
-             make_bound_call<get_like_prefix>("lower_bound", pattern, kText, kText), kText},
-            {kLess, key,
-             make_bound_call<get_like_upper_bound>("upper_bound", pattern, kText, kText), kText}};
+    return {
+        {kGreaterOrEqual, key, make_bound_call(kPatternLowerBound, pattern, kText, kText), kText},
+        {kLess, key, make_bound_call(kPatternUpperBound, pattern, kText, kText), kText}};
   }
   // A literal shows whether the range is worth scanning.
   require_constant_literals(*pattern);
@@ -118,14 +133,12 @@ std::vector<KeyComparison> find_time_cast_bounds(const KeyComparison& comparison
   std::vector<KeyComparison> bounds;
   if (!is_upper_bound(comparison.kind)) {
     bounds.push_back({kGreaterOrEqual, cast.arguments[0],
-                      make_bound_call<get_local_bound<true>>("lower_bound", comparison.value,
-                                                             cast.type_id, type),
+                      make_bound_call(kTimeLowerBound, comparison.value, cast.type_id, type),
                       type});
   }
   if (!is_lower_bound(comparison.kind)) {
     bounds.push_back({kLessOrEqual, cast.arguments[0],
-                      make_bound_call<get_local_bound<false>>("upper_bound", comparison.value,
-                                                              cast.type_id, type),
+                      make_bound_call(kTimeUpperBound, comparison.value, cast.type_id, type),
                       type});
   }
   return bounds;

@@ -9,6 +9,9 @@
 
 namespace holdfast::sql {
 
+// The internal functions that the bounds call.
+std::vector<const Function*> list_bound_functions();
+
 // Returns the bounds of `key` that `key LIKE pattern` implies.
 std::vector<KeyComparison> find_pattern_bounds(const ExpressionPtr& key,
                                                const ExpressionPtr& pattern);

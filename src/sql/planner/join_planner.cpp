@@ -9,11 +9,11 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/parser/sql_text.h"
 #include "sql/planner/cost_model.h"
-#include "sql/planner/deferred_locks.h"
 #include "sql/planner/join_graph.h"
 #include "sql/planner/path_builder.h"
 #include "sql/planner/relation_planner.h"
 #include "sql/planner/scan_planner.h"
+#include "sql/planner/side_effects.h"
 
 namespace holdfast::sql {
 namespace {
@@ -70,7 +70,7 @@ class JoinSearch {
   JoinSearch(PlannerState& state, const JoinGraph& graph, const OrderRequest& order)
       : state_(state), graph_(graph), order_(remove_fixed_keys(state, graph, order)) {
     for (const JoinItem& item : graph.items) {
-      locking_items_.push_back(state.is_pausable_select && graph.items.size() > 1 &&
+      locking_items_.push_back(state.defers_side_effects && graph.items.size() > 1 &&
                                item.kind == JoinKind::kInner &&
                                has_locking_query(state.statement, *item.relation));
     }
@@ -108,11 +108,7 @@ class JoinSearch {
     std::map<std::vector<std::size_t>, std::optional<Path>> lookups_by_conditions;
   };
 
-  [[nodiscard]] double get_cost(const Path& path) const {
-    // A resumed query must get the sort-free plan that it had before.
-    if (state_.resumed_tree_id && !path.is_ordered) return kAllRows;
-    return get_request_cost(path, order_);
-  }
+  [[nodiscard]] double get_cost(const Path& path) const { return get_request_cost(path, order_); }
 
   void add_candidate(const ItemSet& items, Path path) {
     if (order_.keys.empty()) path.is_ordered = true;

@@ -108,7 +108,6 @@ struct ScanNode {
   std::optional<RowLock> later_lock;
   // A LimitNode may end the scan early, so two-phase locking locks a range as the scan advances.
   bool is_limited = false;
-  bool is_pausable = false;  // See deferred_locks.h.
 };
 
 inline bool is_secondary_scan(const ScanNode& node) {
@@ -171,6 +170,11 @@ enum class JoinKind : std::uint8_t {
   kRightSemi,  // Hash join only. An inner row is returned once, with its first match.
 };
 
+// Returns whether a join must remember which inner rows have had a match.
+inline bool marks_inner_rows(JoinKind kind) {
+  return kind == JoinKind::kRight || kind == JoinKind::kFull || kind == JoinKind::kRightSemi;
+}
+
 // Restarts `inner`, which may read the outer row's slots, for each outer row. Keeps outer order.
 struct NestedLoopNode {
   JoinKind kind = JoinKind::kInner;
@@ -193,7 +197,7 @@ struct HashJoinNode {
   ExpressionPtr condition;    // May be null.
   std::vector<Slot> inner_slots;
   std::vector<Slot> outer_slots;
-  // `inner` reads no slot of an enclosing node, so a restart keeps the hash table.
+  // The join is restarted and `inner` reads no slot of an enclosing node, so the table is kept.
   bool is_inner_reusable = false;
   // kInner only. This many outer rows each read `inner` again before it is buffered, so that a few
   // probes of a large input need no memory.
@@ -201,10 +205,6 @@ struct HashJoinNode {
   // `inner` filters a CTE that locks rows or is volatile. A probe reads a row of it only after the
   // matches that are already buffered, so the effects are those of a nested loop.
   bool is_lazy = false;
-  // A restart of the join reuses the table, and a later fetch could not compute the same rows.
-  bool is_stored_at_pause = false;
-  bool is_inner_repeatable = true;     // See SubqueryPlan::is_repeatable.
-  std::uint32_t hash_table_index = 0;  // Unique in the statement.
 };
 
 // Produces one row for each group, in the slots of `group_keys` and `calls`, which no input node
@@ -227,6 +227,7 @@ struct SortKey {
   bool is_nulls_first = false;
 };
 
+// A stable sort. Without keys, it only reads all of its input before it returns a row.
 struct SortNode {
   PlanPtr input;
   std::vector<SortKey> keys;
@@ -334,18 +335,6 @@ struct LockRowsNode {
   std::size_t ordered_target_index = 0;
 };
 
-// Passes on its input. When the query pauses, it stores the remaining rows (deferred_locks.h).
-struct SpoolNode {
-  PlanPtr input;
-  std::vector<Slot> kept_slots;
-  // The input saves its own state, unless that is large or the LockRowsNode above asks for the
-  // rows.
-  bool is_optional = false;
-  // A LimitNode above may end the query long before the input has computed its last row.
-  bool is_limited = false;
-  bool has_side_effects = false;  // The input locks rows or is volatile.
-};
-
 // The value has the column's type and modifier.
 struct ColumnAssignment {
   ColumnNumber column_number = 0;
@@ -398,7 +387,7 @@ struct PlanNode {
   std::variant<ScanNode, VirtualScanNode, ValuesNode, GenerateNode, FilterNode, ProjectNode,
                NestedLoopNode, HashJoinNode, AggregateNode, SortNode, DistinctNode, LimitNode,
                WindowNode, AppendNode, SetOperationNode, RecursiveUnionNode, CteScanNode,
-               ResetCtesNode, LockRowsNode, SpoolNode, InsertNode, UpdateNode, DeleteNode>
+               ResetCtesNode, LockRowsNode, InsertNode, UpdateNode, DeleteNode>
       operation;
   double estimated_rows = 0;
   double estimated_cost = 0;
@@ -409,8 +398,6 @@ struct SubqueryPlan {
   RowSource source;  // Restarted for each evaluation. kExists has no outputs.
   // Otherwise the rows are the same throughout an execution, so `source` should run only once.
   bool is_correlated = false;
-  // It is not volatile, locks no rows, and reads no setting, sequence or system view.
-  bool is_repeatable = true;
   // kAny: the arguments of the kSubquery expression are stored in `operand_slots`, and the outputs
   // of each row in `row_slots`. `test` reads only those.
   std::vector<Slot> operand_slots;
@@ -426,8 +413,7 @@ struct CtePlan {
   RowSource source;  // The plan is null if the CTE is unused or was inlined.
   // It runs to its end exactly once, at the latest after the root has ended.
   bool is_data_modifying = false;
-  bool is_repeatable = true;       // As in SubqueryPlan.
-  std::vector<Slot> source_slots;  // Those that `source` writes. Empty if the CTE is correlated.
+  bool is_correlated = false;  // A ResetCtesNode lists it.
 };
 
 struct TableLock {
@@ -435,13 +421,10 @@ struct TableLock {
   LockMode mode = LockMode::kAccessShare;
 };
 
-// What the choice of a plan depends on, and other sessions can change while a query is paused.
-struct TableStatistics {
+// The size of a table when a plan was chosen.
+struct TableSize {
   TreeId tree_id{};
   std::uint64_t entry_count = 0;
-  std::vector<TreeId> index_ids;  // Of the indexes that a scan can use.
-
-  bool operator==(const TableStatistics&) const = default;
 };
 
 enum class CommandKind : std::uint8_t { kSelect, kInsert, kUpdate, kDelete };
@@ -455,8 +438,14 @@ struct PlanEffects {
   bool scans_range = false;  // False if every scan is a lookup of unique keys.
 };
 
-// Stands for the scanned tree of a query that resumes from the saved state of its operators.
-inline constexpr TreeId kSavedOperatorState{};
+// What a pause may compute before a client fetches it. See executor/result_reader.h.
+struct ReadAheadPlan {
+  bool has_root_side_effects = false;    // In the operators. See side_effects.h.
+  bool has_output_side_effects = false;  // In the outputs of the statement.
+  std::vector<Slot> output_slots;        // The slots of the root that those outputs read.
+  // As in PostgreSQL, the first fetch computes all rows, with its settings, and reports any error.
+  bool reads_all_rows = false;
+};
 
 struct StatementPlan {
   CommandKind command = CommandKind::kSelect;
@@ -466,8 +455,6 @@ struct StatementPlan {
   std::optional<std::vector<ResultColumn>> columns;
   std::vector<SubqueryPlan> subqueries;  // An element that no expression uses has a null plan.
   std::vector<CtePlan> ctes;
-  // The CTEs whose rows and operators a pause saves, each after those that it reads.
-  std::vector<std::uint32_t> pausable_cte_indexes;
   Slot slot_count = 0;
   std::uint32_t cache_count = 0;
 
@@ -480,15 +467,12 @@ struct StatementPlan {
 
   std::vector<TableLock> table_locks;  // One for each table and view, in order of first use.
   PrivilegesByRelation required_privileges;
-  std::vector<TableStatistics> table_statistics;
-  // Set if `root` is a ScanNode under at most one LimitNode, and the statement has no CTE and no
-  // subquery. Execution can then stop after any row and continue from that row's key.
-  const ScanNode* resumable_scan = nullptr;
-  const LimitNode* resumable_limit = nullptr;  // The one above that node, if any.
-  // Otherwise, set if execution can stop after any row and continue in a plan with the same hash of
-  // its nodes. See deferred_locks.h.
-  std::optional<std::uint64_t> pausable_plan_hash;
-  // The plan is resumable, and its output depends only on its parameters and the rows that it sees.
+  std::vector<TableSize> table_sizes;
+  std::vector<TreeId> scanned_tree_ids;
+  bool can_pause = false;       // It writes no rows, so execution can stop after any row.
+  bool is_single_scan = false;  // It has only a ScanNode, under at most one LimitNode.
+  ReadAheadPlan read_ahead;
+  // It is a single scan whose output depends only on its parameters and the rows that it sees.
   // It locks the same keys in each run, however many rows the run takes.
   bool is_repeatable = false;
   // A literal that is not a parameter depends on a setting, the clock or the rules of a time zone.
@@ -497,12 +481,6 @@ struct StatementPlan {
 
   std::vector<std::string> slot_names;  // For EXPLAIN. Empty unless PlanOptions::is_for_explain.
 };
-
-// Returns the tree that a position in the result of `plan` refers to, if it can pause.
-inline std::optional<TreeId> find_resumed_tree(const StatementPlan& plan) {
-  if (plan.resumable_scan != nullptr) return get_scanned_tree(*plan.resumable_scan);
-  return plan.pausable_plan_hash ? std::optional(kSavedOperatorState) : std::nullopt;
-}
 
 using StatementPlanPtr = std::shared_ptr<const StatementPlan>;
 

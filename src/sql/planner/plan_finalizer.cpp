@@ -8,13 +8,11 @@
 #include <span>
 #include <utility>
 
-#include "common/check.h"
-#include "common/digest.h"
 #include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
-#include "sql/planner/deferred_locks.h"
 #include "sql/planner/planner.h"
 #include "sql/planner/query_planner.h"
+#include "sql/planner/side_effects.h"
 #include "sql/types/key_encoding.h"
 
 namespace holdfast::sql {
@@ -33,17 +31,17 @@ bool is_index_only(const ScanNode& scan) {
   });
 }
 
-// Returns whether `node`, if it can save its state, might as well be under a spool.
-bool has_buffer(const PlanNode& node) {
-  return std::holds_alternative<HashJoinNode>(node.operation) ||
-         std::holds_alternative<WindowNode>(node.operation) ||
-         std::holds_alternative<CteScanNode>(node.operation);
-}
-
-bool has_single_write(const BoundStatement& statement) {
-  return statement.query->has_write() &&
+// Returns whether the only write of `statement` is an UPDATE or a DELETE at its top level.
+bool is_sole_update_or_delete(const BoundStatement& statement) {
+  const BoundQuery& query = *statement.query;
+  return query.has_write() && !std::holds_alternative<InsertNode>(query.write) &&
          std::ranges::none_of(statement.ctes,
                               [](const BoundCtePtr& cte) { return cte->query->has_write(); });
+}
+
+bool is_final_sort(const PlanNode& root) {
+  const auto* limit = std::get_if<LimitNode>(&root.operation);
+  return std::holds_alternative<SortNode>((limit != nullptr ? *limit->input : root).operation);
 }
 
 // Visits consumers before producers, so that a producer knows which of its slots are read.
@@ -54,80 +52,54 @@ class Finalizer {
     plan.ctes.resize(state.statement.ctes.size());
   }
 
-  void finalize_source(RowSource& source) {
-    for (ExpressionPtr& output : source.outputs) finalize_expression(output);
-    finalize_input(source.plan);
+  void finalize_root(RowSource& root) {
+    const bool has_output_effects = finalize_in_context(context_, [&] {
+      for (ExpressionPtr& output : root.outputs) finalize_expression(output);
+    });
+    const Position start = get_position();
+    const bool has_root_effects = finalize_in_context(context_, [&] { finalize_input(root.plan); });
+    const bool defers_effects = state_.defers_side_effects;
+    plan_.read_ahead = {
+        .has_root_side_effects =
+            defers_effects && (has_root_effects || state_.statement.changes_settings),
+        .has_output_side_effects = defers_effects && has_output_effects,
+        .reads_all_rows = !defers_effects && (is_final_sort(*root.plan) ||
+                                              (has_stable_call_ && has_sort_or_distinct_))};
+    if (plan_.read_ahead.has_output_side_effects)
+      plan_.read_ahead.output_slots = get_kept_slots(start, start);
   }
 
   void finalize_cte(BoundCte& cte) {
     if (plan_.ctes[cte.index].source.plan != nullptr) return;
     const Position start = get_position();
     RowSource source = plan_source(*cte.query, kAllRows);
-    // An uncorrelated CTE starts once, and any reader may stop early.
-    const bool is_pausable = state_.is_pausable_select && !cte.is_correlated;
-    const Effects effects = finalize_nested_source(
-        source, *cte.query,
-        {.is_pausable = is_pausable, .is_limited = is_pausable, .is_restarted = !is_pausable});
-    cte_effects_[cte.index] = effects;
-    if (is_pausable && !effects.is_repeatable()) plan_.pausable_cte_indexes.push_back(cte.index);
+    cte_effects_[cte.index] =
+        finalize_nested_source(source, *cte.query, {.is_restarted = cte.is_correlated});
     plan_.ctes[cte.index] = {cte.name, std::move(source), cte.query->has_write(),
-                             effects.is_repeatable()};
-    if (cte.is_correlated) return;
-    const SlotSet slots = get_writes(start);
-    plan_.ctes[cte.index].source_slots.assign(slots.begin(), slots.end());
-    discard_accesses(start);
-  }
-
-  [[nodiscard]] std::optional<std::uint64_t> compute_pausable_plan_hash() {
-    digest_.add_values(state_.statement.slots.size());
-    const bool is_pausable = state_.is_pausable_select && effects_.has_deferred_effects;
-    return is_pausable ? std::optional(digest_.get_hash()) : std::nullopt;
+                             cte.is_correlated};
+    if (!cte.is_correlated) discard_accesses(start);
   }
 
  private:
   // What the ancestors of a node do with it.
   struct Context {
-    bool is_pausable = false;  // A pause saves its state.
-    bool is_limited = false;
     bool is_restarted = false;
-    // It is an independent input of the statement's only write. Its rows must not depend on how
-    // the join order interleaves its reads with that write.
+    // It is an independent input of the statement's only write, which joins it with its target. Its
+    // rows must not depend on how the join order interleaves its reads with that write.
     bool precedes_all_writes = false;
   };
 
-  // What a subtree does, with its subqueries.
-  struct Effects {
-    bool locks_rows = false;
-    bool has_deferred_effects = false;  // A pause precedes a row lock or a volatile call.
-    bool is_volatile = false;
-    bool reads_unversioned_state = false;  // A setting, a sequence or a system view.
-
-    [[nodiscard]] bool has_side_effects() const { return locks_rows || is_volatile; }
-    [[nodiscard]] bool is_repeatable() const {
-      return !has_side_effects() && !reads_unversioned_state;
-    }
-    void add_effects(const Effects& other) {
-      locks_rows |= other.locks_rows;
-      has_deferred_effects |= other.has_deferred_effects;
-      is_volatile |= other.is_volatile;
-      reads_unversioned_state |= other.reads_unversioned_state;
-    }
-  };
-
-  // Calls `finalize` in `context`, and returns the effects of what it has visited.
-  Effects finalize_in_context(Context context, absl::FunctionRef<void()> finalize) {
+  // Calls `finalize` in `context`. Returns whether what it has visited, with its subqueries, locks
+  // rows or is volatile.
+  bool finalize_in_context(Context context, absl::FunctionRef<void()> finalize) {
     const Context outer_context = std::exchange(context_, context);
-    const Effects outer_effects = std::exchange(effects_, {});
+    const bool had_effects = std::exchange(has_effects_, false);
     finalize();
     context_ = outer_context;
-    const Effects effects = effects_;
-    effects_.add_effects(outer_effects);
-    return effects;
+    return std::exchange(has_effects_, has_effects_ || had_effects);
   }
 
-  void record_row_locks() {
-    plan_.effects.locks_rows = effects_.locks_rows = effects_.has_deferred_effects = true;
-  }
+  void record_row_locks() { plan_.effects.locks_rows = has_effects_ = true; }
 
   // A point in the traversal. The accesses after it belong to the subtrees visited since.
   struct Position {
@@ -181,9 +153,14 @@ class Finalizer {
     return {std::move(plan), query.outputs};
   }
 
-  Effects finalize_nested_source(RowSource& source, const BoundQuery& query, Context context) {
+  void finalize_source(RowSource& source) {
+    for (ExpressionPtr& output : source.outputs) finalize_expression(output);
+    finalize_input(source.plan);
+  }
+
+  bool finalize_nested_source(RowSource& source, const BoundQuery& query, Context context) {
     return finalize_in_context(context, [&] {
-      effects_.is_volatile = query.is_volatile;
+      has_effects_ = query.is_volatile;
       finalize_source(source);
     });
   }
@@ -197,15 +174,13 @@ class Finalizer {
       plan.source = plan_source(*subquery.query, is_exists ? 1 : kAllRows);
       if (is_exists) plan.source.outputs.clear();
       const bool was_caching = std::exchange(is_caching_, true);
-      const Effects effects =
-          finalize_nested_source(plan.source, *subquery.query, {.is_restarted = true});
-      subquery_effects_[call.index] = effects;
-      plan.is_repeatable = effects.is_repeatable();
+      subquery_effects_[call.index] = finalize_nested_source(plan.source, *subquery.query,
+                                                             {.is_restarted = plan.is_correlated});
       is_caching_ = was_caching;
       discard_accesses(start);
       plan_.subqueries[call.index] = std::move(plan);
     }
-    effects_.add_effects(subquery_effects_[call.index]);
+    has_effects_ |= subquery_effects_[call.index];
     ExpressionList arguments = call.arguments;
     for (ExpressionPtr& argument : arguments) argument = lower_expression(argument, is_caching_);
     const ExpressionList values(arguments.end() - std::ssize(subquery.parameters), arguments.end());
@@ -224,9 +199,8 @@ class Finalizer {
       if (node->kind == ExpressionKind::kConstant || node->kind == ExpressionKind::kParameter) {
         return node;
       }
-      effects_.reads_unversioned_state |=
-          node->function != nullptr && (node->function->name == "current_setting" ||
-                                        node->function->name == "statement_timestamp");
+      has_stable_call_ |=
+          node->function != nullptr && node->function->volatility == Volatility::kStable;
       const bool is_scalar = node->function == nullptr || node->function->evaluate != nullptr;
       if (!is_caching || node->has_slot || node->is_volatile() || !is_scalar) return nullptr;
       if (state_.statement.changes_settings && !is_immutable(node)) return nullptr;
@@ -244,8 +218,7 @@ class Finalizer {
     if (expression == nullptr) return;
     state_.access.check_interrupts();
     plan_.effects.uses_shared_state |= expression->is_volatile();
-    effects_.is_volatile |= expression->is_volatile();
-    effects_.has_deferred_effects |= expression->is_volatile();
+    has_effects_ |= expression->is_volatile();
     for (const Slot slot : get_slots(*expression)) record_read(slot);
     expression = lower_expression(expression, is_caching_);
   }
@@ -261,69 +234,31 @@ class Finalizer {
 
   void finalize_input(PlanPtr& plan) {
     const auto* cte_scan = std::get_if<CteScanNode>(&plan->operation);
-    if (cte_scan != nullptr && state_.is_pausable_select && !context_.is_restarted) {
+    if (cte_scan != nullptr && state_.defers_side_effects && !context_.is_restarted) {
       // An output of a CTE is evaluated even if nothing reads it.
       for (const Slot slot : cte_scan->slots) record_read(slot);
       plan = inline_unrepeatable_cte(state_, plan);
     }
-    if (!context_.is_pausable) return finalize_operation(plan);
-    plan = separate_generator_input(plan);
-    if (can_save_state(*plan) && !has_buffer(*plan)) return finalize_operation(plan);
+    const bool removes_duplicates = std::holds_alternative<DistinctNode>(plan->operation) ||
+                                    std::holds_alternative<SetOperationNode>(plan->operation);
+    has_sort_or_distinct_ |=
+        removes_duplicates || std::holds_alternative<SortNode>(plan->operation);
+    removes_duplicates&& state_.defers_side_effects ? finalize_duplicate_removal(plan)
+                                                    : finalize_operation(plan);
+  }
 
+  // PostgreSQL reads, and so locks, all input rows of such a node before it returns one.
+  void finalize_duplicate_removal(PlanPtr& plan) {
     const Position start = get_position();
-    const bool had_deferred_effects = effects_.has_deferred_effects;
-    Context context = context_;
-    context.is_pausable = can_save_state(*plan);
-    const Effects effects = finalize_in_context(context, [&] { finalize_operation(plan); });
-    if (context.is_pausable && is_worth_resuming(*plan, effects)) {
-      // Its state may grow with each row.
-      if (std::holds_alternative<WindowNode>(plan->operation))
-        add_spool(plan, start, {.is_optional = true, .has_side_effects = true});
-      return;
-    }
-    effects_.has_deferred_effects = had_deferred_effects;
-    add_spool(plan, start, {.has_side_effects = has_later_side_effects(*plan, effects)});
-  }
-
-  // Returns whether the rows of `node` after its first one have side effects. It was finalized
-  // last.
-  [[nodiscard]] bool has_later_side_effects(const PlanNode& node, const Effects& effects) const {
-    if (std::holds_alternative<GenerateNode>(node.operation)) return false;
-    const auto* join = std::get_if<HashJoinNode>(&node.operation);
-    return join != nullptr && join->unbuffered_probe_count == 0 ? has_probe_side_effects_
-                                                                : effects.has_side_effects();
-  }
-
-  // Precondition: has_buffer(node), and `effects` are those of its subtree.
-  [[nodiscard]] bool is_worth_resuming(const PlanNode& node, const Effects& effects) const {
-    if (const auto* join = std::get_if<HashJoinNode>(&node.operation)) {
-      if (join->is_lazy || join->unbuffered_probe_count > 0) return join->is_lazy;
-      // Its table is stored or built again, which only a side effect or a LIMIT justifies.
-      return context_.is_limited || effects.has_deferred_effects ||
-             (effects.is_volatile && join->is_inner_repeatable);
-    }
-    const auto* window = std::get_if<WindowNode>(&node.operation);
-    return effects.has_deferred_effects && (window == nullptr || window->is_lazy);
-  }
-
-  // `plan` was finalized since `start`.
-  void add_spool(PlanPtr& plan, Position start, SpoolNode node) {
-    node.input = plan;
-    node.kept_slots = get_kept_slots(start, start);
-    // PostgreSQL's DISTINCT reads all of its input first, even under a LIMIT.
-    const bool is_eager =
-        is_blocking_node(*plan) ||
-        (node.has_side_effects && std::holds_alternative<DistinctNode>(plan->operation));
-    node.is_limited = context_.is_limited && !is_eager;
-    digest_.add_values(node.kept_slots);
-    plan = std::make_shared<const PlanNode>(
-        PlanNode{std::move(node), plan->estimated_rows, plan->estimated_cost});
+    if (!finalize_in_context(context_, [&] { finalize_operation(plan); })) return;
+    plan = attach_plan({.rows = plan->estimated_rows, .total_cost = plan->estimated_cost},
+                       SortNode{.input = plan, .kept_slots = get_kept_slots(start, start)})
+               .plan;
   }
 
   void finalize_operation(PlanPtr& plan) {
     check_stack_depth();
     PlanNode node = *plan;
-    if (state_.is_pausable_select) digest_.add_values(node.operation.index());
     std::visit([this](auto& operation) { finalize_node(operation); }, node.operation);
     const auto* projection = std::get_if<ProjectNode>(&node.operation);
     plan = projection != nullptr && projection->assignments.empty()
@@ -356,8 +291,7 @@ class Finalizer {
     finalize_target(node.target);
     node.is_index_only = is_index_only(node);
     node.skips_own_writes &= !context_.precedes_all_writes;
-    node.is_pausable = context_.is_pausable;
-    if (node.is_pausable) digest_.add_values(get_scanned_tree(node));
+    plan_.scanned_tree_ids.push_back(get_scanned_tree(node));
     record_scan_effects(node);
   }
 
@@ -375,7 +309,7 @@ class Finalizer {
   }
 
   void finalize_node(VirtualScanNode& node) {
-    plan_.effects.uses_shared_state = effects_.reads_unversioned_state = true;
+    plan_.effects.uses_shared_state = true;
     finalize_target(node.target);
   }
 
@@ -433,47 +367,33 @@ class Finalizer {
     Context context = context_;
     context.is_restarted |= !node.has_single_outer_row;
     context.precedes_all_writes &= !node.is_lateral;
-    const Effects inner_effects = finalize_in_context(context, [&] { finalize_input(node.inner); });
-    // A spool stores only the rows of the current start.
-    effects_.has_deferred_effects |= inner_effects.has_side_effects() && !node.has_single_outer_row;
+    finalize_in_context(context, [&] { finalize_input(node.inner); });
     node.inner_slots = get_kept_slots(start, consumer);
     finalize_input(node.outer);
   }
 
   void finalize_node(HashJoinNode& node) {
-    node.hash_table_index = hash_table_count_++;
-    const Effects condition_effects =
-        finalize_in_context(context_, [&] { finalize_expression(node.condition); });
+    finalize_expression(node.condition);
     const Position consumer = get_position();
-    const CteScanNode* cte_scan = state_.is_pausable_select ? find_lazy_cte_scan(node) : nullptr;
+    const CteScanNode* cte_scan = state_.defers_side_effects ? find_lazy_cte_scan(node) : nullptr;
     const std::uint32_t cte_index = cte_scan != nullptr ? cte_scan->cte_index : 0;
     const bool may_be_lazy =
         cte_scan != nullptr && !state_.statement.ctes[cte_index]->is_correlated;
     const bool is_restarted =
         context_.is_restarted || node.unbuffered_probe_count > 0 || may_be_lazy;
-    const bool had_deferred_effects = effects_.has_deferred_effects;
     const Context inner_context{.is_restarted = is_restarted,
                                 .precedes_all_writes = context_.precedes_all_writes};
-    const Effects inner_effects = finalize_in_context(inner_context, [&] {
+    finalize_in_context(inner_context, [&] {
       for (ExpressionPtr& key : node.inner_keys) finalize_expression(key);
       finalize_input(node.inner);
     });
-    node.is_lazy = may_be_lazy && cte_effects_[cte_index].has_side_effects();
-    // Otherwise the table is complete before the first row.
-    if (!node.is_lazy && !is_restarted) effects_.has_deferred_effects = had_deferred_effects;
+    node.is_lazy = may_be_lazy && cte_effects_[cte_index];
     node.inner_slots = get_kept_slots(consumer, consumer);
-    node.is_inner_reusable = !has_outer_reads(consumer);
+    node.is_inner_reusable = context_.is_restarted && !has_outer_reads(consumer);
     const Position outer_start = get_position();
-    const Effects outer_effects = finalize_in_context(context_, [&] {
-      for (ExpressionPtr& key : node.outer_keys) finalize_expression(key);
-      finalize_input(node.outer);
-    });
-    has_probe_side_effects_ =
-        condition_effects.has_side_effects() || outer_effects.has_side_effects();
+    for (ExpressionPtr& key : node.outer_keys) finalize_expression(key);
+    finalize_input(node.outer);
     node.outer_slots = get_kept_slots(outer_start, consumer);
-    node.is_inner_repeatable = inner_effects.is_repeatable();
-    node.is_stored_at_pause = context_.is_restarted && node.is_inner_reusable &&
-                              !node.is_inner_repeatable && !node.is_lazy;
   }
 
   void finalize_node(AggregateNode& node) {
@@ -516,9 +436,7 @@ class Finalizer {
     finalize_uncached(node.limit);
     finalize_uncached(node.offset);
     for (ExpressionPtr& output : node.volatile_outputs) finalize_expression(output);
-    Context context = context_;
-    context.is_limited |= node.limit != nullptr;
-    finalize_in_context(context, [&] { finalize_input(node.input); });
+    finalize_input(node.input);
   }
 
   void finalize_node(WindowNode& node) {
@@ -530,9 +448,9 @@ class Finalizer {
     SlotSet key_slots;
     for (const TypedSlot& key : node.partition_keys) key_slots.insert(key.slot);
     for (const TypedSlot& key : node.order_keys) key_slots.insert(key.slot);
-    const Effects effects = finalize_in_context(
+    const bool has_effects = finalize_in_context(
         context_, [&] { node.kept_slots = finalize_buffered_input(node.input, key_slots); });
-    node.is_lazy = state_.is_pausable_select && key_slots.empty() && effects.has_side_effects();
+    node.is_lazy = state_.defers_side_effects && key_slots.empty() && has_effects;
   }
 
   void finalize_node(AppendNode& node) {
@@ -543,10 +461,7 @@ class Finalizer {
       node.slots.erase(node.slots.begin() + offset);
       for (RowSource& input : node.inputs) input.outputs.erase(input.outputs.begin() + offset);
     }
-    for (RowSource& input : node.inputs) {
-      const Effects effects = finalize_in_context(context_, [&] { finalize_source(input); });
-      effects_.has_deferred_effects |= effects.has_side_effects() && &input != &node.inputs.front();
-    }
+    for (RowSource& input : node.inputs) finalize_source(input);
     record_writes(node.slots);
   }
 
@@ -569,7 +484,7 @@ class Finalizer {
       reads_.push_back(cte.dependency_slot);
     } else {
       finalize_cte(cte);
-      effects_.add_effects(cte_effects_[cte.index]);
+      has_effects_ |= cte_effects_[cte.index];
     }
     record_writes(node.slots);
   }
@@ -592,16 +507,10 @@ class Finalizer {
       record_read(*target.slots.key_slot);
       remove_unneeded_columns(target.slots);
     }
-    const Position start = get_position();
-    const Effects effects = finalize_in_context(context_, [&] { finalize_input(node.input); });
-    if (effects.has_side_effects()) node.lock_order.clear();  // The input cannot run twice.
-    if (context_.is_pausable && !std::holds_alternative<SpoolNode>(node.input->operation))
-      add_spool(node.input, start,
-                {.is_optional = true, .has_side_effects = effects.has_side_effects()});
+    // An input with side effects cannot run twice.
+    if (finalize_in_context(context_, [&] { finalize_input(node.input); })) node.lock_order.clear();
     record_row_locks();
   }
-
-  void finalize_node(SpoolNode& /*node*/) { HOLDFAST_UNREACHABLE(); }
 
   void finalize_node(InsertNode& node) {
     const bool is_single_row = std::holds_alternative<ValuesNode>(node.input->operation);
@@ -630,17 +539,15 @@ class Finalizer {
   PlannerState& state_;
   StatementPlan& plan_;
   bool has_scan_or_loop_ = false;
-  std::uint32_t hash_table_count_ = 0;
   std::map<Slot, std::size_t> need_order_;  // Numbers the slots in the order of their first read.
   std::vector<Slot> reads_;
   std::vector<Slot> writes_;
-  Context context_{.is_pausable = state_.is_pausable_select,
-                   .precedes_all_writes = has_single_write(state_.statement)};
-  Effects effects_;  // Since the innermost finalize_in_context() began.
-  std::map<std::uint32_t, Effects> subquery_effects_;
-  std::map<std::uint32_t, Effects> cte_effects_;
-  bool has_probe_side_effects_ = false;  // Of the hash join that was finalized last.
-  Digest digest_;
+  Context context_{.precedes_all_writes = is_sole_update_or_delete(state_.statement)};
+  bool has_effects_ = false;  // Since the innermost finalize_in_context() began.
+  std::map<std::uint32_t, bool> subquery_effects_;
+  std::map<std::uint32_t, bool> cte_effects_;
+  bool has_stable_call_ = false;
+  bool has_sort_or_distinct_ = false;
   bool is_caching_ = true;
 };
 
@@ -648,9 +555,8 @@ class Finalizer {
 
 void finalize_plan(PlannerState& state, RowSource root, StatementPlan& plan) {
   Finalizer finalizer(state, plan);
-  finalizer.finalize_source(root);
+  finalizer.finalize_root(root);
   plan.root = std::move(root);
-  plan.pausable_plan_hash = finalizer.compute_pausable_plan_hash();
   for (const BoundCtePtr& cte : state.statement.ctes) {
     if (cte->query->has_write()) finalizer.finalize_cte(*cte);
   }

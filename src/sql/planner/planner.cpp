@@ -8,9 +8,11 @@
 #include "sql/binder/query_lowering.h"
 #include "sql/catalog/enums.h"
 #include "sql/planner/cost_model.h"
-#include "sql/planner/deferred_locks.h"
+#include "sql/planner/implied_bounds.h"
 #include "sql/planner/plan_finalizer.h"
+#include "sql/planner/prefilters.h"
 #include "sql/planner/query_planner.h"
+#include "sql/planner/side_effects.h"
 #include "sql/resolver/resolver.h"
 #include "sql/types/type_info.h"
 
@@ -62,16 +64,17 @@ CommandKind get_command_kind(const BoundQuery& query) {
   return CommandKind::kSelect;
 }
 
-const ScanNode* find_resumable_scan(const BoundStatement& statement, const PlanNode& root) {
+const ScanNode* find_single_scan(const BoundStatement& statement, const PlanNode& root) {
   if (!statement.ctes.empty() || !statement.subqueries.empty()) return nullptr;
   const PlanNode* node = &root;
   if (const auto* limit = std::get_if<LimitNode>(&node->operation)) node = limit->input.get();
   return std::get_if<ScanNode>(&node->operation);
 }
 
+// Precondition: plan.is_single_scan.
 bool is_plan_repeatable(const StatementPlan& plan) {
-  const ScanNode* scan = plan.resumable_scan;
-  if (scan == nullptr || scan != std::get_if<ScanNode>(&plan.root.plan->operation)) return false;
+  const auto* scan = std::get_if<ScanNode>(&plan.root.plan->operation);
+  if (scan == nullptr) return false;
   if (scan->lock && scan->lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked) {
     return false;
   }
@@ -96,16 +99,11 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
   const auto is_data_modifying = [](const auto& cte) { return cte->query->has_write(); };
   if (options.is_for_cursor && std::ranges::any_of(statement.ctes, is_data_modifying))
     throw_unsupported("a data-modifying statement in the WITH clause of DECLARE CURSOR");
-  const bool has_saved_state = options.resumed_tree_id == kSavedOperatorState;
-  PlannerState state{
-      .statement = statement,
-      .access = binder.context.execution.access,
-      .resumed_tree_id = has_saved_state ? std::nullopt : options.resumed_tree_id,
-      .table_statistics = {options.table_statistics.begin(), options.table_statistics.end()},
-      .is_pausable_select = is_pausable_select(statement)};
+  PlannerState state{.statement = statement,
+                     .access = binder.context.execution.access,
+                     .defers_side_effects = is_select_with_side_effects(statement)};
   auto plan = std::make_shared<StatementPlan>();
   const Path path = plan_query(state, query, options.is_for_cursor ? kCursorRowGoal : kAllRows);
-  state.is_pausable_select &= find_resumable_scan(statement, *path.plan) == nullptr;
   finalize_plan(state, {path.plan, query.outputs}, *plan);
 
   plan->operand_check = std::move(state.operand_check);
@@ -118,13 +116,11 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
   }
   plan->table_locks = statement.table_locks;
   plan->required_privileges = statement.required_privileges;
-  plan->table_statistics = std::move(state.table_statistics);
-  plan->resumable_scan = find_resumable_scan(statement, *plan->root.plan);
-  if (plan->resumable_scan != nullptr) {
-    plan->resumable_limit = std::get_if<LimitNode>(&plan->root.plan->operation);
-    plan->pausable_plan_hash.reset();
-  }
-  plan->is_repeatable = !binder.has_regclass_constant && is_plan_repeatable(*plan);
+  plan->table_sizes = std::move(state.table_sizes);
+  plan->can_pause = !query.has_write() && std::ranges::none_of(statement.ctes, is_data_modifying);
+  plan->is_single_scan = find_single_scan(statement, *plan->root.plan) != nullptr;
+  plan->is_repeatable =
+      plan->is_single_scan && !binder.has_regclass_constant && is_plan_repeatable(*plan);
   plan->has_session_dependent_literal = binder.has_session_dependent_literal;
   if (options.is_for_explain) {
     for (const SlotDescription& slot : statement.slots) plan->slot_names.push_back(slot.name);
@@ -156,21 +152,18 @@ StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& opti
     BinderState binder{context, statement.parameter_types, literals};
     if (try_lower_statement(binder, *statement.query)) {
       StatementPlanPtr plan = plan_bound_statement(binder, options);
-      // A resumed query may be planned again from its own text, and must get the same plan.
-      for (const LiteralParameter& literal : binder.literals) {
-        if (plan->pausable_plan_hash && literal.usage != nullptr)
-          literal.usage->must_be_constant |= literal.usage->is_compared;
-      }
-      if (!mark_constant_literals(binder.literals)) {
-        if (!options.resumed_tree_id || find_resumed_tree(*plan)) return plan;
-        throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
-                        "the query can no longer be resumed from its position");
-      }
+      if (!mark_constant_literals(binder.literals)) return plan;
     }
     for (std::size_t index = 0; index < literals.size(); ++index) {
       literals[index].is_constant = binder.literals[index].is_constant;
     }
   }
+}
+
+FunctionTable make_planner_functions() {
+  FunctionTable table{.internal_functions = list_bound_functions()};
+  table.internal_functions.push_back(&kErrorGuardFunction);
+  return table;
 }
 
 std::vector<ObjectId> list_written_tables(const StatementPlan& plan) {
@@ -182,7 +175,7 @@ std::vector<ObjectId> list_written_tables(const StatementPlan& plan) {
 }
 
 bool is_plan_outdated(const StatementPlan& plan, const DataAccess& access) {
-  return std::ranges::any_of(plan.table_statistics, [&](const TableStatistics& table) {
+  return std::ranges::any_of(plan.table_sizes, [&](const TableSize& table) {
     const double ratio =
         get_assumed_row_count(access.get_reader().estimate_entry_count(table.tree_id)) /
         get_assumed_row_count(table.entry_count);

@@ -21,11 +21,6 @@ struct PlanOptions {
   // StatementPlan::literal_types. The plan is valid for other literals of the same class: a string,
   // an integer that fits int4, one that fits only int8, or any other number.
   std::span<const ast::Location> literal_locations;
-  // To resume a query: the plan is resumable and scans the tree that ScanNode::index (or the table,
-  // if that is null) had in the plan that paused. Throws 55000 if there is no such plan.
-  std::optional<TreeId> resumed_tree_id;
-  // With kSavedOperatorState: those of the plan that paused, which this one then equals.
-  std::span<const TableStatistics> table_statistics;
   // Prefers a plan that returns its first rows early.
   bool is_for_cursor = false;
   bool is_for_explain = false;
@@ -41,6 +36,9 @@ bool is_immutable(const ExpressionPtr& expression);
 
 // Returns whether a table has grown or shrunk so much that `plan` should be replaced.
 bool is_plan_outdated(const StatementPlan& plan, const DataAccess& access);
+
+// The internal functions that the planner adds to expressions, for the FunctionRegistry.
+FunctionTable make_planner_functions();
 
 std::vector<ObjectId> list_written_tables(const StatementPlan& plan);
 

@@ -4,7 +4,6 @@
 #include <limits>
 #include <map>
 #include <memory>
-#include <optional>
 #include <utility>
 #include <vector>
 
@@ -16,11 +15,10 @@ namespace holdfast::sql {
 struct PlannerState {
   BoundStatement& statement;
   DataAccess& access;
-  std::optional<TreeId> resumed_tree_id;
-  std::vector<TableStatistics> table_statistics;
+  std::vector<TableSize> table_sizes;
   bool has_view_rows = false;              // A query that was simplified so far has them.
   ExpressionPtr operand_check;             // See StatementPlan.
-  bool is_pausable_select = false;         // See deferred_locks.h.
+  bool defers_side_effects = false;        // See side_effects.h.
   std::map<Slot, double> distinct_counts;  // Estimates. See cost_model.h.
   // Planning a nested relation again with join conditions multiplies the work at each nesting
   // level, so the number of such attempts is limited.

@@ -32,7 +32,8 @@ ExpressionPtr make_prefilter(const ExpressionPtr& condition,
 
 }  // namespace
 
-const Function kErrorGuardFunction{"true_on_error", {TypeId::kBool}, TypeId::kBool};
+const Function kErrorGuardFunction =
+    make_internal_function("true_on_error", {"true_on_error", {TypeId::kBool}, TypeId::kBool});
 
 ExpressionPtr make_error_guard(ExpressionPtr condition) {
   return make_expression({.kind = ExpressionKind::kCall,

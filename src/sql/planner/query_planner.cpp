@@ -243,8 +243,7 @@ class QueryPlanner {
   // then keep the settings of the first fetch.
   void add_stable_outputs() {
     BoundQuery& root = *state_.statement.query;
-    const bool can_pause = state_.is_pausable_select || !join_.lock_targets.empty();
-    if (&root != &query_ || !can_pause || root.has_write()) return;
+    if (&root != &query_ || !state_.defers_side_effects) return;
     const SlotSet late_slots = can_generate_after_sort() ? get_generator_slots(query_) : SlotSet{};
     for (ExpressionPtr& output : root.outputs) {
       if (is_immutable(output) || output->is_volatile() || output->has_subquery ||
@@ -258,10 +257,7 @@ class QueryPlanner {
 
   void add_row_locks() {
     if (join_.lock_targets.empty()) return;
-    // With a separate lock, a pause can store the filtered rows instead of a large subquery result.
-    const auto* scan = std::get_if<ScanNode>(&path_.plan->operation);
-    if (scan != nullptr && !(state_.is_pausable_select && !query_.has_limit() &&
-                             scan->filter != nullptr && scan->filter->has_subquery)) {
+    if (const auto* scan = std::get_if<ScanNode>(&path_.plan->operation)) {
       ScanNode locking_scan = *scan;
       locking_scan.lock = std::exchange(locking_scan.later_lock, std::nullopt);
       locking_scan.recheck = join_.recheck.condition;

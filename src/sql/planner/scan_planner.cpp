@@ -356,8 +356,7 @@ std::vector<ScanPath> plan_tree_scans(PlannerState& state, const TableRelation& 
 
   std::vector<ScanPath> scans;
   std::optional<Path> fallback;
-  const auto add_scan = [&](const BoundIndex* index, TreeId tree_id) {
-    if (state.resumed_tree_id.value_or(tree_id) != tree_id) return;
+  const auto add_scan = [&](const BoundIndex* index) {
     ScanBuilder builder(request, index);
     Path& path = scans.emplace_back(builder.build_path()).path;
     if (builder.get_guarded_values().empty()) return;
@@ -375,16 +374,12 @@ std::vector<ScanPath> plan_tree_scans(PlannerState& state, const TableRelation& 
       path.has_at_most_one_row = false;
     }
   };
-  if (table.table->find_primary_key() == nullptr) add_scan(nullptr, table.table->tree_id);
+  if (table.table->find_primary_key() == nullptr) add_scan(nullptr);
   for (const BoundIndex& index : table.indexes) {
-    if (!is_index_usable(state, table, index)) continue;
+    if (index.is_outdated) continue;
     if (index.predicate == nullptr || is_predicate_implied(index.predicate, conditions)) {
-      add_scan(&index, index.definition->tree_id);
+      add_scan(&index);
     }
-  }
-  if (scans.empty()) {
-    throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
-                    "the index that the query was scanning no longer exists");
   }
   return scans;
 }
@@ -426,8 +421,7 @@ std::vector<ScanPath> plan_scans(PlannerState& state, const TableRelation& table
                                  const ExpressionList& conditions, const OrderRequest& order) {
   std::vector<ScanPath> scans = plan_tree_scans(state, table, conditions, order);
   // SKIP LOCKED may read without a snapshot, and then a row could move from one branch to another.
-  if (state.resumed_tree_id ||
-      (table.lock && table.lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked)) {
+  if (table.lock && table.lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked) {
     return scans;
   }
   std::size_t remaining_branch_count = table.lock ? kMaxLockingBranchCount : kMaxBranchCount;

@@ -3,6 +3,7 @@
 #include "sql/binder/call_builder.h"
 #include "sql/catalog/enums.h"
 #include "sql/executor/index_check.h"
+#include "sql/planner/planner.h"
 #include "sql/system_catalog/catalog_functions.h"
 #include "sql/system_catalog/name_functions.h"
 #include "sql/system_catalog/role_functions.h"
@@ -14,7 +15,7 @@ const FunctionRegistry& get_function_registry() {
   static const FunctionRegistry kRegistry({make_binder_functions(), make_catalog_functions(),
                                            make_enum_functions(), make_name_functions(),
                                            make_role_functions(), make_size_functions(),
-                                           make_index_check_functions()});
+                                           make_index_check_functions(), make_planner_functions()});
   return kRegistry;
 }
 

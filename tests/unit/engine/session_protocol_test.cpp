@@ -236,19 +236,20 @@ TEST_P(SessionProtocolTest, TakesThePortalSnapshotAtBind) {
   }
 }
 
-TEST_P(SessionProtocolTest, FailsALockingCursorWhoseOtherRowsDependOnAWrittenRow) {
-  for (const std::string_view query :
-       {"SELECT id FROM t WHERE (TABLE r LIMIT 1) < 2 LIMIT 2 FOR UPDATE",
-        "SELECT id FROM generate_series(1, 2) n LEFT JOIN LATERAL "
-        "(SELECT id FROM t WHERE id = n FOR UPDATE) s ON true WHERE (TABLE r LIMIT 1) < 2"}) {
-    // A volatile, recursive WITH query that has not ended prevents a pause.
+TEST_P(SessionProtocolTest, OmitsAWrittenRowBesideAnUnfinishedRecursion) {
+  const std::pair<std::string_view, std::string_view> test_cases[] = {
+      {"SELECT id FROM t WHERE (TABLE r LIMIT 1) < 2 LIMIT 2 FOR UPDATE", "T:id|D:3|C:FETCH 1|Z:T"},
+      {"SELECT coalesce(id, 0) AS id FROM generate_series(1, 2) n LEFT JOIN LATERAL "
+       "(SELECT id FROM t WHERE id = n FOR UPDATE) s ON true WHERE (TABLE r LIMIT 1) < 2",
+       "T:id|D:0|C:FETCH 1|Z:T"}};
+  for (const auto& [query, expected_reply] : test_cases) {
     session.run_query(
         fmt::format("BEGIN; DECLARE c CURSOR FOR WITH RECURSIVE r AS "
                     "(SELECT random() AS x UNION ALL SELECT random() FROM r) {}",
                     query));
     EXPECT_EQ(session.run_query("FETCH c"), "T:id|D:1|C:FETCH 1|Z:T") << query;
     session.run_query("DELETE FROM t WHERE id = 2");
-    EXPECT_TRUE(session.run_query("FETCH c").ends_with("E:0A000|Z:E")) << query;
+    EXPECT_EQ(session.run_query("FETCH c"), expected_reply) << query;
     session.run_query("ROLLBACK");
   }
 }

@@ -102,18 +102,8 @@ TEST_F(PlannerTest, LocksOnlyTheRangeOfResumableScan) {
             "  Index Cond: (service = 1) AND (coach = 2) AND (seat >= 1) AND (seat <= 25)\n"
             "  Lock: FOR UPDATE");
   const StatementPlanPtr plan = make_plan(query, {.is_for_cursor = true});
-  EXPECT_NE(plan->resumable_scan, nullptr);
-  EXPECT_EQ(make_plan("SELECT * FROM seats ORDER BY status")->resumable_scan, nullptr);
-}
-
-TEST_F(PlannerTest, ResumesOnTheRequestedTree) {
-  const StatementPlanPtr original_plan = make_plan("SELECT * FROM bookings WHERE customer = 1");
-  const ScanNode& original_scan = *original_plan->resumable_scan;
-  EXPECT_EQ(original_scan.index->name, "by_customer");
-  const StatementPlanPtr resumed_plan =
-      make_plan("SELECT * FROM bookings WHERE customer = 1",
-                {.resumed_tree_id = original_scan.target.table->tree_id});
-  EXPECT_EQ(resumed_plan->resumable_scan->index->name, "bookings_pkey");
+  EXPECT_TRUE(plan->is_single_scan);
+  EXPECT_FALSE(make_plan("SELECT * FROM seats ORDER BY status")->is_single_scan);
 }
 
 TEST_F(PlannerTest, ChoosesExpectedOperators) {

@@ -15,6 +15,7 @@ class ProcessorRunner final : public testing::TranscriptRunner {
   void run_step(const std::string& session_name, const std::string& input) override {
     TestSession& session = sessions_.try_emplace(session_name, database_).first->second;
     session.default_isolation_level = default_level_;
+    session.pauses_after_each_row = pauses_after_each_row;
     session.start_script(input);
   }
 
@@ -27,6 +28,8 @@ class ProcessorRunner final : public testing::TranscriptRunner {
     for (const std::string& row : result.rows) output += fmt::format("  [{}]\n", row);
     return output + fmt::format("  {}\n", result.command_tag);
   }
+
+  bool pauses_after_each_row = false;
 
  private:
   IsolationLevel default_level_;
@@ -45,6 +48,12 @@ TEST_P(ScriptTest, MatchesPostgres) {
     ProcessorRunner serializable_runner(IsolationLevel::kSerializable);
     EXPECT_EQ(replay_transcript(steps, serializable_runner), "");
   }
+}
+
+TEST_P(ScriptTest, MatchesPostgresWhenEachRowIsFollowedByARestore) {
+  ProcessorRunner runner(IsolationLevel::kReadCommitted);
+  runner.pauses_after_each_row = true;
+  EXPECT_EQ(replay_transcript(testing::read_transcript(GetParam()), runner), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Transcripts, ScriptTest,

@@ -83,6 +83,31 @@ std::string QueryResult::format_outcome() const {
   return columns || !rows.empty() ? fmt::format("{}", fmt::join(rows, "\n")) : command_tag;
 }
 
+void TestSegmentStorage::write_segment(SegmentId id, SharedBytes bytes) {
+  written_size_ += bytes->size();
+  segments_[id] = std::move(bytes);
+}
+
+std::vector<SharedBytes> TestSegmentStorage::read_segments(std::span<const SegmentRange> ranges) {
+  std::vector<SharedBytes> segments;
+  for (const SegmentRange& range : ranges) {
+    for (std::uint64_t index = range.begin_index; index < range.end_index; ++index)
+      segments.push_back(segments_.at({range.store_id, index}));
+  }
+  return segments;
+}
+
+std::size_t TestSegmentStorage::finish_step(const QueryState& state) {
+  std::erase_if(segments_, [&](const auto& segment) {
+    const SegmentId id = segment.first;
+    const auto range =
+        std::ranges::find(state.segment_ranges, id.store_id, &SegmentRange::store_id);
+    return range == state.segment_ranges.end() || id.index < range->begin_index ||
+           id.index >= range->end_index;
+  });
+  return std::exchange(written_size_, 0);
+}
+
 TestSession::TestSession(TestDatabase& database)
     : database_(database),
       id_(database.last_session_id = get_successor(database.last_session_id)),
@@ -126,7 +151,7 @@ void TestSession::execute_statement(const Statement& statement) {
   if (kind == StatementKind::kSessionCommand) return execute_session_command(statement);
   run_as_statement(kind == StatementKind::kReadOnlyQuery, [&](ExecutionContext& context) {
     if (kind != StatementKind::kCopyIn) {
-      execute_query(statement, {}, kNoRowLimit, context);
+      execute_query(statement, context);
       return;
     }
     SqlProcessor& processor = *database_.processor;
@@ -141,8 +166,7 @@ void TestSession::execute_statement(const Statement& statement) {
   });
 }
 
-ExecutionResult TestSession::execute_query(const Statement& statement, std::string_view position,
-                                           std::uint64_t row_limit, ExecutionContext& context) {
+void TestSession::execute_query(const Statement& statement, ExecutionContext& context) {
   SqlProcessor& processor = *database_.processor;
   std::vector<TypeId> types;
   std::vector<Value> values;
@@ -153,12 +177,20 @@ ExecutionResult TestSession::execute_query(const Statement& statement, std::stri
     const std::optional<std::string>& text = parameters.at(index);
     values.push_back(text ? parse_text_value(types[index], *text, format_settings) : Value());
   }
-  TextSink sink(result_, row_limit, context);
+  TextSink sink(result_, pauses_after_each_row ? 1 : kNoRowLimit, context);
+  TestSegmentStorage segments;
+  const PauseOptions pause{&segments, /*has_row_limit=*/true};
   ExecutionResult result =
-      processor.execute_statement(statement, types, values, position, context, sink);
+      processor.execute_statement(statement, types, values, pause, context, sink);
+  std::optional<std::uint64_t> row_count = result.row_count;
+  for (const OpenQuery query = result.query; result.state; *row_count += *result.row_count) {
+    result.state->executor = {};
+    segments.finish_step(*result.state);
+    result =
+        processor.continue_query(statement, query, values, *result.state, pause, context, sink);
+  }
   result_.command_tag = result.command_tag;
-  if (result.row_count) result_.command_tag += fmt::format(" {}", *result.row_count);
-  return result;
+  if (row_count) result_.command_tag += fmt::format(" {}", *row_count);
 }
 
 void TestSession::execute_session_command(const Statement& statement) {
@@ -179,11 +211,13 @@ void TestSession::execute_session_command(const Statement& statement) {
   };
   const auto declare_cursor = [&](const DeclareCursorCommand& command) {
     run_as_statement(false, [&](ExecutionContext& context) {
-      database_.processor->describe_statement(statement.get_inner_statement(), {}, context);
+      OpenQuery query =
+          database_.processor->open_select(statement.get_inner_statement(), {}, context).query;
       block_.value().cursors.emplace(
-          command.name, Cursor{std::string(statement.get_text()),
-                               versions.restore_snapshot(context.access.get_snapshot_sequence()),
-                               context.access.get_write_id_limit(), ""});
+          command.name,
+          Cursor{std::string(statement.get_text()),
+                 versions.restore_snapshot(context.access.get_reader().get_snapshot_sequence()),
+                 context.access.get_reader().get_write_id_limit(), std::move(query)});
     });
     return "DECLARE CURSOR";
   };
@@ -202,14 +236,22 @@ void TestSession::execute_session_command(const Statement& statement) {
 
 void TestSession::fetch_rows(Cursor& cursor, std::uint64_t row_count) {
   result_.columns.emplace();
-  if (!cursor.position) return;
+  if (!cursor.state) return;
   const Statement statement =
       database_.processor->parse_script(cursor.text).at(0).get_inner_statement();
   run_in_view(false, {cursor.snapshot.get_sequence(), cursor.write_id_limit},
               [&](ExecutionContext& context) {
-                cursor.position =
-                    execute_query(statement, *cursor.position, row_count, context).resume_position;
+                TextSink sink(result_, row_count, context);
+                cursor.state = database_.processor
+                                   ->continue_query(statement, cursor.query, {}, *cursor.state,
+                                                    {&cursor.segments, row_count != kNoRowLimit},
+                                                    context, sink)
+                                   .state;
               });
+  if (!cursor.state) return;
+  if (!retains_executors) cursor.state->executor = {};
+  mirrored_cursor_size +=
+      encode_value(*cursor.state).size() + cursor.segments.finish_step(*cursor.state);
 }
 
 void TestSession::run_as_statement(bool is_read_only_query,

@@ -57,6 +57,18 @@ struct QueryResult {
   [[nodiscard]] std::string format_outcome() const;
 };
 
+class TestSegmentStorage final : public SegmentStorage {
+ public:
+  void write_segment(SegmentId id, SharedBytes bytes) override;
+  std::vector<SharedBytes> read_segments(std::span<const SegmentRange> ranges) override;
+  // Erases the segments that `state` does not name. Returns the bytes written since the last call.
+  std::size_t finish_step(const QueryState& state);
+
+ private:
+  std::map<SegmentId, SharedBytes> segments_;
+  std::size_t written_size_ = 0;
+};
+
 // Interprets BEGIN, COMMIT, ROLLBACK, savepoints, DECLARE and FETCH. Outside a transaction block
 // each statement commits. In a block, an error undoes only the statement.
 class TestSession final : public SessionServices {
@@ -101,14 +113,19 @@ class TestSession final : public SessionServices {
   std::vector<std::optional<std::string>> parameters;
   // The pieces of input for COPY FROM STDIN.
   std::vector<std::string> copy_input;
+  // Otherwise each FETCH loads the state of its cursor, as on a new primary.
+  bool retains_executors = false;
+  bool pauses_after_each_row = false;    // Of a query that is not a cursor.
+  std::size_t mirrored_cursor_size = 0;  // Of all states and segments so far.
 
  private:
-  // A resumable query. Each FETCH parses its text again, as a new primary would.
   struct Cursor {
     std::string text;
     Snapshot snapshot;
     WriteId write_id_limit;
-    std::optional<std::string> position;  // Absent after the last row.
+    OpenQuery query;
+    std::optional<QueryState> state = QueryState();  // Absent after the last row.
+    TestSegmentStorage segments;
   };
   struct TransactionBlock {
     IsolationLevel isolation_level;
@@ -121,8 +138,7 @@ class TestSession final : public SessionServices {
   void execute_statement(const Statement& statement);
   void execute_session_command(const Statement& statement);
   void fetch_rows(Cursor& cursor, std::uint64_t row_count);
-  ExecutionResult execute_query(const Statement& statement, std::string_view position,
-                                std::uint64_t row_limit, ExecutionContext& context);
+  void execute_query(const Statement& statement, ExecutionContext& context);
   void run_in_view(bool is_read_only_query, AccessOptions options,
                    const std::function<void(ExecutionContext&)>& body);
   void commit_transaction();

@@ -1,4 +1,4 @@
-#include "sql/planner/deferred_locks.h"
+#include "sql/planner/side_effects.h"
 
 #include <algorithm>
 #include <array>
@@ -11,17 +11,6 @@
 
 namespace holdfast::sql {
 namespace {
-
-template <typename... Nodes>
-bool is_any_node(const PlanNode& node) {
-  return (std::holds_alternative<Nodes>(node.operation) || ...);
-}
-
-// Returns whether `join` must remember which inner rows have had a match.
-bool returns_inner_rows(const HashJoinNode& join) {
-  return join.kind == JoinKind::kRight || join.kind == JoinKind::kFull ||
-         join.kind == JoinKind::kRightSemi;
-}
 
 // Returns whether the time of a call of `function` matters to other statements.
 bool has_side_effect(const Function& function) {
@@ -55,7 +44,7 @@ bool is_locking_query(const BoundStatement& statement, const BoundQuery& query) 
   return query.has_locking_clause || has_locking_query(statement, *query.from);
 }
 
-bool is_pausable_select(const BoundStatement& statement) {
+bool is_select_with_side_effects(const BoundStatement& statement) {
   const auto has_mode = [&](LockMode mode) {
     return std::ranges::count(statement.table_locks, mode, &TableLock::mode) > 0;
   };
@@ -88,39 +77,12 @@ bool has_locking_query(const BoundStatement& statement, const Relation& relation
 }
 
 const CteScanNode* find_lazy_cte_scan(const HashJoinNode& join) {
-  if (returns_inner_rows(join) || (join.unbuffered_probe_count == 0 && !join.inner_keys.empty()))
+  if (marks_inner_rows(join.kind) || (join.unbuffered_probe_count == 0 && !join.inner_keys.empty()))
     return nullptr;
   const PlanNode* node = join.inner.get();
   while (const auto* filter = std::get_if<FilterNode>(&node->operation)) node = filter->input.get();
   const auto* scan = std::get_if<CteScanNode>(&node->operation);
   return scan != nullptr && !scan->is_work_table ? scan : nullptr;
-}
-
-bool can_save_state(const PlanNode& node) {
-  if (const auto* join = std::get_if<HashJoinNode>(&node.operation)) {
-    return join->unbuffered_probe_count == 0 ? !returns_inner_rows(*join)
-                                             : find_lazy_cte_scan(*join) != nullptr;
-  }
-  if (const auto* window = std::get_if<WindowNode>(&node.operation))
-    return window->partition_keys.empty() && window->order_keys.empty();
-  return is_any_node<CteScanNode, ScanNode, ValuesNode, FilterNode, ProjectNode, NestedLoopNode,
-                     LimitNode, AppendNode, LockRowsNode>(node);
-}
-
-bool is_blocking_node(const PlanNode& node) {
-  const auto* aggregate = std::get_if<AggregateNode>(&node.operation);
-  return aggregate != nullptr ? !aggregate->is_input_grouped || aggregate->group_keys.empty()
-                              : is_any_node<SortNode, VirtualScanNode>(node);
-}
-
-PlanPtr separate_generator_input(const PlanPtr& plan) {
-  const auto* node = std::get_if<GenerateNode>(&plan->operation);
-  if (node == nullptr || node->input == nullptr) return plan;
-  const Path path{.rows = plan->estimated_rows, .total_cost = plan->estimated_cost};
-  GenerateNode inner = *node;
-  NestedLoopNode join{.outer = std::exchange(inner.input, nullptr)};
-  join.inner = attach_plan(path, std::move(inner)).plan;
-  return attach_plan(path, std::move(join)).plan;
 }
 
 PlanPtr inline_unrepeatable_cte(PlannerState& state, const PlanPtr& plan) {

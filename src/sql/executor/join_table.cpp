@@ -1,0 +1,59 @@
+#include "sql/executor/join_table.h"
+
+#include <cstring>
+#include <utility>
+
+#include "sql/executor/operator_state.h"
+
+namespace holdfast::sql {
+namespace {
+
+using KeyNumber = std::uint32_t;  // The index of a row's key plus 1, or 0 without a key.
+
+}  // namespace
+
+void JoinTable::insert_row(std::optional<std::string_view> key, std::string_view values) {
+  const auto key_number = static_cast<KeyNumber>(key ? keys_.insert_key(*key).index + 1 : 0);
+  link_row(
+      store_.append_row({reinterpret_cast<const char*>(&key_number), sizeof(key_number)}, values));
+}
+
+void JoinTable::link_row(std::string_view stored_row) {
+  KeyNumber key_number = 0;
+  std::memcpy(&key_number, stored_row.data(), sizeof(key_number));
+  stored_row.remove_prefix(sizeof(key_number));
+  // Keys are numbered in the order of their first rows.
+  const bool is_first_row = key_number > first_rows_.size();
+  ChunkedVector<Row>& rows = is_first_row ? first_rows_ : other_rows_;
+  const std::size_t index = rows.size();
+  rows.push_back({.values = stored_row.data(),
+                  .value_size = static_cast<std::uint32_t>(stored_row.size()),
+                  .id = static_cast<RowId>(2 * index + (is_first_row ? 0 : 1))});
+  if (key_number == 0) return;
+  Row* previous_row = std::exchange(first_rows_[key_number - 1].last, &rows[index]);
+  if (previous_row != nullptr) previous_row->next = &rows[index];
+}
+
+JoinTable::Row& JoinTable::get_row(RowId id) {
+  const auto number = static_cast<std::uint32_t>(id);
+  return (number % 2 == 0 ? first_rows_ : other_rows_)[number / 2];
+}
+
+void JoinTable::clear() {
+  keys_.clear();
+  first_rows_.clear();
+  other_rows_.clear();
+  store_.clear();
+}
+
+void JoinTable::serialize_rows(OperatorState& state) {
+  keys_.serialize_keys(state);
+  store_.serialize_rows(state);
+  if (!state.is_loading()) return;
+  for (RowStore::Position position; const auto row = store_.read_row(position);) {
+    runtime_.check_interrupts();
+    link_row(*row);
+  }
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/executor/statement_runtime.h"
+#include "sql/open_query.h"
+
+namespace holdfast::sql {
+
+class OperatorState;
+
+// An append-only sequence of encoded rows, in segments of up to 64 KiB or one row. Every row that
+// outlasts a pause is in a RowStore.
+//
+// Only the last segment, the tail, grows. A pause seals it, and writes each segment that no earlier
+// pause has written to the query's SegmentStorage. The two then share its bytes, which count
+// toward the session's memory instead of the statement's.
+class RowStore {
+ public:
+  // Stays valid while rows are appended, and across pauses.
+  struct Position {
+    std::uint64_t segment_index = 0;
+    std::uint64_t offset = 0;
+  };
+
+  explicit RowStore(StatementRuntime& runtime) : runtime_(&runtime) {}
+
+  [[nodiscard]] bool is_empty() const { return tail_size_ == 0 && segments_.empty(); }
+  // Appends the concatenation of the arguments. The result, like that of read_row(), is valid until
+  // the row is discarded.
+  std::string_view append_row(std::string_view bytes, std::string_view suffix = {});
+  // Returns the row at `position` and advances that, or returns nothing at the end.
+  [[nodiscard]] std::optional<std::string_view> read_row(Position& position) const;
+  // Frees the segments before `position`. Precondition: a pause has written them.
+  void discard_rows_before(Position position);
+  // May suspend. Keeps a small tail, so a small execution of a cached plan does not allocate.
+  void clear() {
+    if (!is_empty()) discard_all_rows();
+  }
+
+  // Precondition for loading: the store is empty.
+  void serialize_rows(OperatorState& state);
+  // Lets a pause fill the store without keeping its bytes in the statement's memory.
+  void write_sealed_segments(OperatorState& state);
+
+ private:
+  void seal_tail();
+  void start_tail(std::size_t minimum_size);
+  [[nodiscard]] std::size_t get_tail_charge() const;
+  void discard_all_rows();
+
+  StatementRuntime* runtime_;
+  std::vector<SharedBytes> segments_;  // The sealed ones. Null once discarded.
+  std::string tail_;                   // Its first `tail_size_` bytes hold rows.
+  std::size_t tail_size_ = 0;
+  SegmentRange written_range_;        // `store_id` is 0 until a segment is written.
+  std::size_t unwritten_charge_ = 0;  // For the sealed segments after that range.
+};
+
+// Rows that a pause computes in advance, and that later steps read once.
+class RowQueue {
+ public:
+  explicit RowQueue(StatementRuntime& runtime) : store_(runtime) {}
+
+  [[nodiscard]] bool is_empty() const { return row_count_ == 0; }
+  // `state` is that of the pause.
+  void push_row(std::string_view row, OperatorState& state);
+  // The result is valid until the next call. Precondition: !is_empty().
+  std::string_view pop_row();
+  void clear();
+  void serialize_rows(OperatorState& state);
+
+ private:
+  RowStore store_;
+  RowStore::Position position_;
+  std::uint64_t row_count_ = 0;
+};
+
+}  // namespace holdfast::sql
