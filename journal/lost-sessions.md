@@ -33,3 +33,6 @@ error that the end of the stream follows.
 | Answer every further request with the error | A loop that retries class 40 would use up its attempts without reconnecting. |
 | Answer one further request | Nine of ten clients showed 40P02. asyncpg's pool showed the 08003 of its reset. |
 | **Answer two further requests, or close after 1 s** | Chosen. |
+
+The first version sent ReadyForQuery with the status *idle*. A tester showed that psycopg then skips the `COMMIT` of an application that has caught the error
+around a savepoint, and reports success. The status is now *failed*.

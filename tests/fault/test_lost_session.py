@@ -81,3 +81,15 @@ def test_rollback_is_an_error_with_ready_for_query_before_the_closure(create_clu
             duplicate.settimeout(20)
             duplicate.sendall(messages)
     assert list(map(read_until_closure, connections)) == [expected for *_, expected in test_cases]
+
+
+def test_commit_fails_after_the_application_has_caught_the_rollback(cluster):
+    connection = cluster.open_connection()
+    connection.autocommit = False
+    connection.execute("CREATE TABLE seats (seat int)")
+    kill_nodes(cluster, [cluster.find_node(role) for role in ["primary", "standby", "spare"]])
+    cluster.start_processes()
+    with pytest.raises(psycopg.OperationalError):
+        connection.execute("INSERT INTO seats VALUES (1)")
+    with pytest.raises(psycopg.OperationalError):
+        connection.commit()
