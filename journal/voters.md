@@ -54,6 +54,7 @@ The protocol is therefore the project's own: `membership_protocol.cpp` has under
 
 | Voters | Instances | Ballots | Restarts | Disk faults | States, all safe |
 |---|---|---|---|---|---|
+| 2, one replaced by a third | 2 | 3 | 1 | 1 old | 62,106,965 |
 | 3 | 1 | 2 | 3 | 1 old | 7,739,887 |
 | 3 | 1 | 2 | 3 | 3 erased | 21,025,602 |
 | 3 | 1 | 3 | 1 | 1 old | 9,641,422 |
@@ -91,7 +92,12 @@ every snapshot, because requests can be repeated; with that, and votes only for 
   acknowledged commits. It now waits for every data node, as two rebooted members do.
 - I let a single voter with a vote, as after a forced promotion, recover from a reboot once all listed nodes answer. The model found two successors in 12 steps, after 28.9 million
   states: it decides alone, and the others need not have heard. It now needs the operator's confirmation.
+- I took four passing seeds as proof that a lossy standby no longer replaces its primary without a spare. Of 240 seeds, it still did in 72: a primary that had evicted it
+  once counted as suspect for 10 s. That suspicion now ends when a third node blames the partner, which leaves 3, all within 0.8 s of the first lost packet.
 - I asserted that `published_lsn` never decreases. A running spare's log can end in frames without a WAL entry, so its promotion aborted on real processes. The simulator had promoted only restarted nodes.
+
+The random policy also found an older bug. After more than 256 epochs without a checkpoint, the history no longer reached the checkpoint, and a node copied the data again and again.
+The history now keeps that epoch.
 
 ## What it costs
 

@@ -75,7 +75,8 @@ PartnerLoss FailureDetector::get_partner_loss() const {
           .hears_client = count_clients(context_.timeouts.late_message) > count_clients({}),
           .client_count = count_clients(context_.timeouts.recent_client),
           .partner_client_count = partner != nullptr ? partner->heard_client_count : 0,
-          .is_repeated = context_.loop.get_time() < suspicion_end_time_,
+          .is_repeated = context_.loop.get_time() < suspicion_end_time_ &&
+                         !has_better_link(list_link_reports(partner_name), context_.timeouts),
           .link_rating = get_link_rating(partner_name)};
 }
 

@@ -290,22 +290,27 @@ std::vector<Position> list_commits_after(Lsn confirmed_lsn, const NodeInspection
   return positions;
 }
 
-std::vector<std::string> list_unfenced_nodes(const Configuration& record,
+std::vector<std::string> list_unfenced_nodes(const Evidence& evidence,
                                              const PromotionInput& input) {
+  const Configuration& record = evidence.records.front();
   std::set<std::string> node_names;
-  const auto add_silent_nodes = [&](const Configuration& source) {
+  const auto add_data_nodes = [&](const Configuration& source) {
     for (const Voter& voter : source.voters) {
-      if (!voter.is_arbiter && find_inspection(input.inspections, voter.node_name) == nullptr &&
-          std::ranges::count(input.fenced_node_names, voter.node_name) == 0) {
-        node_names.insert(voter.node_name);
-      }
+      if (!voter.is_arbiter) node_names.insert(voter.node_name);
     }
   };
-  add_silent_nodes(record);
+  add_data_nodes(record);
   for (const NodeInspection& inspection : input.inspections) {
     const std::optional<Configuration>& accepted = inspection.accepted_record;
-    if (accepted && accepted->get_id() > record.get_id()) add_silent_nodes(*accepted);
+    if (accepted && accepted->get_id() > record.get_id()) add_data_nodes(*accepted);
   }
+  if (!evidence.is_record_current &&
+      !(evidence.is_record_plausible && has_all_members(evidence.nodes, record)))
+    node_names.insert(input.possible_node_names.begin(), input.possible_node_names.end());
+  std::erase_if(node_names, [&](const std::string& node_name) {
+    return find_inspection(input.inspections, node_name) != nullptr ||
+           std::ranges::count(input.fenced_node_names, node_name) > 0;
+  });
   return {node_names.begin(), node_names.end()};
 }
 
@@ -351,7 +356,7 @@ PromotionPlan plan_forced_promotion(const PromotionInput& input, Random& random)
   PromotionPlan plan{.loss_risk = assess_loss_risk(evidence, log),
                      .lost_commit = find_lost_commit(evidence, log),
                      .latest_record = latest,
-                     .unfenced_node_names = list_unfenced_nodes(latest, input)};
+                     .unfenced_node_names = list_unfenced_nodes(evidence, input)};
 
   const Lsn confirmed_lsn = find_confirmed_lsn(evidence, log);
   std::optional<InDoubtChoice> outcome = settle_last_commits(evidence, log, confirmed_lsn);

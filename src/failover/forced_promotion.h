@@ -49,6 +49,9 @@ struct PromotionInput {
   std::vector<std::string> fenced_node_names;      // Powered off or erased, says the operator.
   std::optional<std::string> node_name;            // Required if logs have diverged.
   std::optional<InDoubtChoice> in_doubt_choice;
+  // The nodes that could have joined the pair: those of the pool, and its retired ones. They count
+  // as data nodes unless the answers exclude a later record.
+  std::vector<std::string> possible_node_names;
 };
 
 // Which acknowledged commits the promoted log may lack.

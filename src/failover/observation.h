@@ -24,7 +24,8 @@ struct PartnerLoss {
   // The clients heard within a time that is too short to include those lost with the partner.
   std::size_t client_count = 0;
   std::uint32_t partner_client_count = 0;  // The clients that the partner last reported to hear.
-  bool is_repeated = false;  // This node has recently replaced another silent partner.
+  // This node has recently replaced another silent partner, and no third node blames this one.
+  bool is_repeated = false;
   LinkRating link_rating = LinkRating::kGood;
 };
 

@@ -12,6 +12,8 @@ bool is_delay_more_recent(Duration time_since_delay, Duration other_time_since_d
          other_time_since_delay > time_since_delay + timeouts.failure;
 }
 
+}  // namespace
+
 bool has_better_link(const std::vector<LinkReport>& reports, const FailoverTimeouts& timeouts) {
   return std::ranges::any_of(reports, [&](const LinkReport& report) {
     return report.own_time_since_delay && report.justifies_replacement &&
@@ -19,8 +21,6 @@ bool has_better_link(const std::vector<LinkReport>& reports, const FailoverTimeo
                                 timeouts);
   });
 }
-
-}  // namespace
 
 PartnerHealth get_peer_health(const PeerMeasurements& measurements,
                               const FailoverTimeouts& timeouts) {

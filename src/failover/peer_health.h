@@ -57,6 +57,9 @@ PartnerHealth get_peer_health(const PeerMeasurements& measurements,
 // Returns whether a member with this health has failed.
 bool is_partner_lost(const PartnerHealth& health, const FailoverTimeouts& timeouts);
 
+// Returns whether a third node reports that the partner's link is the worse one.
+bool has_better_link(const std::vector<LinkReport>& reports, const FailoverTimeouts& timeouts);
+
 LinkRating rate_own_link(const std::vector<LinkReport>& reports, const FailoverTimeouts& timeouts);
 
 }  // namespace holdfast

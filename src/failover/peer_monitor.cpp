@@ -197,6 +197,10 @@ std::vector<PeerStatus> PeerMonitor::get_live_statuses() const {
   return statuses;
 }
 
+bool PeerMonitor::has_reachable_primary() const {
+  return std::ranges::any_of(get_live_statuses(), &PeerStatus::is_primary);
+}
+
 const PeerStatus* PeerMonitor::find_last_status(const std::string& node_name) const {
   const auto entry = peers_.find(node_name);
   return entry != peers_.end() && entry->second.status ? &*entry->second.status : nullptr;

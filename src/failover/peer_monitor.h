@@ -30,6 +30,8 @@ class PeerMonitor {
 
   // Returns the statuses of the peers that were heard within failure_timeout.
   [[nodiscard]] std::vector<PeerStatus> get_live_statuses() const;
+  [[nodiscard]] bool has_reachable_primary() const;
+
   // Returns the last status of the peer, however old, or null.
   [[nodiscard]] const PeerStatus* find_last_status(const std::string& node_name) const;
   [[nodiscard]] std::vector<PeerLatency> list_latencies() const;

@@ -38,8 +38,9 @@ struct AdmissionBackoff {
 // What a node tells the other nodes of its pair, periodically and after each change of role.
 struct PeerStatus {
   Member member;
-  Configuration configuration;  // The newest that it knows.
-  Epoch forced_epoch{};         // Of the last forced promotion that it has heard of.
+  Configuration configuration;        // The newest that it knows.
+  Epoch forced_epoch{};               // Of the last forced promotion that it has heard of.
+  bool is_promotion_overdue = false;  // The record of that promotion should have arrived.
   bool is_primary = false;
   std::uint32_t heard_client_count = 0;     // Within failure_timeout.
   std::vector<ClientId> lossy_client_ids;   // See ClientServer::list_lossy_clients().

@@ -7,13 +7,12 @@
 #include "common/check.h"
 #include "common/overloaded.h"
 #include "failover/admin_server.h"
+#include "failover/data_supervisor.h"
 #include "failover/record_maintainer.h"
-#include "failover/recovery.h"
 #include "failover/restart_tracker.h"
 #include "failover/role_controller.h"
 #include "failover/witnesses.h"
 #include "replication/notice_signature.h"
-#include "storage/storage_error.h"
 
 namespace holdfast {
 namespace {
@@ -70,17 +69,10 @@ class Replica::Implementation {
   void extend_timeout_for_stalled_step();
   void sample_sync_latency();
   void release_frames_of_dead_peers();
-  void handle_verification_failure();
-  void reload_data_if_needed();
-  [[nodiscard]] bool can_replace_oversized_data() const;
-  void replace_oversized_data(const std::string& cause);
-  void reopen_oversized_data_if_needed();
-  [[nodiscard]] bool hears_primary() const;
   [[nodiscard]] bool is_named_in_record() const;
   [[nodiscard]] bool is_working_member() const;
   void restart_incarnation(DataCondition condition);
   void start_controller();
-  void discard_corrupt_data(const std::string& cause);
   void stop_node(const std::string& message);
 
   ReplicaOptions options_;
@@ -91,9 +83,6 @@ class Replica::Implementation {
   std::vector<ClientId> lossy_client_ids_;
   std::uint32_t reliable_client_count_ = 0;
   bool is_source_silent_ = false;
-  bool has_reloaded_ = false;
-  bool has_oversized_data_ =
-      false;  // It is intact, and treated as corrupt until a copy replaces it.
   TimePoint next_large_probe_time_;
   RoleLog role_log_{context_};
   SwitchoverPolicy switchover_{
@@ -111,6 +100,7 @@ class Replica::Implementation {
   // These are absent after a fatal error.
   std::optional<PeerMonitor> peers_;
   std::optional<RecordMaintainer> maintainer_;
+  std::optional<DataSupervisor> data_supervisor_;
   std::optional<RoleController> controller_;
   std::optional<AdminServer> admin_server_;
   Task shutdown_task_;
@@ -149,6 +139,8 @@ Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaO
         restarts_.record_status(peer, context_.loop.get_time());
       });
   maintainer_.emplace(context_, resources_, register_, *peers_);
+  data_supervisor_.emplace(context_, resources_, register_, *peers_, role_log_,
+                           [this](DataCondition condition) { restart_incarnation(condition); });
   start_controller();
   admin_server_.emplace(context_);
   tick_timer_.start_after(context_.timeouts.tick);
@@ -200,6 +192,9 @@ PeerStatus Replica::Implementation::make_peer_status() const {
       .is_seeking_candidate = controller_ && controller_->is_seeking_candidate(),
       .requests_takeover = controller_ && controller_->requests_takeover()};
   status.disk_wait_time = context_.disk.get_wait_time(context_.clock);
+  status.is_promotion_overdue =
+      status.forced_epoch > status.configuration.forced_epoch &&
+      context_.loop.get_time() - witnesses_.get_promotion_time() >= context_.timeouts.promotion;
   const WitnessedCommits& commits = witnesses_.get_commits();
   status.missing_commits = commits.list_missing_commits(status.log, status.configuration);
   status.witnessed_lsn = commits.find_last_lsn(status.configuration);
@@ -280,7 +275,7 @@ AdminReply Replica::Implementation::handle_admin_request(const AdminRequest& req
 NodeInspection Replica::Implementation::inspect_node() const {
   NodeInspection inspection{.status = make_peer_status(),
                             .peer_address = options_.peer_address,
-                            .hears_primary = hears_primary(),
+                            .hears_primary = peers_->has_reachable_primary(),
                             .is_working_member = is_working_member(),
                             .last_frame_time = resources_.get_last_frame_time(),
                             .witnessed_commits = witnesses_.get_commits().get_commits()};
@@ -295,7 +290,7 @@ NodeInspection Replica::Implementation::inspect_node() const {
 
 NodeInspection Replica::Implementation::run_inspection(const InspectionRequest& request) {
   if (is_working_member() ||
-      (hears_primary() && register_.get_quorum_state() == QuorumState::kReachable))
+      (peers_->has_reachable_primary() && register_.get_quorum_state() == QuorumState::kReachable))
     return inspect_node();
   witnesses_.add_promotion(register_.get_record().data_id, request.forced_epoch);
   const TimePoint deadline = context_.loop.get_time() + kMaxStateLoadWaitTime;
@@ -316,7 +311,7 @@ NodeInspection Replica::Implementation::run_inspection(const InspectionRequest& 
 
 // A confirmation that nothing waits for must not apply to a later reboot.
 RecordReply Replica::Implementation::confirm_recovery() {
-  const bool has_primary = resources_.get_primary() != nullptr || hears_primary();
+  const bool has_primary = resources_.get_primary() != nullptr || peers_->has_reachable_primary();
   if (!has_primary || register_.get_quorum_state() == QuorumState::kUnconfirmedMajority) {
     context_.logger.warn("the operator has confirmed that no running node has an old disk");
     register_.confirm_disks();
@@ -456,9 +451,10 @@ void Replica::Implementation::handle_tick() {
   peers_->handle_tick();
   admin_server_->handle_tick();
   context_.role_event.notify_all();
-  handle_verification_failure();
-  reload_data_if_needed();
-  reopen_oversized_data_if_needed();
+  if (const std::exception_ptr failure = data_supervisor_->check_verification(
+          [this] { return make_peer_status(); }, controller_->is_in_sync()))
+    return handle_task_failure(failure);
+  data_supervisor_->handle_tick();
 }
 
 void Replica::Implementation::share_commits_and_promotions() {
@@ -499,25 +495,6 @@ void Replica::Implementation::extend_timeout_for_stalled_step() {
     context_.clock.suspend_for(stall_count * context_.timeouts.stalled_step_extension);
 }
 
-// Damage that no statement has needed waits until a peer can replace or repair this node.
-void Replica::Implementation::handle_verification_failure() {
-  const LocalData* data = resources_.get_data();
-  if (data == nullptr || !data->get_verifier().get_failure()) return;
-  const PeerStatus self = make_peer_status();
-  if (self.log.condition != DataCondition::kIntact) return;
-  const ReplicaStatus status = get_status();
-  const bool is_member = self.configuration.has_member(options_.node_name);
-  if (is_member && !status.is_in_sync &&
-      !should_repair_only_member(self, peers_->get_live_statuses())) {
-    data->get_verifier().start_repair();
-    return;
-  }
-  // The pair would stand still until the record can be changed.
-  if (is_member && !status.has_quorum) return;
-  // The copy outlives the data, which the handler closes.
-  handle_task_failure(std::exception_ptr(data->get_verifier().get_failure()));
-}
-
 void Replica::Implementation::start_controller() {
   controller_.emplace(context_, resources_, register_, *peers_, role_log_, switchover_, admission_,
                       controller_requests_, [this] {
@@ -528,88 +505,8 @@ void Replica::Implementation::start_controller() {
 
 void Replica::Implementation::handle_task_failure(const std::exception_ptr& failure) {
   if (!controller_) return;
-  std::string message;
-  bool is_corruption = false;
-  try {
-    std::rethrow_exception(failure);
-  } catch (const std::exception& error) {
-    message = error.what();
-    is_corruption = dynamic_cast<const CorruptionError*>(&error) != nullptr;
-  }
-  if (is_corruption) {
-    discard_corrupt_data(message);
-  } else if (can_replace_oversized_data()) {
-    replace_oversized_data(message);
-  } else {
-    stop_node(message);
-  }
-}
-
-// To the other nodes this is a restart with an unusable disk.
-void Replica::Implementation::discard_corrupt_data(const std::string& cause) {
-  context_.record_mark(CoverageMark::kCorruptDataDiscarded);
-  context_.logger.error("the data is corrupt: {}", cause);
-  role_log_.record_role(Role::kSpare, register_.get_epoch(),
-                        "gave up the role to replace its data");
-  restart_incarnation(DataCondition::kCorrupt);
-}
-
-void Replica::Implementation::reload_data_if_needed() {
-  const LocalData* data = resources_.get_data();
-  if (!controller_ || data == nullptr ||
-      !(data->needs_reload() || data->is_blocked_by_rollback()) ||
-      resources_.describe_log().condition != DataCondition::kIntact) {
-    return;
-  }
-  // The old data makes room for a copy only if two other nodes have its commits.
-  if (can_replace_oversized_data() && register_.get_record().standby) {
-    const Lsn checkpoint_lsn = resources_.describe_log().checkpoint_lsn;
-    const auto has_newer_checkpoint = [&](const PeerStatus& peer) {
-      return peer.is_primary && peer.log.checkpoint_lsn > checkpoint_lsn;
-    };
-    if (data->is_blocked_by_rollback() &&
-        std::ranges::any_of(peers_->get_live_statuses(), has_newer_checkpoint)) {
-      return replace_oversized_data("the disk has no space for a checkpoint");
-    }
-    // Under load, each further reload would meet another rollback.
-    if (has_reloaded_) return;
-  }
-  if (!data->needs_reload()) return;
-  has_reloaded_ = true;
-  context_.logger.warn("replaying the WAL again, because the disk has no space for a rollback");
-  role_log_.record_role(Role::kSpare, register_.get_epoch(), "gave up the role to reload its data");
-  restart_incarnation(DataCondition::kClosed);
-}
-
-// A spare refuses no writes, so its WAL and changed pages can outgrow a disk that holds the
-// primary's checkpoint.
-bool Replica::Implementation::can_replace_oversized_data() const {
-  const PeerStatus self = make_peer_status();
-  return self.log.condition == DataCondition::kIntact &&
-         resources_.get_data()->get_space_level() >= SpaceLevel::kFull &&
-         !self.configuration.has_member(options_.node_name) && hears_primary();
-}
-
-void Replica::Implementation::replace_oversized_data(const std::string& cause) {
-  context_.logger.error("treating the data as corrupt, to replace it with a copy: {}", cause);
-  has_oversized_data_ = true;
-  restart_incarnation(DataCondition::kCorrupt);
-}
-
-// Without a primary to copy from, a recovery or a promotion may need these intact files.
-void Replica::Implementation::reopen_oversized_data_if_needed() {
-  if (!controller_ || !has_oversized_data_) return;
-  if (resources_.describe_log().condition == DataCondition::kIntact) {
-    has_oversized_data_ = false;
-  } else if (!hears_primary()) {
-    has_oversized_data_ = false;
-    context_.logger.info("opening the old data again, because no primary answers");
-    restart_incarnation(DataCondition::kClosed);
-  }
-}
-
-bool Replica::Implementation::hears_primary() const {
-  return std::ranges::any_of(peers_->get_live_statuses(), &PeerStatus::is_primary);
+  if (const std::optional<std::string> message = data_supervisor_->handle_failure(failure))
+    stop_node(*message);
 }
 
 bool Replica::Implementation::is_named_in_record() const {
@@ -641,6 +538,7 @@ void Replica::Implementation::stop_node(const std::string& message) {
   shutdown_task_ = {};
   exit_task_ = {};
   controller_.reset();
+  data_supervisor_.reset();
   maintainer_.reset();
   peers_.reset();
   on_fatal_error_(message);

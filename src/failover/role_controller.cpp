@@ -169,7 +169,8 @@ void RoleController::log_standby_change() {
 
 void RoleController::execute_transition(const transition::Remain& remain) {
   // This node's copy of the record may lag, and must not make an operator force a promotion.
-  if (remain.operator_action == OperatorAction::kPromote && remain.activity != activity_) {
+  if (remain.operator_action == OperatorAction::kPromote && remain.activity != activity_ &&
+      !make_status_().is_promotion_overdue) {
     if (!register_.check_quorum({})) {
       report_step(wait_for_quorum(register_.get_quorum_state()));
       load_state_if_requested();

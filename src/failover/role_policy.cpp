@@ -166,6 +166,12 @@ Transition select_transition(const Observation& observation, const FailoverTimeo
   const bool is_mirror = configuration.get_mirror() == self.member;
   if (std::optional<std::string> cause = find_exclusion_cause(self)) {
     if (self.is_primary || is_mirror) return StopServing{std::move(*cause)};
+    if (self.is_promotion_overdue) {
+      return Remain{.activity =
+                        "the record of a forced promotion has not arrived; start the promoted "
+                        "node, or repeat `holdfast promote`",
+                    .operator_action = OperatorAction::kPromote};
+    }
     return Remain{.activity = "waiting for another record, because " + *cause, .is_waiting = true};
   }
   if (configuration.epoch == Epoch{}) return select_for_new_pair(observation, timeouts);

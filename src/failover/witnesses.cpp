@@ -9,6 +9,7 @@ namespace holdfast {
 void Witnesses::add_promotion(DataId data_id, Epoch forced_epoch) {
   if (data_id != register_.get_record().data_id || forced_epoch <= get_forced_epoch()) return;
   forced_epoch_ = forced_epoch;
+  promotion_time_ = context_.loop.get_time();
   context_.role_event.notify_all();
 }
 

@@ -27,12 +27,15 @@ class Witnesses {
   [[nodiscard]] const WitnessedCommits& get_commits() const { return commits_; }
   // Returns that of the last forced promotion that this node has heard of, or 0.
   [[nodiscard]] Epoch get_forced_epoch() const;
+  // Returns when this node last heard of a forced promotion before it had the record.
+  [[nodiscard]] TimePoint get_promotion_time() const { return promotion_time_; }
 
  private:
   NodeContext& context_;
   const PairRegister& register_;
   WitnessedCommits commits_;
   Epoch forced_epoch_{};
+  TimePoint promotion_time_;
 };
 
 }  // namespace holdfast

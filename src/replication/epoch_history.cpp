@@ -14,8 +14,12 @@ constexpr std::size_t kMaxEpochCount = 256;
 
 void EpochHistory::record_frame(Position position) {
   if (!epoch_starts.empty() && epoch_starts.back().epoch == position.epoch) return;
-  if (epoch_starts.size() == kMaxEpochCount) epoch_starts.erase(epoch_starts.begin());
   epoch_starts.push_back(position);
+}
+
+void EpochHistory::forget_old_epochs(Lsn checkpoint_lsn) {
+  while (epoch_starts.size() > kMaxEpochCount && epoch_starts[1].lsn <= checkpoint_lsn)
+    epoch_starts.erase(epoch_starts.begin());
 }
 
 void EpochHistory::truncate_after(Lsn lsn) {

@@ -10,8 +10,12 @@ namespace holdfast {
 // The first frame of each recent epoch of a log. Only one node ever writes an epoch, so two logs
 // agree up to the end of the last epoch that they share.
 struct EpochHistory {
-  // Notes that the log now ends at `position`. The oldest epochs are forgotten.
+  // Notes that the log now ends at `position`.
   void record_frame(Position position);
+
+  // Bounds the history, but keeps the epoch of `checkpoint_lsn`: a node that has copied the
+  // checkpoint continues from there.
+  void forget_old_epochs(Lsn checkpoint_lsn);
   void truncate_after(Lsn lsn);
 
   // Returns the position of frame `lsn`, with epoch 0 if it precedes the history.

@@ -69,6 +69,8 @@ struct FailoverTimeouts {
   Duration quorum_wait = 4 * failure;      // Then a primary asks its standby to take over.
   Duration record_delivery = 8 * failure;  // To removed voters, and from a node without a replica.
   Duration record_change = 12 * failure;   // Of a RecordChangeRequest.
+  // From a node's fencing until `promote` has installed its record, unless it was interrupted.
+  Duration promotion = std::chrono::seconds(10);
   Duration exit_record = std::chrono::seconds(2);
 };
 

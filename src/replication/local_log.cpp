@@ -117,6 +117,7 @@ std::optional<std::size_t> LocalLog::append_frame(FramePointer frame) {
     frames_.trim_frames(pinned_lsn_.value_or(header.position.lsn), retained_lsn);
   }
   description_.history.record_frame(header.position);
+  description_.history.forget_old_epochs(description_.checkpoint_lsn);
   description_.end_position = header.position;
   // The epoch start has settled all earlier commit records. A takeover that recorded an earlier
   // marker as published would revive voided ones in a log that lacks the epoch start.

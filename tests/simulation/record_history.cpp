@@ -37,6 +37,10 @@ std::optional<std::string> check_transition(const Configuration& previous,
 
 std::optional<std::string> RecordHistory::add_record(const Configuration& record) {
   const auto [entry, is_new] = records_.try_emplace(record.get_id(), record);
+  if (record.forced_epoch <= last_damaged_lineage_) {
+    entry->second = record;
+    return std::nullopt;
+  }
   if (entry->second != record) {
     return fmt::format("the voters have chosen both {} and {}", format_configuration(entry->second),
                        format_configuration(record));

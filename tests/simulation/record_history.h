@@ -21,7 +21,11 @@ class RecordHistory {
   void add_ballot(RecordId record_id) { last_ballot_id_ = std::max(last_ballot_id_, record_id); }
   // For a fault that returns several voters to old disks, after which they may choose other
   // records.
-  void forget_records() { records_.erase(std::next(records_.begin()), records_.end()); }
+  void forget_records() {
+    last_damaged_lineage_ =
+        std::max(last_damaged_lineage_.value_or(Epoch{}), get_latest().forced_epoch);
+    records_.erase(std::next(records_.begin()), records_.end());
+  }
 
   // Precondition of these: a record was added.
   [[nodiscard]] const Configuration& get_latest() const { return records_.rbegin()->second; }
@@ -35,6 +39,7 @@ class RecordHistory {
  private:
   std::map<RecordId, Configuration> records_;
   RecordId last_ballot_id_;
+  std::optional<Epoch> last_damaged_lineage_;
 };
 
 }  // namespace holdfast::testing

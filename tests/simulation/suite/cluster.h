@@ -14,9 +14,15 @@
 
 namespace holdfast::testing {
 
+// A scripted test should pass with any HOLDFAST_SEED_OFFSET.
+inline std::uint64_t get_seed_offset() {
+  const char* text = std::getenv("HOLDFAST_SEED_OFFSET");
+  return text != nullptr ? std::stoull(text) : 0;
+}
+
 struct Cluster {
   Cluster(std::uint64_t seed, std::size_t node_count, std::size_t voter_count = 5)
-      : world(seed, std::getenv("HOLDFAST_SIMULATION_LOG") != nullptr),
+      : world(seed + get_seed_offset(), std::getenv("HOLDFAST_SIMULATION_LOG") != nullptr),
         pair(world, node_count, voter_count) {}
 
   void start_nodes() {

@@ -78,6 +78,17 @@ TEST_P(ForcedPromotionTest, RunningSpareWhoseLogEndsInVolatileFramesIsPromoted) 
   EXPECT_THAT(list_sales(), ElementsAre(1));
 }
 
+TEST_P(ForcedPromotionTest, InterruptedCommandAsksToBeRepeated) {
+  leave_only(*primary);
+  cluster.run_command([](SimulatedOperator& admin) {
+    admin.plan_promotion({}, admin.plan_promotion().record.forced_epoch);
+  });
+  cluster.world.clock.run_for(seconds(10));
+  expect_wait_for_operator("repeat `holdfast promote`");
+  ASSERT_TRUE(try_promotion().is_executable());
+  EXPECT_THAT(list_sales(), ElementsAre(1));
+}
+
 TEST_P(ForcedPromotionTest, RunningMemberWithoutAQuorumIsPromoted) {
   leave_only(GetParam() % 2 == 0 ? *primary : *standby);
   EXPECT_TRUE(try_promotion().is_executable());

@@ -1,5 +1,7 @@
 // A member whose network has had delays must not replace a healthy partner.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/simulation.h"
 #include "simulation/suite/sales_fixture.h"
 
@@ -25,6 +27,13 @@ class LossyLinkTest : public SalesFixture {
     run_monitored(milliseconds(200));
     network.heal_all();
     run_monitored(milliseconds(500));
+  }
+
+  void delay_links_to_arbiters(const SimulatedNode& member) {
+    for (const auto& arbiter : cluster.pair.arbiters)
+      network.cut_two_way(member.get_name(), arbiter->get_name());
+    run_monitored(milliseconds(200));
+    network.heal_all();
   }
 
   // Afterwards the link works again, but `member` still reports lossy clients.
@@ -246,6 +255,18 @@ TEST_P(LossyLinkTest, MemberThatLosesAClientWithItsPartnerGivesWayInAPairWithout
   }
 }
 
+// An expected failure; see docs/known-issues.md. The primary evicts the standby for its worse link.
+TEST_P(LossyLinkTest, EarlierLossDoesNotDelayAStandbyInAPairWithoutASpare) {
+  remove_spare();
+  delay_links_to_arbiters(*standby);
+  run_monitored(seconds(2));
+  network.cut_one_way(primary->get_name(), standby->get_name());
+  network.cut_one_way(primary->get_name(), "agent");
+  run_monitored(seconds(3));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_configuration().primary.node_name, standby->get_name()),
+                          "primary.node_name");
+}
+
 TEST_P(LossyLinkTest, ForgottenLossDoesNotDelayAStandbyInAPairWithoutASpare) {
   remove_spare();
   cause_packet_loss(*standby);
@@ -267,6 +288,8 @@ TEST_P(LossyLinkTest, StandbyWithoutClientsTakesOverWhenOneReturnsInAPairWithout
 
 TEST_P(LossyLinkTest, LossyStandbyDoesNotReplaceThePrimaryInAPairWithoutASpare) {
   remove_spare();
+  // Before the first loss on such a link, nothing shows which member has the faulty one.
+  delay_links_to_arbiters(*standby);
   const Epoch epoch = get_configuration().epoch;
   network.set_link_faults(standby->get_name(),
                           {.loss_probability = 0.07 * static_cast<double>(GetParam())});

@@ -115,6 +115,7 @@ TEST(ReplicaTest, FollowerTakesOverWithoutHavingHeardOfItsAdmission) {
   };
   ASSERT_TRUE(cluster.world.clock.run_until([&] { return is_admitted; }, seconds(5)));
   cluster.world.on_mark = nullptr;
+  cluster.world.network.isolate_host(primary.get_name(), CutMode::kLoss);
   primary.cut_power();
   cluster.world.clock.run_for(milliseconds(100));
   ASSERT_EQ(follower.get_status()->role, Role::kSpare);

@@ -184,6 +184,14 @@ TEST_F(ForcedPromotionTest, NeedsEverySilentDataNodeFenced) {
   EXPECT_FALSE(make_plan().is_executable());
 }
 
+TEST_F(ForcedPromotionTest, NeedsSilentNodesOfThePoolFencedUnlessTheRecordIsCurrent) {
+  input.possible_node_names = {"d", "e"};
+  input.inspections.push_back(make_voter("e", {}));
+  EXPECT_THAT(make_plan().unfenced_node_names, ElementsAre("d"));
+  input.inspections.insert(input.inspections.end(), {make_voter("x", pair), make_voter("y", pair)});
+  EXPECT_TRUE(make_plan().is_executable());
+}
+
 TEST_F(ForcedPromotionTest, GivesAVoteOnlyToTheNodesThatAnswer) {
   const PromotionPlan plan = make_plan();
   ASSERT_EQ(plan.record.voters.size(), pair.voters.size());

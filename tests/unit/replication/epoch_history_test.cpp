@@ -44,11 +44,15 @@ TEST(EpochHistoryTest, MapsLsnsToEpochsAfterTruncation) {
   EXPECT_EQ(history.get_position(Lsn{20}).epoch, Epoch{4});
 }
 
-TEST(EpochHistoryTest, ForgetsTheOldestEpochs) {
+TEST(EpochHistoryTest, ForgetsTheOldestEpochsBeforeTheCheckpoint) {
   EpochHistory history;
   for (std::uint64_t number = 1; number <= 1000; ++number) {
     history.record_frame({Epoch{number}, Lsn{number}});
   }
+  const Position checkpoint_position = history.epoch_starts.at(4);
+  history.forget_old_epochs(checkpoint_position.lsn);
+  EXPECT_EQ(history.epoch_starts.front(), checkpoint_position);
+  history.forget_old_epochs(history.epoch_starts.back().lsn);
   EXPECT_EQ(history.epoch_starts.size(), 256U);
   EXPECT_EQ(make_history({{1, 1}}).find_common_lsn(Lsn{1}, history), Lsn{0});
 }
