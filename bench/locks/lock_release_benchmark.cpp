@@ -1,4 +1,4 @@
-// Usage: lock_release_benchmark [TRANSACTION_COUNT]
+// Usage: lock_release_benchmark [TRANSACTION_COUNT [LOCK_COUNT_PER_SAVEPOINT]]
 //
 // Takes 3 million scattered point locks while another session waits for their whole range, releases
 // them, and prints the steps of the event loop in CPU time of its thread, which omits preemption.
@@ -37,21 +37,24 @@ void print_steps(std::string_view description, std::vector<double> steps_us) {
              steps_us.back());
 }
 
-void measure_release(Scheduler& scheduler, std::uint32_t transaction_count) {
+void measure_release(Scheduler& scheduler, std::uint32_t transaction_count,
+                     std::uint64_t group_size) {
   RecordWriter writer([] {});
   LockTable table(scheduler);
   table.set_record_writer(writer);
   Signal grant_signal(scheduler);
-  const auto request_lock = [&](std::uint64_t session, LockTarget target) {
+  const auto request_lock = [&](std::uint64_t session, LockTarget target,
+                                SavepointNumber number = {}) {
     writer.start_frame(Lsn{1});
-    HOLDFAST_CHECK(
-        table.acquire_lock(SessionId{static_cast<std::uint32_t>(session)},
-                           {kFirstUserTree, LockMode::kForUpdate, LockScope::kTransaction, target},
-                           WaitPolicy::kWait, grant_signal) != LockResult::kUnavailable);
+    HOLDFAST_CHECK(table.acquire_lock(SessionId{static_cast<std::uint32_t>(session)},
+                                      {kFirstUserTree, LockMode::kForUpdate,
+                                       LockScope::kTransaction, target, number},
+                                      WaitPolicy::kWait, grant_signal) != LockResult::kUnavailable);
   };
   for (std::uint64_t index = 0; index < kLockCount; ++index) {
     const std::string key = fmt::format("{:08x}", static_cast<std::uint32_t>(index * 2654435761));
-    request_lock(1 + index % transaction_count, LockTarget::make_key(key));
+    request_lock(1 + index % transaction_count, LockTarget::make_key(key),
+                 SavepointNumber{index / group_size});
   }
   request_lock(1 + transaction_count, LockTarget::make_range({}));
 
@@ -79,10 +82,13 @@ void measure_release(Scheduler& scheduler, std::uint32_t transaction_count) {
 
 int main(int argument_count, char** arguments) {
   const std::uint32_t transaction_count = argument_count > 1 ? std::stoul(arguments[1]) : 1;
+  const std::uint64_t group_size =
+      argument_count > 2 ? std::stoul(arguments[2]) : holdfast::kLockCount;
   holdfast::SystemEventLoop loop;
   holdfast::Scheduler scheduler(loop, [](const auto& failure) { std::rethrow_exception(failure); });
   const holdfast::Task task = scheduler.start_task([&] {
-    holdfast::measure_release(scheduler, std::max(transaction_count, 1U));
+    holdfast::measure_release(scheduler, std::max(transaction_count, 1U),
+                              std::max(group_size, 1UL));
     loop.request_stop();
   });
   loop.run_until_stopped();

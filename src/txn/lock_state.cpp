@@ -1,12 +1,12 @@
 #include "txn/lock_state.h"
 
 #include <algorithm>
+#include <boost/range/iterator_range_core.hpp>
 #include <tuple>
 #include <utility>
 
 #include "common/background_job.h"
 #include "common/overloaded.h"
-#include "common/prefetch.h"
 #include "txn/system_trees.h"
 #include "txn/table_lock_key.h"
 
@@ -61,11 +61,11 @@ std::size_t get_memory_size(const LockGroup& group) {
 // Like LockIndex::find_covering_locks(), for the transaction's locks and without an index.
 bool scan_covering_locks(const SessionLocks& locks, const LockRequest& request, unsigned mode_mask,
                          LockIndex::HolderVisitor visit) {
-  for (const auto& [savepoint_number, group] : locks.transaction_locks) {
+  for (const auto& [savepoint_number, entry] : locks.transaction_locks) {
     RecordLog<LockRequest>::Cursor cursor;
-    while (const std::optional<LockRequest> lock = group->requests.read_record(cursor)) {
+    while (const std::optional<LockRequest> lock = entry.group->requests.read_record(cursor)) {
       if (lock->space == request.space && ((mode_mask >> to_integer(lock->mode)) & 1) != 0 &&
-          lock->target.contains(request.target) && visit(group->owner)) {
+          lock->target.contains(request.target) && visit(entry.group->owner)) {
         return true;
       }
     }
@@ -105,24 +105,28 @@ void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const Loc
     if (request.space != kAdvisoryLockSpace) locks.turn_request = *bytes;
     index_.insert_lock({session_id, 0}, decode_value<LockRequest>(*bytes), 0);
   } else {
-    if (locks.transaction_locks.empty()) ++transaction_count_;
-    std::unique_ptr<LockGroup>& entry = locks.transaction_locks[request.savepoint_number];
-    if (!entry) entry = std::make_unique<LockGroup>();
-    LockGroup& group = *entry;
+    if (locks.transaction_locks.empty()) {
+      ++transaction_count_;
+      locks.transaction_number = ++last_transaction_number_;
+    }
+    LockGroupEntry& entry = locks.transaction_locks[request.savepoint_number];
+    if (!entry.group) entry.group = std::make_unique<LockGroup>();
+    LockGroup& group = *entry.group;
     if (group.owner.generation == 0) {
       do {
         last_generation_ = std::max(1U, last_generation_ + 1);
-      } while (!held_groups_
-                    .try_emplace(last_generation_, HeldGroup{session_id, request.savepoint_number})
+      } while (!group_keys_
+                    .try_emplace(last_generation_,
+                                 GroupKey{locks.transaction_number, request.savepoint_number})
                     .second);
       group.owner = {session_id, last_generation_};
-      group.session_id = session_id;
     } else if (is_in_group(locks, group, request)) {
       return;
     }
-    const std::size_t old_memory_size = get_memory_size(group);
-    insert_group_lock(locks, group, request);
-    const std::size_t added_size = get_memory_size(group) - old_memory_size;
+    insert_group_lock(session_id, locks, group, request);
+    const std::size_t added_size = get_memory_size(group) - entry.memory_size;
+    entry.memory_size += added_size;
+    ++entry.lock_count;
     locks.transaction_memory_size += added_size;
     total_memory_size_ += added_size;
   }
@@ -141,7 +145,7 @@ bool LockState::is_in_group(const SessionLocks& locks, const LockGroup& group,
                              [&](LockOwner owner) { return owner == group.owner; });
 }
 
-void LockState::insert_group_lock(SessionLocks& locks, LockGroup& group,
+void LockState::insert_group_lock(SessionId session_id, SessionLocks& locks, LockGroup& group,
                                   const LockRequest& request) {
   const auto ordinal = static_cast<std::uint32_t>(group.requests.get_record_count());
   if (ordinal >= kMinLargeGroupLockCount && !group.private_index &&
@@ -155,9 +159,8 @@ void LockState::insert_group_lock(SessionLocks& locks, LockGroup& group,
   if (request.space == kTableLockSpace) {
     const TreeId table_id = get_table_id(request);
     if (is_exclusive_table_request(request)) ++exclusive_table_request_count_;
-    locks.table_locks.push_back(
-        {table_id, request.mode, request.savepoint_number,
-         table_index_.insert_holder(table_id, request.mode, group.session_id)});
+    locks.table_locks.push_back({table_id, request.mode, request.savepoint_number,
+                                 table_index_.insert_holder(table_id, request.mode, session_id)});
     return;
   }
   if (request.target.kind == LockTarget::Kind::kKey) {
@@ -198,34 +201,27 @@ void LockState::apply_dequeue(SessionLocks& locks) {
   --waiter_count_;
 }
 
-void LockState::prefetch_later_groups(const LockGroups& groups,
-                                      LockGroups::const_iterator entry) const {
-  constexpr std::ptrdiff_t kDistance = 8;
-  if (groups.end() - entry <= 2 * kDistance) return;
-  prefetch_memory(entry[2 * kDistance].second.get(), sizeof(LockGroup));
-  held_groups_.prefetch(entry[kDistance].second->owner.generation);
-}
-
 void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber first_number) {
   auto& groups = locks.transaction_locks;
   std::size_t released_count = 0;
   const auto first_entry = groups.lower_bound(first_number);
-  for (auto entry = first_entry; entry != groups.end(); ++entry) {
-    prefetch_later_groups(groups, entry);
-    const LockGroup& group = *entry->second;
-    held_groups_.erase(group.owner.generation);
-    if (group.private_index) std::erase(large_groups_, &group);
-    locks.transaction_memory_size -= get_memory_size(group);
-    total_memory_size_ -= get_memory_size(group);
-    released_count += group.requests.get_record_count();
+  for (auto& [savepoint_number, entry] : boost::make_iterator_range(first_entry, groups.end())) {
+    locks.transaction_memory_size -= entry.memory_size;
+    total_memory_size_ -= entry.memory_size;
+    released_count += entry.lock_count;
     if (released_count <= kMaxImmediateReleaseCount) {
-      erase_from_index(group, [] {});
+      group_keys_.erase(entry.group->owner.generation);
+      erase_from_index(*entry.group, [] {});
     } else {
-      released_locks_.push_back(std::move(entry->second));
+      released_locks_.push_back(std::move(entry.group));
     }
   }
   groups.erase(first_entry, groups.end());
-  if (released_count > kMaxImmediateReleaseCount) released_.notify_all();
+  if (released_count > kMaxImmediateReleaseCount) {
+    std::erase_if(large_groups_,
+                  [this](const LockGroup* group) { return !find_holding(group->owner); });
+    released_.notify_all();
+  }
   const auto released_tables =
       std::ranges::remove_if(locks.table_locks, [&](const HeldTableLock& lock) {
         if (lock.savepoint_number < first_number) return false;
@@ -235,7 +231,10 @@ void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber f
       });
   locks.table_locks.erase(released_tables.begin(), released_tables.end());
   lock_count_ -= released_count;
-  if (released_count > 0 && groups.empty()) --transaction_count_;
+  if (released_count > 0 && groups.empty()) {
+    --transaction_count_;
+    holders_by_transaction_number_.erase(locks.transaction_number);
+  }
 }
 
 void LockState::transfer_transaction_locks(SessionId session_id, SessionId holder_id) {
@@ -249,12 +248,8 @@ void LockState::transfer_transaction_locks(SessionId session_id, SessionId holde
   target.key_filter = source.key_filter;
   target.range_space_filter = source.range_space_filter;
   target.wake_ticket = source.wake_ticket;
-  const LockGroups& groups = target.transaction_locks;
-  for (auto entry = groups.begin(); entry != groups.end(); ++entry) {
-    prefetch_later_groups(groups, entry);
-    LockGroup& group = *entry->second;
-    group.session_id = held_groups_.at(group.owner.generation).session_id = holder_id;
-  }
+  target.transaction_number = source.transaction_number;
+  holders_by_transaction_number_[target.transaction_number] = holder_id;
   for (HeldTableLock& lock : target.table_locks) {
     table_index_.erase_holder(lock.table_id, lock.mode, lock.holder_index);
     lock.holder_index = table_index_.insert_holder(lock.table_id, lock.mode, holder_id);
@@ -285,6 +280,7 @@ void LockState::free_released_locks() {
   while (true) {
     released_.wait_until([this] { return !released_locks_.empty(); });
     LockGroup& group = *released_locks_.front();
+    group_keys_.erase(group.owner.generation);
     erase_from_index(group, [this] { scheduler_.yield_if_due(); });
     if (group.requests.get_record_count() >= kMinLargeGroupLockCount) {
       destroy_in_background(scheduler_.get_loop(), std::move(group));
@@ -298,8 +294,8 @@ bool LockState::is_search_slow(SessionId session_id, const LockRequest& request)
   if (released_locks_.empty() || request.target.kind == LockTarget::Kind::kKey) return false;
   std::size_t skipped_count = 0;
   index_.find_conflicting_holders(request, [&](LockOwner owner) {
-    const std::optional<SessionId> holder_id = find_holding_session(owner);
-    return holder_id ? holder_id != session_id : ++skipped_count > kMaxSkippedLockCount;
+    const std::optional<Holding> holding = find_holding(owner);
+    return holding ? holding->session_id != session_id : ++skipped_count > kMaxSkippedLockCount;
   });
   return skipped_count > kMaxSkippedLockCount;
 }
@@ -316,7 +312,8 @@ void LockState::clear_locks() {
   if (waiter_count_ > 0) drop_primary_state();
   table_index_ = {};
   large_groups_.clear();
-  held_groups_.clear();
+  group_keys_.clear();
+  holders_by_transaction_number_.clear();
   freed_group_count_ += released_locks_.size();
   // Freeing millions of locks would be one long step.
   destroy_in_background(
@@ -363,10 +360,10 @@ bool LockState::is_held(SessionId session_id, const LockRequest& request) const 
   }
   return find_covering_locks(session_id, *locks, request,
                              kCoveringModeMasks[to_integer(request.mode)], [&](LockOwner owner) {
-                               const auto entry = held_groups_.find(owner.generation);
-                               return entry != held_groups_.end() &&
-                                      entry->second.session_id == session_id &&
-                                      entry->second.savepoint_number <= request.savepoint_number;
+                               const std::optional<Holding> holding = find_holding(owner);
+                               return owner.generation != 0 && holding &&
+                                      holding->session_id == session_id &&
+                                      holding->savepoint_number <= request.savepoint_number;
                              });
 }
 
@@ -402,23 +399,35 @@ bool LockState::find_conflicting_holders(SessionId session_id, const LockRequest
         });
   }
   for (const LockGroup* group : large_groups_) {
-    if (group->session_id != session_id &&
+    const SessionId holder_id = find_holding(group->owner)->session_id;
+    if (holder_id != session_id &&
         group->private_index->find_conflicting_holders(request, [](LockOwner) { return true; }) &&
-        visit(group->session_id)) {
+        visit(holder_id)) {
       return true;
     }
   }
   return index_.find_conflicting_holders(request, [&](LockOwner owner) {
     ++visit_count_;
-    const std::optional<SessionId> holder_id = find_holding_session(owner);
-    return holder_id && holder_id != session_id && visit(*holder_id);
+    const std::optional<Holding> holding = find_holding(owner);
+    return holding && holding->session_id != session_id && visit(holding->session_id);
   });
 }
 
-std::optional<SessionId> LockState::find_holding_session(LockOwner owner) const {
-  if (owner.generation == 0) return owner.session_id;
-  const auto group = held_groups_.find(owner.generation);
-  return group == held_groups_.end() ? std::nullopt : std::optional(group->second.session_id);
+std::optional<LockState::Holding> LockState::find_holding(LockOwner owner) const {
+  if (owner.generation == 0) return Holding{owner.session_id, {}};
+  const auto key = group_keys_.find(owner.generation);
+  if (key == group_keys_.end()) return std::nullopt;
+  const auto holder = holders_by_transaction_number_.find(key->second.transaction_number);
+  const Holding holding{
+      holder == holders_by_transaction_number_.end() ? owner.session_id : holder->second,
+      key->second.savepoint_number};
+  if (released_locks_.empty()) return holding;
+  const SessionLocks* locks = find_session(holding.session_id);
+  if (locks == nullptr) return std::nullopt;
+  const auto entry = locks->transaction_locks.find(holding.savepoint_number);
+  const bool is_held =
+      entry != locks->transaction_locks.end() && entry->second.group->owner == owner;
+  return is_held ? std::optional(holding) : std::nullopt;
 }
 
 bool LockState::find_conflicting_waiters(SessionId session_id, const LockRequest& request,
@@ -442,14 +451,14 @@ std::optional<LockRequest> LockState::read_next_lock(SessionId session_id,
       cursor.session_request = *bytes;
       return decode_value<LockRequest>(cursor.session_request);
     }
-  } else if (group != groups.end() && (group->second->owner.generation != cursor.generation ||
+  } else if (group != groups.end() && (group->second.group->owner.generation != cursor.generation ||
                                        cursor.remaining_count == 0)) {
     group = groups.upper_bound(cursor.savepoint_number);
   }
   if (group == groups.end()) return std::nullopt;
-  const RecordLog<LockRequest>& requests = group->second->requests;
-  if (group->second->owner.generation != cursor.generation) {
-    cursor = {.generation = group->second->owner.generation,
+  const RecordLog<LockRequest>& requests = group->second.group->requests;
+  if (group->second.group->owner.generation != cursor.generation) {
+    cursor = {.generation = group->second.group->owner.generation,
               .savepoint_number = group->first,
               .remaining_count = requests.get_record_count()};
   }

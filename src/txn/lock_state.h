@@ -24,16 +24,20 @@ namespace holdfast {
 
 // The locks of one transaction that have the same savepoint number.
 struct LockGroup {
-  LockOwner owner{};       // Of its index entries, which name the session that requested them.
-  SessionId session_id{};  // Holds them now, after transfer_transaction_locks() too.
+  LockOwner owner{};  // Of its index entries, which name the session that requested them.
   RecordLog<LockRequest> requests;
   // This many of the first requests are in the shared index, and the rest in `private_index`.
   std::uint32_t shared_lock_count = 0;
   std::unique_ptr<LockIndex> private_index;
 };
 
-// An array, so that a pass over millions of groups can prefetch them.
-using LockGroups = boost::container::small_flat_map<SavepointNumber, std::unique_ptr<LockGroup>, 1>;
+// Repeats what a release needs of `group`, so that releasing millions of groups reads one array.
+struct LockGroupEntry {
+  std::unique_ptr<LockGroup> group;
+  std::size_t memory_size = 0;
+  std::size_t lock_count = 0;
+};
+using LockGroups = boost::container::small_flat_map<SavepointNumber, LockGroupEntry, 1>;
 
 struct HeldTableLock {
   TreeId table_id;
@@ -46,6 +50,7 @@ struct SessionLocks {
   // A copy of those in `transaction_locks`, which every statement asks for again.
   absl::InlinedVector<HeldTableLock, 4> table_locks;
   LockGroups transaction_locks;
+  std::uint64_t transaction_number = 0;  // Identifies those groups on this node.
   std::size_t transaction_memory_size = 0;
   // Bloom filters of the keys in `transaction_locks`, and of the spaces of its ranges. They spare
   // most new requests the search for a lock that covers them.
@@ -89,7 +94,7 @@ class LockState {
 
   void apply_record(const LockRecord& record);
   // Gives the session's transaction-scope locks to `holder_id`, which has none. It visits only the
-  // groups and the table locks.
+  // table locks.
   void transfer_transaction_locks(SessionId session_id, SessionId holder_id);
   // Releases every lock and drops every waiter. Their memory is freed in the background.
   void clear_locks();
@@ -154,27 +159,31 @@ class LockState {
   [[nodiscard]] std::size_t get_total_memory_size() const { return total_memory_size_; }
 
  private:
-  struct HeldGroup {
+  struct GroupKey {
+    std::uint64_t transaction_number;
+    SavepointNumber savepoint_number;
+  };
+
+  struct Holding {
     SessionId session_id;
     SavepointNumber savepoint_number;
   };
 
   // Returns the session that holds the index entries of `owner`, or nothing if they are released.
-  [[nodiscard]] std::optional<SessionId> find_holding_session(LockOwner owner) const;
+  [[nodiscard]] std::optional<Holding> find_holding(LockOwner owner) const;
   // Like LockIndex::find_covering_locks(), for all indexes.
   bool find_covering_locks(SessionId session_id, const SessionLocks& locks,
                            const LockRequest& request, unsigned mode_mask,
                            LockIndex::HolderVisitor visit) const;
   [[nodiscard]] bool is_in_group(const SessionLocks& locks, const LockGroup& group,
                                  const LockRequest& request) const;
-  void insert_group_lock(SessionLocks& locks, LockGroup& group, const LockRequest& request);
+  void insert_group_lock(SessionId session_id, SessionLocks& locks, LockGroup& group,
+                         const LockRequest& request);
   void apply_grant(SessionId session_id, SessionLocks& locks, const LockRequest& request);
   void apply_enqueue(SessionId session_id, SessionLocks& locks, const EnqueueRecord& record);
   void apply_dequeue(SessionLocks& locks);
   void apply_transaction_release(SessionLocks& locks, SavepointNumber first_number);
   void apply_session_release(SessionId session_id, SessionLocks& locks, const LockRequest& request);
-  // Prefetches the groups some way after `entry`, and their elements of `held_groups_`.
-  void prefetch_later_groups(const LockGroups& groups, LockGroups::const_iterator entry) const;
   void erase_from_index(const LockGroup& group, absl::FunctionRef<void()> after_each);
   void free_released_locks();
 
@@ -184,11 +193,14 @@ class LockState {
   WaiterIndex waiter_index_;
   std::vector<const LockGroup*> large_groups_;  // Held, and with a private index.
   SessionMap<SessionLocks> sessions_;
-  absl::flat_hash_map<std::uint32_t, HeldGroup> held_groups_;  // By generation.
+  // By generation, of the groups that are held or in `released_locks_`.
+  absl::flat_hash_map<std::uint32_t, GroupKey> group_keys_;
+  absl::flat_hash_map<std::uint64_t, SessionId> holders_by_transaction_number_;
   std::deque<std::unique_ptr<LockGroup>>
       released_locks_;                   // Still in the index, but without effect.
   std::uint64_t freed_group_count_ = 0;  // Of those that have left `released_locks_`.
   std::uint32_t last_generation_ = 0;
+  std::uint64_t last_transaction_number_ = 0;
   Ticket next_ticket_{1};
   std::uint64_t transaction_count_ = 0;
   std::uint64_t lock_count_ = 0;

@@ -186,6 +186,29 @@ TEST_F(LockTableTest, ReleasesManyLocksAtOnce) {
 }
 
 // There are more transactions than private indexes, and each has locks in the shared index too.
+TEST_F(LockTableTest, ReleasesAndTransfersManyGroupsBeforeTheirCleanup) {
+  constexpr SessionId kSessionId{1};
+  for (std::uint64_t number = 0; number < 1000; ++number) {
+    const std::string key = std::to_string(number);
+    const LockRequest request{kTree, kExclusive, LockScope::kTransaction, make_key(key),
+                              SavepointNumber{number}};
+    ASSERT_EQ(table->acquire_lock(kSessionId, request, WaitPolicy::kWait, signal), kGranted);
+  }
+  const auto try_lock = [&](std::string_view key) {
+    return acquire_lock(1, kShared, make_key(key), WaitPolicy::kNoWait) == kGranted;
+  };
+  table->release_transaction_locks(kSessionId, SavepointNumber{500});
+  table->transfer_locks(kSessionId, kFirstHolderId);
+  EXPECT_FALSE(try_lock("499"));
+  EXPECT_TRUE(try_lock("999"));
+  EXPECT_EQ(acquire_lock(2, kShared, make_key("400")), kQueued);
+  EXPECT_THAT(table->find_blockers(SessionId{2}), ElementsAre(kFirstHolderId));
+  table->release_holder_locks(kFirstHolderId);
+  EXPECT_THAT(get_waiters(), IsEmpty());
+  EXPECT_TRUE(try_lock("499"));
+  EXPECT_EQ(table->get_state().get_lock_count(), 3U);
+}
+
 TEST_F(LockTableTest, FindsAndReleasesTheLocksOfLargeTransactions) {
   constexpr std::uint32_t kHolderCount = 10;
   constexpr std::uint32_t kProbeSession = kHolderCount + 1;
