@@ -41,8 +41,8 @@ The longest single-row commit of another session, on a pair with a spare on one 
 The 500,000 updates took 33 to 35 s before and 31 to 34 s after. A write set grows by 8 bytes, and a pointer is charged to its transaction
 with 56 bytes and its key.
 
-**Still linear:** the change of state and the pass in `apply_rollback()` are one step on each node, as is the change of state at COMMIT.
-A `transaction_memory_limit` far above the default can therefore still admit a stall of over 3 s.
+The change of state and the pass in `apply_rollback()` remained one step on each node, as did the change of state at COMMIT.
+A `transaction_memory_limit` far above the default could therefore still admit a stall of over 3 s.
 
 A second attempt timed `TransactionTable` alone with 4 million write sets, which use the default limit. COMMIT prefetched all of them before it changed
 the first, so each left the cache again. It now prefetches 8 ahead, as a rollback does. Three alternating runs:
@@ -57,9 +57,31 @@ The pass cannot yield, because a reader or a checkpoint would see half a transac
 share, with a boundary for each partial rollback. That changes every visibility check on two kinds of thread, the copy-on-write capture and
 the accounting of checkpoint sizes. A mistake there gives wrong answers, while the stall needs several times the default limit, so it was not built.
 
+## Deferred changes
+
+A shared state is not needed after all. A change of over 4,096 write sets is queued, and a write set gets the changes that it has missed whenever the
+table returns it. The visibility check stays as it was. A capture gets the changes that were queued before its start, and a worker leaves unfinished write
+sets to the write thread while any change is queued. With the threshold set to 1, the engine's, the transactions' and the SQL tests and 60 simulated seeds
+gave the same results.
+
+That left a savepoint around each statement, as drivers and frameworks send it: each has a lock group, and releasing those took 220 ns apiece. Prefetching
+them gained little. A release now reads one array, and a lookup confirms a group in its session's array while released groups await their cleanup.
+
+The longest statement of another session, on a shared machine at a load average of 25 to 50. One run each.
+
+| | before | deferred changes and prefetched groups | also deferred groups |
+|---|---|---|---|
+| 3 million updates, COMMIT | 0.14 s | 0.04 s | 0.05 s |
+| 3 million updates, ROLLBACK | 1.59 s | 0.02 s | 0.02 s |
+| 2 million updates in savepoints, COMMIT | 1.40 s | 0.77 s | 0.05 s |
+| 2 million updates in savepoints, ROLLBACK | 1.23 s | 0.45 s | 0.17 s |
+
+What remains linear is one pass over an array with a pointer for each statement.
+
 ## Tests
 
 `LongVersionChainTest` in `tests/unit/txn/data_access_test.cpp` counts the visited versions on a primary, a follower, and a follower
 that restarted from a checkpoint. It allows 1,000; without the pointers, they are about 60,000 to 100,000. Its third test checks the rows after
 each of many rollbacks to savepoints. `RollsBackCommandsThatWriteAKeyBeforeAndAfterNestedCommands` hangs without the rule on ids.
-`TransactionEndTest` in `transaction_table_test.cpp` counts the write sets that one step changes, as an expected failure.
+`TransactionEndTest` in `transaction_table_test.cpp` counts the write sets that one step changes, and compares deferred changes with immediate ones
+under random operations and captures. `LongTransactionTest` fails if a worker reads an outdated state.
