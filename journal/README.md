@@ -12,6 +12,8 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [The session protocol and the gateway](session-protocol.md)
 - [What a client learns about a lost session](lost-sessions.md)
 - [Mirroring usage counts](warm-cache.md)
+- [Transaction ids](transaction-ids.md)
+- [Prepared transactions](prepared-transactions.md)
 
 ## Failover and recovery
 

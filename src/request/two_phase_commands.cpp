@@ -56,7 +56,7 @@ void request_decision(SessionEnvironment& environment, Session& session,
   const sql::ExecutionContext& context = scope.get_context();
   const bool is_administrator = sql::is_administrator(context);
   DataAccess& access = context.access;
-  access.run_on_write_thread([&] {
+  access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
     start_decision(
         access.get_manager(), access.get_session_id(), command.global_id,
         command.is_commit ? Decision::kCommit : Decision::kRollback,

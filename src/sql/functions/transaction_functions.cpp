@@ -12,7 +12,7 @@ constexpr std::int64_t kFrozenId = 2;
 
 std::int64_t assign_current_id(const CallContext& context) {
   DataAccess& access = context.execution->access;
-  return access.run_on_write_thread([&] {
+  return access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
     return static_cast<std::int64_t>(
         access.get_manager().versions.assign_transaction_id(access.get_session_id()));
   });
@@ -20,9 +20,10 @@ std::int64_t assign_current_id(const CallContext& context) {
 
 Value find_current_id(const CallContext& context) {
   DataAccess& access = context.execution->access;
-  const std::optional<TransactionId> transaction_id = access.run_on_write_thread([&] {
-    return access.get_manager().versions.get_transaction_ids().find_id(access.get_session_id());
-  });
+  const std::optional<TransactionId> transaction_id =
+      access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
+        return access.get_manager().versions.get_transaction_ids().find_id(access.get_session_id());
+      });
   return transaction_id ? Value::from_integer(static_cast<std::int64_t>(*transaction_id)) : Value();
 }
 
@@ -30,7 +31,7 @@ Value get_transaction_status(std::int64_t number, const CallContext& context) {
   if (number > 0 && number <= kFrozenId) return Value::from_string("committed");
   const auto transaction_id = static_cast<TransactionId>(number);
   DataAccess& access = context.execution->access;
-  const TransactionStatus status = access.run_on_write_thread([&] {
+  const TransactionStatus status = access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
     const TransactionIdTable& table = access.get_manager().versions.get_transaction_ids();
     if (transaction_id >= table.get_next_id()) {
       throw_formatted_error(sqlstate::kInvalidParameterValue, "transaction ID {} is in the future",
