@@ -5,6 +5,7 @@ import argparse
 import os
 import shutil
 import sys
+import tempfile
 from pathlib import Path
 
 from promise_checker.history import Fault, FaultKind, read_history, write_records
@@ -58,14 +59,18 @@ def record_history(arguments: argparse.Namespace) -> None:
         address = create_address(arguments.uri, arguments.nodes, arguments.cluster_secret_file)
         with run_load(address, *load_options):
             return
-    cluster = LocalCluster(arguments.binary, directory / "cluster", arguments.port)
-    cluster.start_processes()
-    try:
-        with run_load(cluster.get_address(), *load_options) as end_time:
-            cluster.inject_faults(arguments.faults, arguments.seed, end_time, faults)
-    finally:
-        write_records(directory / "faults.jsonl", faults)
-        cluster.stop_processes()
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as tmpfs_directory:
+        cluster = LocalCluster(
+            arguments.binary, directory / "cluster", Path(tmpfs_directory), arguments.port
+        )
+        try:
+            cluster.create_cluster()
+            cluster.start_processes()
+            with run_load(cluster.get_address(), *load_options) as end_time:
+                cluster.inject_faults(arguments.faults, arguments.seed, end_time, faults)
+        finally:
+            write_records(directory / "faults.jsonl", faults)
+            cluster.stop_processes()
 
 
 def run_command(command_line: list[str]) -> Report:

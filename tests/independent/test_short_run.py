@@ -21,7 +21,7 @@ def find_free_ports() -> int:
 
 
 def test_promises_hold_under_every_kind_of_fault(tmp_path: Path) -> None:
-    options = f"--duration 30 --processes 1 --port {find_free_ports()}".split()
+    options = f"--duration 45 --processes 1 --port {find_free_ports()}".split()
     report = run_command(["local", *options, str(tmp_path / "run")])
     assert not report.violations, report.format_text()
     for figure in (

@@ -109,6 +109,8 @@ class FaultKind(StrEnum):
     KILL = auto()
     PAUSE = auto()
     EMPTY_DISK = auto()
+    OLD_DISK = auto()
+    NO_ETCD = auto()
     NO_STANDBY = auto()
     ALL_NODES = auto()
 

@@ -16,16 +16,24 @@ from promise_checker.history import Fault, FaultKind, get_time
 from promise_checker.pair_client import ClusterAddress
 
 COMMAND_TIMEOUT = 60
-FAULT_DURATIONS = {FaultKind.PAUSE: 4.0, FaultKind.NO_STANDBY: 7.0}
+FAULT_DURATIONS = {FaultKind.PAUSE: 4.0, FaultKind.NO_ETCD: 4.0, FaultKind.NO_STANDBY: 7.0}
 RESTART_DELAY = 0.5
+POWER_FAILURE_ROLES = ["primary", "standby", "spare", "arbiter1", "arbiter2"]
 
-# A fault and the roles that it hits. The first five cover every kind, for short runs.
+# A fault and the roles that it hits. The first seven cover every kind, for short runs.
 FAULT_SCHEDULE = [
     (FaultKind.KILL, ["primary"]),
     (FaultKind.PAUSE, ["primary"]),
     (FaultKind.EMPTY_DISK, ["primary"]),
     (FaultKind.NO_STANDBY, ["spare", "standby"]),
     (FaultKind.ALL_NODES, ["primary", "standby", "spare"]),
+    (FaultKind.OLD_DISK, ["primary"]),
+    (FaultKind.NO_ETCD, ["primary"]),
+    (FaultKind.ALL_NODES, POWER_FAILURE_ROLES),
+    (FaultKind.KILL, ["arbiter1", "primary"]),
+    (FaultKind.OLD_DISK, ["standby"]),
+    (FaultKind.OLD_DISK, ["arbiter2"]),
+    (FaultKind.NO_ETCD, ["standby"]),
     (FaultKind.KILL, ["standby"]),
     (FaultKind.PAUSE, ["standby"]),
     (FaultKind.EMPTY_DISK, ["standby"]),
@@ -53,10 +61,23 @@ def kill_processes(process_ids: list[int]) -> None:
 
 
 class LocalCluster:
-    def __init__(self, binary: Path, directory: Path, port: int) -> None:
+    def __init__(self, binary: Path, directory: Path, tmpfs_directory: Path, port: int) -> None:
         self._binary = binary
         self._directory = directory
+        self._tmpfs_directory = tmpfs_directory
         self._port = port
+
+    def create_cluster(self) -> None:
+        """Leaves a stopped cluster. Each voter has a snapshot, and its own runtime_directory."""
+        self.start_processes()
+        voters = self._wait_until_in_sync().values()
+        self.stop_processes()
+        for voter in voters:
+            shutil.copytree(voter["data_directory"], voter["data_directory"] + ".snapshot")
+            runtime_directory = self._tmpfs_directory / voter["name"]
+            runtime_directory.mkdir()
+            with (self._directory / f"config/{voter['name']}.toml").open("a") as config_file:
+                print(f'runtime_directory = "{runtime_directory}"', file=config_file)
 
     def start_processes(self) -> None:
         self._run_command("start", "--port", str(self._port), "--buffer-pool", "32MB")
@@ -65,7 +86,7 @@ class LocalCluster:
         self._run_command("stop")
 
     def get_address(self) -> ClusterAddress:
-        pair = self._get_pair_status()
+        [pair] = self._get_cluster_status()["pairs"]
         node_addresses = [node["client_address"] for node in pair["nodes"]]
         return create_address(
             pair["uri"], node_addresses, self._directory / "secrets/cluster_secret"
@@ -88,14 +109,23 @@ class LocalCluster:
     def _inject_fault(self, kind: FaultKind, roles: list[str]) -> Fault:
         nodes_by_role = self._wait_until_in_sync()
         nodes = [nodes_by_role[role] for role in roles]
+        etcd_process_id = self._get_cluster_status()["etcd"]["pid"]
         start_time = get_time()
+        if kind == FaultKind.NO_ETCD:
+            kill_processes([etcd_process_id])
+            shutil.rmtree(self._directory / "data/etcd")
         if kind == FaultKind.PAUSE:
             os.kill(nodes[0]["pid"], signal.SIGSTOP)
         else:
             kill_processes([node["pid"] for node in nodes])
         down_time = get_time()
-        if kind == FaultKind.EMPTY_DISK:
-            shutil.rmtree(nodes[0]["data_directory"])
+        data_directory = nodes[0]["data_directory"]
+        if kind in (FaultKind.EMPTY_DISK, FaultKind.OLD_DISK):
+            shutil.rmtree(data_directory)
+        if kind == FaultKind.OLD_DISK:
+            shutil.copytree(data_directory + ".snapshot", data_directory)
+        if kind == FaultKind.OLD_DISK or roles == POWER_FAILURE_ROLES:
+            self._erase_tmpfs(nodes)
         time.sleep(FAULT_DURATIONS.get(kind, RESTART_DELAY))
         up_time = get_time()
         if kind == FaultKind.PAUSE:
@@ -106,20 +136,26 @@ class LocalCluster:
         target = ", ".join(f"{node['role']} {node['name']}" for node in nodes)
         return Fault(kind, target, start_time, down_time, up_time, get_time())
 
+    def _erase_tmpfs(self, nodes: list[Any]) -> None:
+        for node in nodes:
+            [path] = (self._tmpfs_directory / node["name"]).iterdir()
+            shutil.rmtree(path)
+
     def _wait_until_in_sync(self) -> dict[str, Any]:
-        """Returns the status of each node by its role."""
+        """Returns the status of each data node by its role, and of each arbiter by its name."""
         deadline = get_time() + COMMAND_TIMEOUT
         while True:
-            pair = self._get_pair_status()
+            status = self._get_cluster_status()
+            [pair] = status["pairs"]
             nodes_by_role = {node["role"]: node for node in pair["nodes"]}
             if pair["in_sync"] and set(nodes_by_role) == {"primary", "standby", "spare"}:
-                return nodes_by_role
+                return nodes_by_role | {arbiter["name"]: arbiter for arbiter in status["arbiters"]}
             if get_time() > deadline:
                 raise TimeoutError(f"not in sync after {COMMAND_TIMEOUT} s: {pair['nodes']}")
             time.sleep(0.05)
 
-    def _get_pair_status(self) -> Any:
-        return json.loads(self._run_command("status", "--json"))["pairs"][0]
+    def _get_cluster_status(self) -> Any:
+        return json.loads(self._run_command("status", "--json"))
 
     def _run_command(self, *arguments: str) -> str:
         command = [str(self._binary), "cluster", *arguments, "--data-dir", str(self._directory)]
