@@ -17,7 +17,7 @@ deleted while its nodes were down served again. With the record on the pair's vo
 | A rename | Restarts the replicas | Changing the name in place. Workers hold views of it, and the sessions must end anyway. |
 | The new directory | A new key, which nodes fill by registering | Converting the old key. That would need every pair's data id at once, and stop 0.2.0's nodes of other pairs from restarting. |
 | Ports of local arbiters | etcd's two ports on 127.0.0.2 and following | Ports after the pool's. An upgraded cluster could collide with its neighbour. |
-| etcd's client | Blocking, with a timeout that doubles up to 4 s, and jitter | The former one, which matched late answers to repeated requests so that a takeover survived a slow etcd. No takeover waits for it now. |
+| etcd's client | Blocking, with a timeout that doubles up to 8 s, and jitter | The former one, which matched late answers to repeated requests so that a takeover survived a slow etcd. No takeover waits for it now. |
 
 ## What failed
 

@@ -338,6 +338,7 @@ ClusterStatus wait_until_ready(const ClusterLayout& layout,
   auto progress_time = Clock::now() + kProgressInterval;
   for (;;) {
     check_processes_are_running(started_processes);
+    const auto poll_time = Clock::now();
     ClusterStatus status = fetch_cluster_status(layout, client);
     if (is_cluster_ready(status, started_processes)) return status;
     if (Clock::now() > deadline) {
@@ -349,7 +350,9 @@ ClusterStatus wait_until_ready(const ClusterLayout& layout,
       fmt::print(stderr, "waiting for the cluster:\n{}", format_status_table(layout, status));
       progress_time = Clock::now() + kProgressInterval;
     }
-    std::this_thread::sleep_for(kPollInterval);
+    // Asking hundreds of nodes takes the CPU time that they need to start.
+    std::this_thread::sleep_for(std::clamp<Clock::duration>(
+        4 * (Clock::now() - poll_time), kPollInterval, std::chrono::seconds(1)));
   }
 }
 

@@ -14,6 +14,7 @@
 #include "io/system_random.h"
 #include "io/text_file.h"
 #include "node/continuity_directory.h"
+#include "replication/replica_options.h"
 
 namespace holdfast::cli {
 namespace {
@@ -116,6 +117,15 @@ cluster_secret_file = "../{4}"
   if (voter.kind == ProcessKind::kNode) {
     config += fmt::format("client_address = \"{}\"\nuser = \"{}\"\npassword_file = \"../{}\"\n",
                           voter.get_client_address(), kUser, kPasswordPath);
+  }
+  // Heartbeats alone would saturate the cores; see journal/fleet-start.md.
+  constexpr std::size_t kMaxNodesPerCore = 24;
+  const std::size_t factor = 1 + (pairs_.size() * pairs_.front().nodes.size() - 1) /
+                                     (kMaxNodesPerCore * get_usable_core_count());
+  if (factor > 1) {
+    config += fmt::format(
+        "failure_timeout = \"{}\"\n",
+        format_duration(ReplicaOptions().failure_timeout * static_cast<int>(2 * factor)));
   }
   write_private_file(voter.config_path, config);
 }

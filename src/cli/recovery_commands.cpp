@@ -173,6 +173,10 @@ void run_promotion(const AdminOptions& options, const PromoteCommand& command) {
     input.witnessed_commits = {witness->last_commit};
   }
   std::vector<DirectoryNode> nodes = fleet.get_directory().list_nodes();
+  for (const DirectoryNode& node : nodes) {
+    if (node.state == NodeState::kUnassigned || node.pair_id == pair.get_id())
+      input.possible_node_names.push_back(node.name);
+  }
   std::ranges::copy_if(pair.get_voters(), std::back_inserter(nodes),
                        [&](const DirectoryNode& voter) {
                          return !fleet.get_directory().nodes.contains(voter.name);

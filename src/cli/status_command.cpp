@@ -11,6 +11,7 @@
 #include "cli/fleet_status.h"
 #include "cli/option_builders.h"
 #include "cli/option_values.h"
+#include "node/record_migration.h"
 
 namespace holdfast::cli {
 namespace {
@@ -60,8 +61,8 @@ std::vector<std::string> list_unready_pairs(const nlohmann::ordered_json& summar
   return names;
 }
 
-void check_pairs_can_commit(const nlohmann::ordered_json& summary) {
-  std::vector<std::string> names;
+void check_pairs_can_commit(FleetClient& fleet, const nlohmann::ordered_json& summary) {
+  std::vector<std::string> names = list_unmigrated_pairs(fleet);
   for (const nlohmann::ordered_json& pair : summary.at("pairs")) {
     if (!can_commit(pair)) names.push_back(pair.at("name"));
   }
@@ -74,7 +75,8 @@ void wait_until_ready(const AdminOptions& options, const StatusFlags& flags) {
   FleetClient fleet = create_fleet_client(options);
   while (true) {
     const nlohmann::ordered_json summary = fetch_summary(fleet, fleet.fetch_directory());
-    const std::vector<std::string> unready_pairs = list_unready_pairs(summary);
+    std::vector<std::string> unready_pairs = list_unready_pairs(summary);
+    std::ranges::move(list_unmigrated_pairs(fleet), std::back_inserter(unready_pairs));
     if (unready_pairs.empty() || std::chrono::steady_clock::now() > deadline) {
       fmt::print("{}", format_summary(summary, flags));
       std::fflush(stdout);
@@ -97,7 +99,7 @@ void print_status(const AdminOptions& options, const StatusFlags& flags) {
     fmt::print("{}{}", should_clear ? kClearScreen : "", format_summary(summary, flags));
     std::fflush(stdout);
     if (!flags.is_watching) {
-      check_pairs_can_commit(summary);
+      check_pairs_can_commit(fleet, summary);
       return;
     }
     std::this_thread::sleep_until(start_time + kWatchInterval);

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <thread>
+#include <utility>
 
 #include "common/check.h"
 #include "io/host_names.h"
@@ -18,12 +18,11 @@ namespace {
 using nlohmann::json;
 using Clock = std::chrono::steady_clock;
 
-constexpr Duration kCancellationInterval = std::chrono::milliseconds(20);
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(1);
 // Each repetition of a request opens a connection. With a fixed timeout, the TLS handshakes of many
 // nodes would keep an overloaded member from recovering.
-constexpr Duration kMaxGrownTimeout = std::chrono::seconds(4);
+constexpr Duration kMaxGrownTimeout = std::chrono::seconds(8);
 
 void check_result(const HttpResult& result) {
   constexpr unsigned kNotFoundStatus = 404;
@@ -105,13 +104,17 @@ StoredValue EtcdClient::compare_and_swap(const std::string& key, const StoredVal
   return call_etcd("/v3/kv/txn", make_swap_transaction(key, expected, value), parse_response);
 }
 
-void EtcdClient::wait_before_retry(Duration max_delay) const {
-  const auto end_time =
-      Clock::now() + Duration(SystemRandom().generate_value<std::uint32_t>() % max_delay.count());
-  while (Clock::now() < end_time) {
-    check_not_cancelled();
-    std::this_thread::sleep_for(kCancellationInterval);
-  }
+void EtcdClient::wait_before_retry(Duration max_delay) {
+  const Duration delay(SystemRandom().generate_value<std::uint32_t>() % max_delay.count());
+  std::unique_lock lock(mutex_);
+  state_changed_.wait_for(lock, delay, [this] { return is_cancelled_; });
+  check_not_cancelled();
+}
+
+void EtcdClient::cancel_calls() {
+  const std::scoped_lock lock(mutex_);
+  is_cancelled_ = true;
+  state_changed_.notify_one();
 }
 
 StoredValue EtcdClient::call_etcd(const std::string& path, const json& body,
@@ -151,17 +154,24 @@ StoredValue EtcdClient::call_etcd(const std::string& path, const json& body,
 }
 
 HttpResult EtcdClient::send_request(const std::string& path, const json& body) {
+  std::unique_lock lock(mutex_);
   check_not_cancelled();
   const auto send_time = Clock::now();
-  std::future<HttpResult> future = http_client_.send_request(
+  http_client_.send_request(
       {.address = options_.endpoints[endpoint_index_],
        .path = path,
        .json_body = body.dump(),
        // Without this header, a member that has no leader blocks the request for seconds.
        .headers = {{"Grpc-Metadata-Hasleader", "true"}},
-       .timeout = request_timeout_});
-  while (future.wait_for(kCancellationInterval) != std::future_status::ready) check_not_cancelled();
-  HttpResult result = future.get();
+       .timeout = request_timeout_},
+      [this](HttpResult result) {
+        const std::scoped_lock result_lock(mutex_);
+        result_ = std::move(result);
+        state_changed_.notify_one();
+      });
+  state_changed_.wait(lock, [this] { return is_cancelled_ || result_; });
+  check_not_cancelled();
+  HttpResult result = *std::exchange(result_, std::nullopt);
   if (result.error.empty() && failing_paths_.empty() &&
       Clock::now() - send_time < request_timeout_ / 4) {
     request_timeout_ = std::max(request_timeout_ / 2, options_.request_timeout);

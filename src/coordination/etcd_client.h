@@ -1,10 +1,12 @@
 #pragma once
 
-#include <atomic>
+#include <condition_variable>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <mutex>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <set>
 #include <stdexcept>
 #include <string>
@@ -50,10 +52,10 @@ class EtcdClient {
                                const std::string& value);
 
   // Sleeps for a random part of `max_delay`, which spreads the retries of many processes.
-  void wait_before_retry(Duration max_delay) const;
+  void wait_before_retry(Duration max_delay);
 
   // Makes the current and all later calls throw at once. May be called on any thread.
-  void cancel_calls() { is_cancelled_ = true; }
+  void cancel_calls();
 
  private:
   // Throws a std::exception if the response is malformed.
@@ -69,7 +71,12 @@ class EtcdClient {
   Duration request_timeout_ = options_.request_timeout;
   std::size_t endpoint_index_ = 0;
   std::set<std::string> failing_paths_;  // Writes may fail while reads succeed.
-  std::atomic<bool> is_cancelled_ = false;
+
+  std::mutex mutex_;  // Guards the next two values.
+  bool is_cancelled_ = false;
+  std::optional<HttpResult> result_;  // Of the request in progress.
+  std::condition_variable state_changed_;
+
   HttpClient http_client_;
 };
 

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kMinConflictDelay = std::chrono::milliseconds(50);
 constexpr Duration kMaxConflictDelay = std::chrono::seconds(10);
 // An etcd that has lost data may give another directory the same revision.
-constexpr Duration kMaxTransferInterval = std::chrono::seconds(10);
+constexpr Duration kMaxTransferInterval = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -18,12 +18,17 @@ FleetClient::FleetClient(EtcdOptions options, Duration timeout,
                          std::filesystem::path node_tls_directory)
     : etcd_(std::move(options), timeout), node_tls_directory_(std::move(node_tls_directory)) {}
 
-const FleetDirectory& FleetClient::fetch_directory() {
-  if (std::chrono::steady_clock::now() - transfer_time_ > kMaxTransferInterval ||
+const FleetDirectory& FleetClient::fetch_directory() try {
+  if (!transfer_time_ ||
+      std::chrono::steady_clock::now() - *transfer_time_ > kMaxTransferInterval ||
       etcd_.read_revision(kDirectoryKey) != stored_directory_.revision) {
     set_directory(etcd_.read_value(kDirectoryKey));
   }
   return directory_;
+} catch (const EtcdUnavailableError&) {
+  // etcd may be restarting with other data.
+  transfer_time_.reset();
+  throw;
 }
 
 const FleetDirectory& FleetClient::update_directory(

@@ -56,7 +56,7 @@ class FleetClient {
   std::optional<HttpClient> status_client_;  // Has a thread, so it is created on first use.
   StoredValue stored_directory_;
   FleetDirectory directory_;
-  std::chrono::steady_clock::time_point transfer_time_;  // Of stored_directory_.
+  std::optional<std::chrono::steady_clock::time_point> transfer_time_;  // Of stored_directory_.
 };
 
 }  // namespace holdfast

@@ -17,6 +17,7 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kMaxStepInterval = std::chrono::seconds(1);
+constexpr Duration kMaxRefreshInterval = std::chrono::seconds(5);
 // A primary that has reserved a node adds it to the record within this time, unless it has failed.
 constexpr Duration kReservationTimeout = std::chrono::seconds(10);
 
@@ -43,22 +44,45 @@ Duration FleetAgent::run_step() {
   }();
   if (!input) return kMaxStepInterval;
 
-  has_etcd_failed_ = false;
+  const bool is_refreshing = is_refresh_due(*input);
+  // This step repeats every action that the node still has.
+  if (is_refreshing) actions_without_etcd_.clear();
   // A recovery may be waiting for the witnesses, and an update of the directory can take seconds.
-  if (input->replica) consult_witnesses(*input->replica);
-  if (run_action("registration", [&] { update_entries(*input); })) {
+  if (input->replica && (is_refreshing || !input->replica->status.has_volatile_state))
+    consult_witnesses(*input->replica);
+  if (is_refreshing && run_action("registration", [&] { update_entries(*input); })) {
+    refresh_time_ = Clock::now();
+    witnessed_lsn_.reset();
+  }
+  // Without etcd, the directory that was fetched last still serves.
+  if (fleet_.get_directory().nodes.contains(get_name())) {
     run_action("directory", [&] { follow_directory(*input); });
     if (input->replica) maintain_pair(*input->replica);
   }
-  is_etcd_available_ = !has_etcd_failed_;
+  is_etcd_available_ = actions_without_etcd_.empty();
 
   // A node that has just started is likely to get its pair soon.
   step_interval_ = std::min({2 * step_interval_, kMaxStepInterval, options_.progress_interval});
   return step_interval_;
 }
 
+// Every write of the directory makes each reader transfer it again. So only a primary publishes a
+// change at once, and only a node that waits for a pair reads often.
+bool FleetAgent::is_refresh_due(const AgentInput& input) const {
+  const auto age = Clock::now() - refresh_time_;
+  if (age >= kMaxRefreshInterval) return true;
+  if (!input.replica) return !options_.registration.is_dedicated_arbiter && age >= step_interval_;
+  const ReplicaStatus& status = input.replica->status;
+  if (status.role != Role::kPrimary) return false;
+  FleetDirectory directory = fleet_.get_directory();
+  publish_record(directory, input.replica->record);
+  return directory != fleet_.get_directory() ||
+         select_repair(directory, input.replica->view, options_.replacement_delay).has_value();
+}
+
 // Returns whether `action` succeeded. Logs each failure once.
 bool FleetAgent::run_action(std::string_view name, const std::function<void()>& action) {
+  actions_without_etcd_.erase(name);
   try {
     action();
     last_warnings_by_action_.erase(name);
@@ -66,7 +90,7 @@ bool FleetAgent::run_action(std::string_view name, const std::function<void()>& 
   } catch (const RegistrationError& error) {
     handlers_.on_fatal_error(error.what());
   } catch (const EtcdUnavailableError& error) {
-    has_etcd_failed_ = true;
+    actions_without_etcd_.insert(name);
     spdlog::debug("{}", error.what());
   } catch (const std::exception& error) {
     if (std::exchange(last_warnings_by_action_[name], error.what()) != error.what()) {
@@ -93,18 +117,23 @@ void FleetAgent::consult_witnesses(const ReplicaReport& report) {
   handlers_.on_witness_report(std::move(witnesses));
 }
 
+void FleetAgent::store_progress(const ReplicaReport& report) {
+  const LogDescription& log = report.status.log;
+  if (witnessed_record_id_ == report.record.get_id() &&
+      (witnessed_lsn_ == log.published_lsn ||
+       Clock::now() - witness_time_ < options_.progress_interval)) {
+    return;
+  }
+  update_witness(fleet_.get_etcd(), report.record, log);
+  witnessed_record_id_ = report.record.get_id();
+  witnessed_lsn_ = log.published_lsn;
+  witness_time_ = Clock::now();
+}
+
 void FleetAgent::maintain_pair(const ReplicaReport& report) {
   const ReplicaStatus& status = report.status;
   if (status.role == Role::kPrimary) {
-    run_action("witness update", [&] {
-      if (witnessed_record_id_ == report.record.get_id() &&
-          Clock::now() - witness_time_ < options_.progress_interval) {
-        return;
-      }
-      update_witness(fleet_.get_etcd(), report.record, status.log);
-      witnessed_record_id_ = report.record.get_id();
-      witness_time_ = Clock::now();
-    });
+    run_action("witness update", [&] { store_progress(report); });
     // A later entry shows that the report is outdated.
     const DirectoryPair* pair = fleet_.get_directory().find_pair(report.record.pair_id);
     if (pair == nullptr || get_record_id(*pair) > report.record.get_id()) return;

@@ -7,6 +7,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -76,15 +77,17 @@ class FleetAgent {
   // All may be called on any thread. The agent does nothing until it has an input.
   void set_input(AgentInput input);
   void request_step() { thread_.request_step(); }
-  // Returns whether every request to etcd succeeded in the last step.
+  // Returns whether the last read and the last write in etcd succeeded.
   [[nodiscard]] bool is_etcd_available() const { return is_etcd_available_; }
 
  private:
   using Clock = std::chrono::steady_clock;
 
   Duration run_step();
+  [[nodiscard]] bool is_refresh_due(const AgentInput& input) const;
   bool run_action(std::string_view name, const std::function<void()>& action);
   void consult_witnesses(const ReplicaReport& report);
+  void store_progress(const ReplicaReport& report);
   void maintain_pair(const ReplicaReport& report);
   void update_entries(const AgentInput& input);
   void check_namesake(const DirectoryNode& namesake, const AgentInput& input);
@@ -105,13 +108,15 @@ class FleetAgent {
                              options_.replacement_delay};
 
   Duration step_interval_ = std::chrono::milliseconds(50);
-  bool has_etcd_failed_ = false;  // In this step.
+  Clock::time_point refresh_time_;  // Of the last successful comparison with the directory.
+  std::set<std::string_view> actions_without_etcd_;  // Their last request to etcd failed.
   std::atomic<bool> is_etcd_available_ = true;
   std::map<std::string, std::string> peer_addresses_;  // As last reported.
   bool is_migration_checked_ = false;
   std::optional<Clock::time_point> reservation_time_;  // Since when the node has been reserved.
   Clock::time_point witness_time_;                     // Of the last update.
   RecordId witnessed_record_id_;
+  std::optional<Lsn> witnessed_lsn_;  // Absent if etcd may have lost it.
   std::map<std::string_view, std::string> last_warnings_by_action_;
 
   std::mutex input_mutex_;

@@ -80,7 +80,13 @@ std::vector<WitnessedCommit> survey_retired_nodes(FleetClient& fleet, const Conf
   std::vector<WitnessedCommit> commits;
   for (const NodeLog& other : fetch_node_logs(fleet, nodes)) {
     if (other.log.data_id == DataId{} || other.log.data_id != record.data_id) continue;
-    commits.push_back(get_last_commit(other.log, other.node.name));
+    WitnessedCommit commit = get_last_commit(other.log, other.node.name);
+    commits.push_back(commit);
+    // A later epoch counts even without a commit, because gateways that saw it refuse earlier ones.
+    if (other.log.end_position.epoch > record.epoch) {
+      commit.position = other.log.history.epoch_starts.back();
+      commits.push_back(commit);
+    }
   }
   return commits;
 }

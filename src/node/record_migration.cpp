@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "coordination/directory_records.h"
 #include "fleet/placement.h"
 
 namespace holdfast {
@@ -34,6 +35,13 @@ Configuration add_voters(FleetClient& fleet, const json& released_directory,
   record.name = pair_name;
   record.spare_count = released_directory.at("pairs").at(pair_name).at("spare_count");
   const std::vector<DirectoryNode> nodes = list_released_nodes(released_directory, record);
+  // While the upgrade waits, the database must count as unavailable and not as absent.
+  fleet.update_directory([&](FleetDirectory& directory) {
+    Configuration placeholder = record;
+    for (const DirectoryNode& node : nodes)
+      placeholder.voters.push_back({node.name, node.peer_address});
+    publish_record(directory, placeholder);
+  });
   // The swap would stop such a node, even if it serves.
   for (const json& status : fleet.fetch_statuses(nodes, FleetClient::kLivenessTimeout)) {
     if (status.is_object() && !status.contains("pair_id")) {
@@ -80,17 +88,29 @@ std::optional<Configuration> migrate_record(FleetClient& fleet, const std::strin
     if (log.data_id != DataId{} && log.data_id != record.data_id) break;
     const auto& pairs = fleet.get_directory().pairs;
     const auto entry = pairs.find(PairId{to_integer(record.data_id)});
-    if (record.pair_id != PairId{}) {
-      if (entry != pairs.end() && (entry->second.is_deleted || entry->second.record_id.second > 0))
-        break;
-      return record;
-    }
-    if (entry != pairs.end()) break;
+    if (entry != pairs.end() && (entry->second.is_deleted || entry->second.record_id.second > 0))
+      break;
+    if (record.pair_id != PairId{}) return record;
     stored = etcd.compare_and_swap(
         key, stored,
         format_configuration(add_voters(fleet, released_directory, pair_name, record)));
   }
   return std::nullopt;
+}
+
+std::vector<std::string> list_unmigrated_pairs(FleetClient& fleet) {
+  const StoredValue stored_directory = fleet.get_etcd().read_value(kReleasedDirectoryKey);
+  if (stored_directory.revision == 0) return {};
+  const json released_directory = json::parse(stored_directory.value);
+  std::vector<std::string> names;
+  for (const auto& [name, pair] : released_directory.at("pairs").items()) {
+    if (!fleet.get_directory().list_pairs_named(name).empty()) continue;
+    const StoredValue stored = fleet.get_etcd().read_value(kReleasedRecordPrefix + name);
+    if (stored.revision == 0) continue;
+    const PairId pair_id{to_integer(parse_configuration(stored.value).data_id)};
+    if (!fleet.get_directory().pairs.contains(pair_id)) names.push_back(name);
+  }
+  return names;
 }
 
 bool has_released_directory(EtcdClient& etcd) {

@@ -9,6 +9,7 @@
 #include <stdexcept>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "coordination/configuration.h"
 #include "coordination/fleet_client.h"
@@ -29,6 +30,9 @@ struct MigrationDelayedError : std::runtime_error {
 // directory has a later record of it. Throws MigrationDelayedError.
 std::optional<Configuration> migrate_record(FleetClient& fleet, const std::string& node_name,
                                             const LogDescription& log);
+
+// Returns the names of such pairs of which no upgraded node has started yet.
+std::vector<std::string> list_unmigrated_pairs(FleetClient& fleet);
 
 // Returns whether etcd has the directory of such a release.
 bool has_released_directory(EtcdClient& etcd);

@@ -5,6 +5,7 @@ import shutil
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import psycopg
 import pytest
 from false_notices import check_false_notice_is_ignored
 from holdfast_tools.cluster import wait_until
@@ -13,7 +14,13 @@ from node_tools import start_without_waiting
 from postgres_tools import query_value
 from recovery_tools import run_command, wait_for_activity, wait_for_promotion
 from released_cluster import RELEASE_DIRECTORIES, install_released_cluster
-from released_data import COMPATIBILITY_DIRECTORY, DIRECTORY_KEY, PAIR_KEY, read_etcd_value
+from released_data import (
+    COMPATIBILITY_DIRECTORY,
+    DIRECTORY_KEY,
+    PAIR_KEY,
+    read_etcd_value,
+    write_etcd_value,
+)
 
 RELEASES = pytest.mark.parametrize("release", RELEASE_DIRECTORIES, ids=lambda path: path.name)
 
@@ -87,6 +94,20 @@ def test_upgrade_waits_until_every_released_node_has_stopped(create_cluster, rel
             check_seats(cluster)
 
 
+@RELEASES
+def test_status_waits_for_a_pair_whose_nodes_have_not_started(create_cluster, release, records):
+    directory = json.loads(records[DIRECTORY_KEY])
+    directory["pairs"]["sales"] = directory["pairs"]["pair1"]
+    cluster = install_released_cluster(
+        create_cluster, release, records | {DIRECTORY_KEY: json.dumps(directory)}
+    )
+    cluster.start_processes()
+    write_etcd_value(
+        cluster, "/holdfast/pairs/sales", json.dumps(json.loads(records[PAIR_KEY]) | {"data_id": 7})
+    )
+    run_command(cluster, "status", "--wait", "1s", expected_error="not ready after 1s: sales")
+
+
 def test_record_that_is_older_than_the_logs_gives_no_role(create_cluster):
     release = COMPATIBILITY_DIRECTORY / "catalogs/13ff551"  # Its pair has had a takeover.
     records = json.loads((release / "etcd.json").read_text())
@@ -118,4 +139,7 @@ def test_upgrade_on_two_machines_waits_and_changes_nothing(create_cluster, relea
     with start_without_waiting(cluster):
         log_path = cluster.directory / "logs/pair1-node1.log"
         wait_until(lambda: "waits for a voter on a third machine" in log_path.read_text())
+        run_command(cluster, "status", "--wait", "1s", expected_error="not ready after 1s: pair1")
+        with pytest.raises(psycopg.OperationalError, match="timeout expired"):
+            cluster.open_connection(connect_timeout=2)
         assert json.loads(read_etcd_value(cluster, PAIR_KEY))["format_version"] == 1

@@ -82,7 +82,10 @@ def test_retired_node_keeps_its_data_while_the_primary_has_no_standby(create_clu
         wait_for_activity(retired_node, "retired; keep the data directory")
 
 
-def test_retired_node_stops_a_pair_that_resumed_without_its_commits(create_cluster, tmp_path):
+@pytest.mark.parametrize("has_committed", [False, True])
+def test_retired_node_stops_a_pair_that_resumed_without_its_commits(
+    create_cluster, tmp_path, has_committed
+):
     cluster = create_cluster(spares=0, pool_nodes=2)
     old_nodes, new_nodes = replace_members_after_snapshots(cluster)
     restore_snapshots(cluster)
@@ -91,7 +94,13 @@ def test_retired_node_stops_a_pair_that_resumed_without_its_commits(create_clust
     # The gateway would keep its route to the new nodes.
     (cluster.directory / "run/gateway1.directory.json").unlink()
     cluster.start_processes()
+    # Each recovery skips up to a billion epochs, and that of the late node must stay behind.
+    min_epoch = cluster.fetch_pair().epoch + 10**9 + 10**6
+    while cluster.fetch_pair().epoch < min_epoch:
+        cluster.restart_with_node_options()
     assert list_sales(cluster) == [1]
+    if has_committed:
+        commit_sale(cluster, 3)
 
     late_node = Node(**cluster.fetch_status()["pool"][0])
     late_node.send_signal(signal.SIGKILL)
@@ -100,11 +109,13 @@ def test_retired_node_stops_a_pair_that_resumed_without_its_commits(create_clust
     shutil.move(tmp_path / late_node.name, late_node.data_directory)
     with run_nodes(cluster, [late_node]):
         for node in old_nodes:
-            wait_for_activity(node, "retired")
-        # The gateway refuses an epoch below that of the abandoned history, which is random.
-        os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
-    cluster.start_processes()
-    assert list_sales(cluster) == [1, 2]
+            wait_for_activity(node, "retired", "cannot recover")
+        wait_until(
+            lambda: any(node.fetch_status()["needs_operator"] for node in [*old_nodes, late_node])
+        )
+        arguments = ["--force", "--node", late_node.name, "--in-doubt=keep"]
+        wait_until(lambda: run_promote(cluster, *arguments).returncode == 0)
+        assert list_sales(cluster) == [1, 2]
 
 
 def test_restored_etcd_needs_no_operator(create_cluster):
