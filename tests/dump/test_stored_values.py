@@ -62,7 +62,7 @@ def test_byte_order_mark_of_an_editor_is_skipped_or_reported(holdfast_uri):
             ("FROM STDIN (FORMAT csv)", "1,BER\n", 0),
             ("(code) FROM STDIN (FORMAT csv, HEADER)", "code\r\nBER\r\n", 0),
             ("(code) FROM STDIN (FORMAT csv)", "BER\n", 1),
-            ("(code) FROM STDIN", "BER\r\n", 1),
+            ("(code) FROM STDIN", "BER\r\n", 0),
             ("(code) FROM STDIN", "HAM\n\ufeffHAM\n", 1),
         ]:
             notices.clear()

@@ -1,3 +1,4 @@
+import shutil
 from contextlib import contextmanager
 
 import pytest
@@ -18,6 +19,7 @@ def run_servers(tmp_path_factory, binary_directory=BINARY_DIRECTORY):
     with run_postgres(*POSTGRES_SETTINGS, binary_directory=binary_directory) as postgres_uri:
         with run_cluster(directory, spares=0) as cluster:
             yield postgres_uri, cluster.uri
+    shutil.rmtree(directory / "data")
 
 
 @pytest.fixture(scope="module")

@@ -157,12 +157,12 @@ class PieceLoader {
                                              treatment, targets_.front().column->name),
                       .hint = std::move(hint)});
     };
-    if (reader_.has_skipped_byte_order_mark()) {
+    const bool is_csv = options_.format == ast::CopyOptions::Format::kCsv;
+    if (is_csv && reader_.has_skipped_byte_order_mark()) {
       send_warning("not loaded",
                    "That is correct for a file from a spreadsheet or an editor. If the "
-                   "character belongs to the value, use HEADER, or quote the value in FORMAT csv.");
-    } else if (options_.format == ast::CopyOptions::Format::kText &&
-               reader_.get_line().starts_with(kByteOrderMark)) {
+                   "character belongs to the value, use HEADER, or quote the value.");
+    } else if (!is_csv && reader_.get_line().starts_with(kByteOrderMark)) {
       send_warning("loaded",
                    "That is correct for a dump. If an editor added the mark, save the "
                    "file without it, or use HEADER or FORMAT csv, which skip it.");
