@@ -92,6 +92,7 @@ class RequestRunner {
   void end_implicit_transaction();
   void start_commit(CommitState commit);
   void commit_transaction();
+  void validate_unlocked_reads();
   // Returns false if there are none.
   bool commit_writes();
   [[nodiscard]] bool is_commit_last_in_request() const;

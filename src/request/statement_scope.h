@@ -69,6 +69,7 @@ class StatementScope final : private sql::SessionServices {
   void release_all_advisory_locks() override;
   bool signal_session(SessionId session_id, sql::SessionSignal signal) override;
   void visit_sessions(const std::function<void(const sql::SessionActivity&)>& visit) override;
+  void add_unlocked_reads(std::string_view batch) override;
   void send_notice(std::string_view severity, const SqlError& notice) override;
 
   // Returns `function(effects)`, which runs on the write thread.

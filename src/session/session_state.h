@@ -180,7 +180,7 @@ struct SessionState {
     visit(state.row_chunks), visit(state.savepoints), visit(state.settings), visit(state.copy_in);
     visit(state.advisory_lock_counts), visit(state.attachment), visit(state.identity);
     visit(state.idle_statement), visit(state.copy_loader_state);
-    visit(state.row_segments), visit(state.staged_strings);
+    visit(state.row_segments), visit(state.unlocked_reads), visit(state.staged_strings);
   }
 
   // An estimate for the parts that can be large. The maps count as they were last mirrored.
@@ -210,6 +210,8 @@ struct SessionState {
   Mirrored<SessionCounters> counters;
   Mirrored<TransactionState> transaction;
   MirroredMap<std::uint64_t, Savepoint> savepoints;  // By serial, from 1.
+  // In order, from 0. See sql/executor/unlocked_reads.h.
+  MirroredMap<std::uint64_t, std::string> unlocked_reads;
   Mirrored<SequenceValues> sequences;
   MirroredMap<std::pair<std::string, LockMode>, std::uint64_t> advisory_lock_counts;
   Mirrored<IdleStatement> idle_statement;

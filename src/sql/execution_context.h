@@ -112,6 +112,12 @@ class SessionServices {
   // Calls `visit`, which may suspend, for every session of the pair.
   virtual void visit_sessions(const std::function<void(const SessionActivity&)>& /*visit*/) {}
 
+  // Keeps `batch` until the transaction ends, also if the statement fails. May suspend, and throws
+  // 53200. See executor/unlocked_reads.h.
+  virtual void add_unlocked_reads(std::string_view /*batch*/) {
+    throw_unsupported("a serializable read of a view outside a session");
+  }
+
   // `severity` is "NOTICE" or "WARNING".
   virtual void send_notice(std::string_view severity, const SqlError& notice) = 0;
 };

@@ -32,6 +32,7 @@ struct TableRelation {
   Slot first_slot = 0;  // One slot for each element of table->columns, then one for the row's key.
   std::vector<BoundIndex> indexes;  // Over those slots.
   std::optional<RowLock> lock;
+  HiddenRows hidden_rows = HiddenRows::kNone;
 
   [[nodiscard]] Slot get_column_slot(ColumnNumber number) const {
     return first_slot + static_cast<Slot>(number - 1);

@@ -10,6 +10,7 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/expression_lowering.h"
 #include "sql/binder/function_rescans.h"
+#include "sql/binder/hidden_rows.h"
 #include "sql/binder/query_lowering.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/resolved/row_types.h"
@@ -70,6 +71,7 @@ class SourceLowering {
     const std::string& name = relation_.alias.empty() ? table->name : relation_.alias;
     if (table->kind == RelationKind::kView && state_.expands_views) {
       QueryRelation node{.query = lower_view_query(state_, *table), .view_id = table->id};
+      if (!state_.is_in_view) classify_hidden_rows(*node.query);
       node.slots = allocate_columns(name, node.query->columns);
       return make_relation(std::move(node));
     }
@@ -79,7 +81,8 @@ class SourceLowering {
         TableRelation{.table = table,
                       .alias = name,
                       .first_slot = result_.first_slot,
-                      .indexes = bind_indexes(state_, *table, result_.first_slot)});
+                      .indexes = bind_indexes(state_, *table, result_.first_slot),
+                      .hidden_rows = state_.is_in_view ? HiddenRows::kUnknown : HiddenRows::kNone});
   }
 
   RelationPtr operator()(const resolved::DerivedTable& source) {

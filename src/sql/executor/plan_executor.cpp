@@ -68,6 +68,8 @@ PlanExecutor::StepResult PlanExecutor::run_step(ExecutionContext& context, RowSi
   } catch (const SqlException&) {
     failure = std::current_exception();
   }
+  // An error, too, tells the client about the rows that were read.
+  result.has_unlocked_reads = unlocked_reads_.finish_step();
   if (has_retained_state_) return result;
   // After an error too, because the destructor would free large buffers in one long step.
   release_operators();

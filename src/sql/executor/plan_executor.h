@@ -12,6 +12,7 @@
 #include "sql/executor/operator.h"
 #include "sql/executor/result_reader.h"
 #include "sql/executor/subquery_runner.h"
+#include "sql/executor/unlocked_reads.h"
 
 namespace holdfast::sql {
 
@@ -32,6 +33,7 @@ class PlanExecutor final : private SubqueryEvaluator {
   struct StepResult {
     std::uint64_t row_count = 0;
     std::optional<QueryState> state;  // Present if the execution has paused.
+    bool has_unlocked_reads = false;
   };
 
   PlanExecutor(StatementPlanPtr plan, ExecutionContext& context);
@@ -59,6 +61,7 @@ class PlanExecutor final : private SubqueryEvaluator {
   [[nodiscard]] StatementRuntime& get_runtime() { return runtime_; }
   [[nodiscard]] Evaluator& get_evaluator() { return evaluator_; }
   [[nodiscard]] ForeignKeyEnforcer& get_foreign_keys() { return foreign_keys_; }
+  [[nodiscard]] UnlockedReadSet& get_unlocked_reads() { return unlocked_reads_; }
   [[nodiscard]] CteBuffer& get_cte(std::uint32_t index) { return ctes_[index]; }
   [[nodiscard]] RowStore& get_work_table(std::uint32_t index) { return work_tables_[index]; }
   [[nodiscard]] bool can_pause() const { return can_pause_; }
@@ -79,6 +82,7 @@ class PlanExecutor final : private SubqueryEvaluator {
   StatementRuntime runtime_;
   Evaluator evaluator_;
   ForeignKeyEnforcer foreign_keys_;
+  UnlockedReadSet unlocked_reads_{runtime_};
   std::vector<CteBuffer> ctes_;
   std::vector<RowStore> work_tables_;
   std::vector<std::unique_ptr<SubqueryRunner>> subqueries_;  // Null for an unused one.

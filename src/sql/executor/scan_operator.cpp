@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/short_copy.h"
+#include "sql/catalog/authorizer.h"
 #include "sql/executor/key_range_iterator.h"
 #include "sql/executor/lock_collector.h"
 #include "sql/executor/plan_executor.h"
@@ -65,7 +66,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         prefetcher_(node, evaluator_),
         collector_(executor.get_lock_collector()),
         is_collected_(collector_ != nullptr && collector_->register_scan(node)) {
-    if (node.lock) latest_row_decoder_ = make_slot_decoder(table_, node.target.columns);
+    if (node.lock || node.hidden_rows == HiddenRows::kRejectedByScan)
+      latest_row_decoder_ = make_slot_decoder(table_, node.target.columns);
     if (is_secondary_ && node.later_lock && node.later_lock->wait_action == WaitAction::kSkipLocked)
       excluded_row_keys_.emplace(runtime_);
   }
@@ -88,6 +90,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     if (current_key_ && (scanner_ || node_.is_unique_lookup)) resume_key_ = *current_key_;
     current_key_.reset();
     scanner_.reset();
+    can_read_table_.reset();
   }
 
   void serialize_state(OperatorState& state) override {
@@ -126,6 +129,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   void finish_execution() override {
     scanner_.reset();
     current_key_.reset();
+    can_read_table_.reset();
     ranges_.clear_values();
     trim_scratch_string(key_values_);
     if (excluded_row_keys_) excluded_row_keys_->clear();
@@ -137,7 +141,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     is_paused_ = false;
     current_key_.reset();
     scanner_.reset();
-    unlocked_range_.reset();
+    remaining_range_.reset();
     segment_entry_count_ = 0;
     choose_locking();
     ranges_.start_ranges(executor_.can_pause() ? &key_values_ : nullptr, resume_key_.has_value());
@@ -155,7 +159,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         const Entry* entry = is_secondary_ ? scanner_->read_next() : load_next_row();
         if (entry == nullptr) {
           scanner_.reset();
-          if (unlocked_range_) open_next_segment();
+          if (remaining_range_) open_next_segment();
           continue;
         }
         prefetcher_.observe_entry(*scanner_, *entry);
@@ -182,8 +186,19 @@ class ScanOperator final : public NodeOperator<ScanNode> {
             __attribute__((always_inline)) { return filter_.load_row(key, value, key_prefix_); });
   }
 
+  // Returns whether a view hides rows from a role that cannot read them in the table.
+  bool has_secret_rows() {
+    if (node_.hidden_rows == HiddenRows::kNone) return false;
+    if (!can_read_table_)
+      can_read_table_ = has_any_privilege(runtime_.get_context(), table_.id, kSelectPrivilege);
+    return !*can_read_table_;
+  }
+
+  bool collects_rows() { return is_collected_ && !has_secret_rows(); }
+
   void choose_locking() {
     range_lock_.reset();
+    unlocked_reads_ = nullptr;
     read_mode_ = ReadMode::kSnapshot;
     if (is_collected_) collector_->start_ordered_scan();
     if (collector_ != nullptr && collector_->has_ordered_scan_started()) {
@@ -196,6 +211,9 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         if (!node_.later_lock) read_mode_ = ReadMode::kLatest;
         // A row is read before it is locked, and the snapshot shows whether it changed in between.
         runtime_.get_access().get_reader().keep_snapshot();
+      } else if (has_secret_rows()) {
+        unlocked_reads_ = &executor_.get_unlocked_reads();
+        runtime_.get_access().get_reader().keep_snapshot();
       } else {
         read_mode_ =
             lock.wait_action == WaitAction::kWait ? ReadMode::kLocking : ReadMode::kLockingNoWait;
@@ -207,11 +225,11 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   void open_range() {
     KeyRange range = ranges_.make_range();
     const bool is_forward = node_.direction == ScanDirection::kForward;
-    const bool is_segmented = range_lock_ && node_.is_limited;
+    const bool is_segmented = (range_lock_ && node_.is_limited) || unlocked_reads_ != nullptr;
     // A resumed scan requests the same range again, which finds the lock that it already holds.
     if (range_lock_ && !is_segmented) lock_range(range);
     // Statements on the same range queue here, before either has locked a row.
-    if (is_collected_)
+    if (collects_rows())
       runtime_.get_access().get_locks().lock_range(tree_id_, range,
                                                    get_two_phase_mode(node_.later_lock->mode));
     if (resume_key_ && is_forward) range.begin = std::max(range.begin, get_next_key(*resume_key_));
@@ -220,7 +238,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     }
     runtime_.check_interrupts();
     if (is_segmented) {
-      unlocked_range_ = std::move(range);
+      remaining_range_ = std::move(range);
       open_next_segment();
     } else {
       open_scanner(std::move(range));
@@ -234,25 +252,26 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     prefetcher_.start_range();
   }
 
-  // Locks and opens the start of `unlocked_range_`. Segments grow geometrically, which bounds both
-  // the number of locks and the share of locked entries that the scan never reads.
+  // Locks or records, and opens, the start of `remaining_range_`. Segments grow geometrically,
+  // which bounds both the number of locks and the share of locked entries that the scan never
+  // reads.
   void open_next_segment() {
     constexpr std::size_t kEntriesPerExtraEntry = 8;
     DataAccess& access = runtime_.get_access();
-    KeyRange segment = *unlocked_range_;
+    KeyRange segment = *remaining_range_;
     const std::size_t entry_count = 1 + segment_entry_count_ / kEntriesPerExtraEntry;
     segment_entry_count_ += entry_count;
     Scanner preview(access.get_reader(), tree_id_, segment, node_.direction, ReadMode::kLatest);
     const Entry* last_entry = nullptr;
     for (std::size_t count = 0; count < entry_count; ++count) last_entry = preview.read_next();
     if (last_entry == nullptr) {
-      unlocked_range_.reset();
+      remaining_range_.reset();
     } else if (node_.direction == ScanDirection::kForward) {
-      segment.end = unlocked_range_->begin = get_next_key(last_entry->key);
+      segment.end = remaining_range_->begin = get_next_key(last_entry->key);
     } else {
-      unlocked_range_->end = segment.begin = last_entry->key;
+      remaining_range_->end = segment.begin = last_entry->key;
     }
-    lock_range(segment);
+    range_lock_ ? lock_range(segment) : unlocked_reads_->add_range(tree_id_, segment);
     open_scanner(std::move(segment));
   }
 
@@ -272,7 +291,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
       return false;
     }
     current_key_ = key;
-    if (is_collected_ && !is_secondary_) collector_->add_row(key);
+    if (collects_rows() && !is_secondary_) collector_->add_row(key);
     const std::optional<Entry> entry = read_entry(tree_id_, key);
     if (!entry) return false;
     if (is_secondary_) return accept_index_entry(*entry);
@@ -285,12 +304,14 @@ class ScanOperator final : public NodeOperator<ScanNode> {
                                                       get_wait_policy(*range_lock_))) {
       throw_row_lock_unavailable(table_);
     }
+    if (unlocked_reads_ != nullptr) unlocked_reads_->add_key(tree_id, key);
     return access.get_reader().read_entry(tree_id, key, read_mode_);
   }
 
   // Precondition: the entry's row is loaded.
   [[gnu::always_inline]] bool accept_table_entry(const Entry& entry) {
-    if (node_.target.key_slot || node_.lock) copy_key(entry.key, row_key_);
+    if (node_.target.key_slot || node_.lock || unlocked_reads_ != nullptr)
+      copy_key(entry.key, row_key_);
     return accept_loaded_row();
   }
 
@@ -302,7 +323,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     if (read_mode_ == ReadMode::kLatest) index_entry_key_ = entry.key;
     row_key_ = get_indexed_row_key(*node_.index, entry.key, entry.value);
     if (excluded_row_keys_ && excluded_row_keys_->find_key(row_key_)) return false;
-    if (is_collected_)
+    if (collects_rows())
       collector_->add_row(row_key_, tree_id_, node_.is_unique_lookup ? index_entry_key_ : "");
     if (!node_.is_index_only) {
       const std::optional<Entry> row = read_entry(table_.tree_id, row_key_);
@@ -323,13 +344,35 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   [[gnu::always_inline]] bool accept_loaded_row() {
     if (node_.target.key_slot) slots_[*node_.target.key_slot].assign_string(row_key_);
     if (!filter_.test_loaded_row()) return false;
-    if (!node_.lock) return true;
+    if (!node_.lock) {
+      return unlocked_reads_ == nullptr || node_.later_lock ||
+             node_.hidden_rows != HiddenRows::kRejectedByScan ||
+             lock_visible_row({LockMode::kForShare});
+    }
     if (node_.skips_own_writes && has_later_own_write(table_, row_key_, runtime_)) {
       return false;
     }
+    if (unlocked_reads_ != nullptr) return lock_visible_row(*node_.lock);
     // Under two-phase locking the row is locked already, unless only its index entry was read.
     const bool is_locked = range_lock_ && !(is_secondary_ && node_.is_index_only);
     return is_locked || runtime_.is_repetition() || lock_loaded_row();
+  }
+
+  // For an unlocked read whose row has passed the filter. Returns whether its latest version does.
+  bool lock_visible_row(const RowLock& lock) {
+    const std::optional<Entry> row = lock_latest_row(table_, row_key_, lock, runtime_);
+    if (row && !row->is_newer_than_snapshot) return true;
+    const bool passes_filter = recheck_row(row);
+    if (!node_.is_index_only) unlocked_reads_->use_latest_version(table_.tree_id, row_key_);
+    if (!is_secondary_) return passes_filter;
+    // If the row has moved to another entry of the range, the validation fails.
+    const std::optional<Entry> entry =
+        runtime_.get_access().get_reader().read_entry(tree_id_, *current_key_, ReadMode::kLatest);
+    if (entry)
+      return passes_filter &&
+             get_indexed_row_key(*node_.index, entry->key, entry->value) == row_key_;
+    unlocked_reads_->use_latest_version(tree_id_, *current_key_);
+    return false;
   }
 
   bool lock_loaded_row() {
@@ -354,7 +397,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     const std::string key(latest_row->key);
     latest_row_decoder_.decode_row(key, latest_row->value, slots_);
     if (node_.target.key_slot) slots_[*node_.target.key_slot].assign_string(key);
-    return evaluator_.test_condition(node_.recheck);
+    return evaluator_.test_condition(node_.lock ? node_.recheck : node_.filter);
   }
 
   const TableDefinition& table_;
@@ -373,6 +416,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   ReadMode read_mode_ = ReadMode::kSnapshot;
   // Taken on each range, on each looked-up key and on each row that an index entry refers to.
   std::optional<RowLock> range_lock_;
+  UnlockedReadSet* unlocked_reads_ = nullptr;  // If set, it receives those instead.
+  std::optional<bool> can_read_table_;         // The role's privilege in this step.
   // The key of the last entry that was read. It refers to `scanner_` or `ranges_`.
   std::optional<std::string_view> current_key_;
   std::optional<std::string> resume_key_;      // Its value at the last pause.
@@ -380,8 +425,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   bool is_paused_ = false;                     // The scan has not been advanced since a pause.
   std::optional<KeyTable> excluded_row_keys_;  // See exclude_row().
   std::optional<Scanner> scanner_;
-  // Of a limited scan: the rest of the current range, and the entries in the segments so far.
-  std::optional<KeyRange> unlocked_range_;
+  // Of a segmented scan: the rest of the current range, and the entries in the segments so far.
+  std::optional<KeyRange> remaining_range_;
   std::size_t segment_entry_count_ = 0;
   KnownKeyPrefix key_prefix_;  // Of the current range.
   std::string row_key_;

@@ -53,6 +53,13 @@ struct RowLock {
   ast::LockingClause::WaitAction wait_action = ast::LockingClause::WaitAction::kWait;
 };
 
+// Which rows of a table a view may hide from the statement. See executor/unlocked_reads.h.
+enum class HiddenRows : std::uint8_t {
+  kNone,
+  kRejectedByScan,  // The view shows each row that the table's scan returns.
+  kUnknown,
+};
+
 // Restricts one key column to single values. Their type has the column's TypeFamily.
 struct KeyEquality {
   enum class Kind : std::uint8_t {
@@ -108,6 +115,7 @@ struct ScanNode {
   std::optional<RowLock> later_lock;
   // A LimitNode may end the scan early, so two-phase locking locks a range as the scan advances.
   bool is_limited = false;
+  HiddenRows hidden_rows = HiddenRows::kNone;
 };
 
 inline bool is_secondary_scan(const ScanNode& node) {

@@ -79,6 +79,7 @@ class ScanBuilder {
     node_.target = get_table_slots(request_.table);
     node_.filter = make_filter_condition(std::move(filter_conditions));
     node_.later_lock = request_.table.lock;
+    node_.hidden_rows = request_.table.hidden_rows;
 
     // A guess that a range has one row must not outrank the certainty of a unique lookup.
     constexpr double kMinRangeRowCount = 4;
