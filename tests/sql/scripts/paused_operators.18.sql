@@ -68,3 +68,11 @@ BEGIN; DECLARE c CURSOR FOR SELECT 6 / (4 - id) FROM seats ORDER BY -id; FETCH c
 ROLLBACK
 BEGIN; DECLARE c CURSOR FOR SELECT 6 / (4 - id) FROM seats, generate_series(id, id); FETCH c
 ROLLBACK
+-- A fetch uses the present definition of a sequence.
+CREATE SEQUENCE calls
+BEGIN; DECLARE c CURSOR FOR SELECT nextval('calls') FROM seats; FETCH 2 c
+ALTER SEQUENCE calls MAXVALUE 1000; FETCH 2 c
+COMMIT; SELECT nextval('calls')
+BEGIN; DECLARE c CURSOR FOR SELECT nextval('calls') FROM seats; FETCH 2 c
+ALTER SEQUENCE calls RESTART 50 INCREMENT 2; FETCH 2 c
+COMMIT; SELECT nextval('calls')
