@@ -9,6 +9,8 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Commit protocol](commit-protocol.md)
 - [Where a reply waits for the standby](reply-release.md)
 - [Mirroring read replies, or regenerating them](reply-regeneration.md)
+- [Continuing a query](open-queries.md)
+- [Serializable reads through views](hidden-rows.md)
 - [The session protocol and the gateway](session-protocol.md)
 - [What a client learns about a lost session](lost-sessions.md)
 - [Mirroring usage counts](warm-cache.md)
