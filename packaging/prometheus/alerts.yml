@@ -135,3 +135,10 @@ groups:
         annotations:
           summary: "A transaction of pair {{ $labels.pair }} has been prepared for {{ $value | humanizeDuration }}"
           description: "It holds its locks until its transaction manager decides. Find it in pg_prepared_xacts."
+
+      - alert: HoldfastArchiveLag
+        expr: max by (pair) (holdfast_archive_lag_seconds) > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of pair {{ $labels.pair }} lags by {{ $value | humanizeDuration }}"
+          description: "Later commits cannot be restored. See archive.error in the status of its nodes."

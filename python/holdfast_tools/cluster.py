@@ -193,6 +193,7 @@ def run_cluster(
     has_tls: bool = False,
     backups: Sequence[Path] = (),
     pool_nodes: int = 0,
+    arguments: Sequence[str] = (),
 ) -> Iterator[Cluster]:
     """Create a cluster on free ports, and stop it afterwards."""
     with reserve_ports(3 + 3 * (pairs * (2 + spares) + pool_nodes)) as port:
@@ -207,6 +208,7 @@ def run_cluster(
                 f"--buffer-pool={buffer_pool}",
                 *(["--tls"] if has_tls else []),
                 *(f"--restore={path}" for path in backups),
+                *arguments,
             )
             yield cluster
         finally:

@@ -58,16 +58,21 @@ auto open_backup_file(const fs::path& path, const Consumer& consume_records) try
       fmt::format("cannot use the backup {}: {}", path.string(), error.what()));
 }
 
+BackupSummary read_backup(BackupReader& reader, const std::string& activity,
+                          std::uint64_t total_size, const BackupConsumer& consume_backup) {
+  ProgressPrinter progress(activity);
+  BackupSummary summary =
+      consume_backup(reader, [&] { progress.report_progress(reader.get_offset(), total_size); });
+  progress.report_completion(reader.get_offset());
+  return summary;
+}
+
 BackupSummary read_backup_file(const fs::path& path, const std::string& activity,
                                const BackupConsumer& consume_backup) {
   const std::uint64_t total_size =
       path != "-" && fs::is_regular_file(path) ? fs::file_size(path) : 0;
   return open_backup_file(path, [&](BackupReader& reader) {
-    ProgressPrinter progress(activity);
-    BackupSummary summary =
-        consume_backup(reader, [&] { progress.report_progress(reader.get_offset(), total_size); });
-    progress.report_completion(reader.get_offset());
-    return summary;
+    return read_backup(reader, activity, total_size, consume_backup);
   });
 }
 
@@ -215,14 +220,8 @@ BackupSummary restore_files(const fs::path& directory, BackupReader& reader,
   return summary;
 }
 
-}  // namespace
-
-BackupHeader read_backup_header(const fs::path& path) {
-  return open_backup_file(
-      path, [](BackupReader& reader) { return std::get<BackupHeader>(reader.read_record()); });
-}
-
-void restore_node_directory(const fs::path& input_path, const fs::path& node_directory) {
+void create_node_directory(const std::function<BackupSummary(const BackupConsumer&)>& read_input,
+                           const fs::path& node_directory) {
   fs::path directory = fs::weakly_canonical(fs::absolute(node_directory));
   if (!directory.has_filename()) directory = directory.parent_path();
   // A node of the pool may be an arbiter of other pairs, and keeps those votes.
@@ -247,14 +246,30 @@ void restore_node_directory(const fs::path& input_path, const fs::path& node_dir
     std::error_code ignored;
     fs::remove_all(partial_directory, ignored);
   });
-  const BackupSummary summary =
-      read_backup_file(input_path, "restoring", std::bind_front(restore_files, partial_directory));
+  const BackupSummary summary = read_input(std::bind_front(restore_files, partial_directory));
   for (const fs::path& path : list_voter_files(directory))
     fs::rename(path, partial_directory / path.filename());
   sync_path(partial_directory);
   fs::rename(partial_directory, directory);
   sync_path(directory.parent_path());
   fmt::print(stderr, "restored {}\n", describe_backup(summary));
+}
+
+}  // namespace
+
+BackupHeader read_backup_header(const fs::path& path) {
+  return open_backup_file(
+      path, [](BackupReader& reader) { return std::get<BackupHeader>(reader.read_record()); });
+}
+
+void restore_node_directory(const fs::path& input_path, const fs::path& node_directory) {
+  create_node_directory(std::bind_front(read_backup_file, input_path, "restoring"), node_directory);
+}
+
+void restore_node_directory(std::istream& input, const fs::path& node_directory) {
+  BackupReader reader(input);
+  create_node_directory(std::bind_front(read_backup, std::ref(reader), "restoring", 0),
+                        node_directory);
 }
 
 void add_backup_commands(CLI::App& parent) {

@@ -2,6 +2,7 @@
 
 #include <CLI/App.hpp>
 #include <filesystem>
+#include <istream>
 
 #include "replication/backup_format.h"
 
@@ -17,5 +18,6 @@ BackupHeader read_backup_header(const std::filesystem::path& path);
 // and creates nothing, if the backup is invalid or the directory is not empty.
 void restore_node_directory(const std::filesystem::path& input_path,
                             const std::filesystem::path& node_directory);
+void restore_node_directory(std::istream& input, const std::filesystem::path& node_directory);
 
 }  // namespace holdfast::cli

@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <limits>
 
+#include "cli/archive_commands.h"
 #include "cli/cluster_control.h"
 #include "cli/cluster_status.h"
 #include "cli/option_builders.h"
@@ -30,6 +31,12 @@ std::vector<OptionDefinition> define_start_options(ClusterStartFlags& flags) {
                      flags.gateway_count, 1, kMaxGatewayCount),
       define_list("restore", "[PAIR=]PATH", "Create the cluster from one backup for each pair",
                   flags.backups),
+      define_archive_url("from_archive", "Create the cluster from this archive",
+                         flags.archive_directory),
+      define_list("source", "[PAIR=]SOURCE", "The archived pairs to restore (default: all)",
+                  flags.archive_sources),
+      define_target_time(flags.restore_target),
+      define_target_lsn(flags.restore_target),
       define_integer("pool_nodes", "COUNT",
                      append_default("Unassigned nodes, for new pairs and as replacements",
                                     defaults.pool_node_count),

@@ -13,6 +13,7 @@
 #include <set>
 #include <thread>
 
+#include "cli/archive_commands.h"
 #include "cli/backup_assignment.h"
 #include "cli/backup_commands.h"
 #include "cli/cluster_status.h"
@@ -67,6 +68,20 @@ ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options
         "--restore creates a new cluster; omit it or choose another --data-dir");
   }
   ClusterOptions options = stored_options.value_or(ClusterOptions{});
+  if (!flags.archive_directory.empty()) {
+    if (stored_options) {
+      throw std::runtime_error(
+          "--from-archive creates a new cluster; omit it or choose another --data-dir");
+    }
+    if (!flags.backups.empty()) throw std::runtime_error("--from-archive excludes --restore");
+    options.pair_count =
+        flags.archive_sources.empty()
+            ? std::max<std::size_t>(archive::list_archived_pairs(flags.archive_directory).size(), 1)
+            : flags.archive_sources.size();
+  } else if (flags.restore_target.time || flags.restore_target.lsn ||
+             !flags.archive_sources.empty()) {
+    throw std::runtime_error("--source, --target-time and --target-lsn need --from-archive");
+  }
   const auto apply_fixed_flag = [&](std::string_view flag, std::optional<std::uint64_t> value,
                                     std::uint64_t& target) {
     if (stored_options && value && *value != target) {
@@ -94,11 +109,10 @@ ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options
 
 // The cluster comes into existence only after every backup has been accepted.
 void create_cluster(const ClusterLayout& layout, const std::filesystem::path& directory,
-                    const std::vector<std::string>& backups) {
-  if (backups.empty()) return layout.create_files();
+                    const ClusterStartFlags& flags) {
+  if (flags.backups.empty() && flags.archive_directory.empty()) return layout.create_files();
   std::vector<std::string> pair_names;
   std::ranges::transform(layout.get_pairs(), std::back_inserter(pair_names), &PairLayout::name);
-  const auto paths_by_pair = assign_backups(backups, pair_names);
 
   const std::filesystem::path staging_directory = directory / "restore.partial";
   const auto remove_staging_directory = [&] {
@@ -107,8 +121,16 @@ void create_cluster(const ClusterLayout& layout, const std::filesystem::path& di
   };
   remove_staging_directory();
   const auto cleanup = absl::MakeCleanup(remove_staging_directory);
-  for (const auto& [pair_name, path] : paths_by_pair) {
-    restore_node_directory(path, staging_directory / pair_name);
+  if (flags.archive_directory.empty()) {
+    for (const auto& [pair_name, path] : assign_backups(flags.backups, pair_names)) {
+      restore_node_directory(path, staging_directory / pair_name);
+    }
+  } else {
+    for (const auto& [pair_name, source] :
+         assign_archived_pairs(archive::list_archived_pairs(flags.archive_directory),
+                               flags.archive_sources, pair_names)) {
+      restore_from_archive(source, flags.restore_target, staging_directory / pair_name);
+    }
   }
   layout.create_files();
   for (const PairLayout& pair : layout.get_pairs()) {
@@ -370,7 +392,7 @@ std::vector<std::string> start_cluster(const std::filesystem::path& directory,
   std::vector<const ProcessLayout*> down_processes = list_down_processes(layout);
   check_ports_are_free(layout, down_processes);
   if (!stored_options) {
-    create_cluster(layout, directory, flags.backups);
+    create_cluster(layout, directory, flags);
   } else if (flags.buffer_pool_size) {
     layout.store_options();
   }

@@ -7,6 +7,8 @@
 
 #include "cli/cluster_layout.h"
 
+#include "archive/restore_plan.h"
+
 namespace holdfast::cli {
 
 // The flags of `holdfast cluster start`. An absent one has its stored or default value.
@@ -19,6 +21,10 @@ struct ClusterStartFlags {
   std::optional<std::uint64_t> buffer_pool_size;
   bool has_tls = false;
   std::vector<std::string> backups;  // Only for a new cluster; see assign_backups().
+  // Likewise; see assign_archived_pairs().
+  std::filesystem::path archive_directory;
+  std::vector<std::string> archive_sources;
+  archive::RestoreTarget restore_target;
 };
 
 // Creates the cluster if needed, starts the processes that are down, and returns each pair's URI

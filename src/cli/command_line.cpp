@@ -11,6 +11,7 @@
 #include <fstream>
 
 #include "bench/benchmark.h"
+#include "cli/archive_commands.h"
 #include "cli/backup_commands.h"
 #include "cli/bench_options.h"
 #include "cli/certificates.h"
@@ -128,6 +129,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_switchover_command(program);
   add_recovery_commands(program);
   add_backup_commands(program);
+  add_archive_commands(program);
   add_fleet_commands(program);
   add_bench_command(program);
   try {

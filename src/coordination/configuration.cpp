@@ -85,6 +85,9 @@ std::optional<std::string> find_record_error(const Configuration& record) {
     if (record.find_voter(voter.node_name) != &voter)
       return fmt::format("node {} is listed twice as a voter", voter.node_name);
   }
+  if (record.archive && !is_valid_string(record.archive->url))
+    return fmt::format("the archive's URL is empty, is not UTF-8, or exceeds {} bytes",
+                       kMaxStringSize);
   if (record.epoch == Epoch{}) return std::nullopt;
   for (const Member& member : {record.primary, record.get_mirror().value_or(record.primary)}) {
     if (!record.has_data_node(member.node_name))
@@ -123,6 +126,9 @@ std::string format_configuration(const Configuration& configuration) {
             {"write_time", configuration.write_time.time_since_epoch() / std::chrono::seconds(1)}};
   if (configuration.voided_epoch != Epoch{}) json["voided_epoch"] = configuration.voided_epoch;
   if (configuration.candidate) json["candidate"] = format_member(*configuration.candidate);
+  if (const auto& archive = configuration.archive) {
+    json["archive"] = {{"url", archive->url}, {"retention_us", archive->retention.count()}};
+  }
   return json.dump();
 }
 
@@ -147,6 +153,10 @@ Configuration parse_configuration(std::string_view text) try {
   record.is_deleted = json.at("is_deleted");
   record.stream_version = json.at("stream_version");
   record.version = json.at("version");
+  if (const auto archive = json.find("archive"); archive != json.end()) {
+    record.archive = {archive->at("url"),
+                      Duration(archive->at("retention_us").get<Duration::rep>())};
+  }
   return record;
 } catch (const Json::exception& error) {
   throw std::runtime_error(

@@ -31,6 +31,13 @@ struct Voter {
   friend bool operator==(const Voter&, const Voter&) = default;
 };
 
+struct ArchiveSettings {
+  std::string url;
+  Duration retention{};
+
+  friend bool operator==(const ArchiveSettings&, const ArchiveSettings&) = default;
+};
+
 // Orders the records of one pair.
 struct RecordId {
   Epoch forced_epoch{};
@@ -75,6 +82,7 @@ struct Configuration {
   std::vector<Voter> voters;
   bool is_deleted = false;           // No node serves, and the record has no successor.
   std::uint32_t stream_version = 0;  // The replication protocol version of the last primary.
+  std::optional<ArchiveSettings> archive;
 
   // The lineage id: the epoch of the last forced promotion, or 0. A record of a later lineage
   // supersedes every record of an earlier one, and an older log that diverges is kept aside.

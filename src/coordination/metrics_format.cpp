@@ -45,6 +45,7 @@ constexpr auto kNodeMetrics = std::to_array<Metric>({
      "Prepared transactions that await their decision."},
     {"oldest_prepared_transaction_seconds", "/engine/oldest_prepared_age_s",
      "Time since the oldest of them was prepared."},
+    {"archive_lag_seconds", "/archive/lag_s", "Age of the oldest commit that the archive lacks."},
     {"disk_available_bytes", "/disk/available_size",
      "Free disk space, less the unwritten changes."},
     {"disk_reserve_bytes", "/disk/reserve_size", "Available space below which writes are refused."},

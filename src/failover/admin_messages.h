@@ -31,6 +31,6 @@ struct RecordReply {
 };
 
 using AdminReply = std::variant<AdminError, ReplicaStatus, SwitchoverReply, NodeInspection,
-                                BackupPiece, RecordReply>;
+                                BackupPiece, RecordReply, LogPiece>;
 
 }  // namespace holdfast

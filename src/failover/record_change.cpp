@@ -49,6 +49,7 @@ Configuration apply_record_change(const Configuration& record, const RecordChang
                           next.name_version = rename.name_version;
                         },
                         [&](const PairDeletion&) { next.is_deleted = true; },
+                        [&](const ArchiveChange& archive) { next.archive = archive.settings; },
                         [&](const VoterChange& voters) { change_voters(next, voters); }},
              change);
   if (next == record) return next;
@@ -86,6 +87,7 @@ Configuration rebase_role_change(Configuration next, const Configuration& curren
   next.name = current.name;
   next.name_version = current.name_version;
   next.spare_count = current.spare_count;
+  next.archive = current.archive;
   for (const Voter& voter : std::exchange(next.voters, current.voters)) {
     if (next.has_member(voter.node_name) && !next.has_data_node(voter.node_name))
       add_voter(next, voter);

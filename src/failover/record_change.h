@@ -20,8 +20,9 @@ Configuration make_solo_configuration(const Configuration& current, const Member
 Configuration make_pair_configuration(const Configuration& current, const Member& standby,
                                       Position barrier);
 
-// Returns the role change `next` with the name and the voters of `current`, which is a later record
-// of the epoch that `next` ends. A new member that was removed meanwhile becomes a voter again.
+// Returns the role change `next` with the settings and the voters of `current`, which is a later
+// record of the epoch that `next` ends. A new member that was removed meanwhile becomes a voter
+// again.
 Configuration rebase_role_change(Configuration next, const Configuration& current);
 
 }  // namespace holdfast

@@ -24,6 +24,12 @@ constexpr Duration kMaxWarmingWaitTime = std::chrono::seconds(4);
 // Less than the promote command waits for its reply.
 constexpr Duration kMaxStateLoadWaitTime = std::chrono::milliseconds(1500);
 
+AdminReply catch_admin_error(const std::function<AdminReply()>& make_reply) try {
+  return make_reply();
+} catch (const std::runtime_error& error) {
+  return AdminError{error.what()};
+}
+
 }  // namespace
 
 class Replica::Implementation {
@@ -262,12 +268,12 @@ AdminReply Replica::Implementation::handle_admin_request(const AdminRequest& req
                  // The VoterHost answers these two.
                  [](const RecordChangeRequest&) -> AdminReply { HOLDFAST_UNREACHABLE(); },
                  [](const InstallRecordRequest&) -> AdminReply { HOLDFAST_UNREACHABLE(); },
-                 [&](const BackupRequest& backup) -> AdminReply {
-                   try {
-                     return resources_.wait_for_backup_piece(backup);
-                   } catch (const std::runtime_error& error) {
-                     return AdminError{error.what()};
-                   }
+                 [&](const BackupRequest& backup) {
+                   return catch_admin_error(
+                       [&] { return resources_.wait_for_backup_piece(backup); });
+                 },
+                 [&](const LogRequest& log) {
+                   return catch_admin_error([&] { return resources_.wait_for_log_piece(log); });
                  }},
       request);
 }
@@ -447,7 +453,7 @@ void Replica::Implementation::handle_tick() {
       lossy_client_ids_.empty() ? heard_client_count_ : count_heard_clients(lossy_client_ids_);
   restarts_.forget_former_nodes(register_.get_record());
   share_commits_and_promotions();
-  resources_.handle_tick(peers_->get_needed_lsn());
+  resources_.handle_tick(peers_->get_needed_lsn(), register_.get_record().archive.has_value());
   peers_->handle_tick();
   admin_server_->handle_tick();
   context_.role_event.notify_all();

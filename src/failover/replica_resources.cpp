@@ -1,6 +1,7 @@
 #include "failover/replica_resources.h"
 
 #include "common/check.h"
+#include "txn/version_store.h"
 
 namespace holdfast {
 
@@ -93,15 +94,36 @@ void ReplicaResources::handle_copy_request(const CopyRequest& request,
 BackupPiece ReplicaResources::wait_for_backup_piece(const BackupRequest& request) {
   const TimePoint deadline = context_.loop.get_time() + std::chrono::seconds(1);
   while (true) {
-    if (condition_ != DataCondition::kIntact)
-      throw std::runtime_error("it has no intact, open data");
-    BackupPiece piece = source_->take_backup_piece(request);
+    BackupPiece piece = get_intact_source().take_backup_piece(request);
     if (!piece.bytes.empty() || context_.loop.get_time() > deadline) return piece;
     context_.scheduler.sleep_for(std::chrono::milliseconds(1));
   }
 }
 
-void ReplicaResources::handle_tick(Lsn needed_lsn) {
+LogPiece ReplicaResources::wait_for_log_piece(const LogRequest& request) {
+  while (true) {
+    if (auto piece = get_intact_source().take_log_piece(request)) return std::move(*piece);
+    context_.scheduler.sleep_for(std::chrono::milliseconds(1));
+  }
+}
+
+StreamSource& ReplicaResources::get_intact_source() const {
+  if (condition_ != DataCondition::kIntact) throw std::runtime_error("it has no intact, open data");
+  return *source_;
+}
+
+void ReplicaResources::append_heartbeat_if_due() {
+  const TimePoint now = context_.loop.get_time();
+  if (get_primary() == nullptr || !primary_->are_commits_enabled() ||
+      now - heartbeat_time_ < std::chrono::seconds(1) ||
+      data_->get_state()->get_oldest_pending_commit()) {
+    return;
+  }
+  heartbeat_time_ = now;
+  data_->get_state()->get_versions().append_timestamp();
+}
+
+void ReplicaResources::handle_tick(Lsn needed_lsn, bool is_archiving) {
   if (!has_log()) return;
   data_->handle_tick();
   const Position end_position = data_->get_log().get_end_position();
@@ -111,6 +133,12 @@ void ReplicaResources::handle_tick(Lsn needed_lsn) {
   if (primary_) primary_->handle_tick();
   if (receiver_) receiver_->handle_tick();
   source_->handle_tick();
+  std::optional<WalRetentionSlot> archive_slot;
+  if (is_archiving) {
+    archive_slot.emplace(data_->get_log().get_retention(), context_.archived_lsn,
+                         context_.options.max_archive_backlog);
+    append_heartbeat_if_due();
+  }
   source_->trim_log(needed_lsn);
 }
 

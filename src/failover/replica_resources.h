@@ -50,8 +50,10 @@ class ReplicaResources {
   void handle_copy_request(const CopyRequest& request, std::unique_ptr<PeerChannel> channel);
   // Suspends, for at most a second, until the backup has bytes. Throws std::runtime_error.
   BackupPiece wait_for_backup_piece(const BackupRequest& request);
+  // Suspends. Throws std::runtime_error.
+  LogPiece wait_for_log_piece(const LogRequest& request);
   // `needed_lsn` is where the WAL that peers need begins.
-  void handle_tick(Lsn needed_lsn);
+  void handle_tick(Lsn needed_lsn, bool is_archiving);
 
   [[nodiscard]] LogDescription describe_log() const;
   // Returns the epoch at which the log ended when its incarnation did, or 0 after open_data().
@@ -69,6 +71,9 @@ class ReplicaResources {
   [[nodiscard]] PrimaryStream* get_primary() const { return has_ended_ ? nullptr : primary_.get(); }
 
  private:
+  // Throws std::runtime_error unless the data is intact.
+  [[nodiscard]] StreamSource& get_intact_source() const;
+  void append_heartbeat_if_due();
   [[nodiscard]] bool has_log() const;
   [[nodiscard]] bool can_serve(Incarnation incarnation) const;
 
@@ -80,6 +85,7 @@ class ReplicaResources {
   Epoch closed_end_epoch_{};
   Position ticked_position_;
   std::optional<WallTime> last_frame_time_;
+  TimePoint heartbeat_time_;
   bool has_ended_ = false;  // The open data belongs to an earlier incarnation.
   std::unique_ptr<PrimaryStream> primary_;
   std::unique_ptr<LocalData> data_;

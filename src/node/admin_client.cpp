@@ -9,7 +9,8 @@
 namespace holdfast {
 namespace {
 
-constexpr std::size_t kMaxReplySize = std::size_t{16} << 20;
+// A LogPiece has whole frames, whose size grows with the number of sessions.
+constexpr std::size_t kMaxReplySize = std::size_t{1} << 30;
 
 AdminError make_call_error(const AdminCall& call, std::string_view cause) {
   return {fmt::format("no reply from {}: {}", call.peer_address, cause)};

@@ -44,7 +44,11 @@ struct VoterChange {
   std::optional<std::uint32_t> spare_count;
 };
 
-using RecordChange = std::variant<PairRename, PairDeletion, VoterChange>;
+struct ArchiveChange {
+  std::optional<ArchiveSettings> settings;
+};
+
+using RecordChange = std::variant<PairRename, PairDeletion, VoterChange, ArchiveChange>;
 
 // To any voter. Answered with RecordReply once a record with the change is chosen. After an
 // AdminError for lack of a quorum, the change may still take effect; repeating it is harmless.
@@ -63,9 +67,9 @@ struct InstallRecordRequest {
 // data node. Answered with RecordReply.
 struct RecoveryConfirmation {};
 
-// A BackupRequest is answered with BackupPiece.
+// A BackupRequest is answered with BackupPiece, and a LogRequest with LogPiece.
 using AdminRequest =
     std::variant<StatusRequest, SwitchoverRequest, InspectionRequest, BackupRequest,
-                 RecordChangeRequest, InstallRecordRequest, RecoveryConfirmation>;
+                 RecordChangeRequest, InstallRecordRequest, RecoveryConfirmation, LogRequest>;
 
 }  // namespace holdfast

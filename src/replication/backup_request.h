@@ -1,9 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
+#include "common/event_loop.h"
 #include "common/ids.h"
+#include "coordination/member.h"
+#include "storage/write_ahead_log.h"
 
 namespace holdfast {
 
@@ -21,6 +25,33 @@ struct BackupPiece {
   std::string bytes;  // May be empty, if the node is still waiting for something.
   std::uint64_t estimated_total_size = 0;
   bool is_last = false;
+  Lsn published_lsn{};  // Only in the last piece: the backup holds the commits up to here.
+};
+
+struct CommitPoint {
+  Lsn lsn{};
+  WallTime time;
+};
+
+struct TimedEntry {
+  WalEntry entry;
+  std::optional<WallTime> commit_time;  // See SettledEntry::timestamp.
+};
+
+// From a node's own archiver. The node keeps its WAL from `archived_position` on.
+struct LogRequest {
+  DataId data_id{};
+  Epoch forced_epoch{};
+  Position archived_position;
+  bool needs_entries = false;  // Otherwise the piece is empty.
+};
+
+// The settled log after LogRequest::archived_position, up to `end_position`.
+struct LogPiece {
+  bool lacks_entries = false;  // The node has recycled them, or cannot read them.
+  std::string entries;         // Encoded TimedEntries.
+  Position end_position;
+  std::optional<CommitPoint> last_commit;
 };
 
 }  // namespace holdfast

@@ -48,6 +48,7 @@ BackupPiece BackupSource::take_piece(std::uint64_t offset) {
   ready_bytes_.erase(0, piece.bytes.size());
   taken_size_ += piece.bytes.size();
   piece.is_last = is_complete_ && ready_bytes_.empty();
+  piece.published_lsn = published_lsn_;
   piece.estimated_total_size =
       piece.is_last ? taken_size_
                     : std::max(taken_size_, checkpoint_size_) +
@@ -107,6 +108,7 @@ void BackupSource::write_wal(Lsn min_published_lsn) {
     }
   }
   writer_.append_record(ready_bytes_, trailer);
+  published_lsn_ = trailer.published_lsn;
   is_complete_ = true;
 }
 

@@ -39,6 +39,7 @@ class BackupSource {
   std::string ready_bytes_;
   std::uint64_t taken_size_ = 0;
   std::uint64_t checkpoint_size_ = 0;
+  Lsn published_lsn_{};
   bool is_reading_checkpoint_ = true;
   bool is_complete_ = false;
   std::optional<std::string> failure_;

@@ -61,6 +61,7 @@ struct NodeContext {
   std::map<std::string, std::string> peer_addresses;
   SkippedWrites skipped_writes;
   Epoch forced_epoch{};  // The lineage in which this node last became the primary.
+  Lsn archived_lsn{};    // From the last LogRequest.
 };
 
 // Starts a new incarnation. The arguments must outlive the result.

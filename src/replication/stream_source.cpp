@@ -52,6 +52,12 @@ BackupPiece StreamSource::take_backup_piece(const BackupRequest& request) {
   return backups_.at(request.backup_id).take_piece(request.offset);
 }
 
+std::optional<LogPiece> StreamSource::take_log_piece(const LogRequest& request) {
+  if (data_.get_state() == nullptr) throw std::runtime_error("it has not replayed its WAL yet");
+  if (!log_source_) log_source_.emplace(context_, data_);
+  return log_source_->take_piece(request);
+}
+
 void StreamSource::send_frames() {
   if (!mirror_) {
     send_to_all_followers();

@@ -9,6 +9,7 @@
 #include "replication/backup_source.h"
 #include "replication/data_copy.h"
 #include "replication/follower_feed.h"
+#include "replication/log_source.h"
 
 namespace holdfast {
 
@@ -26,6 +27,8 @@ class StreamSource {
   // Returns the bytes of a backup that are ready, and starts it if it is new. Throws
   // std::runtime_error if it has failed or cannot start.
   BackupPiece take_backup_piece(const BackupRequest& request);
+  // See LogSource::take_piece().
+  std::optional<LogPiece> take_log_piece(const LogRequest& request);
 
   // Sends new frames: to the mirror at once, and to the spares in batches if there is a mirror.
   void send_frames();
@@ -68,6 +71,7 @@ class StreamSource {
   Feeds feeds_;
   std::map<std::string, std::unique_ptr<CopySender>> copies_;
   std::map<BackupId, BackupSource> backups_;
+  std::optional<LogSource> log_source_;
 };
 
 }  // namespace holdfast

@@ -76,7 +76,10 @@ SettledEntry CommittedLogReader::follow_transactions(const WalEntry& entry, bool
   const Lsn lsn = entry.position.lsn;
   SettledEntry result{.entry = entry};
   visit_records(
-      entry, [&](const TimestampRecord& record) { result.timestamp = record.time; },
+      entry,
+      [&](const TimestampRecord& record) {
+        if (!is_voided) result.timestamp = record.time;
+      },
       [&](const WriteSetRecord& record) {
         get_or_open_transaction(record.session_id, lsn).write_ids.push_back(record.write_id);
       },

@@ -17,7 +17,7 @@ struct CommittedTransaction {
 
 struct SettledEntry {
   WalEntry entry;
-  std::optional<WallTime> timestamp;
+  std::optional<WallTime> timestamp;  // Of its commits, or of a heartbeat, unless they are voided.
   // In commit order. A prepared transaction commits with its decision.
   std::vector<CommittedTransaction> transactions;
   std::vector<WriteId> undone_write_ids;  // No transaction will commit these.

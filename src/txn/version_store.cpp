@@ -241,6 +241,7 @@ void VersionStore::apply_purge(CommitSequence sequence) {
 void VersionStore::apply_epoch_start(const EpochStartRecord& record, Lsn lsn) {
   apply_publication(record.get_published_lsn(lsn));
   table_.void_pending_commits();
+  timestamp_lsn_ = {};
   if (!record.is_recovery) return;
   for (const SessionId session_id : table_.list_writing_sessions()) {
     if (!is_prepared_holder(session_id)) apply_rollback({session_id, WriteId{}});
@@ -344,14 +345,18 @@ void VersionStore::abort_transaction(SessionId session_id) {
   if (needs_abort_record(session_id)) emit_record(AbortRecord{session_id});
 }
 
-void VersionStore::append_commit(SessionId session_id) {
+void VersionStore::append_timestamp() {
   if (timestamp_lsn_ != writer_->get_lsn()) {
     emit_record(TimestampRecord{std::max(scheduler_.get_loop().get_wall_time() - clock_lead_,
                                          last_timestamp_ + std::chrono::microseconds(1))});
   }
+  writer_->require_sync();
+}
+
+void VersionStore::append_commit(SessionId session_id) {
+  append_timestamp();
   emit_record(
       CommitRecord{session_id, {transaction_ids_.find_id(session_id).value_or(TransactionId{})}});
-  writer_->require_sync();
 }
 
 void VersionStore::publish_commits(Lsn lsn) { emit_record(PublishRecord{lsn}); }

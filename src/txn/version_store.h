@@ -80,6 +80,9 @@ class VersionStore {
   void append_decision(const DecisionRecord& record) { emit_record(record); }
   // Precondition: the transaction has a write set.
   void append_commit(SessionId session_id);
+  // Gives the frame a commit time, and requires its sync. Without a commit, the frame is a
+  // *heartbeat*: its publication proves to an archive that it has every commit up to that time.
+  void append_timestamp();
   // Timestamps follow this node's wall clock, less `lead`.
   void set_clock_lead(Duration lead) { clock_lead_ = lead; }
   void publish_commits(Lsn lsn);
@@ -119,6 +122,10 @@ class VersionStore {
   [[nodiscard]] auto get_pending_commit_lsns() const {
     return table_.get_pending_commits() | std::views::transform(&PendingCommit::commit_sequence) |
            std::views::transform(get_frame_lsn);
+  }
+  // Returns the last frame with a commit time, unless it is published or voided.
+  [[nodiscard]] std::optional<Lsn> find_pending_timestamp_lsn() const {
+    return timestamp_lsn_ > state_.published_lsn ? std::optional(timestamp_lsn_) : std::nullopt;
   }
   [[nodiscard]] Lsn get_published_lsn() const { return state_.published_lsn; }
   // Every later write set has this id or a higher one.
@@ -203,7 +210,7 @@ class VersionStore {
   HolderObserver holder_observer_;
   ScalarState state_;
   WallTime last_timestamp_;
-  Lsn timestamp_lsn_{};  // Of the last frame that has a TimestampRecord.
+  Lsn timestamp_lsn_{};  // Of this epoch's last frame that has a TimestampRecord.
   Duration clock_lead_{};
   TransactionIdTable transaction_ids_;
   PreparedTransactionTable prepared_;

@@ -1,0 +1,29 @@
+# The archive
+
+## Problem
+
+A pair mirrors a mistaken DELETE at once, and a backup is hours old. An archive must restore any moment exactly, lose at most 2 s when every
+node is destroyed, never hold a refused commit, and never delay one. None of the alternatives below was built or timed.
+
+## Decisions
+
+**It holds settled entries, not WAL segments.** A segment may end with frames that a takeover truncates or voids. `CommittedLogReader` returns an entry only once
+no epoch can change it, so all nodes would write the same entries for a range of LSNs.
+
+**Nobody is elected to write.** An object is named by its first LSN and created only if absent, and the loser of a race continues from the winner's end. The spare
+writes at once, the standby after a lag of 0.75 s, and the primary after 1.25 s. A writer named in the pair's record would need a failure detector for
+"cannot reach the archive", and fencing as well.
+
+**The archiver is a client of its own node.** It has two threads, and asks for log pieces and backups at the peer address, as `holdfast backup` does. That costs one more copy
+of the bytes. In exchange it shares no memory with the write thread, and a hung store blocks nothing else.
+
+**A restore builds a backup file.** It is the base's records, the later entries and a new trailer, so the existing restore and recovery do the rest. They already void the
+commits that an epoch start did not publish.
+
+**An archived pair publishes a timestamp every second.** Otherwise the archive of an idle pair looks like one that has stopped, and a restore would have to
+guess whether it has every commit up to its target. The price is one small object a second. `promote` also counts these heartbeats among the commits that may be lost.
+
+**A gap starts a new chain.** WAL that is kept without limit would turn an outage of the archive into one of the pair. Only the primary gives a chain up, 3 s after it has found its
+own WAL too short, so a node with more WAL can still continue it.
+
+Objects do not name their predecessor's hash. Each has its timeline and both its positions, with their epochs, and a node refuses to continue from a position that its log lacks.

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "archive/timeline.h"
+#include "coordination/periodic_thread.h"
+#include "failover/admin_messages.h"
+
+namespace holdfast::archive {
+
+struct ArchiverInput {
+  Configuration record;  // It has an archive.
+  Role role = Role::kSpare;
+  Position published_position;
+};
+
+struct ArchiverStatus {
+  std::string url;    // Empty unless the pair is archived.
+  Duration lag{};     // The age of the oldest commit that this node has, and the archive lacks.
+  std::string error;  // Empty if the last attempts succeeded.
+};
+
+// Sends a request to the archiver's own node, and blocks for the reply.
+using RequestSender = std::function<AdminReply(PairId, const AdminRequest&)>;
+
+// Copies the settled log of a data node, and base backups, to the archive that its pair's record
+// names. It has a thread for each, so a slow archive delays nothing else.
+//
+// Every node follows the end of the archive, and keeps its WAL from there. The spare writes at
+// once, the standby if the archive lags, and the primary if it lags further. Whoever has written
+// the last log object continues without delay, and takes the bases.
+class Archiver {
+ public:
+  // Each thread calls `create_sender` once.
+  explicit Archiver(std::function<RequestSender()> create_sender)
+      : create_sender_(std::move(create_sender)) {}
+  // Waits for the file operations in progress.
+  ~Archiver() { is_stopping_ = true; }
+
+  // Neither blocks. Without an input, nothing is archived.
+  void set_input(std::optional<ArchiverInput> input);
+  [[nodiscard]] ArchiverStatus get_status() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  // The state of one thread.
+  struct Worker {
+    RequestSender send_request;
+    std::string error;  // Guarded by `mutex_`.
+  };
+  struct Step {
+    const ArchiverInput& input;
+    const Timeline& timeline;
+    const RequestSender& send_request;
+  };
+  struct PublicationSample {
+    Lsn lsn;
+    Clock::time_point time;
+  };
+
+  // These three return the pause before the next step.
+  Duration run_step(Worker& worker, Duration (Archiver::*function)(const Step&),
+                    Duration error_pause);
+  Duration continue_log(const Step& step);
+  Duration continue_bases(const Step& step);
+
+  // Advances `head` over the objects that other nodes have written. Returns whether there were any.
+  static bool follow_other_writers(const Timeline& timeline, LogHeader& head);
+  // Starts a new chain on the primary, if no node has continued `head` for a while.
+  void handle_lost_entries(const Step& step, LogHeader& head);
+  void write_base(const Step& step, const LogHeader& head);
+  void publish_progress(const LogHeader& head, bool is_writer);
+
+  std::function<RequestSender()> create_sender_;
+  std::atomic<bool> is_stopping_ = false;
+
+  mutable std::mutex mutex_;  // Guards the next three.
+  std::optional<ArchiverInput> input_;
+  std::deque<PublicationSample> unarchived_samples_;
+  std::optional<LogHeader> written_head_;  // The last log object, if this node has written it.
+
+  // Only the log thread uses these.
+  std::filesystem::path timeline_directory_;
+  std::optional<LogHeader> head_;  // Of that timeline. Without any object, it ends at LSN 0.
+  bool is_writer_ = false;
+  std::optional<Clock::time_point>
+      loss_time_;  // Since when the node lacks the entries after `head_`.
+
+  Worker log_worker_;
+  Worker base_worker_;
+  PeriodicThread log_thread_{
+      "archive-log",
+      [this] { return run_step(log_worker_, &Archiver::continue_log, std::chrono::seconds(1)); }};
+  PeriodicThread base_thread_{"archive-base", [this] {
+                                return run_step(base_worker_, &Archiver::continue_bases,
+                                                std::chrono::seconds(5));
+                              }};
+};
+
+}  // namespace holdfast::archive

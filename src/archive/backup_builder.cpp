@@ -1,0 +1,153 @@
+#include "archive/backup_builder.h"
+
+#include <algorithm>
+#include <map>
+#include <streambuf>
+#include <string>
+#include <tuple>
+#include <utility>
+#include <variant>
+
+#include "replication/backup_format.h"
+
+namespace holdfast::archive {
+namespace {
+
+// Reads the results of `read_chunk`, up to the first empty one.
+class ChunkStream final : private std::streambuf, public std::istream {
+ public:
+  explicit ChunkStream(std::function<std::string()> read_chunk)
+      : std::istream(this), read_chunk_(std::move(read_chunk)) {
+    exceptions(std::ios::badbit);
+  }
+
+ private:
+  std::streambuf::int_type underflow() override {
+    using Traits = std::streambuf::traits_type;
+    if (!has_ended_) chunk_ = read_chunk_();
+    has_ended_ = chunk_.empty();
+    setg(chunk_.data(), chunk_.data(), chunk_.data() + chunk_.size());
+    return has_ended_ ? Traits::eof() : Traits::to_int_type(chunk_.front());
+  }
+
+  std::function<std::string()> read_chunk_;
+  std::string chunk_;
+  bool has_ended_ = false;
+};
+
+class BaseReader {
+ public:
+  BaseReader(const Timeline& timeline, Lsn base_lsn)
+      : path_(timeline.get_base_path(base_lsn)), base_lsn_(base_lsn) {
+    timeline.read_base_header(object_, base_lsn);
+  }
+
+  // Returns nothing instead of the trailer.
+  std::optional<BackupRecord> read_record() try {
+    if (!backup_) backup_.emplace(blocks_);
+    BackupRecord record = backup_->read_record();
+    const auto* trailer = std::get_if<BackupTrailer>(&record);
+    if (trailer == nullptr) return record;
+    if (trailer->published_lsn != base_lsn_)
+      throw InvalidBackupError("its LSN does not match its name");
+    return std::nullopt;
+  } catch (const InvalidBackupError& error) {
+    throw DamagedObjectError(path_, error.what());
+  }
+
+  [[nodiscard]] std::uint64_t get_remaining_size() const { return object_.get_remaining_size(); }
+
+ private:
+  std::filesystem::path path_;
+  Lsn base_lsn_;
+  ObjectReader object_{path_};
+  ChunkStream blocks_{[this] { return object_.read_block(); }};
+  std::optional<BackupReader> backup_;
+};
+
+class BackupBuilder {
+ public:
+  explicit BackupBuilder(RestorePlan plan) : plan_(std::move(plan)) {}
+
+  // Returns an empty string at the end.
+  std::string read_chunk() {
+    std::string chunk;
+    while (chunk.empty() && !is_complete_) {
+      if (base_) {
+        append_base_record(chunk);
+      } else if (end_lsn_ < plan_.last_commit.lsn) {
+        append_log_object(chunk);
+      } else {
+        writer_.append_record(chunk, BackupTrailer{end_lsn_, plan_.last_commit.time});
+        is_complete_ = true;
+      }
+    }
+    return chunk;
+  }
+
+ private:
+  void append_base_record(std::string& chunk) {
+    if (const std::optional<BackupRecord> record = base_->read_record()) {
+      writer_.append_record(chunk, *record);
+    } else {
+      base_.reset();
+    }
+  }
+
+  void append_log_object(std::string& chunk) {
+    const Timeline& timeline = plan_.timeline;
+    const LogObject object =
+        timeline.read_log_object(timeline.find_continuation(end_lsn_).start_position.lsn);
+    const Lsn previous_lsn =
+        std::exchange(end_lsn_, std::min(object.header.end_position.lsn, plan_.last_commit.lsn));
+    for (Decoder decoder(object.entries); !decoder.is_at_end();) {
+      const WalEntry entry = decoder.read_value<TimedEntry>().entry;
+      if (entry.position.lsn > previous_lsn && entry.position.lsn <= end_lsn_) {
+        writer_.append_record(chunk, entry);
+      }
+    }
+  }
+
+  RestorePlan plan_;
+  std::optional<BaseReader> base_{std::in_place, plan_.timeline, plan_.base_lsn};
+  Lsn end_lsn_ = plan_.base_lsn;
+  BackupWriter writer_;
+  bool is_complete_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<std::istream> open_planned_backup(RestorePlan plan) {
+  return std::make_unique<ChunkStream>([builder = std::make_shared<BackupBuilder>(
+                                            std::move(plan))] { return builder->read_chunk(); });
+}
+
+void verify_timeline(const Timeline& timeline,
+                     const std::function<void(std::uint64_t, std::uint64_t)>& on_progress) {
+  const std::vector<Lsn> base_lsns = timeline.list_bases();
+  const std::vector<Lsn> start_lsns = timeline.list_log_objects();
+  std::uint64_t total_size = 0;
+  for (const Lsn lsn : base_lsns) total_size += file_size(timeline.get_base_path(lsn));
+  for (const Lsn lsn : start_lsns) total_size += file_size(timeline.get_log_path(lsn));
+
+  std::uint64_t size = 0;
+  for (const Lsn lsn : base_lsns) {
+    size += file_size(timeline.get_base_path(lsn));
+    for (BaseReader base(timeline, lsn); base.read_record();) {
+      on_progress(size - base.get_remaining_size(), total_size);
+    }
+  }
+  std::map<Lsn, Lsn> end_lsns_by_chain;
+  for (const Lsn lsn : start_lsns) {
+    const LogHeader header = timeline.read_log_object(lsn).header;
+    Lsn& end_lsn = end_lsns_by_chain.try_emplace(header.chain_start_lsn, lsn).first->second;
+    // A listing may omit an object that was created while it ran.
+    if (end_lsn != lsn) std::ignore = timeline.read_log_object(end_lsn);
+    end_lsn = header.end_position.lsn;
+    on_progress(size += file_size(timeline.get_log_path(lsn)), total_size);
+  }
+  std::ignore =
+      list_restorable_intervals(timeline);  // Needs the first object after each first base.
+}
+
+}  // namespace holdfast::archive

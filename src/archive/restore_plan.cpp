@@ -1,0 +1,140 @@
+#include "archive/restore_plan.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
+#include <iterator>
+#include <stdexcept>
+
+namespace holdfast::archive {
+namespace {
+
+bool is_included(const CommitPoint& commit, const RestoreTarget& target) {
+  return commit.time <= target.time.value_or(commit.time) &&
+         commit.lsn <= target.lsn.value_or(commit.lsn);
+}
+
+// Returns nothing unless the log proves which commit is the last one up to `target`.
+std::optional<RestorePlan> plan_on_timeline(const Timeline& timeline, const RestoreTarget& target) {
+  const std::vector<Lsn> start_lsns = timeline.list_log_objects();
+  if (start_lsns.empty()) return std::nullopt;
+  const Lsn start_lsn = *std::partition_point(
+      start_lsns.begin(), start_lsns.end() - 1,
+      [&](Lsn lsn) { return is_included(timeline.read_log_header(lsn).last_commit, target); });
+  const LogObject object = timeline.read_log_object(start_lsn);
+
+  CommitPoint last_commit = object.header.previous_commit;
+  std::optional<Lsn> excluded_lsn;
+  for (Decoder decoder(object.entries); !decoder.is_at_end() && !excluded_lsn;) {
+    const auto [entry, commit_time] = decoder.read_value<TimedEntry>();
+    if (!commit_time) continue;
+    const CommitPoint commit{entry.position.lsn, *commit_time};
+    if (is_included(commit, target)) {
+      last_commit = commit;
+    } else {
+      excluded_lsn = commit.lsn;
+    }
+  }
+  if (last_commit.lsn == Lsn{}) return std::nullopt;
+  if (!is_included(last_commit, target)) {
+    // The object before this one has expired, or is missing.
+    const std::optional<LogHeader> previous = timeline.find_previous_header(start_lsn);
+    if (previous && previous->chain_start_lsn == object.header.chain_start_lsn) {
+      std::ignore = timeline.find_continuation(previous->end_position.lsn);
+    }
+    return std::nullopt;
+  }
+  if (!excluded_lsn && (target.time > last_commit.time || target.lsn > last_commit.lsn)) {
+    return std::nullopt;
+  }
+
+  const std::vector<Lsn> base_lsns = timeline.list_bases();
+  const auto later_base = std::ranges::lower_bound(
+      base_lsns, excluded_lsn.value_or(get_successor(object.header.end_position.lsn)));
+  if (later_base == base_lsns.begin() || *std::prev(later_base) < object.header.chain_start_lsn) {
+    return std::nullopt;
+  }
+  return RestorePlan{timeline, *std::prev(later_base), last_commit};
+}
+
+}  // namespace
+
+std::string format_commit_time(WallTime time) {
+  return absl::FormatTime("%F %H:%M:%E6S+00", absl::FromUnixMicros(time.time_since_epoch().count()),
+                          absl::UTCTimeZone());
+}
+
+std::string ArchivedPair::format_id() const {
+  return fmt::format("{:016x}", static_cast<std::uint64_t>(timelines.front().get_id().data_id));
+}
+
+std::vector<ArchivedPair> list_archived_pairs(const std::filesystem::path& root_directory) {
+  std::vector<ArchivedPair> pairs;
+  for (const Timeline& timeline : Timeline::list_timelines(root_directory)) {
+    const std::optional<LogHeader> head = timeline.find_last_header();
+    if (!head) continue;
+    if (pairs.empty() ||
+        pairs.back().timelines.front().get_id().data_id != timeline.get_id().data_id) {
+      pairs.emplace_back();
+    }
+    pairs.back().name = head->pair_name;
+    pairs.back().timelines.push_back(timeline);
+  }
+  std::ranges::stable_sort(pairs, {}, &ArchivedPair::name);
+  return pairs;
+}
+
+ArchivedPair select_archived_pair(const std::vector<ArchivedPair>& pairs,
+                                  const std::string& source) {
+  const auto is_match = [&](const ArchivedPair& pair) {
+    return source.empty() || pair.name == source || pair.format_id() == source;
+  };
+  const auto match_count = std::ranges::count_if(pairs, is_match);
+  if (match_count == 1) return *std::ranges::find_if(pairs, is_match);
+  if (pairs.empty()) throw std::runtime_error("the archive holds no pair");
+  std::vector<std::string> descriptions;
+  std::ranges::transform(pairs, std::back_inserter(descriptions), [](const ArchivedPair& pair) {
+    return fmt::format("{} (id {})", pair.name, pair.format_id());
+  });
+  throw std::runtime_error(
+      fmt::format("{} archived pairs match the source \"{}\"; pass a name or an id to --source: {}",
+                  match_count, source, fmt::join(descriptions, ", ")));
+}
+
+std::vector<RestorableInterval> list_restorable_intervals(const Timeline& timeline) {
+  std::vector<RestorableInterval> intervals;
+  const std::vector<Lsn> base_lsns = timeline.list_bases();
+  for (auto head = timeline.find_last_header(); head;
+       head = timeline.find_previous_header(head->chain_start_lsn)) {
+    const auto base_lsn = std::ranges::lower_bound(base_lsns, head->chain_start_lsn);
+    if (base_lsn == base_lsns.end() || *base_lsn >= head->last_commit.lsn) continue;
+    LogHeader first = timeline.find_continuation(*base_lsn);
+    while (first.last_commit.lsn == Lsn{})
+      first = timeline.find_continuation(first.end_position.lsn);
+    intervals.insert(intervals.begin(), {first.last_commit, head->last_commit});
+  }
+  return intervals;
+}
+
+RestorePlan plan_restore(const ArchivedPair& pair, const RestoreTarget& target) {
+  for (const Timeline& timeline : boost::adaptors::reverse(pair.timelines)) {
+    if (auto plan = plan_on_timeline(timeline, target)) return std::move(*plan);
+    // The end of an earlier timeline may have commits that a forced promotion gave up.
+    if (!target.time && !target.lsn) break;
+  }
+  std::vector<std::string> descriptions;
+  for (const Timeline& timeline : pair.timelines) {
+    for (const auto& [first_commit, last_commit] : list_restorable_intervals(timeline)) {
+      descriptions.push_back(fmt::format("{} to {}", format_commit_time(first_commit.time),
+                                         format_commit_time(last_commit.time)));
+    }
+  }
+  if (descriptions.empty()) descriptions.emplace_back("nothing yet");
+  throw std::runtime_error(
+      fmt::format("the archive cannot restore pair {} to that target; it covers {}", pair.name,
+                  fmt::join(descriptions, ", and ")));
+}
+
+}  // namespace holdfast::archive

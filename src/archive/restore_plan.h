@@ -1,0 +1,54 @@
+#pragma once
+
+// What an archive can restore. All functions block, and throw as those of Timeline do.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "archive/timeline.h"
+
+namespace holdfast::archive {
+
+// Returns a time such as "2027-01-07 13:20:51.123456+00", which is valid input for a timestamptz.
+std::string format_commit_time(WallTime time);
+
+// The timelines of one data id.
+struct ArchivedPair {
+  [[nodiscard]] std::string format_id() const;
+
+  std::string name;                 // At its last log object.
+  std::vector<Timeline> timelines;  // Oldest first. Each has a log object.
+};
+
+std::vector<ArchivedPair> list_archived_pairs(const std::filesystem::path& root_directory);
+// `source` is a name, a result of format_id(), or empty for the only pair. Throws
+// std::runtime_error unless exactly one pair matches.
+ArchivedPair select_archived_pair(const std::vector<ArchivedPair>& pairs,
+                                  const std::string& source);
+
+struct RestorableInterval {
+  CommitPoint first_commit;
+  CommitPoint last_commit;
+};
+
+// In ascending order. It reads a few headers only, so it does not notice damage.
+std::vector<RestorableInterval> list_restorable_intervals(const Timeline& timeline);
+
+// A restore includes the commits up to both limits. Without any, it includes all.
+struct RestoreTarget {
+  std::optional<WallTime> time;
+  std::optional<Lsn> lsn;
+};
+
+struct RestorePlan {
+  Timeline timeline;
+  Lsn base_lsn;
+  CommitPoint last_commit;
+};
+
+// Uses the newest timeline that has `target`. Throws std::runtime_error, with the restorable
+// intervals, if it is in none of them.
+RestorePlan plan_restore(const ArchivedPair& pair, const RestoreTarget& target);
+
+}  // namespace holdfast::archive

@@ -1,0 +1,225 @@
+#include "cli/archive_commands.h"
+
+#include <fmt/format.h>
+
+#include <chrono>
+#include <limits>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "archive/backup_builder.h"
+#include "cli/admin_command.h"
+#include "cli/backup_commands.h"
+#include "cli/option_builders.h"
+#include "cli/pair_access.h"
+#include "cli/progress_printer.h"
+#include "common/sql_error.h"
+#include "io/directory.h"
+#include "sql/types/datetime.h"
+
+namespace holdfast::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kMaxRetentionDayCount = 36500;
+constexpr std::chrono::seconds kProgressTimeout = 20s;
+
+struct ArchiveCommand {
+  std::string pair_name;
+  fs::path root_directory;
+  Duration retention = std::chrono::days(14);
+  std::string source;
+  archive::RestoreTarget target;
+  fs::path node_directory;
+};
+
+Duration parse_retention(const std::string& text) {
+  if (!text.ends_with('d')) return parse_duration(text);
+  return std::chrono::days(
+      parse_integer(text.substr(0, text.size() - 1), 1, kMaxRetentionDayCount));
+}
+
+WallTime parse_target_time(const std::string& text) try {
+  const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  const std::int64_t timestamp = sql::parse_datetime(sql::TypeId::kTimestampTz, text,
+                                                     sql::FormatSettings().copy_with_time(now));
+  const std::int64_t unix_epoch = sql::convert_wall_time_to_timestamp(WallTime{});
+  // The epoch is negative, so this saturates 'infinity'.
+  return WallTime(Duration(
+      std::min(timestamp, std::numeric_limits<std::int64_t>::max() + unix_epoch) - unix_epoch));
+} catch (SqlException& exception) {
+  throw std::invalid_argument(exception.get_error().message);
+}
+
+std::string describe_commit(const CommitPoint& commit) {
+  return fmt::format("{} (LSN {})", archive::format_commit_time(commit.time),
+                     to_integer(commit.lsn));
+}
+
+std::string fetch_archiver_errors(FleetClient& fleet, const PairAccess& pair) {
+  std::string errors;
+  const std::vector<nlohmann::json> statuses = fleet.fetch_statuses(pair.get_data_nodes());
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    const std::string error = statuses[index].is_null()
+                                  ? "it does not answer"
+                                  : statuses[index].value("/archive/error"_json_pointer, "");
+    if (!error.empty())
+      errors += fmt::format("; node {}: {}", pair.get_data_nodes()[index].name, error);
+  }
+  return errors;
+}
+
+// Returns the size of the largest object that is being written.
+std::uint64_t measure_partial_size(const archive::Timeline& timeline) {
+  std::uint64_t max_size = 0;
+  std::error_code error;  // The directory may be absent, and its files come and go.
+  for (const auto& entry : fs::directory_iterator(timeline.get_temporary_directory(), error)) {
+    const std::uint64_t size = entry.file_size(error);
+    if (!error) max_size = std::max(max_size, size);
+  }
+  return max_size;
+}
+
+void enable_archive(const AdminOptions& options, const ArchiveCommand& command) {
+  FleetClient fleet = create_fleet_client(options);
+  PairAccess pair(options, fleet, select_pair(fleet.fetch_directory(), command.pair_name));
+  const ReplicaStatus primary = pair.wait_for_primary();
+  if (!fs::exists(command.root_directory)) create_private_directory(command.root_directory);
+  if (!fs::is_directory(command.root_directory)) {
+    throw std::runtime_error(command.root_directory.string() + " is not a directory");
+  }
+  const ArchiveSettings settings{"file://" + command.root_directory.string(), command.retention};
+  if (const auto error = pair.change_record(ArchiveChange{settings}))
+    throw std::runtime_error(*error);
+
+  const archive::Timeline timeline(command.root_directory,
+                                   {primary.record->data_id, primary.record->forced_epoch});
+  ProgressPrinter progress("writing the base backup");
+  std::uint64_t written_size = 0;
+  for (auto progress_time = std::chrono::steady_clock::now();; std::this_thread::sleep_for(100ms)) {
+    const auto intervals = archive::list_restorable_intervals(timeline);
+    if (!intervals.empty() && intervals.back().last_commit.lsn > primary.published_lsn) {
+      fmt::print("pair {} is restorable from {}\n", pair.get_name(),
+                 describe_commit(intervals.back().first_commit));
+      return;
+    }
+    if (const std::uint64_t size = measure_partial_size(timeline); size > written_size) {
+      progress.report_progress(written_size = size, 0);
+      progress_time = std::chrono::steady_clock::now();
+    } else if (std::chrono::steady_clock::now() - progress_time > kProgressTimeout) {
+      throw std::runtime_error(fmt::format(
+          "archiving is enabled, but {} has made no progress for {} s; this machine and every node "
+          "must share it, and the pair must be in sync{}",
+          command.root_directory.string(), kProgressTimeout.count(),
+          fetch_archiver_errors(fleet, pair)));
+    }
+  }
+}
+
+void disable_archive(const AdminOptions& options, const ArchiveCommand& command) {
+  FleetClient fleet = create_fleet_client(options);
+  PairAccess pair(options, fleet, select_pair(fleet.fetch_directory(), command.pair_name));
+  if (const auto error = pair.change_record(ArchiveChange{})) throw std::runtime_error(*error);
+  fmt::print("pair {} is not archived; its existing objects stay\n", pair.get_name());
+}
+
+std::vector<archive::ArchivedPair> list_selected_pairs(const ArchiveCommand& command) {
+  auto pairs = archive::list_archived_pairs(command.root_directory);
+  if (command.source.empty() && !pairs.empty()) return pairs;
+  return {archive::select_archived_pair(pairs, command.source)};
+}
+
+// Returns whether there are any.
+bool print_intervals(const archive::ArchivedPair& pair) {
+  std::string lines;
+  for (const archive::Timeline& timeline : pair.timelines) {
+    for (const auto& [first_commit, last_commit] : archive::list_restorable_intervals(timeline)) {
+      lines += fmt::format("  from {} to {}\n", describe_commit(first_commit),
+                           describe_commit(last_commit));
+    }
+  }
+  fmt::print("pair {} (id {}) is {}\n{}", pair.name, pair.format_id(),
+             lines.empty() ? "not restorable, for lack of a base backup" : "restorable", lines);
+  return !lines.empty();
+}
+
+void verify_archive(const ArchiveCommand& command) {
+  for (const archive::ArchivedPair& pair : list_selected_pairs(command)) {
+    ProgressPrinter progress("verifying pair " + pair.name);
+    for (const archive::Timeline& timeline : pair.timelines) {
+      archive::verify_timeline(timeline,
+                               std::bind_front(&ProgressPrinter::report_progress, &progress));
+    }
+    if (!print_intervals(pair)) {
+      throw std::runtime_error(
+          fmt::format("{} has no base backup", pair.timelines.back().get_directory().string()));
+    }
+  }
+}
+
+}  // namespace
+
+OptionDefinition define_archive_url(const std::string& key, const std::string& description,
+                                    fs::path& root_directory) {
+  return define_scalar(key, "URL", description, root_directory, archive::parse_archive_url);
+}
+
+OptionDefinition define_target_time(archive::RestoreTarget& target) {
+  return define_scalar("target_time", "TIME",
+                       "Restore the commits up to this timestamptz (default: all)", target.time,
+                       parse_target_time);
+}
+
+OptionDefinition define_target_lsn(archive::RestoreTarget& target) {
+  const auto parse_lsn = [](const std::string& text) {
+    return Lsn{parse_integer(text, 1, std::numeric_limits<std::uint64_t>::max())};
+  };
+  return define_scalar("target_lsn", "LSN", "Restore the commits up to this LSN", target.lsn,
+                       parse_lsn);
+}
+
+void restore_from_archive(const archive::ArchivedPair& pair, const archive::RestoreTarget& target,
+                          const fs::path& node_directory) {
+  restore_node_directory(*archive::open_planned_backup(archive::plan_restore(pair, target)),
+                         node_directory);
+}
+
+void add_archive_commands(CLI::App& parent) {
+  const auto command = std::make_shared<ArchiveCommand>();
+  const OptionDefinition url_option = mark_required(
+      define_archive_url("url", "The archive, as file:///PATH", command->root_directory));
+  const OptionDefinition source_option =
+      define_name("source", "The name or the id of an archived pair", command->source);
+
+  CLI::App& group =
+      *parent.add_subcommand("archive", "Archive commits, and restore to a point in time");
+  group.require_subcommand(1);
+  add_admin_command(
+      group, "enable", "Archive a pair's commits, and wait until it is restorable",
+      {define_pair_option(command->pair_name), url_option,
+       define_scalar("retention", "DURATION", "How far back a restore can go (default: 14d)",
+                     command->retention, parse_retention)},
+      [command](const AdminOptions& options) { enable_archive(options, *command); });
+  add_admin_command(group, "disable", "Stop archiving a pair",
+                    {define_pair_option(command->pair_name)},
+                    [command](const AdminOptions& options) { disable_archive(options, *command); });
+  add_command(group, "status", "Show the times to which an archive can restore",
+              {url_option, source_option},
+              [command] { std::ranges::for_each(list_selected_pairs(*command), print_intervals); });
+  add_command(group, "verify", "Read and check every object of an archive",
+              {url_option, source_option}, [command] { verify_archive(*command); });
+  add_command(group, "restore", "Create the data directory of a new pair's first node",
+              {url_option, source_option, define_target_time(command->target),
+               define_target_lsn(command->target),
+               mark_required(define_path("node_dir", "The node's data_dir; absent or empty",
+                                         command->node_directory))},
+              [command] {
+                const auto pairs = archive::list_archived_pairs(command->root_directory);
+                restore_from_archive(archive::select_archived_pair(pairs, command->source),
+                                     command->target, command->node_directory);
+              });
+}
+
+}  // namespace holdfast::cli

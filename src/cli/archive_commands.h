@@ -1,0 +1,24 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <filesystem>
+#include <string>
+
+#include "archive/restore_plan.h"
+#include "cli/option_set.h"
+
+namespace holdfast::cli {
+
+// Adds `archive` and its subcommands.
+void add_archive_commands(CLI::App& parent);
+
+OptionDefinition define_archive_url(const std::string& key, const std::string& description,
+                                    std::filesystem::path& root_directory);
+OptionDefinition define_target_time(archive::RestoreTarget& target);
+OptionDefinition define_target_lsn(archive::RestoreTarget& target);
+
+// Like restore_node_directory(), for the state of `pair` at `target`.
+void restore_from_archive(const archive::ArchivedPair& pair, const archive::RestoreTarget& target,
+                          const std::filesystem::path& node_directory);
+
+}  // namespace holdfast::cli

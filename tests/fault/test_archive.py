@@ -1,0 +1,378 @@
+"""`holdfast archive` and `cluster start --from-archive`."""
+
+import os
+import re
+import shutil
+import subprocess
+import threading
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from datetime import datetime, timedelta, timezone
+
+import psycopg
+import pytest
+from disk_faults import invert_bytes
+from history import REFUSAL_SQLSTATE
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, run_holdfast, wait_until
+from holdfast_tools.ports import reserve_ports
+from large_table import LargeTable
+from node_tools import kill_and_restart, kill_nodes, measure_file_size
+from postgres_tools import query_column
+from recovery_tools import (
+    commit_sale,
+    find_nodes,
+    list_sales,
+    run_command,
+    wait_for_activity,
+    wait_for_last_commit,
+)
+
+WRITER_COUNT = 3
+MAX_LOSS = timedelta(seconds=2)
+LIST_ENTRIES = "SELECT token FROM entries ORDER BY number"
+
+
+def get_time():
+    return datetime.now(timezone.utc)
+
+
+class Archive:
+    def __init__(self, directory, create_cluster):
+        self.directory = directory
+        self.url = f"file://{directory}"
+        self.create_cluster = create_cluster
+
+    def enable_for(self, cluster, *options):
+        run_command(cluster, "archive", "enable", "--url", self.url, *options)
+
+    def run_command(self, name, *options):
+        return run_holdfast("archive", name, "--url", self.url, *options)
+
+    def list_intervals(self, *options):
+        output = self.run_command("status", *options).stdout
+        matches = re.findall(r"from (.*?) \(LSN \d+\) to (.*?) \(", output)
+        return [tuple(map(datetime.fromisoformat, match)) for match in matches]
+
+    def wait_until_current(self, *options):
+        """Wait until a time after the call is restorable, and return it."""
+        min_time = get_time()
+
+        def find_end_time():
+            intervals = self.list_intervals(*options)
+            return intervals and intervals[-1][1] > min_time and intervals[-1][1]
+
+        return wait_until(find_end_time)
+
+    def list_objects(self, kind):
+        return sorted(path for path in self.directory.glob(f"*/{kind}/**/*") if path.is_file())
+
+    @contextmanager
+    def run_restored_cluster(self, target_time=None, arguments=(), **options):
+        arguments = [f"--from-archive={self.url}", *arguments]
+        if target_time:
+            arguments.append(f"--target-time={target_time}")
+        cluster = self.create_cluster(spares=0, buffer_pool="16MB", arguments=arguments, **options)
+        yield cluster
+        cluster.stop_processes()
+
+    def restore_sales(self, target_time=None):
+        with self.run_restored_cluster(target_time) as cluster:
+            return list_sales(cluster)
+
+    def get_restore_error(self, *options):
+        node_directory = self.directory.with_name("node")
+        result = self.run_command("restore", "--node-dir", node_directory, *options)
+        assert result.returncode != 0
+        assert not list(self.directory.parent.glob("node*"))
+        return result.stderr
+
+
+@pytest.fixture
+def archive(tmp_path, create_cluster):
+    return Archive(tmp_path / "archive", create_cluster)
+
+
+@dataclass
+class Commits:
+    intervals_by_token: dict = field(default_factory=dict)
+    refused_tokens: set = field(default_factory=set)
+
+    def wait_for_more(self):
+        min_count = len(self.intervals_by_token) + 50
+        wait_until(lambda: len(self.intervals_by_token) >= min_count)
+
+    def check_restore(self, cluster, min_time, max_time):
+        """Return the tokens in `cluster`, which must be the commits up to a time in that range."""
+        with cluster.open_connection() as connection:
+            tokens = query_column(connection, LIST_ENTRIES)
+            [entry_count] = query_column(connection, "SELECT entry_count FROM total")
+            numbers = query_column(connection, "SELECT number FROM entries ORDER BY number")
+        assert numbers == list(range(1, entry_count + 1))
+        intervals = self.intervals_by_token.items()
+        assert set(tokens) >= {token for token, (_, end) in intervals if end <= min_time}
+        assert set(tokens) <= {token for token, (start, _) in intervals if start <= max_time}
+        return tokens
+
+
+@contextmanager
+def run_writers(cluster):
+    """Each transaction appends an entry with the next number. Yields their Commits."""
+    with cluster.open_connection() as connection:
+        connection.execute(
+            """CREATE TABLE entries (number int PRIMARY KEY, token uuid);
+               CREATE TABLE total AS SELECT 0 AS entry_count"""
+        )
+    commits = Commits()
+    stop_event = threading.Event()
+
+    def write_entries():
+        with cluster.open_connection() as connection:
+            while not stop_event.is_set():
+                token = uuid.uuid4()
+                connection.execute("BEGIN; UPDATE total SET entry_count = entry_count + 1")
+                connection.execute("INSERT INTO entries SELECT entry_count, %s FROM total", [token])
+                start_time = get_time()
+                try:
+                    connection.execute("COMMIT")
+                    commits.intervals_by_token[token] = start_time, get_time()
+                except psycopg.Error as error:
+                    assert error.sqlstate == REFUSAL_SQLSTATE
+                    commits.refused_tokens.add(token)
+
+    with ThreadPoolExecutor(WRITER_COUNT) as pool:
+        futures = [pool.submit(write_entries) for _ in range(WRITER_COUNT)]
+        try:
+            commits.wait_for_more()
+            yield commits
+        finally:
+            stop_event.set()
+    for future in futures:
+        future.result()
+
+
+def test_example_of_the_manual(cluster, tmp_path):
+    text = (REPOSITORY_ROOT / "docs/archive.md").read_text()
+    [script] = re.findall(r"^```sh\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
+    (tmp_path / "cluster").symlink_to(cluster.directory)
+    with reserve_ports(12) as port:
+        search_path = f"{HOLDFAST_PROGRAM.parent}:{os.environ['PATH']}"
+        variables = os.environ | {"URI": cluster.uri, "PORT": str(port), "PATH": search_path}
+        try:
+            output = subprocess.check_output(["sh", "-ec", script], cwd=tmp_path, env=variables)
+        finally:
+            run_holdfast("cluster", "stop", "--data-dir", tmp_path / "restored")
+    assert output.split()[-3:] == [b"180", b"(1", b"row)"]
+
+
+def test_restores_are_exact_prefixes_across_takeovers(cluster, archive):
+    with run_writers(cluster) as commits:
+        archive.enable_for(cluster)
+        target_times = [get_time()]
+        for role in "primary", "spare", "primary":
+            commits.wait_for_more()
+            target_times.append(get_time() + timedelta(milliseconds=100))
+            kill_and_restart(cluster, role)
+        kill_nodes(cluster, find_nodes(cluster)[1:2])
+        commits.wait_for_more()
+        with cluster.pause_node("standby"):
+            time.sleep(1)
+            target_times.append(get_time())
+        cluster.start_processes()
+        commits.wait_for_more()
+    target_times.append(archive.wait_until_current())
+
+    assert len(archive.list_intervals()) == 1
+    assert archive.run_command("verify").returncode == 0
+    all_tokens = query_column(cluster.open_connection(), LIST_ENTRIES)
+    cluster.stop_processes()
+    for target_time in target_times:
+        with archive.run_restored_cluster(target_time) as restored:
+            tokens = commits.check_restore(restored, target_time, target_time)
+        assert tokens == all_tokens[: len(tokens)]
+
+
+def test_refused_commits_are_never_restored(create_cluster, archive):
+    cluster = create_cluster(spares=0)
+    archive.enable_for(cluster)
+    with run_writers(cluster) as commits:
+        with cluster.pause_node("standby"):
+            wait_until(lambda: commits.refused_tokens)
+            refusal_time = get_time()
+        commits.wait_for_more()
+    for target_time in refusal_time, archive.wait_until_current():
+        with archive.run_restored_cluster(target_time) as restored:
+            commits.check_restore(restored, target_time, target_time)
+
+
+@pytest.mark.parametrize("spare_count", [0, 1])
+def test_destruction_of_all_nodes_loses_at_most_two_seconds(create_cluster, archive, spare_count):
+    cluster = create_cluster(spares=spare_count, has_tls=spare_count == 0)
+    archive.enable_for(cluster)
+    nodes = cluster.fetch_pair().nodes
+    with run_writers(cluster) as commits:
+        time.sleep(3)
+    destruction_time = get_time()
+    kill_nodes(cluster, nodes)
+    with archive.run_restored_cluster() as restored:
+        commits.check_restore(restored, destruction_time - MAX_LOSS, destruction_time)
+        kill_and_restart(restored, "primary")
+        commit_sale(restored, 1)
+
+
+def test_open_and_prepared_transactions_span_a_base_and_a_restart(cluster, archive):
+    commit_sale(cluster, 1)
+    connection = cluster.open_connection()
+    connection.execute("BEGIN; INSERT INTO sales VALUES (2)")
+    archive.enable_for(cluster)
+    open_time = get_time()
+    connection.execute("PREPARE TRANSACTION 'sale'")
+    connection.execute("BEGIN; INSERT INTO sales VALUES (3)")
+    kill_nodes(cluster, find_nodes(cluster))
+    cluster.start_processes()
+    prepared_time = get_time()
+    cluster.open_connection().execute("COMMIT PREPARED 'sale'")
+    archive.wait_until_current()
+
+    assert archive.restore_sales(open_time) == [1]
+    assert archive.restore_sales() == [1, 2]
+    with archive.run_restored_cluster(prepared_time) as restored:
+        assert list_sales(restored) == [1]
+        restored.open_connection().execute("COMMIT PREPARED 'sale'")
+        assert list_sales(restored) == [1, 2]
+
+
+def test_damaged_objects_are_named(cluster, archive):
+    archive.enable_for(cluster)
+    for sale_id in range(3):
+        commit_sale(cluster, sale_id)
+        archive.wait_until_current()
+    cluster.stop_processes()
+    *_, log_path, last_path = archive.list_objects("log")
+    base_path = archive.list_objects("base")[-1]
+    damages = [
+        lambda path: invert_bytes(path, [path.stat().st_size // 2]),
+        lambda path: os.truncate(path, path.stat().st_size - 16),
+        lambda path: shutil.copyfile(last_path, path),
+    ]
+    for path, path_damages in (base_path, damages), (log_path, [*damages, os.unlink]):
+        content = path.read_bytes()
+        for damage_object in path_damages:
+            damage_object(path)
+            result = archive.run_command("verify")
+            assert result.returncode == 1 and str(path) in result.stderr
+            assert str(path) in archive.get_restore_error()
+            path.write_bytes(content)
+    assert archive.restore_sales() == [0, 1, 2]
+
+
+def test_invalid_arguments_are_refused(cluster, archive):
+    run_command(cluster, "archive", "enable", "--url=relative", expected_error="expected file://")
+    assert str(archive.directory) in archive.get_restore_error()
+    early_time = get_time()
+    archive.enable_for(cluster)
+    for target_time in early_time, get_time() + timedelta(hours=1), "infinity", "-infinity":
+        assert "it covers" in archive.get_restore_error(f"--target-time={target_time}")
+    assert "it covers" in archive.get_restore_error("--target-lsn=1000000000")
+    assert "invalid input syntax" in archive.get_restore_error("--target-time=soon")
+    assert "pair1 (id " in archive.get_restore_error("--source=absent")
+    for argument, expected_error in [
+        (f"--from-archive={archive.url}", "creates a new cluster"),
+        ("--target-time=now", "need --from-archive"),
+    ]:
+        run_command(cluster, "cluster", "start", argument, expected_error=expected_error)
+
+
+@contextmanager
+def disconnect_archive(cluster, archive):
+    hidden_directory = archive.directory.rename(archive.directory.with_name("hidden"))
+    for node in find_nodes(cluster):
+        wait_until(lambda: str(archive.directory) in node.fetch_status()["archive"]["error"])
+    yield
+    for node in find_nodes(cluster):
+        wait_until(lambda: node.fetch_status()["archive"]["lag_s"] > 1)
+    hidden_directory.rename(archive.directory)
+
+
+def test_outage_leaves_a_gap_only_beyond_the_backlog_limit(cluster, archive):
+    cluster.restart_with_node_options(checkpoint_wal_size="8MB", max_archive_backlog="64MB")
+    table = LargeTable(cluster, size_mib=20)
+    archive.enable_for(cluster)
+    with disconnect_archive(cluster, archive):
+        commit_sale(cluster, 1)
+        outage_time = get_time()
+        for letter in "ab":
+            table.rewrite_payloads(letter)
+    archive.wait_until_current()
+    assert len(archive.list_intervals()) == 1
+
+    with disconnect_archive(cluster, archive):
+        commit_sale(cluster, 2)
+        gap_time = get_time()
+        for letter in "cdefghijklmn":
+            table.rewrite_payloads(letter)
+        for node in find_nodes(cluster):
+            wait_until(lambda: measure_file_size(node, "wal*") < 200 << 20)
+    archive.wait_until_current()
+    assert len(archive.list_intervals()) == 2
+    assert archive.run_command("verify").returncode == 0
+    assert "it covers" in archive.get_restore_error(f"--target-time={gap_time}")
+    assert archive.restore_sales(outage_time) == [1]
+    with archive.run_restored_cluster() as restored:
+        assert list_sales(restored) == [1, 2]
+        rows = restored.open_connection().execute("SELECT * FROM large ORDER BY key").fetchall()
+        table.check_rows(rows)
+    for node in find_nodes(cluster):
+        wait_until(lambda: node.fetch_status()["archive"]["lag_s"] < 1)
+
+
+def test_forced_promotion_starts_a_timeline(cluster, archive):
+    archive.enable_for(cluster)
+    commit_sale(cluster, 1)
+    early_time = archive.wait_until_current()
+    primary, standby, spare = find_nodes(cluster)
+    wait_for_last_commit(cluster, spare)
+    kill_nodes(cluster, [primary, standby])
+    wait_for_activity(spare, "waiting for a primary")
+    run_command(cluster, "promote", "--force", "--in-doubt=discard")
+    cluster.start_processes()
+    commit_sale(cluster, 2)
+    archive.wait_until_current()
+
+    assert len(list(archive.directory.iterdir())) == 2
+    assert archive.restore_sales(early_time) == [1]
+    assert archive.restore_sales() == [1, 2]
+
+
+def test_old_objects_expire_until_archiving_is_disabled(cluster, archive):
+    commit_sale(cluster, 1)
+    archive.enable_for(cluster, "--retention=2s")
+    first_paths = [archive.list_objects(kind)[0] for kind in ("base", "log")]
+    wait_until(lambda: not any(path.exists() for path in first_paths))
+    run_command(cluster, "archive", "disable")
+    for node in find_nodes(cluster):
+        wait_until(lambda: node.fetch_status()["archive"]["url"] == "")
+    commit_sale(cluster, 2)
+    time.sleep(2)
+
+    assert archive.run_command("verify").returncode == 0
+    [(start_time, end_time)] = archive.list_intervals()
+    assert end_time - start_time >= timedelta(seconds=2)
+    assert archive.restore_sales(start_time) == archive.restore_sales() == [1]
+
+
+def test_pairs_share_an_archive(create_cluster, archive):
+    cluster = create_cluster(pairs=2, spares=0, buffer_pool="16MB")
+    for index in range(2):
+        cluster.open_connection(index).execute(f"CREATE TABLE sales AS SELECT {index} AS id")
+        archive.enable_for(cluster, f"--pair=pair{index + 1}")
+    cluster.stop_processes()
+    with archive.run_restored_cluster(pairs=2) as restored:
+        for index in range(2):
+            assert query_column(restored.open_connection(index), "SELECT id FROM sales") == [index]
+    with archive.run_restored_cluster(arguments=["--source=pair2"]) as restored:
+        assert list_sales(restored) == [1]
+        archive.enable_for(restored)
+    assert "2 archived pairs match" in archive.get_restore_error("--source=pair1")
