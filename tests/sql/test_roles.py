@@ -365,7 +365,6 @@ def test_name_of_a_serial_sequence_needs_usage_on_the_schema(admin, app):
     assert not is_permitted(app, "SELECT pg_get_serial_sequence('hidden.tickets', 'id')")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a scan locks the rows that its filter rejects")
 def test_lock_wait_does_not_reveal_a_row_that_a_view_hides(admin, app):
     admin.execute("GRANT SELECT ON free_seats TO app")
     admin.execute("UPDATE seats SET passenger = 'Ada' WHERE seat = 1")
