@@ -33,6 +33,14 @@ TEST_P(RecordChangeTest, MemberContinuesIfItsPartnerDiesDuringARename) {
   EXPECT_THAT(list_sales(), ElementsAre(1, 2));
 }
 
+TEST_P(RecordChangeTest, NothingIsChosenBeforeAQuorumHasSynced) {
+  for (SimulatedNode* node : cluster.pair.list_voters())
+    node->set_disk_stalled(node != primary && node != standby);
+  EXPECT_FALSE(change_record(*primary, PairRename{"other", NameVersion{1}}));
+  spare->set_disk_stalled(false);
+  EXPECT_TRUE(change_record(*primary, PairRename{"other", NameVersion{1}}));
+}
+
 TEST_P(RecordChangeTest, PairThatWasDeletedWhileItsMembersWereDownNeverServes) {
   SimulatedNode& arbiter = *cluster.pair.arbiters.front();
   for (const auto& node : cluster.pair.nodes) node->kill_process();

@@ -114,7 +114,7 @@ TEST_F(SwitchoverTest, RequestSurvivesOneUnansweredCheckOfTheQuorum) {
   cluster.world.voter_faults.isolates_all_hosts = true;
   cluster.world.clock.run_for(milliseconds(100));
   ASSERT_TRUE(primary->start_switchover());
-  cluster.world.clock.run_for(milliseconds(100));
+  cluster.world.clock.run_for(milliseconds(320));
   cluster.world.voter_faults.isolates_all_hosts = false;
   cluster.world.clock.run_for(seconds(1));
   EXPECT_EQ(cluster.pair.find_node(Role::kPrimary), standby);
