@@ -61,7 +61,7 @@ bool AdmissionPolicy::may_admit(const Member& member,
 
 bool AdmissionPolicy::is_suitable(const PeerStatus& spare) const {
   const auto entry = backoffs_by_node_name_.find(spare.member.node_name);
-  return !spare.is_stopping && !spare.is_resigning &&
+  return !spare.is_stopping && !spare.requests_demotion &&
          (entry == backoffs_by_node_name_.end() ||
           context_.loop.get_time() - entry->second.start_time >= entry->second.duration);
 }

@@ -72,9 +72,9 @@ PartnerLoss FailureDetector::get_partner_loss() const {
   return {.duration = probe_->get_duration(),
           .has_reached_third_node = probe_->has_reached_third_node(),
           .has_synced_disk = probe_->has_synced_disk(),
-          .hears_client = count_clients(context_.timeouts.late_message) > count_clients({}),
+          .has_reachable_client = count_clients(context_.timeouts.late_message) > count_clients({}),
           .client_count = count_clients(context_.timeouts.recent_client),
-          .partner_client_count = partner != nullptr ? partner->heard_client_count : 0,
+          .partner_client_count = partner != nullptr ? partner->reachable_client_count : 0,
           .is_repeated = context_.loop.get_time() < suspicion_end_time_ &&
                          !has_better_link(list_link_reports(partner_name), context_.timeouts),
           .link_rating = get_link_rating(partner_name)};

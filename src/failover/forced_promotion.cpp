@@ -45,7 +45,8 @@ void check_nodes(const Configuration& record, Inspections inspections) {
     };
     if (inspection.is_working_member)
       refuse(node.is_primary ? "is a running primary" : "is the standby, and takes over by itself");
-    if (inspection.hears_primary && !has_inspected_primary) refuse("hears from a running primary");
+    if (inspection.has_reachable_primary && !has_inspected_primary)
+      refuse("hears from a running primary");
     if (node.log.condition == DataCondition::kClosed && record.has_data_node(node.member.node_name))
       refuse("is still opening its data; retry");
   }
@@ -368,7 +369,7 @@ PromotionPlan plan_forced_promotion(const PromotionInput& input, Random& random)
   }
 
   // No incarnation is named, so the node acts as a restarted member.
-  plan.record = make_solo_configuration(
+  plan.record = make_single_member_configuration(
       latest, {node.member.node_name, Incarnation{}, node.member.resources}, log.end_position,
       outcome == InDoubtChoice::kKeep ? log.end_position.lsn : confirmed_lsn);
   plan.record.voters = list_new_voters(latest, input.inspections, node.member.node_name);

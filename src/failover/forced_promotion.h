@@ -29,7 +29,7 @@ struct NodeInspection {
   std::string peer_address;
   bool is_empty_voter = true;                    // See VoterState::is_empty.
   std::optional<Configuration> accepted_record;  // A successor that may have been chosen.
-  bool hears_primary = false;
+  bool has_reachable_primary = false;
   // The record names this incarnation, which is in sync or reaches a quorum of the voters.
   bool is_working_member = false;
   std::optional<WallTime> last_frame_time;  // When it last received a frame, since it started.

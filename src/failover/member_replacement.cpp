@@ -32,7 +32,7 @@ LatencyRange estimate_pair_latency(const PeerStatus& first, const PeerStatus& se
 }
 
 bool resigns_to(const PeerStatus& member, const PeerStatus& spare) {
-  return member.is_resigning &&
+  return member.requests_demotion &&
          (member.successor_names.empty() ||
           std::ranges::count(member.successor_names, spare.member.node_name) > 0);
 }
@@ -72,7 +72,7 @@ std::optional<MemberReplacement> select_replacement(const PeerStatus& primary,
                                                     Duration slow_latency) {
   if (auto replacement = examine_member(standby, primary, spare, slow_latency)) return replacement;
   // A standby that hears fewer clients would hand the role back.
-  if (!standby.is_cache_warm || standby.heard_client_count < primary.heard_client_count) {
+  if (!standby.is_cache_warm || standby.reachable_client_count < primary.reachable_client_count) {
     return std::nullopt;
   }
   return examine_member(primary, standby, spare, slow_latency);

@@ -20,7 +20,7 @@ struct PartnerLoss {
   Duration duration{};
   bool has_reached_third_node = false;
   bool has_synced_disk = false;
-  bool hears_client = false;
+  bool has_reachable_client = false;
   // The clients heard within a time that is too short to include those lost with the partner.
   std::size_t client_count = 0;
   std::uint32_t partner_client_count = 0;  // The clients that the partner last reported to hear.

@@ -42,10 +42,10 @@ struct PeerStatus {
   Epoch forced_epoch{};               // Of the last forced promotion that it has heard of.
   bool is_promotion_overdue = false;  // The record of that promotion should have arrived.
   bool is_primary = false;
-  std::uint32_t heard_client_count = 0;     // Within failure_timeout.
-  std::vector<ClientId> lossy_client_ids;   // See ClientServer::list_lossy_clients().
-  std::uint32_t reliable_client_count = 0;  // The heard clients that are not among those.
-  bool has_handed_over_for_loss = false;    // See SwitchoverPolicy.
+  std::uint32_t reachable_client_count = 0;  // Within failure_timeout.
+  std::vector<ClientId> lossy_client_ids;    // See ClientServer::list_lossy_clients().
+  std::uint32_t reliable_client_count = 0;   // The heard clients that are not among those.
+  bool has_handed_over_for_loss = false;     // See SwitchoverPolicy.
   LatencyRange sync_latency;
   std::vector<PeerLatency> peer_latencies;
   std::vector<AdmissionBackoff> backoffs;
@@ -54,7 +54,7 @@ struct PeerStatus {
   std::vector<WitnessedCommit> missing_commits;  // Those that it has heard of, and `log` lacks.
   Lsn witnessed_lsn{};                           // The last commit that it has heard of.
   bool is_stopping = false;                      // The node exits as soon as it is not a member.
-  bool is_resigning = false;                     // The node wants to be a spare.
+  bool requests_demotion = false;                // The node wants to be a spare.
   std::optional<HandoverOffer> handover;
   bool has_volatile_state = false;
   bool is_seeking_candidate = false;  // The node asks the spares to follow it.

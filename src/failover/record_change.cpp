@@ -60,8 +60,8 @@ Configuration apply_record_change(const Configuration& record, const RecordChang
 
 // Frames after the start position are volatile, and a recovery may reuse their LSNs. An unclamped
 // published_lsn would then cover commit records that did not exist when it was chosen.
-Configuration make_solo_configuration(const Configuration& current, const Member& primary,
-                                      Position start_position, Lsn published_lsn) {
+Configuration make_single_member_configuration(const Configuration& current, const Member& primary,
+                                               Position start_position, Lsn published_lsn) {
   Configuration next = current;
   next.epoch = get_successor(current.epoch);
   next.primary = primary;

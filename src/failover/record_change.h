@@ -13,8 +13,8 @@ Configuration apply_record_change(const Configuration& record, const RecordChang
 
 // Returns the record after `current` that names `primary` alone. `start_position` is the end of its
 // synced WAL.
-Configuration make_solo_configuration(const Configuration& current, const Member& primary,
-                                      Position start_position, Lsn published_lsn);
+Configuration make_single_member_configuration(const Configuration& current, const Member& primary,
+                                               Position start_position, Lsn published_lsn);
 
 // Returns the record after `current` that adds `standby`. Both have synced `barrier`.
 Configuration make_pair_configuration(const Configuration& current, const Member& standby,

@@ -287,8 +287,9 @@ bool is_awaiting_candidate(const Observation& observation, const Member& candida
                          : observation.uptime < timeouts.opening_witness;
 }
 
-Transition select_solo_recovery(const Observation& observation, const Configuration& configuration,
-                                const FailoverTimeouts& timeouts) {
+Transition select_single_member_recovery(const Observation& observation,
+                                         const Configuration& configuration,
+                                         const FailoverTimeouts& timeouts) {
   const LogDescription& log = observation.self.log;
   if (configuration.candidate &&
       is_awaiting_candidate(observation, *configuration.candidate, timeouts)) {
@@ -447,8 +448,9 @@ Transition select_without_role(const Observation& observation, const Configurati
     return select_as_spare(observation, configuration, timeouts);
   }
   if (auto remain = check_quorum(observation, timeouts)) return std::move(*remain);
-  return configuration.standby ? select_pair_recovery(observation, configuration, timeouts)
-                               : select_solo_recovery(observation, configuration, timeouts);
+  return configuration.standby
+             ? select_pair_recovery(observation, configuration, timeouts)
+             : select_single_member_recovery(observation, configuration, timeouts);
 }
 
 std::optional<StopServing> check_member_log(const PeerStatus& self,

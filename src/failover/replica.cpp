@@ -85,7 +85,7 @@ class Replica::Implementation {
   std::function<void(const std::string&)> on_fatal_error_;
   NodeContext context_;
   // These three are from the last tick. See PeerStatus.
-  std::uint32_t heard_client_count_ = 0;
+  std::uint32_t reachable_client_count_ = 0;
   std::vector<ClientId> lossy_client_ids_;
   std::uint32_t reliable_client_count_ = 0;
   bool is_source_silent_ = false;
@@ -183,7 +183,7 @@ PeerStatus Replica::Implementation::make_peer_status() const {
       .configuration = register_.get_record(),
       .forced_epoch = witnesses_.get_forced_epoch(),
       .is_primary = resources_.get_primary() != nullptr,
-      .heard_client_count = heard_client_count_,
+      .reachable_client_count = reachable_client_count_,
       .lossy_client_ids = lossy_client_ids_,
       .reliable_client_count = reliable_client_count_,
       .has_handed_over_for_loss = switchover_.has_handed_over_for_loss(),
@@ -193,7 +193,7 @@ PeerStatus Replica::Implementation::make_peer_status() const {
       .successor_names = switchover_.get_successor_names(),
       .log = resources_.describe_log(),
       .is_stopping = switchover_.is_stopping(),
-      .is_resigning = switchover_.is_resigning(),
+      .requests_demotion = switchover_.requests_demotion(),
       .handover = switchover_.get_offer(),
       .is_seeking_candidate = controller_ && controller_->is_seeking_candidate(),
       .requests_takeover = controller_ && controller_->requests_takeover()};
@@ -281,7 +281,7 @@ AdminReply Replica::Implementation::handle_admin_request(const AdminRequest& req
 NodeInspection Replica::Implementation::inspect_node() const {
   NodeInspection inspection{.status = make_peer_status(),
                             .peer_address = options_.peer_address,
-                            .hears_primary = peers_->has_reachable_primary(),
+                            .has_reachable_primary = peers_->has_reachable_primary(),
                             .is_working_member = is_working_member(),
                             .last_frame_time = resources_.get_last_frame_time(),
                             .witnessed_commits = witnesses_.get_commits().get_commits()};
@@ -338,7 +338,7 @@ bool Replica::Implementation::does_standby_lack_clients() const {
   if (resources_.get_primary() == nullptr) return false;
   return std::ranges::any_of(peers_->get_live_statuses(), [&](const PeerStatus& peer) {
     return peer.member == register_.get_record().standby &&
-           heard_client_count_ > peer.heard_client_count + kMaxIgnoredCount;
+           reachable_client_count_ > peer.reachable_client_count + kMaxIgnoredCount;
   });
 }
 
@@ -447,10 +447,10 @@ void Replica::Implementation::handle_tick() {
   sample_sync_latency();
   release_frames_of_dead_peers();
   extend_timeout_for_stalled_step();
-  heard_client_count_ = count_heard_clients({});
+  reachable_client_count_ = count_heard_clients({});
   lossy_client_ids_ = clients_.list_lossy_clients();
   reliable_client_count_ =
-      lossy_client_ids_.empty() ? heard_client_count_ : count_heard_clients(lossy_client_ids_);
+      lossy_client_ids_.empty() ? reachable_client_count_ : count_heard_clients(lossy_client_ids_);
   restarts_.forget_former_nodes(register_.get_record());
   share_commits_and_promotions();
   resources_.handle_tick(peers_->get_needed_lsn(), register_.get_record().archive.has_value());

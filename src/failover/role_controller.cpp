@@ -336,8 +336,8 @@ bool RoleController::start_epoch(Position start_position, Lsn published_lsn, Epo
                                  const std::optional<Mirror>& candidate) {
   // That record has settled the commits, and the candidate's log may lack the start of its epoch.
   if (configuration_.candidate) published_lsn = configuration_.published_lsn;
-  Configuration next =
-      make_solo_configuration(configuration_, context_.self, start_position, published_lsn);
+  Configuration next = make_single_member_configuration(configuration_, context_.self,
+                                                        start_position, published_lsn);
   if (candidate) next.candidate = candidate->member;
   next.stream_version = kReplicationVersion;
   if (kind == EpochKind::kRecovery)

@@ -32,8 +32,8 @@ void RoleController::execute_transition(const transition::Bootstrap&) {
   Configuration origin = configuration_;
   origin.epoch = start.position.epoch;
   origin.data_id = log.restore_point ? log.data_id : context_.random.generate_value<DataId>();
-  propose_roles(make_solo_configuration(origin, context_.self, start.position,
-                                        std::max(start.published_lsn, log.published_lsn)));
+  propose_roles(make_single_member_configuration(origin, context_.self, start.position,
+                                                 std::max(start.published_lsn, log.published_lsn)));
 }
 
 void RoleController::execute_transition(const transition::CreateData&) {

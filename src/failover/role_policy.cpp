@@ -24,7 +24,7 @@ Duration get_delay_for_clients(const Observation& observation, const FailoverTim
       has_possible_candidate(observation))
     return {};
   // This wait delays no statement, because it ends when a client is heard.
-  if (observation.self.heard_client_count == 0) return timeouts.no_client_delay;
+  if (observation.self.reachable_client_count == 0) return timeouts.no_client_delay;
   // With a spare, this wait would add to that of the search.
   if (observation.self.configuration.has_spare()) return {};
   // Among many clients, some are always starting or stopping.
@@ -32,7 +32,7 @@ Duration get_delay_for_clients(const Observation& observation, const FailoverTim
       observation.loss.client_count <
       std::min<std::size_t>(observation.loss.partner_client_count, kMaxFastClientCount);
   if (has_fewer_clients) return timeouts.fewer_clients_delay;
-  return observation.loss.hears_client ? Duration{} : timeouts.unheard_client_delay;
+  return observation.loss.has_reachable_client ? Duration{} : timeouts.unreachable_client_delay;
 }
 
 // Returns why `partner` must be replaced now.
@@ -60,7 +60,8 @@ bool is_only_stalled_disk(Duration wait_time, Duration other_wait_time,
 // Returns `step` once it can name a candidate, or may do without one.
 Transition select_after_search(Transition step, const Observation& observation,
                                const FailoverTimeouts& timeouts) {
-  if (observation.search.has_candidate || may_continue_alone(observation, timeouts)) return step;
+  if (observation.search.has_candidate || may_become_single_member(observation, timeouts))
+    return step;
   return SeekCandidate{};
 }
 
@@ -204,8 +205,9 @@ bool may_replace_partner(const Observation& observation, const FailoverTimeouts&
     return true;
   }
   if (health.is_known_dead) return loss.duration >= timeouts.dead_partner_delay;
-  return loss.duration >= timeouts.suspect_member_delay +
-                              (loss.hears_client ? Duration{} : timeouts.unheard_client_delay);
+  return loss.duration >=
+         timeouts.suspect_member_delay +
+             (loss.has_reachable_client ? Duration{} : timeouts.unreachable_client_delay);
 }
 
 bool can_become_candidate(const PeerStatus& spare, const PeerStatus& member) {
@@ -225,7 +227,7 @@ bool has_possible_candidate(const Observation& observation) {
 
 // A spare that follows but lags is waited for less long than a partner that reaches no spare waits.
 // If no spare even connects, this node may be the faulty one, and its partner gets time to win.
-bool may_continue_alone(const Observation& observation, const FailoverTimeouts& timeouts) {
+bool may_become_single_member(const Observation& observation, const FailoverTimeouts& timeouts) {
   const SearchProgress& search = observation.search;
   const bool is_partner_dead = observation.partner.is_known_dead;
   const bool may_have_lossy_link = observation.self.configuration.has_spare() &&

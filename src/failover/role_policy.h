@@ -40,7 +40,7 @@ bool can_become_candidate(const PeerStatus& spare, const PeerStatus& member);
 bool has_possible_candidate(const Observation& observation);
 
 // Returns whether this member, which is about to replace its partner, may name no candidate.
-bool may_continue_alone(const Observation& observation, const FailoverTimeouts& timeouts);
+bool may_become_single_member(const Observation& observation, const FailoverTimeouts& timeouts);
 
 // Returns the status of `member` if that incarnation is among `live_peers`.
 const PeerStatus* find_live_member(const std::vector<PeerStatus>& live_peers, const Member& member);

@@ -103,7 +103,7 @@ void SwitchoverPolicy::track_lossy_clients(const PeerStatus& self,
                                            const std::vector<PeerStatus>& live_peers) {
   const TimePoint now = context_.loop.get_time();
   is_loss_at_clients_ = std::ranges::none_of(live_peers, [](const PeerStatus& peer) {
-    return peer.heard_client_count > 0 && peer.lossy_client_ids.empty();
+    return peer.reachable_client_count > 0 && peer.lossy_client_ids.empty();
   });
   std::erase_if(lossy_client_heard_times_,
                 [&](const auto& entry) { return find_node(live_peers, entry.first) == nullptr; });
@@ -115,12 +115,12 @@ void SwitchoverPolicy::track_lossy_clients(const PeerStatus& self,
       heard_time = now;
     }
     // The handover would have happened without the shorter wait too.
-    if (peer.is_primary && peer.heard_client_count > self.heard_client_count &&
+    if (peer.is_primary && peer.reachable_client_count > self.reachable_client_count &&
         context_.clock.get_time_since(heard_time) >= kUnreliableDeficitTime) {
       handover_memory_end_time_ = {};
     }
   }
-  if (!self.is_primary || self.heard_client_count > 0) client_heard_time_ = now;
+  if (!self.is_primary || self.reachable_client_count > 0) client_heard_time_ = now;
   if (has_handed_over_for_loss() && !self.lossy_client_ids.empty()) {
     handover_memory_end_time_ = now + kHandoverMemoryTime;
   }
@@ -148,19 +148,19 @@ Duration SwitchoverPolicy::get_lossy_deficit_time(const PeerStatus& peer) const 
   return is_cut && !peer.has_handed_over_for_loss ? kMaxReconnectionSpread : kUnreliableDeficitTime;
 }
 
-bool SwitchoverPolicy::hears_more_reliable_clients(const PeerStatus& peer,
-                                                   const PeerStatus& self) const {
+bool SwitchoverPolicy::reaches_more_reliable_clients(const PeerStatus& peer,
+                                                     const PeerStatus& self) const {
   if (!is_loss_at_clients_)
-    return is_count_higher(peer.heard_client_count, self.heard_client_count);
+    return is_count_higher(peer.reachable_client_count, self.reachable_client_count);
   return is_count_higher(peer.reliable_client_count,
                          peer.lossy_client_ids.empty()
-                             ? self.heard_client_count
+                             ? self.reachable_client_count
                              : count_heard_clients_(peer.lossy_client_ids));
 }
 
-bool SwitchoverPolicy::hears_more_clients(const PeerStatus& peer, const PeerStatus& self) const {
-  return is_count_higher(peer.heard_client_count, self.heard_client_count) ||
-         hears_more_reliable_clients(peer, self);
+bool SwitchoverPolicy::reaches_more_clients(const PeerStatus& peer, const PeerStatus& self) const {
+  return is_count_higher(peer.reachable_client_count, self.reachable_client_count) ||
+         reaches_more_reliable_clients(peer, self);
 }
 
 // The lead of a spare continues to count once it is the standby.
@@ -168,19 +168,19 @@ void SwitchoverPolicy::track_spare_clients(const Configuration& configuration,
                                            const PeerStatus& self,
                                            const std::vector<PeerStatus>& live_peers) {
   const auto is_ahead = [&](const PeerStatus* peer) {
-    return self.is_primary && peer != nullptr && hears_more_clients(*peer, self);
+    return self.is_primary && peer != nullptr && reaches_more_clients(*peer, self);
   };
   const TimePoint now = context_.loop.get_time();
   if (spare_lead_ && self.is_primary) {
     const PeerStatus* leader = find_live_member(live_peers, spare_lead_->member);
     if (is_ahead(leader)) {
-      spare_lead_->min_duration = hears_more_reliable_clients(*leader, self)
+      spare_lead_->min_duration = reaches_more_reliable_clients(*leader, self)
                                       ? kMaxReconnectionSpread
                                       : get_lossy_deficit_time(*leader);
       spare_lead_->last_time = now;
       return;
     }
-    if (is_gap_in_lead(leader, self.heard_client_count > previous_client_count_,
+    if (is_gap_in_lead(leader, self.reachable_client_count > previous_client_count_,
                        spare_lead_->last_time)) {
       return;
     }
@@ -209,23 +209,23 @@ bool SwitchoverPolicy::is_closer_to_clients(const Member& spare) const {
 std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerStatus& self,
                                                                    const PeerStatus* standby) {
   const std::uint32_t previous_count =
-      std::exchange(previous_client_count_, self.heard_client_count);
-  const bool has_lost_client = self.heard_client_count < previous_count;
+      std::exchange(previous_client_count_, self.reachable_client_count);
+  const bool has_lost_client = self.reachable_client_count < previous_count;
   const TimePoint now = context_.loop.get_time();
-  if (standby == nullptr || !hears_more_clients(*standby, self)) {
+  if (standby == nullptr || !reaches_more_clients(*standby, self)) {
     const bool is_gap =
-        is_gap_in_lead(standby, self.heard_client_count > previous_count, last_deficit_time_);
+        is_gap_in_lead(standby, self.reachable_client_count > previous_count, last_deficit_time_);
     if (!is_gap) client_deficit_time_.reset();
     return std::nullopt;
   }
   last_deficit_time_ = now;
   if (!client_deficit_time_) {
     client_deficit_time_ = now;
-    is_deficit_from_new_client_ = !has_lost_client && self.heard_client_count > 0;
+    is_deficit_from_new_client_ = !has_lost_client && self.reachable_client_count > 0;
     if (spare_lead_ && spare_lead_->member == standby->member)
       client_deficit_time_ = spare_lead_->start_time;
   }
-  is_deficit_from_loss_ = !hears_more_reliable_clients(*standby, self);
+  is_deficit_from_loss_ = !reaches_more_reliable_clients(*standby, self);
   const Duration min_duration = std::max(
       {context_.timeouts.failure, is_deficit_from_new_client_ ? kMaxReconnectionSpread : Duration{},
        is_deficit_from_loss_ ? get_lossy_deficit_time(*standby) : Duration{}});
@@ -234,8 +234,8 @@ std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerSta
     return std::nullopt;
   }
   context_.record_mark(CoverageMark::kHandoverDueForClients);
-  return fmt::format("the standby heard {} clients and the primary {}", standby->heard_client_count,
-                     self.heard_client_count);
+  return fmt::format("the standby heard {} clients and the primary {}",
+                     standby->reachable_client_count, self.reachable_client_count);
 }
 
 void SwitchoverPolicy::record_success() {

@@ -61,7 +61,7 @@ class SwitchoverPolicy {
     return context_.loop.get_time() < handover_memory_end_time_;
   }
   [[nodiscard]] bool is_stopping() const { return is_stopping_; }
-  [[nodiscard]] bool is_resigning() const {
+  [[nodiscard]] bool requests_demotion() const {
     return context_.loop.get_time() < resignation_end_time_;
   }
 
@@ -73,9 +73,9 @@ class SwitchoverPolicy {
     Duration min_duration;  // Longer if only lossy clients make the lead.
   };
 
-  [[nodiscard]] bool hears_more_reliable_clients(const PeerStatus& peer,
-                                                 const PeerStatus& self) const;
-  [[nodiscard]] bool hears_more_clients(const PeerStatus& peer, const PeerStatus& self) const;
+  [[nodiscard]] bool reaches_more_reliable_clients(const PeerStatus& peer,
+                                                   const PeerStatus& self) const;
+  [[nodiscard]] bool reaches_more_clients(const PeerStatus& peer, const PeerStatus& self) const;
   [[nodiscard]] bool has_lost_all_clients(const PeerStatus& peer) const;
   [[nodiscard]] bool is_gap_in_lead(const PeerStatus* peer, bool has_gained_client,
                                     TimePoint last_lead_time) const;

@@ -41,7 +41,7 @@ struct FailoverTimeouts {
   // For how long a member that has lost its partner lets the partner act first.
   Duration suspect_member_delay = 2 * failure;
   Duration dead_partner_delay = failure * 3 / 2;  // Keeps the stall below 0.5 s without the spare.
-  Duration unheard_client_delay = failure;
+  Duration unreachable_client_delay = failure;
   Duration fewer_clients_delay = 4 * failure;
   Duration no_client_delay = 12 * failure;
   Duration suspicion = 40 * failure;  // After the replacement of a silent partner.

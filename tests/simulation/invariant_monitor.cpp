@@ -14,7 +14,7 @@ void InvariantMonitor::check_invariants() {
     if (!status || status->role != Role::kPrimary) continue;
     check_durability(*status);
     if (!configuration.standby && status->epoch == configuration.epoch) {
-      check_solo_primary(*status, configuration);
+      check_single_member_primary(*status, configuration);
     }
   }
 }
@@ -49,8 +49,8 @@ void InvariantMonitor::check_durability(const ReplicaStatus& primary) {
 }
 
 // A recovery would void whatever is published beyond the record.
-void InvariantMonitor::check_solo_primary(const ReplicaStatus& primary,
-                                          const Configuration& configuration) {
+void InvariantMonitor::check_single_member_primary(const ReplicaStatus& primary,
+                                                   const Configuration& configuration) {
   if (std::min(primary.published_lsn, configuration.start_position.lsn) >
       configuration.published_lsn) {
     world_.report_violation(fmt::format("LSN {} is published, but the record settles commits at {}",

@@ -18,7 +18,8 @@ class InvariantMonitor {
  private:
   void check_published_commits(const Configuration& configuration);
   void check_durability(const ReplicaStatus& primary);
-  void check_solo_primary(const ReplicaStatus& primary, const Configuration& configuration);
+  void check_single_member_primary(const ReplicaStatus& primary,
+                                   const Configuration& configuration);
 
   SimulatedWorld& world_;
   const SimulatedPair& pair_;

@@ -222,7 +222,8 @@ TEST_F(ForcedPromotionTest, RefusesWhileThePairCanStillAct) {
   };
   expect_refusal([](auto& node) { node.is_working_member = node.status.is_primary = true; },
                  "is a running primary");
-  expect_refusal([](auto& node) { node.hears_primary = true; }, "hears from a running primary");
+  expect_refusal([](auto& node) { node.has_reachable_primary = true; },
+                 "hears from a running primary");
   expect_refusal([](auto& node) { node.is_working_member = true; }, "takes over");
   expect_refusal([](auto& node) { node.status.log = {}; }, "still opening");
   expect_refusal([](auto& node) { node.status.log = {DataCondition::kEmpty}; }, "no running node");

@@ -62,8 +62,8 @@ Configuration make_record() {
 }
 
 Configuration make_takeover(const Configuration& record) {
-  Configuration next = make_solo_configuration(record, {"b", Incarnation{1}, {.hardware_id = 1}},
-                                               {Epoch{2}, Lsn{90}}, Lsn{80});
+  Configuration next = make_single_member_configuration(
+      record, {"b", Incarnation{1}, {.hardware_id = 1}}, {Epoch{2}, Lsn{90}}, Lsn{80});
   ++next.version;
   return next;
 }

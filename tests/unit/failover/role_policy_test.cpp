@@ -67,8 +67,8 @@ TEST_F(RolePolicyTest, MemberThatCannotFormAPairWaitsLonger) {
   // The duration is the expected delay.
   const std::vector<PartnerLoss> losses = {
       {.has_reached_third_node = true, .has_synced_disk = true},
-      {.duration = milliseconds(500), .has_reached_third_node = true, .hears_client = true},
-      {.duration = milliseconds(500), .has_synced_disk = true, .hears_client = true},
+      {.duration = milliseconds(500), .has_reached_third_node = true, .has_reachable_client = true},
+      {.duration = milliseconds(500), .has_synced_disk = true, .has_reachable_client = true},
       {.duration = milliseconds(750), .has_synced_disk = true},
   };
   observation.self = make_status(make_member("b"));
@@ -90,10 +90,10 @@ TEST_F(RolePolicyTest, MemberWithoutASpareWaitsIfItHearsFewerClientsThanItsPartn
   remove_spare();
   observation.loss = {.has_reached_third_node = true,
                       .has_synced_disk = true,
-                      .hears_client = true,
+                      .has_reachable_client = true,
                       .partner_client_count = 1001};
   for (const auto& [client_count, delay_ms] : {std::pair(0, 3000), {1, 1000}, {1000, 0}}) {
-    observation.self.heard_client_count = client_count;
+    observation.self.reachable_client_count = client_count;
     observation.loss.client_count = client_count;
     observation.loss.duration = milliseconds(delay_ms);
     EXPECT_TRUE(select_step<TakeOver>());
@@ -433,8 +433,8 @@ TEST_F(RolePolicyTest, BootstrapNeedsEveryNodeToAnswerAndBeEmpty) {
 }
 
 TEST_F(RolePolicyTest, PublishedLsnNeverExceedsTheWal) {
-  const Configuration next =
-      make_solo_configuration(configuration, make_member("b"), {Epoch{2}, Lsn{90}}, Lsn{100});
+  const Configuration next = make_single_member_configuration(configuration, make_member("b"),
+                                                              {Epoch{2}, Lsn{90}}, Lsn{100});
   EXPECT_EQ(next.published_lsn, Lsn{90});
 }
 
