@@ -65,6 +65,7 @@ class PairClient {
     CallCallback on_answer;
     TimePoint start_time;
     bool was_sent = false;
+    std::unique_ptr<Timer> provisional_target_timer;
   };
 
   template <typename Message>
@@ -82,6 +83,8 @@ class PairClient {
   [[nodiscard]] ClientSession* find_session(const SessionToken& token) const;
   void handle_message(const EngineMessageView& message);
   void complete_call(CallId call_id, const EngineMessageView& answer);
+  void handle_cancel_target(Call& call, const CancelTarget& target);
+  void report_request_number(const RequestNumberQuery& query);
   void expire_unanswered();
 
   EventLoop& loop_;

@@ -1,5 +1,7 @@
 #include "engine/cancellation.h"
 
+#include <algorithm>
+
 #include "request/request_runner.h"
 
 namespace holdfast {
@@ -7,11 +9,9 @@ namespace {
 
 constexpr std::size_t kMaxCancelCallCount = 64;
 
-void record_cancel_call(Session& session, CancelCall call) {
-  if (is_cancel_repeated(session, call)) return;
-  auto& calls = session.attachment.edit().cancel_calls;
-  if (calls.size() == kMaxCancelCallCount) calls.erase(calls.begin());
-  calls.push_back(call);
+SequenceNumber get_latest_number(const Session& session) {
+  return session.queued_request ? session.queued_request->sequence_number
+                                : session.reply.get_sequence_number();
 }
 
 // Also true between the requests of a partial reply or a COPY.
@@ -27,35 +27,29 @@ std::optional<SequenceNumber> find_active_number(const Session& session) {
   return std::nullopt;
 }
 
-SequenceNumber look_up_cancel_target(Session& session, CancelCall call, TimePoint now) {
-  if (!session.early_cancel) session.early_cancel = std::make_unique<EarlyCancel>();
-  EarlyCancel& cancel = *session.early_cancel;
-  cancel.lookup_call = call;
-  cancel.lookup_number =
-      find_active_number(session).value_or(get_successor(session.reply.get_sequence_number()));
-  // Also needed if a request is active: the client may have the reply to a commit that is resuming.
-  cancel.lookup_time = now;
-  return cancel.lookup_number;
+CancelTarget look_up_cancel_target(const Session& session, WallTime now) {
+  // The client may already have the reply to a commit that a new primary resumes.
+  const bool is_awaited = session.queued_request || (has_unfinished_work(session) &&
+                                                     session.progress->phase != Phase::kCommit);
+  return {get_latest_number(session),
+          is_awaited ? std::nullopt : std::optional(now + kCancelClockTolerance)};
 }
 
-bool is_cancel_repeated(const Session& session, CancelCall call) {
-  return std::ranges::count(session.attachment->cancel_calls, call) > 0;
-}
-
-void handle_cancel_call(Session& session, CancelCall call, SequenceNumber number) {
-  record_cancel_call(session, call);
-  cancel_request(session, number);
-  if (session.early_cancel) confirm_early_cancel(*session.early_cancel, call, number);
-}
-
-void confirm_early_cancel(EarlyCancel& cancel, CancelCall call, SequenceNumber number) {
-  if (cancel.lookup_call == call && cancel.lookup_number == number)
-    cancel.confirmed_time = cancel.lookup_time;
+void handle_cancel_call(Session& session, CancelCall call, const CancelTarget& target,
+                        WallTime now) {
+  if (std::ranges::count(session.attachment->cancel_calls, call) > 0) return;
+  auto& calls = session.attachment.edit().cancel_calls;
+  if (calls.size() == kMaxCancelCallCount) calls.erase(calls.begin());
+  calls.push_back(call);
+  cancel_request(session, target.sequence_number);
+  if (!target.next_send_deadline) return;
+  session.attachment.edit().early_cancel = target;
+  resolve_early_cancel(session, now);
 }
 
 void cancel_request(Session& session, SequenceNumber number) {
   const SequenceNumber last_number = session.reply.get_sequence_number();
-  if (session.queued_request && session.queued_request->sequence_number == number) {
+  if (number == get_successor(last_number)) {
     session.attachment.edit().cancelled_number = number;
   } else if (has_unfinished_work(session) && number <= last_number &&
              number >= session.attachment->continued_number.value_or(last_number)) {
@@ -64,17 +58,16 @@ void cancel_request(Session& session, SequenceNumber number) {
   }
 }
 
-void resolve_early_cancel(Session& session, TimePoint now) {
-  const std::unique_ptr<EarlyCancel> cancel = std::move(session.early_cancel);
-  // The transit time makes the request look younger, so one that was sent later is never hit.
-  const TimePoint latest_send_time =
-      now - std::clamp<Duration>(session.queued_request->age, {}, std::chrono::hours(1));
-  if (cancel->confirmed_time && latest_send_time < *cancel->confirmed_time) {
-    cancel_request(session, session.queued_request->sequence_number);
-  } else if (latest_send_time >= cancel->lookup_time &&
-             session.queued_request->sequence_number == cancel->lookup_number) {
-    record_cancel_call(session, cancel->lookup_call);  // Its CancelRequest may still arrive.
-  }
+void resolve_early_cancel(Session& session, WallTime now) {
+  const CancelTarget target = *session.attachment->early_cancel;
+  const SequenceNumber number = get_latest_number(session);
+  if (number <= target.sequence_number) return;
+  session.attachment.edit().early_cancel.reset();
+  // Each delay that this omits makes the request look younger, so a later one is never hit.
+  const WallTime send_time = (session.queued_request ? now : session.progress->arrival_time) -
+                             std::clamp<Duration>(session.request_age, {}, std::chrono::hours(1));
+  if (number == get_successor(target.sequence_number) && send_time < target.next_send_deadline)
+    cancel_request(session, number);
 }
 
 void prepare_cancellation(Session& session, SequenceNumber number) {

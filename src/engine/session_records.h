@@ -7,7 +7,6 @@
 #include <variant>
 
 #include "common/ids.h"
-#include "engine/cancellation.h"
 #include "session/stream_dictionary.h"
 
 namespace holdfast {
@@ -37,23 +36,11 @@ struct ImageFragmentRecord {
 struct SessionEndRecord {
   SessionId session_id;
 };
-// The two steps of a cancel; see engine/cancellation.h. They are in no image.
-struct CancelLookupRecord {
-  SessionId session_id;
-  CancelCall call;
-  SequenceNumber number;
-};
-struct CancelConfirmationRecord {
-  SessionId session_id;
-  CancelCall call;
-  SequenceNumber number;
-};
 struct RoundStartRecord {};
 struct RoundEndRecord {};
 
 using SessionRecord =
     std::variant<SessionChangeRecord, SessionImageRecord, SessionEndRecord, RoundStartRecord,
-                 RoundEndRecord, StreamDictionary::Entry, ImageFragmentRecord, CancelLookupRecord,
-                 CancelConfirmationRecord>;
+                 RoundEndRecord, StreamDictionary::Entry, ImageFragmentRecord>;
 
 }  // namespace holdfast

@@ -109,6 +109,12 @@ void SessionServer::handle_message(ClientId client_id, ClientMessage message) {
                    route_call(find_by_key(call.session_id, call.secret_key), client_id, call,
                               CancelTargetReply{.call_id = call.call_id});
                  },
+                 [&](const RequestNumberReport& report) {
+                   host_.send_message(report.lookup_call.first,
+                                      CancelTargetReply{report.lookup_call.second,
+                                                        CancelTarget{report.sequence_number}},
+                                      host_.get_record_writer().get_lsn());
+                 },
                  [&](const CancelRequest& call) {
                    route_call(find_by_key(call.session_id, call.secret_key), client_id, call,
                               CallCompletion{call.call_id});

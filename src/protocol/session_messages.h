@@ -3,10 +3,12 @@
 // Messages between a client and the primary's engine. docs/session-protocol.md specifies them, and
 // common/encoding.h defines their encoding. A client may repeat any message at any time.
 
+#include <chrono>
 #include <cstdint>
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <variant>
 
 #include "common/event_loop.h"
@@ -87,26 +89,49 @@ struct Reply {
   std::string payload;  // Whole PostgreSQL backend messages, possibly none.
 };
 
-// Asks for the number that a CancelRequest with the same `call_id` must name to cancel what the
-// session is running now. It cancels nothing. The key is the content of BackendKeyData.
+// The requests that a cancel hits, if they are unfinished.
+struct CancelTarget {
+  SequenceNumber sequence_number;
+  // If present, also the next request, provided that it was first sent before this time.
+  std::optional<WallTime> next_send_deadline;
+};
+
+// A CancelTarget's deadline is this long after its lookup, and the client waits twice as long
+// before it uses that target. So the clocks of two primaries may differ by this much.
+inline constexpr Duration kCancelClockTolerance = std::chrono::milliseconds(500);
+
+// Asks for the target that cancels the session's present request. It cancels nothing. The key is
+// the content of BackendKeyData.
 struct CancelTargetRequest {
   CallId call_id;
   SessionId session_id;
   std::uint32_t secret_key;
 };
 
+// A target with a deadline is provisional: a second reply follows if the session's client answers
+// a RequestNumberQuery.
 struct CancelTargetReply {
   CallId call_id;
-  std::optional<SequenceNumber> sequence_number;  // Absent if no session has the key.
+  std::optional<CancelTarget> target;  // Absent if no session has the key.
 };
 
-// Cancels a request in progress. The key is the content of BackendKeyData.
+// Asks a session's client for its latest request, on behalf of a CancelTargetRequest.
+struct RequestNumberQuery {
+  SessionToken token;
+  std::pair<ClientId, CallId> lookup_call;
+};
+
+struct RequestNumberReport {
+  std::pair<ClientId, CallId> lookup_call;
+  SequenceNumber sequence_number;
+};
+
+// The key is the content of BackendKeyData.
 struct CancelRequest {
   CallId call_id;
   SessionId session_id;
   std::uint32_t secret_key;
-  // Absent: the number that a CancelTargetRequest would get when this call first arrives.
-  std::optional<SequenceNumber> sequence_number;
+  CancelTarget target;
 };
 
 // Ends a session, and rolls back its transaction unless a commit record decides the outcome.
@@ -127,8 +152,8 @@ struct SessionEndNotice {
 };
 
 using ClientMessage = std::variant<Request, SaltRequest, OpenRequest, CancelRequest, CloseRequest,
-                                   CancelTargetRequest>;
-using EngineMessage =
-    std::variant<Reply, SaltReply, OpenReply, CallCompletion, SessionEndNotice, CancelTargetReply>;
+                                   CancelTargetRequest, RequestNumberReport>;
+using EngineMessage = std::variant<Reply, SaltReply, OpenReply, CallCompletion, SessionEndNotice,
+                                   CancelTargetReply, RequestNumberQuery>;
 
 }  // namespace holdfast

@@ -105,8 +105,7 @@ void LocalData::load_state(const ReplicatedStateFactory& create_state) {
   while (const std::optional<WalEntry> entry = reader.read_entry()) {
     if (entry->position.lsn > preloaded_lsn)
       preloaded_lsn = preload_entries(context_.scheduler, preload_reader, *state_, preloader);
-    state_->apply_frame({{.position = entry->position, .is_durable_only = true}, entry->payload},
-                        std::nullopt);
+    state_->apply_frame({{.position = entry->position, .is_durable_only = true}, entry->payload});
     applied_position_ = entry->position;
     checkpoints_->count_entry(entry->payload.size());
     context_.scheduler.yield_if_due();
@@ -131,7 +130,7 @@ std::optional<std::size_t> LocalData::append_to_log(FramePointer frame) {
   return entry_size;
 }
 
-FrameHeader LocalData::receive_frame(std::string_view bytes, bool is_mirror) {
+FrameHeader LocalData::receive_frame(std::string_view bytes) {
   auto frame = std::make_shared<const StoredFrame>(bytes);
   const FrameHeader header = frame->get_frame().header;
   const Position end = log_->get_end_position();
@@ -150,7 +149,7 @@ FrameHeader LocalData::receive_frame(std::string_view bytes, bool is_mirror) {
   const std::optional<std::size_t> entry_size = append_to_log(frame);
   stream_byte_count_ += bytes.size();
   apply_queue_size_ += bytes.size();
-  apply_queue_.push_back({std::move(frame), entry_size, context_.loop.get_time(), is_mirror});
+  apply_queue_.push_back({std::move(frame), entry_size, context_.loop.get_time()});
   apply_queue_changed_.notify_all();
   return header;
 }
@@ -160,8 +159,7 @@ void LocalData::apply_queued_frames() {
     apply_queue_changed_.wait_until([&] { return !apply_queue_.empty(); });
     const QueuedFrame& queued = apply_queue_.front();
     const std::uint64_t miss_count = store_->get_statistics().miss_count;
-    state_->apply_frame(queued.frame->get_frame(),
-                        queued.is_mirror ? std::optional(queued.receive_time) : std::nullopt);
+    state_->apply_frame(queued.frame->get_frame());
     finish_frame(queued.frame->get_frame().header.position, queued.entry_size);
     apply_queue_size_ -= queued.frame->get_bytes().size();
     apply_queue_.pop_front();

@@ -39,7 +39,7 @@ class LocalData {
   void append_sealed_frame(FramePointer frame);
   // Appends a frame from another node and queues it for the apply task. Throws DecodeError if it is
   // invalid or does not continue the log.
-  FrameHeader receive_frame(std::string_view bytes, bool is_mirror);
+  FrameHeader receive_frame(std::string_view bytes);
   // `observer` is called after each frame that the apply task finishes.
   void set_apply_observer(std::function<void()> observer) { observer_ = std::move(observer); }
   // Suspends until the apply queue is empty.
@@ -83,7 +83,6 @@ class LocalData {
     FramePointer frame;
     std::optional<std::size_t> entry_size;
     TimePoint receive_time;
-    bool is_mirror;  // See FrameBatch.
     bool is_preloaded = false;
   };
 

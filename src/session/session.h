@@ -66,16 +66,6 @@ struct SessionEnvironment {
   std::vector<std::string> spare_buffers;
 };
 
-// A cancel whose target may be in transit; see engine/cancellation.h. Times are on this node's
-// clock.
-struct EarlyCancel {
-  std::pair<ClientId, CallId> lookup_call;
-  SequenceNumber lookup_number{};
-  TimePoint lookup_time;
-  // The `lookup_time` of the latest call whose CancelRequest has arrived.
-  std::optional<TimePoint> confirmed_time;
-};
-
 // The mirrored state of a session, and what this node derives from it.
 struct Session : SessionState {
   Session(MemoryBudget& memory_budget, SessionId session_id)
@@ -147,8 +137,8 @@ struct Session : SessionState {
   std::optional<Request> queued_request;
   bool is_queued_request_throttled = false;
   bool is_queued_request_refused = false;
-  bool has_ended = false;  // The write thread will remove the session.
-  std::unique_ptr<EarlyCancel> early_cancel;
+  bool has_ended = false;              // The write thread will remove the session.
+  Duration request_age{};              // Of the latest request, when it arrived at this node.
   bool is_regenerating_reply = false;  // The task will answer a repeated request.
   bool is_terminated = false;  // By pg_terminate_backend(). It only selects the final error.
   std::unique_ptr<Timer> idle_timer;

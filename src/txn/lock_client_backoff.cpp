@@ -54,6 +54,7 @@ bool LockClient::try_lock_key_with_backoff(TreeId space, std::string_view key, L
 
 void LockClient::lock_key_with_backoff(TreeId space, std::string_view key, LockMode mode,
                                        absl::FunctionRef<void()> prepare_attempt) {
+  task_.assert_write_thread();
   for (LockBackoff backoff;; backoff.wait_time += kAttemptInterval) {
     prepare_attempt();
     if (try_lock_key_with_backoff(space, key, mode, backoff)) return;

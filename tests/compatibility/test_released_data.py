@@ -84,6 +84,15 @@ def check_writes(connection):
     assert fetch_row("SELECT count(customer_id) FROM tickets") == (0,)
 
 
+def check_erased_outcome_is_unknown(cluster):
+    """The releases erased the outcomes of commits without storing up to which LSN."""
+    client = SessionClient(cluster)
+    client.connect_to_node(cluster.find_node("primary"))
+    client.wait_until_serving()
+    assert b"C08007" in client.run_query(bytes(16), 1, "COMMIT").payload
+    client.close_connection()
+
+
 def check_roles(cluster):
     with cluster.open_connection(user="app", password="app-password") as connection:
         assert connection.execute("SELECT ticket_count FROM sales_total").fetchone() == (2,)
@@ -112,6 +121,7 @@ def test_released_data_is_complete(create_cluster, tmp_path, open_cluster, relea
     cluster.start_processes()
     check_content()
     check_roles(cluster)
+    check_erased_outcome_is_unknown(cluster)
     with cluster.open_connection() as connection:
         check_writes(connection)
         check_expression_indexes(connection)

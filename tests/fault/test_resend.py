@@ -129,23 +129,22 @@ def test_age_of_a_request_does_not_decide_its_outcome(client):
 @pytest.mark.parametrize("has_takeover", [False, True])
 def test_cancel_hits_a_request_that_was_in_transit(cluster, client, has_takeover):
     token = client.open_session()
-    client.cancel_request(token)
+    client.cancel_request(token, 1)
     if has_takeover:
         cluster.kill_node("primary")
         connect_to_primary(client, cluster)
-    client.send_query(token, 1, "SELECT pg_sleep(1)", age_us=60_000_000)
+    client.send_query(token, 1, "SELECT pg_sleep(1)")
     assert b"C57014" in client.read_reply().payload
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only the standby of that moment dates a cancel")
 def test_cancel_of_a_request_in_transit_outlasts_the_replacement_of_both_members(cluster, client):
     token = client.open_session()
-    client.cancel_request(token)
+    client.cancel_request(token, 1)
     cluster.kill_node("standby")
     cluster.wait_until_in_sync()
     cluster.kill_node("primary")
     connect_to_primary(client, cluster)
-    client.send_query(token, 1, "SELECT pg_sleep(1)", age_us=60_000_000)
+    client.send_query(token, 1, "SELECT pg_sleep(1)")
     assert b"C57014" in client.read_reply().payload
 
 

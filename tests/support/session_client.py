@@ -204,9 +204,9 @@ class SessionClient:
         self.keys_by_token[token] = struct.unpack_from("!II", payload, key_offset)
         return token
 
-    def cancel_request(self, token):
-        """Cancel the session's request, which may be in transit, without knowing its number."""
-        fields = [*map(encode_uint, self.keys_by_token[token]), b"\0"]
+    def cancel_request(self, token, sequence_number):
+        """Cancel a request of the session, which may be in transit."""
+        fields = [*map(encode_uint, self.keys_by_token[token]), encode_uint(sequence_number), b"\0"]
         self.call_node(CANCEL_REQUEST, fields, CALL_COMPLETION)
 
     def send_query(self, token, sequence_number, statement, age_us=0):

@@ -36,7 +36,7 @@ class FakePair {
     int remaining_chunk_count = 0;
     Duration last_age{};
     Lsn last_known_commit_lsn{};
-    std::optional<TimePoint> cancel_time;
+    CancelTarget cancel_target{};
   };
 
   FakePair(EventLoop& loop, SimulatedNetwork& fabric) : loop_(loop), fabric_(fabric) {
@@ -137,7 +137,9 @@ class FakePair {
     session.last_known_commit_lsn = request.known_commit_lsn;
     if (to_integer(request.sequence_number) == session.executed_payloads.size() + 1) {
       execute_request(session, request);
-      if (!session.reply && session.cancel_time > loop_.get_time() - request.age) {
+      if (!session.reply &&
+          (session.cancel_target.sequence_number == request.sequence_number ||
+           session.cancel_target.next_send_deadline > loop_.get_wall_time() - request.age)) {
         session.reply = make_cancel_reply(request.token, request.sequence_number);
       }
     }
@@ -164,18 +166,26 @@ class FakePair {
     CancelTargetReply reply{.call_id = request.call_id};
     for (const auto& [token, session] : sessions) {
       if (session.id != request.session_id || request.secret_key != kSecretKey) continue;
-      reply.sequence_number =
-          SequenceNumber{session.executed_payloads.size() + (session.is_waiting() ? 0 : 1)};
+      reply.target = {SequenceNumber{session.executed_payloads.size()}};
+      if (session.is_waiting()) continue;
+      reply.target->next_send_deadline = loop_.get_wall_time() + kCancelClockTolerance;
+      node.send_message(session.client_id, RequestNumberQuery{token, {client_id, request.call_id}});
     }
     node.send_message(client_id, reply);
+  }
+
+  static void handle_message(ClientServer& node, ClientId, const RequestNumberReport& report) {
+    node.send_message(
+        report.lookup_call.first,
+        CancelTargetReply{report.lookup_call.second, CancelTarget{report.sequence_number}});
   }
 
   void handle_message(ClientServer& node, ClientId client_id, const CancelRequest& request) {
     for (auto& [token, session] : sessions) {
       const SequenceNumber number{session.executed_payloads.size()};
       if (session.id != request.session_id || request.secret_key != kSecretKey) continue;
-      if (request.sequence_number > number) session.cancel_time = loop_.get_time();
-      if (!session.is_waiting() || request.sequence_number != number) continue;
+      session.cancel_target = request.target;
+      if (!session.is_waiting() || request.target.sequence_number != number) continue;
       session.reply = make_cancel_reply(token, number);
       node.send_message(session.client_id, *session.reply);
     }

@@ -283,6 +283,23 @@ TEST_F(PairClientTest, CancelByKeyHitsARequestThatReachesTheNewPrimaryLater) {
   EXPECT_THAT(events, ElementsAre("57014"));
 }
 
+TEST_F(PairClientTest, CancelByKeyGetsTheNumberFromTheClientOfTheSession) {
+  session.send_request("first");
+  loop.run_for(1ms);
+  for (const bool is_reachable : {true, false}) {
+    if (!is_reachable) fabric.isolate_host("client");
+    other_client.cancel_by_key(SessionId{session.get_key().process_id}, FakePair::kSecretKey,
+                               nullptr);
+    loop.run_for(is_reachable ? 10ms : 2 * kCancelClockTolerance - 10ms);
+    EXPECT_EQ(other_client.get_pending_call_count(), is_reachable ? 0U : 1U);
+    loop.run_for(2s);
+    EXPECT_EQ(other_client.get_pending_call_count(), 0U);
+    const CancelTarget target = pair.get_only_session().cancel_target;
+    EXPECT_EQ(target.sequence_number, SequenceNumber{1});
+    EXPECT_NE(target.next_send_deadline.has_value(), is_reachable);
+  }
+}
+
 TEST_F(PairClientTest, AbandonedCancelByKeyDoesNotHitALaterRequest) {
   fabric.isolate_host("other");
   other_client.abandon_call(other_client.cancel_by_key(SessionId{session.get_key().process_id},

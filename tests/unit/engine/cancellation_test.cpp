@@ -74,48 +74,81 @@ TEST_F(CancellationTest, RestartedStatementFailsIfItSelectsOtherSessions) {
 
 TEST_F(CancellationTest, DelayedCancelMissesTheNextRequest) {
   EXPECT_EQ(target.run_query("SELECT pg_sleep(1.5) AS slept"), "(waiting)");
-  const SequenceNumber number = target.look_up_cancel_target();
+  const CancelTarget cancel_target = target.look_up_cancel_target();
   EXPECT_EQ(target.wait_for_result(), "T:slept|D:|C:SELECT 1|Z:I");
   EXPECT_EQ(target.run_query(kWait), "(waiting)");
-  target.send_numbered_cancel(number);
+  target.send_numbered_cancel(cancel_target);
   release_lock();
   EXPECT_EQ(target.wait_for_result(), kWaitResult);
 }
 
 TEST_F(CancellationTest, CancelOfAnIdleSessionHitsOnlyARequestSentBeforeItsLookup) {
   for (const auto& [age, expected] : {std::pair(3s, "E:57014|Z:I"), std::pair(1s, "(waiting)")}) {
-    const SequenceNumber number = target.look_up_cancel_target();
+    const CancelTarget cancel_target = target.look_up_cancel_target();
     pair.loop.run_for(2s);
-    target.send_numbered_cancel(number);
+    target.send_numbered_cancel(cancel_target);
     target.send_query(kWait, age);
     EXPECT_EQ(target.wait_for_result(), expected);
   }
 }
 
 TEST_F(CancellationTest, CancelOfAnIdleSessionMissesARequestThatOvertakesIt) {
-  const SequenceNumber number = target.look_up_cancel_target();
+  const CancelTarget cancel_target = target.look_up_cancel_target();
   pair.loop.run_for(6s);
   EXPECT_EQ(target.run_query(kWait), "(waiting)");
-  target.send_numbered_cancel(number);
+  target.send_numbered_cancel(cancel_target);
   EXPECT_EQ(target.wait_for_result(), "(waiting)");
 }
 
-TEST_F(CancellationTest, NewPrimaryHitsOnlyARequestSentBeforeTheLookup) {
-  for (const bool is_switchover : {false, true}) {
+TEST_F(CancellationTest, CancelByNumberAwaitsItsRequestThroughTakeovers) {
+  target.send_numbered_cancel({SequenceNumber{1}});
+  pair.loop.run_for(1s);
+  pair.take_over();
+  pair.take_over();
+  EXPECT_EQ(target.run_query(kWait), "E:57014|Z:I");
+  EXPECT_EQ(target.run_query(kWait), "(waiting)");
+}
+
+TEST_F(CancellationTest, LookupOfAnIdleSessionAsksItsClient) {
+  EXPECT_TRUE(target.look_up_cancel_target().next_send_deadline);
+  const auto query = std::get<RequestNumberQuery>(pair.call_answers.at(1));
+  EXPECT_EQ(query.token, target.get_token());
+  pair.get_primary().handle_message(EnginePair::kClientId,
+                                    RequestNumberReport{query.lookup_call, SequenceNumber{1}});
+  pair.loop.run_for(1s);
+  const auto reply = std::get<CancelTargetReply>(pair.call_answers.at(2));
+  EXPECT_EQ(reply.target.value().sequence_number, SequenceNumber{1});
+  EXPECT_FALSE(reply.target->next_send_deadline);
+}
+
+// The driver sends its next statement only after the cancel has completed.
+TEST_F(CancellationTest, LaterPrimaryHitsOnlyARequestSentBeforeAProvisionalCancel) {
+  for (const bool has_standby : {false, true}) {
     for (const bool is_sent_before : {false, true}) {
-      pair.loop.run_for(5s);  // The standby gets its images.
+      pair.set_commits_enabled(has_standby);
       const TimePoint start_time = pair.loop.get_time();
-      const SequenceNumber number = target.look_up_cancel_target();
-      const TimePoint send_time = is_sent_before ? start_time - 10ms : pair.loop.get_time();
-      pair.loop.run_for(2s);
-      target.send_numbered_cancel(number);
+      const CancelTarget cancel_target = target.look_up_cancel_target();
+      pair.loop.run_for(2 * kCancelClockTolerance);
+      target.send_numbered_cancel(cancel_target);
+      const TimePoint send_time = is_sent_before ? start_time : pair.loop.get_time();
       pair.loop.run_for(1s);
-      is_switchover ? pair.switch_over() : pair.take_over();
+      pair.take_over();
+      pair.take_over();
+      pair.switch_over();
       target.send_query("SELECT 1 AS one", pair.loop.get_time() - send_time);
       EXPECT_EQ(target.wait_for_result(),
                 is_sent_before ? "E:57014|Z:I" : "T:one|D:1|C:SELECT 1|Z:I");
     }
   }
+}
+
+TEST_F(CancellationTest, ProvisionalCancelHitsARequestThatArrivedAfterItsLookup) {
+  const CancelTarget cancel_target = target.look_up_cancel_target();
+  pair.loop.run_for(900ms);
+  target.send_query(kWait, 1s);
+  EXPECT_EQ(target.wait_for_result(), "(waiting)");
+  target.send_numbered_cancel(cancel_target);
+  EXPECT_EQ(target.wait_for_result(), "E:57014|Z:I");
 }
 
 TEST_F(CancellationTest, NewPrimaryIgnoresALookupWithoutItsCancel) {
@@ -125,30 +158,13 @@ TEST_F(CancellationTest, NewPrimaryIgnoresALookupWithoutItsCancel) {
   EXPECT_EQ(target.wait_for_result(), "(waiting)");
 }
 
-// The driver may have sent its next statement before such a follower received the lookup.
-TEST_F(CancellationTest, NewPrimaryDropsACancelWhoseAnswerDidNotWaitForIt) {
-  for (const std::string_view cause : {"spare", "no standby", "later epoch"}) {
-    SCOPED_TRACE(cause);
-    pair.loop.run_for(5s);
-    pair.is_standby_awaited = cause != "spare";
-    pair.set_commits_enabled(cause != "no standby");
-    target.send_cancel();
-    pair.loop.run_for(1s);
-    if (cause == "later epoch") pair.start_epoch(EpochKind::kContinuation);
-    pair.loop.run_for(1s);
-    pair.take_over();
-    target.send_query("SELECT 1 AS one", 1h);
-    EXPECT_EQ(target.wait_for_result(), "T:one|D:1|C:SELECT 1|Z:I");
-  }
-}
-
 TEST_F(CancellationTest, CancelFollowsItsRequestThroughPartialReplies) {
   target.send_query("SELECT repeat('x', 100000) FROM generate_series(1, 10);" + std::string(kWait));
-  const SequenceNumber number = target.look_up_cancel_target();
+  const CancelTarget cancel_target = target.look_up_cancel_target();
   EXPECT_EQ(target.wait_for_result(), "(waiting)");
   EXPECT_GT(target.partial_reply_count, 1U);
   pair.take_over();
-  target.send_numbered_cancel(number);
+  target.send_numbered_cancel(cancel_target);
   EXPECT_TRUE(target.wait_for_result().ends_with("C:SELECT 10|E:57014|Z:I"));
 }
 

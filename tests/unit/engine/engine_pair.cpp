@@ -88,7 +88,6 @@ void EnginePair::seal_frame() {
   const Lsn lsn = writer_.get_lsn();
   const Position position{Epoch{takeover_count}, lsn};
   unapplied_frames_.push_back({{.position = position}, std::string(writer_.get_records())});
-  if (is_standby_awaited) unapplied_frames_.back().receive_time = loop.get_time();
   if (corrupt_mirrored_frame) corrupt_mirrored_frame(unapplied_frames_.back().records);
   frame_sealed_.notify_all();
   if (on_frame_sealed) on_frame_sealed(writer_.get_records());
@@ -113,7 +112,7 @@ void EnginePair::apply_frames() {
   while (true) {
     frame_sealed_.wait_until([this] { return !unapplied_frames_.empty(); });
     const SealedFrame& frame = unapplied_frames_.front();
-    standby_->state->apply_frame({frame.header, frame.records}, frame.receive_time);
+    standby_->state->apply_frame({frame.header, frame.records});
     unapplied_frames_.pop_front();
   }
 }

@@ -24,7 +24,6 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   struct SealedFrame {
     FrameHeader header;
     std::string records;
-    std::optional<TimePoint> receive_time;
   };
 
   explicit EnginePair(std::uint64_t seed = 1, EngineOptions options = {});
@@ -52,8 +51,7 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
 
   std::string user_name = "agent";  // For open_session().
   double takeover_probability = 0;
-  bool uses_switchovers = false;   // For the random takeovers.
-  bool is_standby_awaited = true;  // False: it receives frames as a spare does.
+  bool uses_switchovers = false;  // For the random takeovers.
   bool is_publication_enabled = true;
   bool is_every_request_blamed = false;  // For a crash of an earlier primary.
   HistoryId history_id{1};               // Changing it makes the next recovery a forced promotion.

@@ -127,29 +127,29 @@ void TestSession::send_repetition(int offset) {
 
 void TestSession::send_cancel() {
   cancel_call_id_ = get_successor(cancel_call_id_);
-  repeat_cancel();
+  send_numbered_cancel({request_.sequence_number});
 }
 
 void TestSession::repeat_cancel() {
   pair_.get_primary().handle_message(
       EnginePair::kClientId,
-      CancelRequest{cancel_call_id_, SessionId{key_.process_id}, key_.secret_key, {}});
+      CancelRequest{cancel_call_id_, SessionId{key_.process_id}, key_.secret_key, cancel_target_});
 }
 
-SequenceNumber TestSession::look_up_cancel_target() {
+CancelTarget TestSession::look_up_cancel_target() {
   cancel_call_id_ = get_successor(cancel_call_id_);
+  pair_.loop.run_for(std::chrono::milliseconds(1));  // For the answers to earlier calls.
   pair_.call_answers.clear();
   pair_.get_primary().handle_message(
       EnginePair::kClientId,
       CancelTargetRequest{cancel_call_id_, SessionId{key_.process_id}, key_.secret_key});
   pair_.loop.run_until([&] { return !pair_.call_answers.empty(); });
-  return std::get<CancelTargetReply>(pair_.call_answers.back()).sequence_number.value();
+  return std::get<CancelTargetReply>(pair_.call_answers.front()).target.value();
 }
 
-void TestSession::send_numbered_cancel(SequenceNumber number) {
-  pair_.get_primary().handle_message(
-      EnginePair::kClientId,
-      CancelRequest{cancel_call_id_, SessionId{key_.process_id}, key_.secret_key, number});
+void TestSession::send_numbered_cancel(const CancelTarget& target) {
+  cancel_target_ = target;
+  repeat_cancel();
 }
 
 void TestSession::send_close() {

@@ -33,8 +33,8 @@ class TestSession {
   // Sends the latest cancel again, with the same call id.
   void repeat_cancel();
   // The two messages of a cancel by number.
-  SequenceNumber look_up_cancel_target();
-  void send_numbered_cancel(SequenceNumber number);
+  CancelTarget look_up_cancel_target();
+  void send_numbered_cancel(const CancelTarget& target);
   void send_close();
 
   [[nodiscard]] const SessionToken& get_token() const { return request_.token; }
@@ -47,6 +47,7 @@ class TestSession {
   Request request_{};
   postgres::BackendKeyData key_;
   CallId cancel_call_id_{};
+  CancelTarget cancel_target_{};
   std::string received_payload_;
 };
 

@@ -26,8 +26,10 @@ TEST(SessionEnvelopesTest, ClientMessagesHaveTheDocumentedEncoding) {
        "00 00 T ac02 ab02 d00f 07 026162"},
       {SaltRequest{kCallId, "u"}, "00 01 05 0175"},
       {OpenRequest{kCallId, "u", "m", "p", {{"k", "v"}}}, "00 02 05 0175 016d 0170 01 016b 0176"},
-      {CancelRequest{kCallId, SessionId{6}, 128, std::nullopt}, "00 03 05 06 8001 00"},
-      {CancelRequest{kCallId, SessionId{6}, 128, SequenceNumber{7}}, "00 03 05 06 8001 0107"},
+      {CancelRequest{kCallId, SessionId{6}, 128, {SequenceNumber{7}}}, "00 03 05 06 8001 07 00"},
+      {CancelRequest{kCallId, SessionId{6}, 128, {SequenceNumber{7}, WallTime(Duration{1000})}},
+       "00 03 05 06 8001 07 01d00f"},
+      {RequestNumberReport{{ClientId{42}, kCallId}, SequenceNumber{7}}, "00 06 2a 05 07"},
       {CloseRequest{kCallId, kToken}, "00 04 05 T"},
       {CancelTargetRequest{kCallId, SessionId{6}, 128}, "00 05 05 06 8001"},
   };
@@ -47,7 +49,8 @@ TEST(SessionEnvelopesTest, NodeMessagesHaveTheDocumentedEncoding) {
   };
   const std::pair<EngineMessage, std::string> test_cases[] = {
       {make_reply(ReplyStatus::kComplete), "00 T 01 00 026162"},
-      {CancelTargetReply{kCallId, SequenceNumber{7}}, "05 05 0107"},
+      {CancelTargetReply{kCallId, CancelTarget{SequenceNumber{7}}}, "05 05 01 07 00"},
+      {RequestNumberQuery{kToken, {ClientId{42}, kCallId}}, "06 T 2a 05"},
       {make_reply(ReplyStatus::kPartial), "00 T 01 01 026162"},
       {make_reply(ReplyStatus::kSessionEnded), "00 T 01 02 026162"},
       {make_reply(ReplyStatus::kRejected), "00 T 01 03 026162"},
