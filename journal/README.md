@@ -13,6 +13,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Serializable reads through views](hidden-rows.md)
 - [The session protocol and the gateway](session-protocol.md)
 - [What a client learns about a lost session](lost-sessions.md)
+- [Restarting a statement, and its three interfaces to the store](statement-attempt.md)
 - [Mirroring usage counts](warm-cache.md)
 - [Transaction ids](transaction-ids.md)
 - [Prepared transactions](prepared-transactions.md)

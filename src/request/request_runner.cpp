@@ -202,7 +202,7 @@ void RequestRunner::handle_error(SqlError error) {
   session_.discard_unfinished_chunks();
   if (*session_.copy_in) end_copy_in();
   if (running_cursor_name_) session_.fail_portal(*running_cursor_name_);
-  if (running_portal_name_) session_.close_portal(*running_portal_name_);
+  if (running_portal_name_) fail_running_portal();
 
   RequestProgress& progress = session_.progress.edit();
   if (progress.phase == Phase::kCommit) {
@@ -223,6 +223,15 @@ void RequestRunner::handle_error(SqlError error) {
   progress.execution = {};
   progress.commit = {};
   if (needs_ready) send_ready_for_query();
+}
+
+// In a block, the name stays in use until the rollback, so that using it gives 25P02. The statement
+// is replaced, because a large one would have to be mirrored.
+void RequestRunner::fail_running_portal() {
+  session_.close_portal(*running_portal_name_);
+  if (session_.transaction->block_state != BlockState::kExplicit) return;
+  session_.store_portal(*running_portal_name_,
+                        {.source = environment_.statement_pool.intern_source({.text = "SELECT"})});
 }
 
 void RequestRunner::record_failure(const SqlError& error) {

@@ -51,6 +51,7 @@ class RequestRunner {
   void finish_step();
   void finish_reply(ReplyStatus status);
   void handle_error(SqlError error);
+  void fail_running_portal();
   void convert_error_position(SqlError& error) const;
   void restart_timeout();
   void record_failure(const SqlError& error);

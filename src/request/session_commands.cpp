@@ -53,7 +53,7 @@ class CommandVisitor {
     }
     check_block_exists("PREPARE TRANSACTION", /*is_chained=*/false);
     // PostgreSQL reports this tag, but lets the implicit transaction commit.
-    if (is_implicit() && !session_.is_in_script()) return {"ROLLBACK"};
+    if (!block_.is_in_block()) return {"ROLLBACK"};
     request_prepare(environment_, session_, command);
     return {.command_tag = "PREPARE TRANSACTION", .requests_commit = true};
   }
@@ -81,9 +81,9 @@ class CommandVisitor {
   }
 
   CommandOutcome operator()(const sql::SetTransactionCommand& command) {
-    const auto& [level, is_read_only] = command.modes;
+    const auto& [level, is_read_only, is_deferrable] = command.modes;
     if (!command.is_session_default) {
-      warn_outside_block("SET TRANSACTION");
+      block_.warn_outside_block("SET TRANSACTION");
       block_.set_modes(command.modes);
       return {"SET"};
     }
@@ -95,6 +95,10 @@ class CommandVisitor {
       block_.set_setting("default_transaction_read_only",
                          std::string(format_boolean_setting(*is_read_only)), false);
     }
+    if (is_deferrable) {
+      block_.set_setting("default_transaction_deferrable",
+                         std::string(format_boolean_setting(*is_deferrable)), false);
+    }
     return {"SET"};
   }
 
@@ -103,7 +107,7 @@ class CommandVisitor {
       StatementScope scope(environment_, session_, StatementScope::Purpose::kDescription);
       return sql::is_administrator(scope.get_context());
     });
-    if (command.is_local) warn_outside_block("SET LOCAL");
+    if (command.is_local) block_.warn_outside_block("SET LOCAL");
     if (command.name.empty()) {
       block_.edit_settings().restore_values({});
     } else {
@@ -158,7 +162,7 @@ class CommandVisitor {
     block_.edit_settings().restore_values({});
     session_.advisory_lock_counts.erase_from({});
     session_.attempt.release_uncounted_advisory_locks();
-    return {"DISCARD ALL"};
+    return {.command_tag = "DISCARD ALL", .requests_commit = true};
   }
 
   CommandOutcome operator()(const sql::UnlistenCommand&) { return {"UNLISTEN"}; }
@@ -173,19 +177,13 @@ class CommandVisitor {
   }
 
   void reject_in_block(std::string_view command_name) const {
-    if (is_implicit() && !session_.is_in_script()) return;
+    if (!block_.is_in_block()) return;
     throw_sql_error(sqlstate::kActiveSqlTransaction,
                     fmt::format("{} cannot run inside a transaction block", command_name));
   }
 
   void send_warning(SqlState sqlstate, std::string message) {
     append_notice(session_, postgres::Severity::kWarning, {sqlstate, std::move(message)});
-  }
-
-  void warn_outside_block(std::string_view command_name) {
-    if (!is_implicit() || session_.is_in_script()) return;
-    send_warning(sqlstate::kNoActiveSqlTransaction,
-                 fmt::format("{} can only be used in transaction blocks", command_name));
   }
 
   void check_block_exists(std::string_view command_name, bool is_chained) {

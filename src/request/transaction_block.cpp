@@ -5,9 +5,18 @@
 
 #include <algorithm>
 
+#include "request/reply_writer.h"
 #include "session/setting_definitions.h"
 
 namespace holdfast {
+namespace {
+
+SqlError make_missing_block_error(std::string_view command_name) {
+  return {sqlstate::kNoActiveSqlTransaction,
+          fmt::format("{} can only be used in transaction blocks", command_name)};
+}
+
+}  // namespace
 
 void TransactionBlock::start_if_idle() {
   if (session_.transaction->block_state != BlockState::kIdle) return;
@@ -15,6 +24,7 @@ void TransactionBlock::start_if_idle() {
   session_.transaction.edit() = {.block_state = BlockState::kImplicit,
                                  .isolation_level = settings.default_isolation_level,
                                  .is_read_only = settings.is_read_only_by_default,
+                                 .is_deferrable = settings.is_deferrable_by_default,
                                  .start_time = session_.progress->arrival_time,
                                  .first_savepoint_serial = session_.counters->savepoint_count};
   // The step may wait for a lock, and the standby needs the transaction that owns the request.
@@ -33,6 +43,7 @@ void TransactionBlock::set_modes(const sql::TransactionModes& modes) {
   TransactionState& transaction = session_.transaction.edit();
   transaction.isolation_level = modes.isolation_level.value_or(transaction.isolation_level);
   transaction.is_read_only = modes.is_read_only.value_or(transaction.is_read_only);
+  transaction.is_deferrable = modes.is_deferrable.value_or(transaction.is_deferrable);
 }
 
 void TransactionBlock::check_late_modes(const sql::TransactionModes& modes,
@@ -40,6 +51,10 @@ void TransactionBlock::check_late_modes(const sql::TransactionModes& modes,
   if (modes.isolation_level && modes.isolation_level != session_.transaction->isolation_level) {
     throw_sql_error(sqlstate::kActiveSqlTransaction,
                     "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+  }
+  if (modes.is_deferrable) {
+    throw_sql_error(sqlstate::kActiveSqlTransaction,
+                    "SET TRANSACTION [NOT] DEFERRABLE must be called before any query");
   }
   if (is_read_only && !modes.is_read_only.value_or(true)) {
     throw_sql_error(sqlstate::kActiveSqlTransaction,
@@ -125,7 +140,8 @@ void TransactionBlock::roll_back(bool is_chained) {
 
 void TransactionBlock::end_transaction(bool is_chained) {
   const sql::TransactionModes modes{session_.transaction->isolation_level,
-                                    session_.transaction->is_read_only};
+                                    session_.transaction->is_read_only,
+                                    session_.transaction->is_deferrable};
   session_.forget_transaction();
   if (!is_chained) return;
   start_if_idle();
@@ -147,11 +163,22 @@ void TransactionBlock::fail_transaction() {
   }
 }
 
-void TransactionBlock::require_block(std::string_view command_name, bool allows_script) const {
-  if (session_.transaction->block_state != BlockState::kImplicit) return;
-  if (allows_script && session_.is_in_script()) return;
-  throw_sql_error(sqlstate::kNoActiveSqlTransaction,
-                  fmt::format("{} can only be used in transaction blocks", command_name));
+bool TransactionBlock::is_in_block() const {
+  return session_.transaction->block_state != BlockState::kImplicit ||
+         session_.transaction->is_pipelined || session_.is_in_script();
+}
+
+void TransactionBlock::require_block(std::string_view command_name,
+                                     bool allows_implicit_block) const {
+  if (allows_implicit_block ? is_in_block()
+                            : session_.transaction->block_state != BlockState::kImplicit)
+    return;
+  throw SqlException(make_missing_block_error(command_name));
+}
+
+void TransactionBlock::warn_outside_block(std::string_view command_name) const {
+  if (!is_in_block())
+    append_notice(session_, postgres::Severity::kWarning, make_missing_block_error(command_name));
 }
 
 void TransactionBlock::reject_if_failed() const {
@@ -169,6 +196,9 @@ std::optional<std::string> TransactionBlock::find_setting(std::string_view name)
   if (key == kReadOnlySetting) {
     return std::string(format_boolean_setting(session_.transaction->is_read_only));
   }
+  if (key == kDeferrableSetting) {
+    return std::string(format_boolean_setting(session_.transaction->is_deferrable));
+  }
   if (key == "session_authorization") return session_.identity->user_name;
   return session_.settings->find_value(key);
 }
@@ -183,10 +213,13 @@ std::optional<sql::TransactionModes> TransactionBlock::parse_mode_setting(
         value ? parse_isolation_level(*value) : defaults.default_isolation_level;
   } else if (key == kReadOnlySetting) {
     modes.is_read_only = value ? parse_boolean_setting(*value) : defaults.is_read_only_by_default;
+  } else if (key == kDeferrableSetting) {
+    modes.is_deferrable = value ? parse_boolean_setting(*value) : defaults.is_deferrable_by_default;
   } else {
     return std::nullopt;
   }
-  if (!modes.isolation_level && !modes.is_read_only) throw_invalid_setting(key, *value);
+  if (!modes.isolation_level && !modes.is_read_only && !modes.is_deferrable)
+    throw_invalid_setting(key, *value);
   return modes;
 }
 

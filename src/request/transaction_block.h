@@ -10,6 +10,7 @@ namespace holdfast {
 
 inline constexpr std::string_view kIsolationSetting = "transaction_isolation";
 inline constexpr std::string_view kReadOnlySetting = "transaction_read_only";
+inline constexpr std::string_view kDeferrableSetting = "transaction_deferrable";
 
 // The transitions of a session's transaction state. None suspends, and one that throws has changed
 // nothing.
@@ -36,15 +37,19 @@ class TransactionBlock {
   // Handles the error of a statement: a block waits for ROLLBACK; anything else rolls back.
   void fail_transaction();
 
-  // Throws 25P01 outside a block. A Query with several statements counts as one if `allows_script`.
-  void require_block(std::string_view command_name, bool allows_script) const;
+  // Also true in an *implicit block*: a Query with several statements, or a pipeline after its
+  // first.
+  [[nodiscard]] bool is_in_block() const;
+  // Throws 25P01 outside a block.
+  void require_block(std::string_view command_name, bool allows_implicit_block) const;
+  void warn_outside_block(std::string_view command_name) const;
   // Throws 25P02 in a failed block.
   void reject_if_failed() const;
 
-  // Returns nothing unless `name` is transaction_isolation or transaction_read_only.
+  // Returns nothing unless `name` is one of the three settings above.
   [[nodiscard]] std::optional<sql::TransactionModes> parse_mode_setting(
       std::string_view name, const std::optional<std::string>& value) const;
-  // These also cover transaction_isolation and transaction_read_only.
+  // These also cover those settings.
   [[nodiscard]] std::optional<std::string> find_setting(std::string_view name) const;
   void set_setting(std::string_view name, const std::optional<std::string>& value, bool is_local);
   // Returns the settings for a change that a rollback undoes.

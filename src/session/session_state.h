@@ -48,7 +48,8 @@ struct Attachment {
   bool is_closing = false;  // The session ends as soon as no commit record is pending.
   // Identifies the latest CancelRequests, which may be repeated. Oldest first.
   std::vector<std::pair<ClientId, CallId>> cancel_calls;
-  SequenceNumber cancelled_number{};  // A request that was cancelled before it started.
+  SequenceNumber cancelled_number{};         // A request that was cancelled before it started.
+  std::optional<CancelTarget> early_cancel;  // Has a deadline for a request that has not arrived.
   // While requests continue a partial reply or a COPY: the request that started it.
   std::optional<SequenceNumber> continued_number;
 };
@@ -59,6 +60,8 @@ struct TransactionState {
   BlockState block_state = BlockState::kIdle;
   sql::IsolationLevel isolation_level{};
   bool is_read_only = false;
+  bool is_deferrable = false;
+  bool is_pipelined = false;  // It is implicit, and no Sync has followed one of its Executes.
   WallTime start_time;
   // Both are fixed by the first query.
   std::optional<sql::ConcurrencyMode> concurrency_mode;

@@ -23,8 +23,8 @@ namespace {
 using OptionalText = std::optional<std::string>;
 using namespace std::chrono_literals;
 
-constexpr std::array<std::string_view, 3> kIsolationLevelNames = {
-    "read committed", "repeatable read", "serializable"};
+constexpr std::array<std::string_view, 4> kIsolationLevelNames = {
+    "read uncommitted", "read committed", "repeatable read", "serializable"};
 constexpr std::array<std::pair<std::string_view, Duration>, 6> kTimeUnits = {
     {{"d", 24h}, {"h", 1h}, {"min", 1min}, {"s", 1s}, {"ms", 1ms}, {"us", 1us}}};
 
@@ -234,7 +234,6 @@ std::optional<Duration> parse_duration_setting(std::string_view value) {
 
 std::optional<sql::IsolationLevel> parse_isolation_level(std::string_view value) {
   const std::string name = convert_to_lowercase(value);
-  if (name == "read uncommitted") return sql::IsolationLevel::kReadCommitted;
   const auto* entry = std::ranges::find(kIsolationLevelNames, name);
   if (entry == kIsolationLevelNames.end()) return std::nullopt;
   return static_cast<sql::IsolationLevel>(entry - kIsolationLevelNames.begin());

@@ -218,6 +218,8 @@ const ParsedSettings& Settings::get_parsed_values() const {
             *parse_isolation_level(get_value("default_transaction_isolation")),
         .is_read_only_by_default =
             *parse_boolean_setting(get_value("default_transaction_read_only")),
+        .is_deferrable_by_default =
+            *parse_boolean_setting(get_value("default_transaction_deferrable")),
         .search_path = get_value("search_path")};
     parsed_values.value->format.set_time_zone(get_value("timezone"));
   }

@@ -50,6 +50,7 @@ struct ParsedSettings {
   Duration idle_in_transaction_timeout;
   sql::IsolationLevel default_isolation_level;
   bool is_read_only_by_default;
+  bool is_deferrable_by_default;
   std::string search_path;
 };
 

@@ -11,13 +11,19 @@
 
 namespace holdfast::sql {
 
-enum class IsolationLevel : std::uint8_t { kReadCommitted, kRepeatableRead, kSerializable };
+// The first two differ only in their names.
+enum class IsolationLevel : std::uint8_t {
+  kReadUncommitted,
+  kReadCommitted,
+  kRepeatableRead,
+  kSerializable
+};
 
-// READ UNCOMMITTED is parsed as kReadCommitted. DEFERRABLE has no effect, because a read-only
-// transaction never fails serialization.
 struct TransactionModes {
   std::optional<IsolationLevel> isolation_level;
   std::optional<bool> is_read_only;
+  // It is only reported, because a read-only transaction never fails serialization.
+  std::optional<bool> is_deferrable;
 };
 
 struct BeginCommand {

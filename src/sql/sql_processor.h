@@ -25,9 +25,6 @@ enum class StatementKind : std::uint8_t {
 class PlanCache;
 class StatementCache;
 struct StatementData;
-namespace ast {
-struct Statement;
-}
 
 // One parsed statement. Immutable for its users, and cheap to copy. Only the SqlProcessor that
 // parsed it may run it.
@@ -38,6 +35,7 @@ class Statement {
   [[nodiscard]] StatementKind get_kind() const;
   [[nodiscard]] bool is_table_lock() const;
   [[nodiscard]] bool is_ddl() const;
+  [[nodiscard]] bool is_set_constraints() const;
   // Precondition: the kind is kSessionCommand.
   [[nodiscard]] const SessionCommand& get_session_command() const;
   // Precondition: the statement is DECLARE or PREPARE.

@@ -10,6 +10,7 @@ from dump_tools import DumpTools, read_contents
 from postgres_server import BINARY_DIRECTORY, run_postgres
 from released_cluster import CLUSTER_OPTIONS, RELEASE_DIRECTORIES, install_released_cluster
 from released_data import COMPATIBILITY_DIRECTORY, fetch_probe_results, fetch_query_results
+from session_client import SessionClient
 
 INDEXED_EXPRESSIONS = [
     ("customers", "lower(email)"),

@@ -1,7 +1,10 @@
 """Transaction modes, and commands whose result depends on the state of the transaction."""
 
+import itertools
+
 import psycopg
 import pytest
+from postgres_server import install_postgres_18, run_postgres
 from postgres_tools import query_value
 
 
@@ -53,20 +56,17 @@ def test_truncate_with_deferred_checks_commits_no_violation(connection, script, 
     assert error.value.sqlstate == expected_sqlstate
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="COPY accepts parameters")
 def test_copy_rejects_an_untyped_parameter(connection):
     result = connection.pgconn.prepare(b"", b"COPY (SELECT $1) TO STDOUT", [0])
     assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"42P18"
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="a pipeline does not count as a block")
 def test_discard_all_fails_after_a_query_in_a_pipeline(connection):
     with pytest.raises(psycopg.errors.ActiveSqlTransaction), connection.pipeline():
         connection.execute("SELECT 1")
         connection.execute("DISCARD ALL")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="SET CONSTRAINTS does not test for a block")
 def test_set_constraints_warns_outside_a_block(connection):
     sqlstates = []
     connection.add_notice_handler(lambda notice: sqlstates.append(notice.sqlstate))
@@ -74,10 +74,55 @@ def test_set_constraints_warns_outside_a_block(connection):
     assert sqlstates == ["25P01"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="an error closes the running portal")
 def test_failed_portal_reports_the_failed_transaction(connection):
     connection.execute("BEGIN")
     connection.pgconn.exec_params(b"SELECT 1 / n FROM generate_series(0, 1) n", [])
     result = connection.pgconn.describe_portal(b"")
     connection.execute("ROLLBACK")
     assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"25P02"
+
+
+def run_pipeline(uri, statements):
+    """Return the status, SQLSTATE and first value of each result, and then the warnings."""
+    with psycopg.connect(uri, autocommit=True) as connection:
+        warnings = []
+        connection.add_notice_handler(lambda notice: warnings.append(notice.sqlstate))
+        driver = connection.pgconn
+        driver.enter_pipeline_mode()
+        for statement in statements:
+            driver.send_query_params(statement.encode(), [])
+        driver.pipeline_sync()
+        outcomes = []
+        for _ in statements:
+            [result] = iter(driver.get_result, None)
+            sqlstate = result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+            outcomes.append(
+                (result.command_status, sqlstate, result.ntuples and result.get_value(0, 0))
+            )
+        assert driver.get_result().status == psycopg.pq.ExecStatus.PIPELINE_SYNC
+        driver.exit_pipeline_mode()
+        return outcomes, warnings
+
+
+def test_pipeline_is_a_block_after_its_first_statement(cluster):
+    statements = [
+        "SELECT 1",
+        "LOCK TABLE piped",
+        "DECLARE rows CURSOR FOR TABLE piped",
+        "FETCH rows",
+        "DISCARD ALL",
+        "SAVEPOINT s",
+        "SET LOCAL lock_timeout = 7",
+        "SET TRANSACTION READ ONLY",
+        "SET CONSTRAINTS ALL DEFERRED",
+        "COMMIT",
+        "COMMIT AND CHAIN",
+        "ROLLBACK",
+        "COMMIT PREPARED 'missing'",
+    ]
+    with run_postgres(binary_directory=install_postgres_18()) as postgres_uri:
+        for uri in cluster.uri, postgres_uri:
+            run_pipeline(uri, ["CREATE TABLE piped AS SELECT 1 AS id"])
+        for pair in itertools.product(statements, repeat=2):
+            pipeline = [*pair, "SHOW lock_timeout"]
+            assert run_pipeline(cluster.uri, pipeline) == run_pipeline(postgres_uri, pipeline), pair

@@ -104,9 +104,10 @@ template <LockScope kScope, LockMode kMode, WaitPolicy kPolicy>
 Value acquire_advisory_lock(Arguments arguments, const CallContext& context) {
   const std::string key = encode_advisory_key(arguments);
   ExecutionContext& execution = *context.execution;
-  const bool is_acquired = kScope == LockScope::kSession
-                               ? execution.session.acquire_advisory_lock(key, kMode, kPolicy)
-                               : execution.access.lock_key(kAdvisoryLockSpace, key, kMode, kPolicy);
+  const bool is_acquired =
+      kScope == LockScope::kSession
+          ? execution.session.acquire_advisory_lock(key, kMode, kPolicy)
+          : execution.access.get_locks().lock_key(kAdvisoryLockSpace, key, kMode, kPolicy);
   return kPolicy == WaitPolicy::kWait ? make_void() : Value::from_bool(is_acquired);
 }
 
@@ -160,7 +161,7 @@ void add_advisory_lock_functions(FunctionBuilder& builder) {
 Value list_blocking_processes(std::int64_t process_id, const CallContext& context) {
   std::vector<Value> process_ids;
   for (const SessionId id :
-       context.execution->access.find_blockers(static_cast<SessionId>(process_id))) {
+       context.execution->access.get_locks().find_blockers(static_cast<SessionId>(process_id))) {
     process_ids.push_back(
         Value::from_integer(is_prepared_holder(id) ? 0 : static_cast<std::int32_t>(id)));
   }

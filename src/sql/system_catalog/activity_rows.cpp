@@ -205,6 +205,7 @@ void generate_pg_lock_waits(VirtualScan& scan) {
 }
 
 void generate_pg_locks(VirtualScan& scan) {
+  scan.context.access.assert_write_thread();
   const VersionStore& versions = scan.context.access.get_manager().versions;
   const LockDescriber describer(scan);
   const LockState& locks = scan.context.access.get_locks().get_lock_state();
@@ -258,6 +259,7 @@ void generate_pg_prepared_xacts(VirtualScan& scan) {
   for (const RoleDefinition& role : scan.context.authorizer.list_roles(scan.catalog)) {
     role_names[role.id] = Value::from_string(role.name);
   }
+  scan.context.access.assert_write_thread();
   const VersionStore& versions = scan.context.access.get_manager().versions;
   versions.get_prepared_transactions().visit_prepared([&](const PreparedTransaction& transaction) {
     const PreparedDescription& description = transaction.description;

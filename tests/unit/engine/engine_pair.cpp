@@ -96,7 +96,8 @@ void EnginePair::seal_frame() {
   }
   writer_.start_frame(get_successor(lsn));
 
-  is_takeover_due_ = random_.generate_bool(takeover_probability);
+  is_takeover_due_ = random_.generate_bool(takeover_probability) ||
+                     (takeover_count < min_takeover_count && to_integer(lsn) % 3 == 0);
   // Half of the primaries that fail here take their replies with them.
   if (is_takeover_due_ && random_.generate_bool(0.5)) return;
   for (EngineMessage& message : std::exchange(held_messages_, {})) {

@@ -51,7 +51,8 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
 
   std::string user_name = "agent";  // For open_session().
   double takeover_probability = 0;
-  bool uses_switchovers = false;  // For the random takeovers.
+  std::size_t min_takeover_count = 0;  // Until then, every third frame causes one too.
+  bool uses_switchovers = false;       // For the random takeovers.
   bool is_publication_enabled = true;
   bool is_every_request_blamed = false;  // For a crash of an earlier primary.
   HistoryId history_id{1};               // Changing it makes the next recovery a forced promotion.

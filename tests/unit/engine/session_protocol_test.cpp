@@ -52,7 +52,10 @@ class SessionProtocolTest : public ::testing::TestWithParam<int> {
   SessionProtocolTest() {
     session.run_query(
         "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 4)");
-    if (GetParam() > 0) pair.takeover_probability = 0.4;
+    if (GetParam() > 0) {
+      pair.takeover_probability = 0.4;
+      pair.min_takeover_count = 2;
+    }
     pair.uses_switchovers = GetParam() >= 4;
   }
 

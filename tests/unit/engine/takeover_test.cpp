@@ -432,9 +432,14 @@ TEST_F(TakeoverTest, RepeatedCancelDoesNotHitTheNextStatement) {
 
 TEST_F(TakeoverTest, CancelHitsALateRequestOnlyIfItWasSentEarlier) {
   pair.take_over();
-  for (TestSession* session : {&first, &second}) session->send_cancel();
+  const TimePoint start_time = pair.loop.get_time();
+  const CancelTarget first_target = first.look_up_cancel_target();
+  const CancelTarget second_target = second.look_up_cancel_target();
+  pair.loop.run_for(2 * kCancelClockTolerance);
+  first.send_numbered_cancel(first_target);
+  second.send_numbered_cancel(second_target);
   pair.loop.run_for(2s);
-  first.send_query(make_update("a"), 2001ms);
+  first.send_query(make_update("a"), pair.loop.get_time() - start_time);
   EXPECT_EQ(first.wait_for_result(), "E:57014|Z:I");
   second.send_query(make_update("b"), 2s);
   EXPECT_EQ(second.wait_for_result(), "C:UPDATE 1|Z:I");

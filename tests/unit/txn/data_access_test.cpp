@@ -94,7 +94,7 @@ class DataAccessTest : public ::testing::Test, public testing::TaskRunner {
 
   static Rows scan_rows(DataAccess&& access, ReadMode mode = ReadMode::kSnapshot) {
     Rows rows;
-    Scanner scanner(access, kTree, {}, ScanDirection::kForward, mode);
+    Scanner scanner(access.get_reader(), kTree, {}, ScanDirection::kForward, mode);
     while (const Entry* entry = scanner.read_next()) rows.emplace(entry->key, entry->value);
     return rows;
   }
@@ -153,12 +153,12 @@ TEST_F(DataAccessTest, FiltersTheSnapshotOfARangeWhileAnotherSessionChangesItsLe
     for (int count = 0; count < write_count; ++count) {
       const std::string key = choose_key();
       if (generator() % 4 == 0) {
-        access.erase_entry(kTree, key);
+        access.get_writer().erase_entry(kTree, key);
         rows.erase(key);
       } else {
         // One value in a hundred is too large for a leaf.
         rows[key].assign(generator() % 100 == 0 ? 5000 : generator() % 9, 'x');
-        access.put_entry(kTree, key, rows[key]);
+        access.get_writer().put_entry(kTree, key, rows[key]);
       }
     }
     commit_transaction(kFirst);
@@ -179,7 +179,8 @@ TEST_F(DataAccessTest, FiltersTheSnapshotOfARangeWhileAnotherSessionChangesItsLe
       });
 
       DataAccess access = start_statement(kSecond);
-      Scanner scanner(access, kTree, range, ScanDirection::kForward, ReadMode::kSnapshot);
+      Scanner scanner(access.get_reader(), kTree, range, ScanDirection::kForward,
+                      ReadMode::kSnapshot);
       scanner.set_key_suffix_hint(suffix);
       std::vector<Rows::value_type> scanned_rows;
       while (const Entry* entry = scanner.read_next(filter)) {
@@ -206,7 +207,7 @@ TEST_F(DataAccessTest, LetsAnInserterWriteIntoARangeWhileItsReaderSearchesIt) {
   std::size_t row_count = 0;
   const Task reader = scheduler.start_task([&] {
     DataAccess access(*primary->manager, kSecond, reader_interrupts);
-    access.lock_range(kTree, {}, LockMode::kForShare);
+    access.get_locks().lock_range(kTree, {}, LockMode::kForShare);
     row_count = scan_rows(std::move(access), ReadMode::kLocking).size();
   });
   run_task([&] {
@@ -225,7 +226,8 @@ TEST_F(DataAccessTest, KeepsLittleUndoForTheLaterPiecesOfABulkInsertAndRollsThem
     const auto insert_piece = [&](int piece_number) {
       DataAccess access = start_statement(kFirst);
       for (int number = 0; number < 4500; ++number) {
-        ASSERT_TRUE(access.insert_entry(kTree, fmt::format("{}/{}", number, piece_number), ""));
+        ASSERT_TRUE(access.get_writer().insert_entry(
+            kTree, fmt::format("{}/{}", number, piece_number), ""));
       }
     };
     insert_piece(0);
@@ -245,8 +247,9 @@ TEST_F(DataAccessTest, BlocksAnInsertIntoALockedRange) {
   run_task([&] {
     start_statement(kFirst).lock_range(kTree, {"b", "d"}, LockMode::kForShare);
     DataAccess access = start_statement(kSecond, {.lock_timeout = 1s});
-    EXPECT_TRUE(access.insert_entry(kTree, "d", "outside"));
-    EXPECT_THROW(std::ignore = access.insert_entry(kTree, "c", "phantom"), SqlException);
+    EXPECT_TRUE(access.get_writer().insert_entry(kTree, "d", "outside"));
+    EXPECT_THROW(std::ignore = access.get_writer().insert_entry(kTree, "c", "phantom"),
+                 SqlException);
   });
 }
 
@@ -256,7 +259,7 @@ TEST_F(DataAccessTest, RollsBackABulkInsertThatHasNoUndoRecords) {
     {
       DataAccess access = start_statement(kFirst);
       for (int index = 0; index < 20'000; ++index) {
-        ASSERT_TRUE(access.insert_entry(kTree, fmt::format("{:05}", index), "value"));
+        ASSERT_TRUE(access.get_writer().insert_entry(kTree, fmt::format("{:05}", index), "value"));
       }
     }
     EXPECT_LT(get_versions().get_table().find_transaction(kFirst)->memory_size, 200'000U);
@@ -342,8 +345,8 @@ TEST_F(DataAccessTest, FreesTheUndoOfReservedWritesThatAreRepeated) {
         rows = scan_rows(start_statement(kSecond));
         const auto write_rows = [&](std::string_view new_key) {
           DataAccess access = start_statement(kFirst);
-          access.put_entry(kTree, new_key, "new");
-          for (const std::string& key : keys) access.put_entry(kTree, key, "new");
+          access.get_writer().put_entry(kTree, new_key, "new");
+          for (const std::string& key : keys) access.get_writer().put_entry(kTree, key, "new");
           get_versions().reserve_writes(kFirst, WriteId{});
           seal_frame();
         };
@@ -392,8 +395,9 @@ TEST_F(DataAccessTest, FreesOrChargesTheDiscardedUndoOfSmallWriteSets) {
       primary->compute_digest();  // Waits for the purge.
       for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
         DataAccess access = start_statement(kFirst);
-        access.erase_entry(kTree, "large");
-        access.put_entry(kTree, fmt::format("{} {}", keeps_record ? "old" : "new", attempt), "");
+        access.get_writer().erase_entry(kTree, "large");
+        access.get_writer().put_entry(
+            kTree, fmt::format("{} {}", keeps_record ? "old" : "new", attempt), "");
         get_versions().reserve_writes(kFirst, WriteId{});
         seal_frame();
       }
@@ -451,8 +455,8 @@ class LongVersionChainTest : public DataAccessTest {
     for (int index = 0; index < kVersionCount; ++index) {
       write_ids.push_back(get_versions().get_next_write_id());
       DataAccess access = start_statement(kFirst);
-      access.put_entry(kTree, "a", std::to_string(index));
-      if (index % 2 == 0) access.put_entry(kTree, "b", std::to_string(index));
+      access.get_writer().put_entry(kTree, "a", std::to_string(index));
+      if (index % 2 == 0) access.get_writer().put_entry(kTree, "b", std::to_string(index));
     }
     seal_frame();
     return write_ids;
@@ -527,9 +531,9 @@ TEST_F(DataAccessTest, RollsBackCommandsThatWriteAKeyBeforeAndAfterNestedCommand
     commit_transaction(kFirst);
     for (int outer_index = 0; outer_index < 300; ++outer_index) {
       DataAccess outer_access = start_statement(kFirst);
-      outer_access.put_entry(kTree, "a", "before");
+      outer_access.get_writer().put_entry(kTree, "a", "before");
       for (int count = 0; count < 12; ++count) start_statement(kFirst).put_entry(kTree, "a", "");
-      outer_access.put_entry(kTree, "a", "after");
+      outer_access.get_writer().put_entry(kTree, "a", "after");
     }
     primary->manager->roll_back_transaction(kFirst);
     EXPECT_EQ(scan_rows(start_statement(kSecond), ReadMode::kCurrent), (Rows{{"a", "old"}}));
@@ -574,9 +578,10 @@ TEST_F(DataAccessTest, ReturnsNoIntermediateVersionIfTheWriterEndsDuringALongRea
         scheduler.yield_now();
         commits ? commit_transaction(kFirst) : primary->manager->roll_back_transaction(kFirst);
       });
-      EXPECT_EQ(access.read_entry(kTree, "a", ReadMode::kLatest).value().value,
+      EXPECT_EQ(access.get_reader().read_entry(kTree, "a", ReadMode::kLatest).value().value,
                 commits ? "new" : "old");
-      EXPECT_EQ(access.read_entry(kTree, "a", ReadMode::kSnapshot).value().value, "old");
+      EXPECT_EQ(access.get_reader().read_entry(kTree, "a", ReadMode::kSnapshot).value().value,
+                "old");
       EXPECT_FALSE(ending.is_active());
     });
   }
@@ -591,7 +596,7 @@ TEST_F(DataAccessTest, SerializesACheckpointAsOfItsCapture) {
     commit_transaction(kFirst);
     start_statement(kSecond).put_entry(kTree, "b", "1");
     DataAccess access = start_statement(kFirst);
-    access.put_entry(kTree, "c", "1");
+    access.get_writer().put_entry(kTree, "c", "1");
     const std::string expected_checkpoint =
         testing::collect_metadata(get_versions().capture_checkpoint());
 
@@ -600,7 +605,7 @@ TEST_F(DataAccessTest, SerializesACheckpointAsOfItsCapture) {
     seal_frame();
     primary->compute_digest();  // Waits for the purge.
     primary->manager->roll_back_transaction(kSecond);
-    access.put_entry(kTree, "d", "1");
+    access.get_writer().put_entry(kTree, "d", "1");
     commit_transaction(kFirst);
     EXPECT_EQ(testing::collect_metadata(serialize_checkpoint), expected_checkpoint);
   });
@@ -619,7 +624,7 @@ TEST_F(DataAccessTest, TheUndoOfLargeRowsStaysWithinTheMemoryLimit) {
       const auto erase_rows = [&] {
         DataAccess access = start_statement(kFirst);
         for (std::size_t row = 0; row < row_count; ++row)
-          access.erase_entry(kTree, std::to_string(row));
+          access.get_writer().erase_entry(kTree, std::to_string(row));
       };
       EXPECT_THROW(erase_rows(), SqlException);
       EXPECT_LT(get_versions().get_table().get_session_memory_size(kFirst), kLimit * 11 / 10);
@@ -637,7 +642,7 @@ class ScatteredInsertTest : public DataAccessTest {
     run_task([&] {
       DataAccess access = start_statement(kFirst);
       for (int row = 0; row < kRowCount; ++row) {
-        access.put_entry(kTree, fmt::format("{:05}", row), std::string(1000, 'x'));
+        access.get_writer().put_entry(kTree, fmt::format("{:05}", row), std::string(1000, 'x'));
       }
     });
     run_task([&] {
@@ -648,8 +653,9 @@ class ScatteredInsertTest : public DataAccessTest {
 
   // The first and the last key are beyond the number that gets undo records.
   static void insert_keys(DataAccess& access) {
-    for (int row = 0; row < 5000; ++row) access.put_entry(kTree, fmt::format("00000/{}", row), "");
-    access.put_entry(kTree, "last", "");
+    for (int row = 0; row < 5000; ++row)
+      access.get_writer().put_entry(kTree, fmt::format("00000/{}", row), "");
+    access.get_writer().put_entry(kTree, "last", "");
   }
   std::size_t get_undo_size() { return get_versions().get_table().get_memory_size(); }
 };
@@ -681,7 +687,7 @@ TEST_F(ScatteredInsertTest, ThePurgeFindsTombstonesWithoutAScan) {
     {
       DataAccess access = start_statement(kFirst);
       insert_keys(access);
-      access.erase_entry(kTree, "00000/4999");
+      access.get_writer().erase_entry(kTree, "00000/4999");
     }
     const std::uint64_t miss_count = primary->pages->get_statistics().miss_count;
     commit_transaction(kFirst);
@@ -695,7 +701,7 @@ TEST_F(ScatteredInsertTest, ACheckpointOmitsTheUndoThatARollbackHasRestored) {
   run_task([&] {
     const Rows expected = scan_rows(start_statement(kSecond));
     for (DataAccess access = start_statement(kFirst); const auto& [key, value] : expected) {
-      access.erase_entry(kTree, key);
+      access.get_writer().erase_entry(kTree, key);
     }
     primary->manager->roll_back_transaction(kFirst);
     seal_frame();
@@ -758,11 +764,11 @@ TEST_F(DataAccessTest, MatchesAModelUnderRandomOperations) {
         for (auto count = random.generate_between(1, choice == 0 ? 60 : 4); count > 0; --count) {
           const std::string key = fmt::format("{}/{}", random.generate_below(25), index);
           if (random.generate_bool(0.35)) {
-            access.erase_entry(kTree, key);
+            access.get_writer().erase_entry(kTree, key);
             model.rows.erase(key);
           } else {
             model.rows[key] = std::string(random.generate_below(400), 'v') + std::to_string(step);
-            access.put_entry(kTree, key, model.rows[key]);
+            access.get_writer().put_entry(kTree, key, model.rows[key]);
           }
         }
       } else if (choice < 60) {

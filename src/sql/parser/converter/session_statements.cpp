@@ -20,9 +20,12 @@ TransactionModes convert_transaction_modes(const List* options) {
       const std::string_view level = value.sval.sval;
       modes.isolation_level = level == "serializable"      ? IsolationLevel::kSerializable
                               : level == "repeatable read" ? IsolationLevel::kRepeatableRead
-                                                           : IsolationLevel::kReadCommitted;
+                              : level == "read committed"  ? IsolationLevel::kReadCommitted
+                                                           : IsolationLevel::kReadUncommitted;
     } else if (name == "transaction_read_only") {
       modes.is_read_only = value.ival.ival != 0;
+    } else {
+      modes.is_deferrable = value.ival.ival != 0;
     }
   }
   return modes;
