@@ -18,7 +18,8 @@ second probe now rejects every abbreviation other than `Z`, `UTC` and `GMT`, and
 |---|---|
 | Follow the session, and stay immutable, like PostgreSQL 18 | Two sessions would compute different index keys for one row |
 | Follow the session, and become stable | Released indexes and generated columns with `AT TIME ZONE` could not be restored from a dump |
-| Keep the default abbreviations, like PostgreSQL 17 (chosen) | Differs from 18 only where the session's zone has another meaning |
+| Keep the default abbreviations, like PostgreSQL 17 (the first choice) | In a Shanghai session, `CST` meant China in input and Chicago in `AT TIME ZONE` |
+| Use the defaults in indexes and generated columns, and a stable variant elsewhere (chosen) | Queries agree with 18. They no longer use an index on an abbreviation or on a zone column, only one on a constant zone name |
 
 ## Field order
 

@@ -79,6 +79,7 @@ QUERIES = [
     "SELECT DISTINCT ON (lower(label)) label FROM b ORDER BY lower(label), id + 1",
     "SELECT id % 2 AS parity, count(*), sum(DISTINCT big) FILTER (WHERE id > 0),"
     " string_agg(label, ',' ORDER BY id DESC) FROM b GROUP BY 1 HAVING count(*) > 1",
+    "SELECT string_agg(DISTINCT code, ',' ORDER BY code) FROM a",
     "SELECT 1 AS one, 'a' AS text FROM b GROUP BY 1, 2",
     "SELECT rank() OVER w, lag(id, 2) OVER (PARTITION BY big ORDER BY id"
     " ROWS BETWEEN 1 PRECEDING AND CURRENT ROW) FROM b WINDOW w AS (ORDER BY id)",

@@ -4,6 +4,7 @@ import itertools
 import os
 import random
 
+import psycopg
 import pytest
 from sql_oracle.comparison import read_outcome
 
@@ -117,6 +118,30 @@ def test_abbreviations_of_the_session_zone_match_postgres(servers_18):
                 f"timestamp '{year}-{month}-{day} 08:00 {name}'",
                 f"'{{{year}-{month}-{day} 08:00 {name}}}'::timestamptz[]",
                 f"make_timestamptz({year}, {month}, {day}, 8, 0, 0, '{name}')",
+                f"timestamp '{year}-{month}-{day} 08:00' AT TIME ZONE '{name}'",
+                f"timezone(name, timestamptz '{year}-{month}-{day} 08:00Z') FROM btrim('{name}') name",
+                f"date_trunc('day', timestamptz '{year}-{month}-{day} 08:00Z', '{name}')",
             ):
                 servers_18.compare_statement(f"SELECT {expression} -- {zone}")
     assert not servers_18.differences, "\n".join(servers_18.differences)
+
+
+def test_index_on_a_zone_does_not_depend_on_the_session(server_uris):
+    with psycopg.connect(server_uris[1]) as connection, connection.transaction(force_rollback=True):
+        connection.execute(
+            """CREATE TABLE arrivals (instant timestamptz);
+            CREATE UNIQUE INDEX by_abbreviation ON arrivals ((instant AT TIME ZONE 'CST'));
+            CREATE INDEX by_name ON arrivals ((instant AT TIME ZONE 'Asia/Tokyo'));
+            INSERT INTO arrivals VALUES ('2030-01-01 12:00Z');
+            SET LOCAL TimeZone = 'Asia/Shanghai'"""
+        )
+        upsert = connection.execute(
+            "INSERT INTO arrivals VALUES ('2030-01-01 12:00Z')"
+            " ON CONFLICT ((instant AT TIME ZONE 'CST')) DO NOTHING"
+        )
+        assert upsert.rowcount == 0
+        lookup = "SELECT count(*) FROM arrivals WHERE instant AT TIME ZONE '{}' = '2030-01-01 {}:00'"
+        assert connection.execute(lookup.format("CST", 20)).fetchall() == [(1,)]
+        assert connection.execute(lookup.format("Asia/Tokyo", 21)).fetchall() == [(1,)]
+        plan = connection.execute("EXPLAIN " + lookup.format("Asia/Tokyo", 21)).fetchall()
+        assert "by_name" in str(plan)

@@ -34,8 +34,9 @@ struct BinderState {
   bool is_in_view = false;                   // The relations need no privilege.
   std::vector<ObjectId> open_view_ids;       // The views whose queries are being lowered.
   bool expands_views = true;                 // False if the query is only being validated.
-  // For an index or a generated column: a float's cast to text ignores extra_float_digits.
-  bool has_exact_float_text = false;
+  // For an index or a generated column: a float's cast to text ignores extra_float_digits, and
+  // AT TIME ZONE ignores the abbreviations of the session's zone.
+  bool ignores_session_settings = false;
   // For a conflict target: a literal that depends on the session's settings becomes a constant.
   bool folds_session_literals = false;
   BoundCte* open_cte = nullptr;  // The innermost WITH query that is being lowered.

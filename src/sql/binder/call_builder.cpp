@@ -9,6 +9,8 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/large_values.h"
+#include "sql/functions/session_zone_variants.h"
+#include "sql/types/time_zone_database.h"
 #include "sql/types/try_compute.h"
 #include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
@@ -72,6 +74,21 @@ ExpressionPtr build_overload_call(BinderState& state, const ResolvedCall& call,
   return fold_call(state, *call.function, {call.result_type}, std::move(arguments));
 }
 
+const Function& select_zone_variant(const Function& function, const ExpressionList& arguments) {
+  for (const SessionZoneVariant& variant : get_session_zone_variants()) {
+    if (variant.function.name != function.name ||
+        variant.function.parameter_types != function.parameter_types)
+      continue;
+    // With a zone that no session reads differently, the call still matches an index.
+    const Expression& zone = *arguments[variant.zone_argument_index];
+    const bool is_literal = zone.kind == ExpressionKind::kConstant || zone.literal_usage != nullptr;
+    if (!is_literal || zone.constant.is_null()) return variant.function;
+    require_constant_literals(zone);
+    return is_local_abbreviation(zone.constant.get_string()) ? variant.function : function;
+  }
+  return function;
+}
+
 Value cast_float_to_exact_text(Arguments arguments, const CallContext& context) {
   return parse_text_value(context.result_type,
                           format_text_value(context.argument_types[0], arguments[0], {}), {});
@@ -93,7 +110,7 @@ ExpressionPtr convert_type(BinderState& state, const ExpressionPtr& value, TypeI
                                 format_type_name(target)));
   }
   if (cast->function == nullptr) return relabel_expression(value, target);
-  const bool is_exact_float_cast = state.has_exact_float_text &&
+  const bool is_exact_float_cast = state.ignores_session_settings &&
                                    get_type_info(value->type_id).family == TypeFamily::kFloat &&
                                    get_type_info(target).category == TypeCategory::kString;
   return fold_call(state, is_exact_float_cast ? get_exact_float_cast() : *cast->function, {target},
@@ -114,8 +131,12 @@ const Function& get_field_selector() {
 }  // namespace
 
 FunctionTable make_binder_functions() {
-  return {.internal_functions = {&get_exact_float_cast(), &get_field_selector(),
-                                 &get_refusal_function()}};
+  FunctionTable table{.internal_functions = {&get_exact_float_cast(), &get_field_selector(),
+                                             &get_refusal_function()}};
+  for (const SessionZoneVariant& variant : get_session_zone_variants()) {
+    table.internal_functions.push_back(&variant.function);
+  }
+  return table;
 }
 
 ExpressionPtr build_call(BinderState& state, const Function& function, TypeId result_type,
@@ -131,7 +152,9 @@ ExpressionPtr build_call(BinderState& state, const Function& function, TypeId re
     return build_function_call(state, function.name,
                                {build_cast(state, arguments[0], {TypeId::kText})});
   }
-  return fold_call(state, function, {result_type}, std::move(arguments));
+  const Function& variant =
+      state.ignores_session_settings ? function : select_zone_variant(function, arguments);
+  return fold_call(state, variant, {result_type}, std::move(arguments));
 }
 
 ExpressionPtr build_function_call(BinderState& state, std::string_view name,

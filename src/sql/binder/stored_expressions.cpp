@@ -83,9 +83,10 @@ ResolvedPtr decode_with_cast(const StoredExpression& expression, const Expressio
 StandaloneExpression lower_standalone_expression(const ResolvedPtr& expression,
                                                  const ExpressionOptions& options,
                                                  const BindingContext& context) {
-  BinderState state{.context = context,
-                    .has_exact_float_text = options.construct.starts_with("index") ||
-                                            options.construct == "column generation expressions"};
+  BinderState state{
+      .context = context,
+      .ignores_session_settings = options.construct.starts_with("index") ||
+                                  options.construct == "column generation expressions"};
   if (options.table != nullptr) allocate_row_slots(state.statement, *options.table, {});
   Scope scope = make_row_scope(state, 0);
   StandaloneExpression result{.expression = lower_expression(scope, expression)};
@@ -108,7 +109,7 @@ ExpressionPtr bind_column_default(BinderState& state, const ColumnDefinition& co
 
 std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& table,
                                      Slot first_slot) {
-  const ScopedAssignment guard(state.has_exact_float_text, true);
+  const ScopedAssignment guard(state.ignores_session_settings, true);
   Scope scope = make_row_scope(state, first_slot);
   std::vector<BoundIndex> indexes;
   for (const IndexDefinition& definition : table.indexes) {
@@ -146,7 +147,7 @@ ExpressionList bind_checks(BinderState& state, const TableDefinition& table, Slo
 
 std::vector<BoundGeneration> bind_generations(BinderState& state, const TableDefinition& table,
                                               Slot first_slot) {
-  const ScopedAssignment guard(state.has_exact_float_text, true);
+  const ScopedAssignment guard(state.ignores_session_settings, true);
   Scope scope = make_row_scope(state, first_slot);
   std::vector<BoundGeneration> generations;
   for (const ColumnDefinition& column : table.columns) {

@@ -10,6 +10,7 @@
 #include "sql/binder/select_lowering.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/resolved/row_types.h"
+#include "sql/resolved/tree_walk.h"
 
 namespace holdfast::sql {
 namespace {
@@ -38,8 +39,12 @@ PrivilegeSet get_insert_privileges(const ResolvedQuery& query, const resolved::I
   if (clause && clause->is_update) return kInsertPrivilege | kUpdatePrivilege | kSelectPrivilege;
   const bool has_conflict_target =
       clause && (!clause->index_keys.empty() || clause->constraint_index_id != kNoObject);
-  return query.outputs.empty() && !has_conflict_target ? kInsertPrivilege
-                                                       : kInsertPrivilege | kSelectPrivilege;
+  const bool reads_new_row =
+      std::ranges::any_of(query.outputs, [](const resolved::OutputColumn& output) {
+        return compute_properties(*output.value).has_local_column;
+      });
+  return reads_new_row || has_conflict_target ? kInsertPrivilege | kSelectPrivilege
+                                              : kInsertPrivilege;
 }
 
 std::vector<ColumnAssignment> lower_assignments(Scope& scope,
@@ -90,7 +95,7 @@ TableRelation& lower_target_rows(Scope& scope, PrivilegeSet privileges) {
 std::vector<std::size_t> find_matching_indexes(Scope& scope, const TableDefinition& table,
                                                const ResolvedList& index_keys,
                                                const ResolvedPtr& index_predicate) {
-  const ScopedAssignment float_guard(scope.state.has_exact_float_text, true);
+  const ScopedAssignment settings_guard(scope.state.ignores_session_settings, true);
   const ScopedAssignment literal_guard(scope.state.folds_session_literals, true);
   const ExpressionList keys = lower_expressions(scope, index_keys);
   // Only with folded constants does a key have the shape of the stored expression.

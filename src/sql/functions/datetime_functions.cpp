@@ -1,7 +1,9 @@
+#include <array>
 #include <cmath>
 
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
+#include "sql/functions/session_zone_variants.h"
 #include "sql/types/datetime.h"
 #include "sql/types/format_settings.h"
 #include "sql/types/interval.h"
@@ -152,13 +154,27 @@ absl::CivilDay truncate_day(absl::CivilDay day, TimeUnit unit) {
   return absl::CivilDay((period > 0 ? period - 1 : period) * year_count + 1);
 }
 
+enum class Abbreviations : std::uint8_t { kDefault, kSessionFirst };
+
+// An abbreviation with several offsets stands for its zone at all times. So MSK is Europe/Moscow
+// also while that zone had summer time.
+absl::TimeZone get_truncation_zone(std::string_view name, Abbreviations abbreviations,
+                                   const CallContext& context) {
+  if (abbreviations == Abbreviations::kSessionFirst) {
+    const absl::TimeZone session_zone = context.get_format_settings().time_zone;
+    if (has_several_offsets(name, session_zone)) return session_zone;
+    if (const auto zone = find_abbreviation_at_instant(name, session_zone, 0)) return *zone;
+  }
+  return get_time_zone_or_abbreviation(name, INT64_MAX);
+}
+
+template <Abbreviations kAbbreviations>
 Value truncate_timestamp(Arguments arguments, const CallContext& context) {
   const TimeUnit unit = get_time_unit(arguments[0].get_string(), kMillennium);
   const int64_t timestamp = arguments[1].get_integer();
   if (!is_finite_timestamp(timestamp)) return arguments[1];
-  // Here MSK stands for Europe/Moscow at all times, also while that zone had summer time.
   const absl::TimeZone zone =
-      arguments.size() > 2 ? get_time_zone_or_abbreviation(arguments[2].get_string(), INT64_MAX)
+      arguments.size() > 2 ? get_truncation_zone(arguments[2].get_string(), kAbbreviations, context)
                            : get_zone_of_type(context.result_type, context);
   const auto [day, time] = split_timestamp(convert_utc_to_local(timestamp, zone));
   if (unit <= kHour) return Value::from_integer(timestamp - time % get_unit_microseconds(unit));
@@ -195,6 +211,18 @@ int64_t shift_time_zone(const Value& zone_value, int64_t timestamp, const CallCo
           : make_fixed_time_zone(static_cast<int64_t>(get_interval_span(zone_value.get_interval()) /
                                                       kMicrosecondsPerSecond));
   return convert_datetime(timestamp, context.argument_types[1], context.result_type, zone);
+}
+
+int64_t shift_time_zone_in_session(const Value& zone_name, int64_t timestamp,
+                                   const CallContext& context) {
+  if (!is_finite_timestamp(timestamp)) return timestamp;
+  const TypeId source_type = context.argument_types[1];
+  const auto find_zone =
+      source_type == kTimestamp ? find_abbreviation_in_zone : find_abbreviation_at_instant;
+  const auto zone =
+      find_zone(zone_name.get_string(), context.get_format_settings().time_zone, timestamp);
+  return zone ? convert_datetime(timestamp, source_type, context.result_type, *zone)
+              : shift_time_zone(zone_name, timestamp, context);
 }
 
 int64_t convert_seconds(double seconds, TypeId type) {
@@ -283,8 +311,8 @@ void add_datetime_functions(FunctionBuilder& builder) {
                          get_zone_volatility(type));
   }
   for (const TypeId type : {kTimestamp, kTimestampTz}) {
-    builder.add_function("date_trunc", {kText, type}, type, truncate_timestamp,
-                         get_zone_volatility(type));
+    builder.add_function("date_trunc", {kText, type}, type,
+                         truncate_timestamp<Abbreviations::kDefault>, get_zone_volatility(type));
     builder.add_function("age", {type, type}, kInterval, call_adapted<get_age>,
                          get_zone_volatility(type));
     const auto get_age_today = [](int64_t start, const CallContext& context) {
@@ -305,9 +333,33 @@ void add_datetime_functions(FunctionBuilder& builder) {
   }
   builder.add_function("isfinite", {kDate}, kBool, call_adapted<is_finite_date>);
   builder.add_function("date_trunc", {kText, kTimestampTz, kText}, kTimestampTz,
-                       truncate_timestamp);
+                       truncate_timestamp<Abbreviations::kDefault>);
   builder.add_function("date_trunc", {kText, kInterval}, kInterval,
                        call_adapted<truncate_interval_by_name>);
+}
+
+std::span<const SessionZoneVariant> get_session_zone_variants() {
+  const auto make_variant = [](std::string_view unique_name, Function function,
+                               std::size_t zone_index) {
+    function.volatility = Volatility::kStable;
+    return SessionZoneVariant{make_internal_function(unique_name, std::move(function)), zone_index};
+  };
+  static const std::array kVariants = {
+      make_variant(
+          "timezone of timestamp in session",
+          {"timezone", {kText, kTimestamp}, kTimestampTz, call_adapted<shift_time_zone_in_session>},
+          0),
+      make_variant(
+          "timezone of timestamptz in session",
+          {"timezone", {kText, kTimestampTz}, kTimestamp, call_adapted<shift_time_zone_in_session>},
+          0),
+      make_variant("date_trunc in session",
+                   {"date_trunc",
+                    {kText, kTimestampTz, kText},
+                    kTimestampTz,
+                    truncate_timestamp<Abbreviations::kSessionFirst>},
+                   2)};
+  return kVariants;
 }
 
 }  // namespace holdfast::sql

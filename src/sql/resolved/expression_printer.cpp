@@ -12,6 +12,7 @@
 #include "sql/functions/function_registry.h"
 #include "sql/parser/sql_text.h"
 #include "sql/resolved/row_types.h"
+#include "sql/resolved/tree_encoding.h"
 #include "sql/resolved/tree_printer.h"
 #include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
@@ -167,7 +168,7 @@ class NodePrinter {
     print_arguments();
     if (!node.order_by.empty()) {
       printer_.append_text(" ORDER BY ");
-      print_sort_keys(printer_, node.order_by);
+      print_sort_keys(printer_, node.is_distinct ? match_arguments(node.order_by) : node.order_by);
     }
     if (node.filter != nullptr) {
       printer_.append_text(") FILTER (WHERE ");
@@ -402,6 +403,17 @@ class NodePrinter {
   void print_arguments() {
     printer_.print_list(arguments_,
                         [&](const ResolvedPtr& value) { print_expression(printer_, value); });
+  }
+
+  // With DISTINCT, PostgreSQL needs each key to equal an argument, whose printed cast is explicit.
+  [[nodiscard]] std::vector<resolved::SortKey> match_arguments(
+      std::vector<resolved::SortKey> keys) const {
+    for (resolved::SortKey& key : keys) {
+      for (const ResolvedPtr& argument : arguments_) {
+        if (are_trees_equal(strip_implicit_casts(argument), key.value)) key.value = argument;
+      }
+    }
+    return keys;
   }
 
   void print_call(std::string_view name) {

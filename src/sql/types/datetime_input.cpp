@@ -25,12 +25,6 @@ std::optional<int> find_name_index(std::span<const std::string_view> names, std:
   return std::nullopt;
 }
 
-bool is_local_abbreviation(std::string_view zone_name) {
-  const std::string name = ascii::convert_to_lower(zone_name);
-  return std::ranges::all_of(name, ascii::is_letter) && name != "z" && name != "utc" &&
-         name != "gmt";
-}
-
 // Accepts ISO 8601, month/day/year or day/month/year, and dates with month names, followed by a
 // time and a zone.
 class DateTimeParser {

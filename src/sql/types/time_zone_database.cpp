@@ -52,7 +52,8 @@ std::vector<absl::Time> list_period_starts(absl::TimeZone zone) {
 }
 
 // For each lowercase abbreviation of a zone: its fixed offsets, by the time of their first use.
-using AbbreviationHistory = std::map<std::string, std::map<absl::Time, absl::TimeZone>>;
+using OffsetHistory = std::map<absl::Time, absl::TimeZone>;
+using AbbreviationHistory = std::map<std::string, OffsetHistory>;
 
 const AbbreviationHistory& get_abbreviation_history(absl::TimeZone zone) {
   thread_local absl::node_hash_map<absl::TimeZone, AbbreviationHistory> histories;
@@ -65,6 +66,14 @@ const AbbreviationHistory& get_abbreviation_history(absl::TimeZone zone) {
     if (offsets.empty() || offsets.rbegin()->second != offset) offsets.emplace(start, offset);
   }
   return history;
+}
+
+// Returns nullptr if `zone` never used `abbreviation`.
+const OffsetHistory* find_offset_history(std::string_view abbreviation, absl::TimeZone zone) {
+  if (!std::ranges::all_of(abbreviation, ascii::is_letter)) return nullptr;
+  const AbbreviationHistory& history = get_abbreviation_history(zone);
+  const auto entry = history.find(ascii::convert_to_lower(abbreviation));
+  return entry != history.end() ? &entry->second : nullptr;
 }
 
 }  // namespace
@@ -80,16 +89,30 @@ std::optional<NamedTimeZone> find_iana_zone(std::string_view name) {
 std::optional<absl::TimeZone> find_abbreviation_in_zone(std::string_view abbreviation,
                                                         absl::TimeZone zone,
                                                         std::int64_t local_timestamp) {
-  if (!std::ranges::all_of(abbreviation, ascii::is_letter)) return std::nullopt;
-  const AbbreviationHistory& history = get_abbreviation_history(zone);
-  const auto entry = history.find(ascii::convert_to_lower(abbreviation));
-  if (entry == history.end()) return std::nullopt;
-  const auto& offsets = entry->second;
-  if (offsets.size() == 1) return offsets.begin()->second;
-  const absl::Time time = absl::FromUnixMicros(-kUnixEpochTimestamp) +
-                          absl::Microseconds(convert_local_to_utc(local_timestamp, zone));
-  const auto next = offsets.upper_bound(time);
-  return (next == offsets.begin() ? next : std::prev(next))->second;
+  const bool needs_instant = has_several_offsets(abbreviation, zone);
+  return find_abbreviation_at_instant(
+      abbreviation, zone, needs_instant ? convert_local_to_utc(local_timestamp, zone) : 0);
+}
+
+std::optional<absl::TimeZone> find_abbreviation_at_instant(std::string_view abbreviation,
+                                                           absl::TimeZone zone,
+                                                           std::int64_t timestamp) {
+  const OffsetHistory* offsets = find_offset_history(abbreviation, zone);
+  if (offsets == nullptr) return std::nullopt;
+  const auto next = offsets->upper_bound(absl::FromUnixMicros(-kUnixEpochTimestamp) +
+                                         absl::Microseconds(timestamp));
+  return (next == offsets->begin() ? next : std::prev(next))->second;
+}
+
+bool has_several_offsets(std::string_view abbreviation, absl::TimeZone zone) {
+  const OffsetHistory* offsets = find_offset_history(abbreviation, zone);
+  return offsets != nullptr && offsets->size() > 1;
+}
+
+bool is_local_abbreviation(std::string_view zone_name) {
+  const std::string name = ascii::convert_to_lower(zone_name);
+  return std::ranges::all_of(name, ascii::is_letter) && name != "z" && name != "utc" &&
+         name != "gmt";
 }
 
 std::uint64_t hash_zone_rules(absl::TimeZone zone) {

@@ -15,6 +15,15 @@ std::optional<absl::TimeZone> find_abbreviation_in_zone(std::string_view abbrevi
                                                         absl::TimeZone zone,
                                                         std::int64_t local_timestamp);
 
+// Like find_abbreviation_in_zone(), for a time in UTC.
+std::optional<absl::TimeZone> find_abbreviation_at_instant(std::string_view abbreviation,
+                                                           absl::TimeZone zone,
+                                                           std::int64_t timestamp);
+// Returns whether `zone` used `abbreviation` for several offsets.
+bool has_several_offsets(std::string_view abbreviation, absl::TimeZone zone);
+// Returns whether a zone might give `zone_name` another meaning than its default.
+bool is_local_abbreviation(std::string_view zone_name);
+
 // These are equal in two processes if the zones have the same offsets at all times.
 std::uint64_t hash_zone_rules(absl::TimeZone zone);
 std::uint64_t hash_all_zone_rules();
