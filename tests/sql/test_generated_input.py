@@ -119,7 +119,7 @@ def test_abbreviations_of_the_session_zone_match_postgres(servers_18):
                 f"'{{{year}-{month}-{day} 08:00 {name}}}'::timestamptz[]",
                 f"make_timestamptz({year}, {month}, {day}, 8, 0, 0, '{name}')",
                 f"timestamp '{year}-{month}-{day} 08:00' AT TIME ZONE '{name}'",
-                f"timezone(name, timestamptz '{year}-{month}-{day} 08:00Z') FROM btrim('{name}') name",
+                f"timezone(z, timestamptz '{year}-{month}-{day} 08:00Z') FROM btrim('{name}') z",
                 f"date_trunc('day', timestamptz '{year}-{month}-{day} 08:00Z', '{name}')",
             ):
                 servers_18.compare_statement(f"SELECT {expression} -- {zone}")
@@ -140,7 +140,9 @@ def test_index_on_a_zone_does_not_depend_on_the_session(server_uris):
             " ON CONFLICT ((instant AT TIME ZONE 'CST')) DO NOTHING"
         )
         assert upsert.rowcount == 0
-        lookup = "SELECT count(*) FROM arrivals WHERE instant AT TIME ZONE '{}' = '2030-01-01 {}:00'"
+        lookup = (
+            "SELECT count(*) FROM arrivals WHERE instant AT TIME ZONE '{}' = '2030-01-01 {}:00'"
+        )
         assert connection.execute(lookup.format("CST", 20)).fetchall() == [(1,)]
         assert connection.execute(lookup.format("Asia/Tokyo", 21)).fetchall() == [(1,)]
         plan = connection.execute("EXPLAIN " + lookup.format("Asia/Tokyo", 21)).fetchall()

@@ -425,5 +425,10 @@ def test_snapshot_reader_has_its_last_privileges_on_a_replaced_view(
 def test_returning_without_a_column_needs_no_select(admin, app):
     admin.execute("GRANT INSERT ON trains TO app")
     assert is_permitted(app, "INSERT INTO trains VALUES (2) RETURNING 1")
-    for output in ["*", "trains", "(SELECT train_id)", "(SELECT n FROM generate_series(1, train_id) n LIMIT 1)"]:
+    for output in [
+        "*",
+        "trains",
+        "(SELECT train_id)",
+        "(SELECT n FROM generate_series(1, train_id) n LIMIT 1)",
+    ]:
         assert not is_permitted(app, f"INSERT INTO trains VALUES (3) RETURNING {output}")

@@ -55,7 +55,6 @@ using ExpressionList = std::vector<ExpressionPtr>;
 // Binder state of a literal that is bound as a parameter. The executor ignores it.
 struct LiteralUsage {
   bool must_be_constant = false;
-  bool is_compared = false;  // The plan is valid, but might be another, if its value were another.
 };
 
 struct Expression {

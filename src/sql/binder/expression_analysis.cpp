@@ -80,8 +80,6 @@ bool match_expressions(const Expression& left, const Expression& right,
     if (requires_constants || first->literal_usage == nullptr || second->literal_usage == nullptr) {
       require_constant_literals(*first);
       require_constant_literals(*second);
-    } else {
-      first->literal_usage->is_compared = second->literal_usage->is_compared = true;
     }
   }
   return is_equal;

@@ -26,11 +26,13 @@ void print_key(TreePrinter& printer, const ResolvedPtr& key) {
     if (!printer.text.ends_with(label)) printer.append_text(label);
     return;
   }
-  const bool has_parentheses =
-      !key->has_node<resolved::Column, resolved::WholeRow>() &&
-      (printer.context.is_pretty ||
-       key->has_node<resolved::AggregateCall, resolved::WindowCall, resolved::Cast>() ||
-       (key->has_node<resolved::Call>() && has_call_syntax(*key)));
+  const bool is_function_cast =
+      key->has_node<resolved::Cast>() &&
+      (key->type.id != TypeId::kText || key->arguments.at(0)->type.id != TypeId::kVarchar);
+  const bool has_parentheses = !key->has_node<resolved::Column, resolved::WholeRow>() &&
+                               (printer.context.is_pretty || is_function_cast ||
+                                key->has_node<resolved::AggregateCall, resolved::WindowCall>() ||
+                                (key->has_node<resolved::Call>() && has_call_syntax(*key)));
   if (has_parentheses) printer.append_text("(");
   print_expression(printer, key);
   if (has_parentheses) printer.append_text(")");

@@ -27,8 +27,13 @@ ResolvedPtr apply_cast(ResolverState& state, ResolvedPtr expression, ResolvedTyp
   const bool keeps_modifier = target.type_modifier == expression->type.modifier ||
                               (target.type_modifier == kNoTypeModifier && !cast.is_explicit);
   if (expression->type.id != target.type_id || !keeps_modifier) {
-    expression = make_resolved(cast, make_value_type(target, expression->type.collation),
-                               {expression}, expression->location);
+    ValueType type = make_value_type(target, expression->type.collation);
+    // The releases gave "C" to every name, also to one that is cast from another string.
+    if (target.type_id == TypeId::kName && is_collatable_type(expression->type.id) &&
+        !state.is_released_text()) {
+      type.collation = expression->type.collation;
+    }
+    expression = make_resolved(cast, std::move(type), {expression}, expression->location);
   }
   if (collate == nullptr || !is_collatable_type(target.type_id)) return expression;
   return make_resolved(resolved::Collate{},

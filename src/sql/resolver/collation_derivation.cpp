@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
+
 namespace holdfast::sql {
 namespace {
 
@@ -10,6 +13,14 @@ DerivedCollation merge_implicit_collations(DerivedCollation left, DerivedCollati
   if (right.is_indeterminate() || left.collation == Collation::kDefault) return right;
   if (left.collation != right.collation) left.conflicting_collation = right.collation;
   return left;
+}
+
+bool compares_strings(const Function& function) {
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"~~", "!~~", "position", "strpos", "starts_with", "replace",
+                                       "split_part", "string_to_array", "min", "max"});
+  return function.comparison_kind != ComparisonKind::kNone ||
+         std::ranges::count(kNames, function.name) > 0;
 }
 
 }  // namespace
@@ -58,7 +69,7 @@ void check_collation_determinate(DerivedCollation collation, std::string_view op
 
 FunctionId select_locale_variant(const Function& function, DerivedCollation input_collation) {
   const bool has_locale = function.ascii_variant != nullptr;
-  if (has_locale || function.comparison_kind != ComparisonKind::kNone) {
+  if (input_collation.is_indeterminate() && (has_locale || compares_strings(function))) {
     check_collation_determinate(input_collation, has_locale ? function.name : "string comparison");
   }
   return has_locale && is_ascii_collation(input_collation.collation) ? function.ascii_variant->id

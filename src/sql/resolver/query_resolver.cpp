@@ -7,6 +7,7 @@
 
 #include "common/fiber.h"
 #include "common/overloaded.h"
+#include "sql/parser/sql_text.h"
 #include "sql/resolver/coercion.h"
 #include "sql/resolver/collation_derivation.h"
 #include "sql/resolver/cte_resolver.h"
@@ -55,6 +56,12 @@ void resolve_set_operation(NameScope& scope, const ast::SetOperation& node, CteE
   constexpr std::array kNames = {"UNION", "INTERSECT", "EXCEPT"};
   const std::string_view name = kNames.at(to_integer(node.kind));
   const bool is_union = node.kind == Kind::kUnion;
+  for (const ast::QueryPtr& input : {node.left, node.right}) {
+    if (input->locking_clauses.empty()) continue;
+    throw_sql_error(sqlstate::kFeatureNotSupported,
+                    fmt::format("{} is not allowed with UNION/INTERSECT/EXCEPT",
+                                get_row_lock_name(input->locking_clauses[0].mode)));
+  }
   if (!is_union && node.is_all) scope.nonrecursive_construct = name;
   const auto left = resolve_nested_query(scope, *node.left, UnknownOutputs::kKeep);
   if (cte != nullptr && is_union) begin_recursive_term(*cte, *left);

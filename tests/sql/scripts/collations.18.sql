@@ -21,6 +21,7 @@ SELECT upper(v) FROM (SELECT plain FROM stops UNION SELECT c FROM stops) d (v) O
 SELECT upper(v) FROM (VALUES ('ö'), ('ä' COLLATE "C")) d (v)
 WITH RECURSIVE r (n, v) AS (SELECT 1, c FROM stops UNION ALL SELECT 2, upper(v) FROM r WHERE n = 1) SELECT * FROM r
 SELECT upper(chr(246) || length(c)), upper(c::varchar(5)), upper(to_jsonb(c) #>> '{}') FROM stops
+SELECT upper(plain::name), upper(c::name), upper('ö'::name) FROM stops
 UPDATE stops s SET id = 2 WHERE (s).c ILIKE 'ÖB' RETURNING id
 -- An explicit collation is implicit outside its query.
 SELECT upper(v || 'ä' COLLATE "default") FROM (SELECT plain COLLATE "C" AS v FROM stops) d
@@ -44,6 +45,9 @@ SELECT ROW('a' COLLATE "C", 'b' COLLATE "default"), ('a' COLLATE "C", 'b') < ('a
 SELECT c || posix, length(c || utf8), upper((c || utf8) COLLATE "default") FROM stops
 SELECT upper(c || utf8) FROM stops
 SELECT c < posix FROM stops
+SELECT c LIKE posix FROM stops
+SELECT position(c IN posix) FROM stops
+SELECT replace(c, posix, plain) FROM stops
 SELECT c ILIKE utf8 FROM stops
 SELECT greatest(c, posix) FROM stops
 SELECT id FROM stops ORDER BY c || posix
