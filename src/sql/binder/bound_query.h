@@ -16,7 +16,8 @@
 #include <vector>
 
 #include "sql/binder/expression_analysis.h"
-#include "sql/planner/plan.h"
+#include "sql/binder/shared_nodes.h"
+#include "sql/statement_result.h"
 
 namespace holdfast::sql {
 

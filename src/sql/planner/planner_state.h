@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/binder/bound_query.h"
+#include "sql/planner/plan.h"
 
 namespace holdfast::sql {
 
