@@ -19,7 +19,8 @@ second probe now rejects every abbreviation other than `Z`, `UTC` and `GMT`, and
 | Follow the session, and stay immutable, like PostgreSQL 18 | Two sessions would compute different index keys for one row |
 | Follow the session, and become stable | Released indexes and generated columns with `AT TIME ZONE` could not be restored from a dump |
 | Keep the default abbreviations, like PostgreSQL 17 (the first choice) | In a Shanghai session, `CST` meant China in input and Chicago in `AT TIME ZONE` |
-| Use the defaults in indexes and generated columns, and a stable variant elsewhere (chosen) | Queries agree with 18. They no longer use an index on an abbreviation or on a zone column, only one on a constant zone name |
+| Use the defaults in indexes and generated columns, and a stable variant elsewhere | Built. Queries lost the index on `departure AT TIME ZONE zone`, so a serializable lookup in `test_time_zones.py` locked the whole table |
+| The same, but a zone that comes from a column also uses the defaults (chosen) | Constants and parameters agree with 18, and a stored abbreviation agrees with 17. Only an index on a constant abbreviation no longer serves queries |
 
 ## Field order
 

@@ -119,7 +119,7 @@ def test_abbreviations_of_the_session_zone_match_postgres(servers_18):
                 f"'{{{year}-{month}-{day} 08:00 {name}}}'::timestamptz[]",
                 f"make_timestamptz({year}, {month}, {day}, 8, 0, 0, '{name}')",
                 f"timestamp '{year}-{month}-{day} 08:00' AT TIME ZONE '{name}'",
-                f"timezone(z, timestamptz '{year}-{month}-{day} 08:00Z') FROM btrim('{name}') z",
+                f"timezone(btrim('{name}'), timestamptz '{year}-{month}-{day} 08:00Z')",
                 f"date_trunc('day', timestamptz '{year}-{month}-{day} 08:00Z', '{name}')",
             ):
                 servers_18.compare_statement(f"SELECT {expression} -- {zone}")

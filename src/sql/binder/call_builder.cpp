@@ -79,8 +79,9 @@ const Function& select_zone_variant(const Function& function, const ExpressionLi
     if (variant.function.name != function.name ||
         variant.function.parameter_types != function.parameter_types)
       continue;
-    // With a zone that no session reads differently, the call still matches an index.
+    // A call with a zone column, or with a constant that is no abbreviation, can match an index.
     const Expression& zone = *arguments[variant.zone_argument_index];
+    if (!get_slots(zone).empty()) return function;
     const bool is_literal = zone.kind == ExpressionKind::kConstant || zone.literal_usage != nullptr;
     if (!is_literal || zone.constant.is_null()) return variant.function;
     require_constant_literals(zone);

@@ -2,7 +2,7 @@
 
 // AT TIME ZONE and date_trunc look an abbreviation up in the session's zone first. The functions
 // that SQL names use only the default abbreviations, so that an index can call them. The binder
-// replaces them with these stable variants elsewhere.
+// replaces them with these stable variants elsewhere, unless the zone comes from a column.
 
 #include <cstddef>
 #include <span>
@@ -12,8 +12,8 @@
 namespace holdfast::sql {
 
 struct SessionZoneVariant {
-  Function
-      function;  // Internal. It has the name and the parameters of the function that it replaces.
+  // Internal. It has the name and the parameters of the function that it replaces.
+  Function function;
   std::size_t zone_argument_index = 0;
 };
 
