@@ -77,7 +77,7 @@ void run_session_records(std::string_view input) {
   std::set<SessionToken> tokens;
   const bool is_accepted = run_allowing<DecodeError>([&] {
     for (const std::string_view body : split_parts(input)) {
-      mirror.apply_record({RecordClass::kSession, body}, TimePoint{});
+      mirror.apply_record({RecordClass::kSession, body});
       for (const Session* session : sessions.list_sessions()) {
         tokens.insert(session->identity->token);
       }
