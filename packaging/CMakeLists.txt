@@ -6,6 +6,7 @@ install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME holdfast.conf COMP
 install(DIRECTORY examples prometheus DESTINATION share/holdfast COMPONENT program)
 install(DIRECTORY ../docs DESTINATION share/doc/holdfast COMPONENT program)
 install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/holdfast COMPONENT program)
+install(SCRIPT rewrite_links.cmake COMPONENT program)
 
 # Only the package has these, because dpkg keeps an operator's edits and `cmake --install` does not.
 install(DIRECTORY DESTINATION /etc/holdfast/nodes COMPONENT configuration EXCLUDE_FROM_ALL)

@@ -55,6 +55,19 @@ groups:
           summary: "The requests of node {{ $labels.node }} to etcd fail"
           description: "No lost node is replaced. Check etcd's majority, alarms and authentication."
 
+      - alert: HoldfastCertificateExpires
+        expr: holdfast_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+
+      - alert: HoldfastSettingsDiffer
+        expr: count by (pair, setting) (count by (pair, setting, value) (holdfast_setting_info{pair!=""})) > 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "A takeover in pair {{ $labels.pair }} would change {{ $labels.setting }}"
+
       - alert: HoldfastCommitsRefused
         expr: sum by (pair) (increase(holdfast_refused_commits_total[5m])) > 0
         labels: {severity: critical}

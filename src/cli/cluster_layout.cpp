@@ -174,7 +174,7 @@ std::optional<TlsContext> ClusterLayout::load_status_tls_context() const {
 std::string ClusterLayout::build_uri(const std::string& pair_name) const {
   std::string uri =
       fmt::format("postgresql://{}:{}@{}/{}", kUser,
-                  escape_uri_component(read_secret_file(directory_ / kPasswordPath, 1)),
+                  escape_uri_component(read_secret_file(directory_ / kPasswordPath, 1).front()),
                   gateways_.at(0).get_client_address(), pair_name);
   if (options_.has_tls) {
     uri += "?sslmode=verify-full&sslrootcert=" +

@@ -63,14 +63,13 @@ void ClusterLayout::write_missing_arbiter_configs() const {
 
 std::filesystem::path ClusterLayout::get_continuity_path(const ProcessLayout& voter) const {
   return std::filesystem::path(kDefaultRuntimeDirectory) /
-         make_continuity_name(read_secret_file(directory_ / kClusterSecretPath, 1),
-                              voter.get_peer_address(), voter.data_directory);
+         make_continuity_name(voter.get_peer_address(), voter.data_directory);
 }
 
 void ClusterLayout::write_service_file(const std::vector<std::string>& pair_names) const {
   std::string parameters =
       fmt::format("host=127.0.0.1\nport={}\nuser={}\npassword={}\n", options_.port, kUser,
-                  read_secret_file(directory_ / kPasswordPath, 1));
+                  read_secret_file(directory_ / kPasswordPath, 1).front());
   if (options_.has_tls) {
     parameters += fmt::format("sslmode=verify-full\nsslrootcert={}\n",
                               (directory_ / kCertificatesPath / kGatewayAuthorityPath).string());

@@ -4,6 +4,16 @@
 
 namespace holdfast::cli {
 
+FlagValues get_flag_values(const CLI::App& command,
+                           const std::vector<OptionDefinition>& definitions) {
+  FlagValues flag_values;
+  for (const OptionDefinition& definition : definitions) {
+    const CLI::Option& option = *command.get_option(definition.get_flag());
+    if (!option.empty()) flag_values[definition.key] = option.results();
+  }
+  return flag_values;
+}
+
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
                       std::vector<OptionDefinition> definitions, std::function<void()> run_command,
                       ConfigPathGetter get_config_path) {
@@ -17,12 +27,8 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
   command.callback([&command, definitions = std::move(definitions),
                     run_command = std::move(run_command),
                     get_config_path = std::move(get_config_path)] {
-    FlagValues flag_values;
-    for (const OptionDefinition& definition : definitions) {
-      const CLI::Option& option = *command.get_option(definition.get_flag());
-      if (!option.empty()) flag_values[definition.key] = option.results();
-    }
-    apply_options(definitions, flag_values, get_config_path ? get_config_path() : std::nullopt);
+    apply_options(definitions, get_flag_values(command, definitions),
+                  get_config_path ? get_config_path() : std::nullopt);
     run_command();
   });
   return command;

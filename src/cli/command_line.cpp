@@ -22,6 +22,7 @@
 #include "cli/fleet_commands.h"
 #include "cli/process.h"
 #include "cli/recovery_commands.h"
+#include "cli/reloader.h"
 #include "cli/server_options.h"
 #include "cli/status_command.h"
 #include "cli/switchover_command.h"
@@ -37,6 +38,7 @@ constexpr int kUsageExitStatus = 2;
 // Log lines are written by another thread, so that a slow disk or pipe never stalls an event loop.
 void start_logging(const std::string& process_name, spdlog::level::level_enum level) {
   block_termination_signals();
+  block_reload_signal();
   // A closed log pipe must not stop a server.
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(process_name));
@@ -44,25 +46,17 @@ void start_logging(const std::string& process_name, spdlog::level::level_enum le
   spdlog::set_level(level);
 }
 
-void run_command(const EtcdProxyCommand& command) {
-  start_logging("etcd-proxy", command.log_level);
-  run_etcd_proxy(command.options);
-}
+void run_command(const EtcdProxyCommand& command) { run_etcd_proxy(command.options); }
 
 void run_command(const NodeCommand& command) {
-  start_logging(command.options.replica.node_name, command.log_level);
   start_heap_monitor(command.options.replica.buffer_pool_size +
                      command.options.limits.total_memory_limit);
   run_node(command.options);
 }
 
-void run_command(const ArbiterCommand& command) {
-  start_logging(command.options.replica.node_name, command.log_level);
-  run_node(command.options);
-}
+void run_command(const ArbiterCommand& command) { run_node(command.options); }
 
 void run_command(const GatewayCommand& command) {
-  start_logging("gateway", command.log_level);
   GatewayOptions options = command.options;
   if (const std::filesystem::path& path = command.directory_cache_file; !path.empty()) {
     options.cached_directory = read_directory_cache(path);
@@ -76,13 +70,52 @@ void run_command(const GatewayCommand& command) {
   run_gateway(options, {.on_listening = create_ready_file, .on_draining = mark_ready_file});
 }
 
+// What the frame of a server command needs from its options.
+struct ServerIdentity {
+  std::string process_name;
+  std::vector<SecretRing> secrets;
+  std::function<void()> on_secrets_changed = [] {};
+};
+
+ServerIdentity get_identity(const EtcdProxyOptions& /*options*/) { return {"etcd-proxy"}; }
+ServerIdentity get_identity(const GatewayOptions& options) {
+  return {"gateway", {options.cluster_secret}};
+}
+ServerIdentity get_identity(const NodeOptions& options) {
+  return {options.replica.node_name,
+          {options.replica.cluster_secret, options.password},
+          [&options] { options.derive_credentials(); }};
+}
+
+template <typename Command>
+ReloadedOptions read_options(const CLI::App& server, const std::optional<std::string>& config_path,
+                             const ServerIdentity& identity) {
+  Command command;
+  const std::vector<OptionDefinition> definitions = define_options(command);
+  FlagValues values = apply_options(definitions, get_flag_values(server, definitions), config_path);
+  return {std::move(values),
+          [identity, secrets = get_identity(command.options).secrets, level = command.log_level] {
+            for (std::size_t index = 0; index < secrets.size(); ++index)
+              identity.secrets[index].set_values(secrets[index].list_accepted());
+            identity.on_secrets_changed();
+            spdlog::set_level(level);
+          }};
+}
+
 template <typename Command>
 void add_server_command(CLI::App& parent, const std::string& name, const std::string& description) {
   const auto command = std::make_shared<Command>();
   const auto config_path = std::make_shared<std::optional<std::string>>();
   const auto is_check = std::make_shared<bool>(false);
-  const auto run_unless_check = [command, is_check] {
-    if (!*is_check) run_command(*command);
+  const auto run_unless_check = [&parent, name, command, config_path, is_check] {
+    if (*is_check) return;
+    const ServerIdentity identity = get_identity(command->options);
+    start_logging(identity.process_name, command->log_level);
+    const auto read_again = [&] {
+      return read_options<Command>(*parent.get_subcommand(name), *config_path, identity);
+    };
+    const Reloader reloader(read_again().values, read_again);
+    run_command(*command);
   };
   CLI::App& server = add_command(parent, name, description, define_options(*command),
                                  run_unless_check, [config_path] { return *config_path; });

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "cli/cluster_status.h"
+#include "fleet/capacity.h"
 #include "storage/page.h"
 
 namespace holdfast::cli {
@@ -65,6 +67,20 @@ ordered_json list_pending_voters(const json& primary_status) {
   return names;
 }
 
+// A takeover would change these for applications.
+std::set<std::string> list_differing_settings(const std::vector<DirectoryNode>& nodes,
+                                              const std::map<std::string, json>& statuses) {
+  std::map<std::string, json> first_values;
+  std::set<std::string> names;
+  for (const DirectoryNode& node : nodes) {
+    const json settings = get_field(statuses.at(node.name), "/settings");
+    for (const auto& [name, value] : settings.items()) {
+      if (first_values.emplace(name, value).first->second != value) names.insert(name);
+    }
+  }
+  return names;
+}
+
 ordered_json summarize_arbiter(const DirectoryNode& node, const json& status) {
   return {{"name", node.name}, {"machine", node.machine}, {"reachable", !status.is_null()}};
 }
@@ -95,6 +111,8 @@ ordered_json summarize_pair_nodes(const FleetDirectory& directory, PairId pair_i
                       {"in_sync", pair.is_in_sync},
                       {"name_conflict", directory.list_pairs_named(pair_name).size() > 1},
                       {"operator_command", nullptr},
+                      {"critical_zones", list_critical_zones(directory, pair_id)},
+                      {"differing_settings", list_differing_settings(nodes, statuses)},
                       {"pending_voters", list_pending_voters(primary_status)},
                       {"nodes", ordered_json::array()},
                       {"arbiters", ordered_json::array()}};
@@ -183,6 +201,14 @@ std::string format_pair_notes(const ordered_json& pair) {
     notes += fmt::format("{}: voter {} has not stored the pair's record yet\n", name,
                          format_cell(voter_name));
   }
+  for (const ordered_json& zone : pair.at("critical_zones")) {
+    notes +=
+        fmt::format("{}: the loss of zone {} would leave no quorum\n", name, format_cell(zone));
+  }
+  if (const std::vector<std::string> settings = pair.at("differing_settings"); !settings.empty()) {
+    notes += fmt::format("{}: its nodes differ in {}, which a takeover would change\n", name,
+                         fmt::join(settings, ", "));
+  }
   if (!pair.at("operator_command").is_null()) {
     notes += fmt::format("{}: if its absent nodes cannot return, see: {}\n", name,
                          format_cell(pair.at("operator_command")));
@@ -207,6 +233,12 @@ ordered_json summarize_fleet(const FleetDirectory& directory,
     fleet["pool"].push_back(
         summarize_node(node, format_node_state(node.state), statuses.at(name), json()));
   }
+  fleet["overloaded_machines"] = ordered_json::array();
+  for (const auto& [name, load] : measure_machine_loads(directory)) {
+    if (load.node_count <= load.capacity) continue;
+    fleet["overloaded_machines"].push_back(
+        {{"name", name}, {"node_count", load.node_count}, {"capacity", load.capacity}});
+  }
   return fleet;
 }
 
@@ -226,6 +258,11 @@ std::string format_fleet_table(const ordered_json& fleet) {
     if (pair.at("nodes").empty()) rows.push_back({pair.at("name"), sync_state, "-"});
   }
   for (const ordered_json& node : fleet.at("pool")) rows.push_back(format_node_row("-", "-", node));
+  for (const ordered_json& machine : fleet.at("overloaded_machines")) {
+    notes += fmt::format("machine {}: has {} data nodes, but capacity for only {} as members\n",
+                         format_cell(machine.at("name")), format_cell(machine.at("node_count")),
+                         format_cell(machine.at("capacity")));
+  }
   return fmt::format("{}{}{} of {} pairs in sync\n", align_columns(rows), notes, in_sync_count,
                      fleet.at("pairs").size());
 }

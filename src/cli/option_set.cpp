@@ -117,11 +117,13 @@ std::string OptionDefinition::get_flag() const {
   return "--" + absl::StrReplaceAll(key, {{"_", "-"}});
 }
 
-void apply_options(const std::vector<OptionDefinition>& definitions, const FlagValues& flag_values,
-                   const std::optional<std::filesystem::path>& config_path) {
+FlagValues apply_options(const std::vector<OptionDefinition>& definitions,
+                         const FlagValues& flag_values,
+                         const std::optional<std::filesystem::path>& config_path) {
   ValuesByKey values_by_key;
   if (config_path) values_by_key = read_config_file(definitions, *config_path);
 
+  FlagValues applied_values;
   std::vector<std::string> missing_options;
   for (const OptionDefinition& definition : definitions) {
     std::vector<OptionValue>& values = values_by_key[definition.key];
@@ -132,7 +134,9 @@ void apply_options(const std::vector<OptionDefinition>& definitions, const FlagV
     if (values.empty() && definition.is_required) {
       missing_options.push_back(config_path ? definition.key : definition.get_flag());
     }
+    std::vector<std::string>& texts = applied_values[definition.key];
     for (const OptionValue& value : values) {
+      texts.push_back(value.text);
       try {
         if (value.text.empty()) throw std::invalid_argument("the value is empty");
         definition.apply_value(value.text);
@@ -147,6 +151,7 @@ void apply_options(const std::vector<OptionDefinition>& definitions, const FlagV
                                          config_path ? config_path->string() + ": " : "",
                                          fmt::join(missing_options, ", ")));
   }
+  return applied_values;
 }
 
 }  // namespace holdfast::cli

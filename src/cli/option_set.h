@@ -35,8 +35,9 @@ using FlagValues = std::map<std::string, std::vector<std::string>>;
 
 // Applies each option from `flag_values`, or else from the TOML file `config_path`. Throws
 // std::runtime_error, naming the flag or the file and line, for an unknown key, an invalid value
-// or a missing required option.
-void apply_options(const std::vector<OptionDefinition>& definitions, const FlagValues& flag_values,
-                   const std::optional<std::filesystem::path>& config_path);
+// or a missing required option. Returns the values of every key.
+FlagValues apply_options(const std::vector<OptionDefinition>& definitions,
+                         const FlagValues& flag_values,
+                         const std::optional<std::filesystem::path>& config_path);
 
 }  // namespace holdfast::cli

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <absl/time/time.h>
 #include <fmt/format.h>
@@ -99,7 +100,8 @@ std::string parse_name(const std::string& text) {
   return text;
 }
 
-std::string read_secret_file(const std::filesystem::path& path, std::size_t minimum_size) {
+std::vector<std::string> read_secret_file(const std::filesystem::path& path,
+                                          std::size_t minimum_size) {
   using std::filesystem::perms;
   const std::string content = read_text_file(path);
   if ((std::filesystem::status(path).permissions() & (perms::group_all | perms::others_all)) !=
@@ -107,13 +109,18 @@ std::string read_secret_file(const std::filesystem::path& path, std::size_t mini
     throw_invalid_value("{0} is accessible to other users; run: chmod 600 {0}", path.string());
   }
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  std::string secret(absl::StripPrefix(content, std::string(kByteOrderMark)));
-  secret.erase(secret.find_last_not_of("\r\n") + 1);
-  if (secret.size() < minimum_size || std::ranges::any_of(secret, absl::ascii_iscntrl)) {
-    throw_invalid_value("{} must hold one line of UTF-8 text with at least {} byte(s)",
-                        path.string(), minimum_size);
+  std::vector<std::string> secrets =
+      absl::StrSplit(absl::StripPrefix(content, std::string(kByteOrderMark)),
+                     absl::ByAnyChar("\r\n"), absl::SkipEmpty());
+  const auto is_invalid = [&](const std::string& secret) {
+    return secret.size() < minimum_size || std::ranges::any_of(secret, absl::ascii_iscntrl);
+  };
+  if (secrets.empty() || secrets.size() > 2 || std::ranges::any_of(secrets, is_invalid)) {
+    throw_invalid_value(
+        "{} must hold one line of UTF-8 text with at least {} byte(s), or two during a rotation",
+        path.string(), minimum_size);
   }
-  return secret;
+  return secrets;
 }
 
 }  // namespace holdfast::cli

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "common/event_loop.h"
 
@@ -25,7 +26,9 @@ std::string format_duration(Duration duration);
 // Accepts 1 to 63 ASCII letters, digits, '_' and '-'.
 std::string parse_name(const std::string& text);
 
-// Returns the only line of a file to which only its owner has access. No error contains the secret.
-std::string read_secret_file(const std::filesystem::path& path, std::size_t minimum_size);
+// Returns the one or two lines of a file to which only its owner has access. No error contains
+// them.
+std::vector<std::string> read_secret_file(const std::filesystem::path& path,
+                                          std::size_t minimum_size);
 
 }  // namespace holdfast::cli

@@ -54,13 +54,18 @@ OptionDefinition define_size(const std::string& key, const std::string& descript
 }
 
 OptionDefinition define_secret(const std::string& key, const std::string& content,
-                               std::string& target, std::size_t minimum_size) {
-  return mark_required(define_path(
-      key, "File of mode 0600 with " + content, target,
-      [minimum_size](const std::string& path) { return read_secret_file(path, minimum_size); }));
+                               SecretRing& target, std::size_t minimum_size) {
+  return {.key = key,
+          .value_name = "PATH",
+          .description = "File of mode 0600 with " + content,
+          .kind = OptionKind::kPath,
+          .is_required = true,
+          .apply_value = [&target, minimum_size](const std::string& path) {
+            target.set_values(read_secret_file(path, minimum_size));
+          }};
 }
 
-OptionDefinition define_cluster_secret(std::string& target) {
+OptionDefinition define_cluster_secret(SecretRing& target) {
   return define_secret("cluster_secret_file", "the secret that all nodes and gateways share",
                        target, kMinClusterSecretSize);
 }
@@ -155,6 +160,9 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
                                  node.hardware_id_file.string()),
                   node.hardware_id_file),
       define_boolean("spare_host", "Whether the machine is meant for spares", node.is_spare_host),
+      define_integer("machine_capacity", "COUNT",
+                     "Members that the machine can sustain (default: by its cores and memory)",
+                     node.machine_capacity, 1, UINT16_MAX),
       define_duration("replacement_delay", "Absence after which the pool replaces a node",
                       node.replacement_delay),
       define_name("user", append_default("Database user", node.user), node.user),

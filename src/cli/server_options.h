@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cli/option_set.h"
+#include "common/credential_ring.h"
 #include "coordination/etcd_proxy.h"
 #include "gateway/gateway.h"
 #include "node/node.h"
@@ -41,7 +42,7 @@ struct GatewayCommand {
 // What every administrative command needs to reach a fleet.
 struct AdminOptions {
   EtcdOptions etcd;
-  std::string cluster_secret;
+  SecretRing cluster_secret;
   std::filesystem::path tls_directory;  // For connections to nodes. Empty: plaintext.
 };
 

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "common/credential_ring.h"
 #include "common/event_loop.h"
 #include "common/pair_id.h"
 
@@ -13,7 +14,7 @@ class ReassemblyBudget;
 struct ClientOptions {
   std::string pair_name;
   PairId pair_id{};  // 0 accepts any pair with that name.
-  std::string cluster_secret;
+  SecretRing cluster_secret;
   // The client addresses of all nodes of the pair, spares included. See
   // PairClient::set_node_addresses().
   std::vector<std::string> node_addresses;

@@ -8,7 +8,7 @@ namespace holdfast {
 // which is a violation of the one-definition rule under link-time optimization.
 boost::asio::awaitable<void> HttpStream::start_tls(const std::optional<TlsContext>& context) {
   if (!context) co_return;
-  tls_stream_.emplace(tcp_stream_, SSL_new(context->get_native_handle()));
+  tls_stream_.emplace(tcp_stream_, context->create_connection());
   const auto side = context->is_server() ? boost::asio::ssl::stream_base::server
                                          : boost::asio::ssl::stream_base::client;
   try {

@@ -99,7 +99,10 @@ class MetricsWriter {
     }
   }
 
-  void add_versions(const json& status) {
+  void add_process_metrics(const json& status) {
+    start_family("certificate_expiry_timestamp_seconds",
+                 "When the first certificate of the process expires.");
+    add_sample(status.value("certificate_expiry_time", json()));
     start_family("build_info", "The release, and the versions that the process writes.");
     add_sample(1, {format_label("release", status.at("release")),
                    format_label("protocol_version", status.at("protocol_version").dump()),
@@ -137,7 +140,7 @@ std::string format_node_metrics(const json& status) {
   const json& pair = status.at("pair");
   MetricsWriter writer({format_label("pair", pair.is_null() ? json("") : pair),
                         format_label("node", status.at("name"))});
-  writer.add_versions(status);
+  writer.add_process_metrics(status);
   writer.start_family("role", "Whether the node has the role.");
   for (const char* role : {"primary", "standby", "spare", "arbiter"}) {
     writer.add_sample(status.at("role") == role, {format_label("role", role)});
@@ -148,6 +151,11 @@ std::string format_node_metrics(const json& status) {
   const json busy_seconds_by_thread = status.value("thread_busy_s", json::object());
   for (const auto& [name, busy_seconds] : busy_seconds_by_thread.items()) {
     writer.add_sample(busy_seconds, {format_label("thread", name)});
+  }
+  writer.start_family("setting_info", "A setting that should be equal on the nodes of a pair.");
+  const json settings = status.value("settings", json::object());
+  for (const auto& [name, value] : settings.items()) {
+    writer.add_sample(1, {format_label("setting", name), format_label("value", value.dump())});
   }
   writer.start_family("follower_lag_bytes", "Bytes of the stream that a follower has not applied.");
   for (const json& follower : status.value("followers", json::array())) {
@@ -165,7 +173,7 @@ std::string format_node_metrics(const json& status) {
 
 std::string format_gateway_metrics(const json& status) {
   MetricsWriter writer({});
-  writer.add_versions(status);
+  writer.add_process_metrics(status);
   writer.add_metrics(kGatewayMetrics, status);
   writer.start_family("gateway_pair_reachable",
                       "Whether every thread of the gateway reaches a serving primary of the pair.");

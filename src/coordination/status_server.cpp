@@ -106,6 +106,8 @@ class StatusServer::Implementation : public std::enable_shared_from_this<Impleme
                    {"protocol_version", kProtocolVersion},
                    {"replication_version", kReplicationVersion},
                    {"format_version", kFormatVersions.written}});
+    if (const auto time = TlsContext::find_earliest_expiry())
+      status["certificate_expiry_time"] = time->time_since_epoch().count();
     if (path == kStatusPath) {
       response.set(http::field::content_type, "application/json");
       response.body() =

@@ -49,7 +49,7 @@ LoginRole read_login_role(const EngineOptions& options, TransactionManager& tran
   Interrupts interrupts(transactions.scheduler);
   DataAccess access(transactions, SessionId{}, interrupts);
   if (user == options.initial_role_name) {
-    return {authorizer.get_initial_role(), options.initial_role_verifier,
+    return {authorizer.get_initial_role(), options.initial_role_verifier.list_accepted(),
             sql::read_login_settings(access, sql::kInitialRoleId)};
   }
   sql::RoleDefinition role;
@@ -58,8 +58,9 @@ LoginRole read_login_role(const EngineOptions& options, TransactionManager& tran
     role = authorizer.find_role(catalog, user).value_or(role);
   }
   return {role,
-          scram::parse_verifier(role.verifier)
-              .value_or(scram::make_mock_verifier(options.mock_salt_key, user)),
+          {scram::parse_verifier(role.verifier)
+               .value_or(scram::make_mock_verifier(
+                   options.mock_salt_key.get_current() + options.database_name, user))},
           sql::read_login_settings(access, role.id)};
 }
 

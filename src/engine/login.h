@@ -10,7 +10,7 @@ namespace holdfast {
 
 struct LoginRole {
   sql::RoleDefinition definition;
-  scram::Verifier verifier;
+  std::vector<scram::Verifier> verifiers;  // The first supplies the salt.
   sql::SettingValues default_settings;
 };
 

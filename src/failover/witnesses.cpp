@@ -21,13 +21,13 @@ void Witnesses::add_peer_status(const PeerStatus& peer, const LogDescription& ow
 
 void Witnesses::add_notice(const CommitNotice& notice) {
   const DataId data_id = register_.get_record().data_id;
-  if (notice == sign_commit_notice(context_.options.node_secret, data_id, notice.position))
+  if (is_signature_valid(context_.options.node_secret, data_id, notice))
     commits_.add_commit({data_id, notice.position, "a client"});
 }
 
 void Witnesses::add_notice(const PromotionNotice& notice) {
   const DataId data_id = register_.get_record().data_id;
-  if (notice == sign_promotion_notice(context_.options.node_secret, data_id, notice.forced_epoch))
+  if (is_signature_valid(context_.options.node_secret, data_id, notice))
     add_promotion(data_id, notice.forced_epoch);
 }
 

@@ -43,13 +43,10 @@ PairId parse_pair_id(const std::string& text) {
 }
 
 Json format_node(const DirectoryNode& node) {
-  return {{"client_address", node.client_address},
-          {"peer_address", node.peer_address},
-          {"status_address", node.status_address},
-          {"machine", node.machine},
-          {"zone", node.zone},
-          {"spare_host", node.is_spare_host},
-          {"state", format_node_state(node.state)},
+  return {{"client_address", node.client_address},     {"peer_address", node.peer_address},
+          {"status_address", node.status_address},     {"machine", node.machine},
+          {"machine_capacity", node.machine_capacity}, {"zone", node.zone},
+          {"spare_host", node.is_spare_host},          {"state", format_node_state(node.state)},
           {"pair_id", format_pair_id(node.pair_id)}};
 }
 
@@ -62,7 +59,8 @@ DirectoryNode parse_node(const std::string& name, const Json& json) {
            .machine = json.at("machine"),
            .zone = json.at("zone"),
            .is_spare_host = json.at("spare_host"),
-           .is_dedicated_arbiter = state == NodeState::kArbiter},
+           .is_dedicated_arbiter = state == NodeState::kArbiter,
+           .machine_capacity = json.value("machine_capacity", NodeRegistration().machine_capacity)},
           state,
           parse_pair_id(json.at("pair_id"))};
 }

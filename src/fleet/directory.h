@@ -5,6 +5,7 @@
 // the nodes can rebuild it, and a stale directory can delay a process but never mislead it.
 
 #include <cstdint>
+#include <limits>
 #include <map>
 #include <string>
 #include <string_view>
@@ -25,7 +26,8 @@ struct NodeRegistration {
   std::string machine;
   std::string zone;            // Empty: none declared.
   bool is_spare_host = false;  // Its machine is meant for spares, and is shared between pairs.
-  bool is_dedicated_arbiter = false;  // It never holds data.
+  bool is_dedicated_arbiter = false;                                       // It never holds data.
+  std::size_t machine_capacity = std::numeric_limits<std::size_t>::max();  // See fleet/capacity.h.
 
   friend bool operator==(const NodeRegistration&, const NodeRegistration&) = default;
 };

@@ -7,6 +7,8 @@
 #include <tuple>
 #include <utility>
 
+#include "fleet/capacity.h"
+
 namespace holdfast {
 namespace {
 
@@ -30,9 +32,12 @@ std::vector<DirectoryNode> rank_candidates(const FleetDirectory& directory, Pair
     ++free_counts_by_machine[node.machine];
     if (!find_conflict(node, pair_nodes)) candidates.push_back(node);
   }
+  const std::map<std::string, MachineLoad> loads = measure_machine_loads(directory);
   std::ranges::stable_sort(candidates, std::greater(), [&](const DirectoryNode& node) {
-    return std::tuple(node.is_spare_host == prefers_spare_host, node.state == NodeState::kRetired,
-                      free_counts_by_zone[node.zone], free_counts_by_machine[node.machine]);
+    const MachineLoad& load = loads.at(node.machine);
+    return std::tuple(load.node_count < load.capacity, node.is_spare_host == prefers_spare_host,
+                      node.state == NodeState::kRetired, free_counts_by_zone[node.zone],
+                      free_counts_by_machine[node.machine]);
   });
   return candidates;
 }

@@ -48,8 +48,8 @@ void create_pair(FleetDirectory& directory, PairId pair_id, const std::string& p
                  const std::vector<std::string>& node_names, const NodeNames& live_nodes);
 
 // Returns the nodes that could join the pair in place of `lost_node`, or in addition to its nodes,
-// in order of preference: the kind of machine that the pair lacks, its own former nodes, and then
-// the zones and machines with the most capacity left.
+// in order of preference: a machine that can sustain another member, the kind of machine that the
+// pair lacks, its own former nodes, and then the zones and machines with the most free nodes.
 std::vector<DirectoryNode> list_candidates(const FleetDirectory& directory, PairId pair_id,
                                            const std::optional<std::string>& lost_node);
 

@@ -43,7 +43,8 @@ void check_options(const GatewayOptions& options) {
     throw std::invalid_argument(fmt::format("thread count is {}, but must be between 1 and {}",
                                             options.thread_count, kMaxGatewayThreadCount));
   }
-  if (options.cluster_secret.empty()) throw std::invalid_argument("the cluster secret is empty");
+  if (options.cluster_secret.get_current().empty())
+    throw std::invalid_argument("the cluster secret is empty");
   if (options.etcd.endpoints.empty()) throw std::invalid_argument("there is no etcd endpoint");
 }
 

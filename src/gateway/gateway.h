@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/credential_ring.h"
 #include "common/event_loop.h"
 #include "coordination/etcd_client.h"
 #include "fleet/directory.h"
@@ -42,7 +43,7 @@ struct GatewayOptions {
   std::uint64_t memory_limit = std::uint64_t{1} << 30;  // See BufferBudget.
   std::size_t thread_count = choose_gateway_thread_count();
   PollingMode polling_mode = choose_polling_mode();
-  std::string cluster_secret;
+  SecretRing cluster_secret;
   // The credentials for connections to nodes, and from applications. Empty: plaintext.
   std::filesystem::path tls_directory;
   std::filesystem::path application_tls_directory;

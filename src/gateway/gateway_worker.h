@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "common/credential_ring.h"
 #include "gateway/application_connection.h"
 #include "gateway/gateway.h"
 #include "gateway/gateway_status.h"
@@ -42,7 +43,7 @@ class GatewayWorker {
   SystemEventLoop& loop_;
   Network& network_;
   Random& random_;
-  std::string cluster_secret_;
+  SecretRing cluster_secret_;
   StartupOptions startup_options_;
   PairClients clients_;
   ConnectionSet connections_;

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <array>
+#include <ctime>
+#include <mutex>
 #include <stdexcept>
 #include <system_error>
 #include <vector>
@@ -112,7 +114,63 @@ void load_identity(SSL_CTX* context, const std::filesystem::path& directory) {
   }
 }
 
+std::shared_ptr<SSL_CTX> create_handle() {
+  std::shared_ptr<SSL_CTX> handle(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  if (!handle) throw std::runtime_error("cannot set up TLS: " + take_openssl_error());
+  return handle;
+}
+
+std::shared_ptr<SSL_CTX> load_handle(const std::filesystem::path& directory, TlsPurpose purpose) {
+  std::shared_ptr<SSL_CTX> handle = create_handle();
+  SSL_CTX* context = handle.get();
+  load_identity(context, directory);
+  // Connections are long-lived, and a resumed one would skip the verification of its peer.
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+
+  if (purpose == TlsPurpose::kAcceptApplications) {
+    SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+    SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
+    SSL_CTX_set_alpn_select_cb(context, select_postgres_protocol, nullptr);
+    // Most of a gateway's connections are idle.
+    SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+    return handle;
+  }
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
+  const std::filesystem::path authorities_path = directory / kAuthoritiesFileName;
+  check_loaded(SSL_CTX_load_verify_file(context, authorities_path.c_str()), authorities_path);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
+                     get_role_verifier(purpose));
+  return handle;
+}
+
 }  // namespace
+
+struct TlsContext::Credentials {
+  static std::vector<std::shared_ptr<Credentials>> list_loaded() {
+    const std::scoped_lock lock(mutex);
+    std::vector<std::shared_ptr<Credentials>> result;
+    for (const std::weak_ptr<Credentials>& entry : get_registry()) {
+      if (auto credentials = entry.lock()) result.push_back(std::move(credentials));
+    }
+    return result;
+  }
+
+  // Never destroyed, because a reload may overlap the exit of the process.
+  static std::vector<std::weak_ptr<Credentials>>& get_registry() {
+    static auto* const registry = new std::vector<std::weak_ptr<Credentials>>();
+    return *registry;
+  }
+
+  static inline std::mutex mutex;  // Guards the registry and each `handle`.
+
+  std::filesystem::path directory;
+  TlsPurpose purpose;
+  std::shared_ptr<SSL_CTX> handle;
+};
 
 std::string_view get_role_name(CertificateRole role) {
   return kRoleNames.at(static_cast<std::size_t>(role));
@@ -132,15 +190,11 @@ std::string take_openssl_error() {
   return reason != nullptr ? reason : "unknown OpenSSL error";
 }
 
-TlsContext::TlsContext(TlsPurpose purpose)
-    : purpose_(purpose), context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
-  if (!context_) throw std::runtime_error("cannot set up TLS: " + take_openssl_error());
-}
-
 TlsContext TlsContext::create_for_application(const std::filesystem::path& authorities_path,
                                               const std::string& server_ip) {
-  TlsContext result(TlsPurpose::kConnectAsApplication);
-  SSL_CTX* context = result.get_native_handle();
+  const Credentials credentials{.purpose = TlsPurpose::kConnectAsApplication,
+                                .handle = create_handle()};
+  SSL_CTX* context = credentials.handle.get();
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   if (!authorities_path.empty()) {
@@ -151,37 +205,50 @@ TlsContext TlsContext::create_for_application(const std::filesystem::path& autho
       X509_VERIFY_PARAM_set1_ip_asc(SSL_CTX_get0_param(context), server_ip.c_str()) != 1) {
     throw std::runtime_error(fmt::format("\"{}\" is not an IP address", server_ip));
   }
-  return result;
+  return {credentials.purpose, std::make_shared<Credentials>(credentials)};
 }
 
 TlsContext::TlsContext(const std::filesystem::path& directory, TlsPurpose purpose)
-    : TlsContext(purpose) {
-  SSL_CTX* context = context_.get();
-  load_identity(context, directory);
-  // Connections are long-lived, and a resumed one would skip the verification of its peer.
-  SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_num_tickets(context, 0);
-  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+    : TlsContext(purpose, std::make_shared<Credentials>(
+                              Credentials{directory, purpose, load_handle(directory, purpose)})) {
+  const std::scoped_lock lock(Credentials::mutex);
+  std::erase_if(Credentials::get_registry(), [](const auto& entry) { return entry.expired(); });
+  Credentials::get_registry().push_back(credentials_);
+}
 
-  if (purpose == TlsPurpose::kAcceptApplications) {
-    SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
-    SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
-    SSL_CTX_set_alpn_select_cb(context, select_postgres_protocol, nullptr);
-    // Most of a gateway's connections are idle.
-    SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
-    return;
+std::shared_ptr<SSL_CTX> TlsContext::get_handle() const {
+  const std::scoped_lock lock(Credentials::mutex);
+  return credentials_->handle;
+}
+
+SSL* TlsContext::create_connection() const { return SSL_new(get_handle().get()); }
+
+void TlsContext::reload_all() {
+  const std::vector<std::shared_ptr<Credentials>> loaded = Credentials::list_loaded();
+  std::vector<std::shared_ptr<SSL_CTX>> handles;
+  handles.reserve(loaded.size());
+  for (const auto& credentials : loaded)
+    handles.push_back(load_handle(credentials->directory, credentials->purpose));
+  const std::scoped_lock lock(Credentials::mutex);
+  for (std::size_t index = 0; index < loaded.size(); ++index)
+    loaded[index]->handle.swap(handles[index]);
+}
+
+std::optional<std::chrono::sys_seconds> TlsContext::find_earliest_expiry() {
+  std::optional<std::chrono::sys_seconds> earliest_time;
+  for (const auto& credentials : Credentials::list_loaded()) {
+    const std::scoped_lock lock(Credentials::mutex);
+    std::tm fields{};
+    ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(credentials->handle.get())),
+                    &fields);
+    const std::chrono::sys_seconds time{std::chrono::seconds(timegm(&fields))};
+    earliest_time = std::min(earliest_time.value_or(time), time);
   }
-  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
-  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
-  const std::filesystem::path authorities_path = directory / kAuthoritiesFileName;
-  check_loaded(SSL_CTX_load_verify_file(context, authorities_path.c_str()), authorities_path);
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
-                     get_role_verifier(purpose));
+  return earliest_time;
 }
 
 std::optional<CertificateRole> TlsContext::get_own_role() const {
-  return get_certificate_role(SSL_CTX_get0_certificate(context_.get()));
+  return get_certificate_role(SSL_CTX_get0_certificate(get_handle().get()));
 }
 
 std::optional<TlsContext> load_tls_context(const std::filesystem::path& directory,

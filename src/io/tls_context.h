@@ -4,6 +4,7 @@
 
 #include <openssl/types.h>
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -52,7 +53,7 @@ std::string take_openssl_error();
 
 // The settings of all connections with one purpose. Except for applications, both sides use TLS 1.3
 // and present a certificate, and the peer's must have a role that the purpose allows.
-// Thread safety: immutable.
+// Thread-safe. Copies share their credentials.
 class TlsContext {
  public:
   // Throws std::runtime_error, naming the file, if one is unreadable, if other users can access the
@@ -65,13 +66,24 @@ class TlsContext {
 
   [[nodiscard]] bool is_server() const { return purpose_ >= TlsPurpose::kAcceptClients; }
   [[nodiscard]] std::optional<CertificateRole> get_own_role() const;
-  [[nodiscard]] SSL_CTX* get_native_handle() const { return context_.get(); }
+  // The caller owns the result, which keeps its credentials through a reload.
+  [[nodiscard]] SSL* create_connection() const;
+
+  // Reads the directory of every context of the process again. Throws as the constructor does, and
+  // then changes none of them.
+  static void reload_all();
+  // Returns when the first of their certificates expires, if there are any.
+  static std::optional<std::chrono::sys_seconds> find_earliest_expiry();
 
  private:
-  explicit TlsContext(TlsPurpose purpose);
+  struct Credentials;
+
+  TlsContext(TlsPurpose purpose, std::shared_ptr<Credentials> credentials)
+      : purpose_(purpose), credentials_(std::move(credentials)) {}
+  [[nodiscard]] std::shared_ptr<SSL_CTX> get_handle() const;
 
   TlsPurpose purpose_;
-  std::shared_ptr<SSL_CTX> context_;
+  std::shared_ptr<Credentials> credentials_;
 };
 
 // Returns nothing, which stands for plaintext, if `directory` is empty.

@@ -31,7 +31,7 @@ TlsStream::TlsStream(const TlsContext& context,
                      std::function<void(std::string_view)> send_ciphertext,
                      std::uint64_t bytes_per_key)
     : send_ciphertext_(std::move(send_ciphertext)),
-      connection_(SSL_new(context.get_native_handle()), SSL_free),
+      connection_(context.create_connection(), SSL_free),
       bytes_per_key_(bytes_per_key) {
   BIO* bio = BIO_new(get_bio_method());
   HOLDFAST_CHECK(connection_ != nullptr && bio != nullptr);

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "common/credential_ring.h"
 #include "failover/admin_messages.h"
 #include "io/system_event_loop.h"
 #include "io/system_random.h"
@@ -21,7 +22,7 @@ struct AdminCall {
 class AdminClient {
  public:
   // An empty `tls_directory` stands for plaintext. Throws as TlsContext does.
-  explicit AdminClient(std::string cluster_secret, const std::filesystem::path& tls_directory = {})
+  explicit AdminClient(SecretRing cluster_secret, const std::filesystem::path& tls_directory = {})
       : cluster_secret_(std::move(cluster_secret)), network_(loop_, tls_directory) {}
 
   AdminReply send_request(const AdminCall& call, Duration timeout);
@@ -29,7 +30,7 @@ class AdminClient {
   std::vector<AdminReply> send_requests(const std::vector<AdminCall>& calls, Duration timeout);
 
  private:
-  std::string cluster_secret_;
+  SecretRing cluster_secret_;
   SystemEventLoop loop_;
   TcpNetwork network_;
   SystemRandom random_;

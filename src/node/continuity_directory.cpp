@@ -18,13 +18,12 @@
 
 namespace holdfast {
 
-std::string make_continuity_name(std::string_view cluster_secret, const std::string& peer_address,
+std::string make_continuity_name(const std::string& peer_address,
                                  const std::filesystem::path& data_directory) {
   constexpr std::size_t kPrefixSize = 16;
   const auto path =
       std::filesystem::weakly_canonical(std::filesystem::absolute(data_directory)) / "";
-  const std::string digest =
-      compute_hmac(cluster_secret, fmt::format("continuity {} {}", peer_address, path.string()));
+  const std::string digest = compute_hmac(peer_address, path.string());
   return "holdfast-" + absl::BytesToHexString(digest.substr(0, kPrefixSize));
 }
 

@@ -4,7 +4,6 @@
 #include <map>
 #include <span>
 #include <string>
-#include <string_view>
 
 #include "failover/continuity_memory.h"
 #include "io/file_descriptor.h"
@@ -15,7 +14,7 @@ inline constexpr const char* kDefaultRuntimeDirectory = "/dev/shm";
 
 // Returns the name of a node's ContinuityDirectory. No other node has it, not even one that runs on
 // a copy of `data_directory`.
-std::string make_continuity_name(std::string_view cluster_secret, const std::string& peer_address,
+std::string make_continuity_name(const std::string& peer_address,
                                  const std::filesystem::path& data_directory);
 
 // A private, locked directory in a tmpfs, with one mapped file for each region.

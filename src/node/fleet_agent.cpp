@@ -268,7 +268,7 @@ void FleetAgent::follow_directory(const AgentInput& input) {
   } else if (self.state == NodeState::kRetired) {
     handlers_.on_idle_state({describe_retirement(self.pair_id, input.stored_log)});
   } else {
-    handlers_.on_idle_state({self.is_dedicated_arbiter ? "voting" : "waiting in the pool"});
+    handlers_.on_idle_state({self.is_dedicated_arbiter ? kVotingActivity : "waiting in the pool"});
   }
 }
 

@@ -12,6 +12,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/credential_ring.h"
 #include "coordination/fleet_client.h"
 #include "coordination/periodic_thread.h"
 #include "failover/witnessed_commits.h"
@@ -23,7 +24,7 @@ namespace holdfast {
 struct FleetAgentOptions {
   EtcdOptions etcd;
   std::filesystem::path tls_directory;  // For connections to nodes. Empty: plaintext.
-  std::string cluster_secret;
+  SecretRing cluster_secret;
   NodeRegistration registration;
   std::filesystem::path data_directory;
   Duration replacement_delay{};
@@ -37,6 +38,8 @@ struct AgentInput {
   std::optional<ReplicaReport> replica;
   LogDescription stored_log;  // Without a replica: the data directory, once it has been read.
 };
+
+inline constexpr const char* kVotingActivity = "voting";  // Of a dedicated arbiter.
 
 // What a node without a replica reports.
 struct IdleState {

@@ -8,6 +8,7 @@
 #include "io/cpu_limits.h"
 #include "io/polling_policy.h"
 #include "node/continuity_directory.h"
+#include "node/node_credentials.h"
 #include "replication/replica_options.h"
 
 namespace holdfast {
@@ -21,6 +22,11 @@ inline constexpr std::size_t kMaxWorkerCount = 64;
 std::size_t choose_worker_count(std::size_t core_count);
 
 struct NodeOptions {
+  // Call after a change of the cluster secret or the password.
+  void derive_credentials() const {
+    credentials.derive_from(replica.cluster_secret, user, password);
+  }
+
   ReplicaOptions replica;  // run_node sets the logger, the pair and the node secret.
   EngineLimits limits;
   std::filesystem::path data_directory;
@@ -33,10 +39,13 @@ struct NodeOptions {
   std::string zone;
   bool is_spare_host = false;
   bool is_dedicated_arbiter = false;
+  // How many members the machine can sustain. 0: as many as it has cores and memory for.
+  std::size_t machine_capacity = 0;
   // A spare, or a former member, that is silent for this long is replaced from the pool.
   Duration replacement_delay = std::chrono::minutes(5);
   std::string user = "holdfast";
-  std::string password;
+  SecretRing password;
+  NodeCredentials credentials;
   PollingMode polling_mode = choose_polling_mode();
   std::size_t worker_count = choose_worker_count(get_usable_core_count());
 };

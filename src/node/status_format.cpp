@@ -1,7 +1,10 @@
 #include "node/status_format.h"
 
+#include <cstring>
 #include <nlohmann/json.hpp>
+
 #include "node/log_survey.h"
+#include "protocol/digest.h"
 
 namespace holdfast {
 namespace {
@@ -61,6 +64,18 @@ json format_disk(const PageStoreStatistics& store) {
 }
 
 }  // namespace
+
+json format_settings(const NodeOptions& options) {
+  // Testing a password against this digest needs the cluster secret.
+  std::uint32_t digest = 0;
+  std::memcpy(&digest, compute_hmac(options.replica.node_secret.get_current(), "settings").data(),
+              sizeof(digest));
+  return {{"credentials", digest},
+          {"max_sessions", options.limits.max_session_count},
+          {"statement_memory_limit", options.limits.statement_memory_limit},
+          {"transaction_memory_limit", options.limits.transaction_memory_limit},
+          {"total_memory_limit", options.limits.total_memory_limit}};
+}
 
 json format_status(const ReplicaOptions& options, const ReplicaStatus& status,
                    const NodeMeasurements& measurements) {

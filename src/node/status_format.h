@@ -5,7 +5,7 @@
 #include <string>
 
 #include "failover/replica_status.h"
-#include "replication/replica_options.h"
+#include "node/node.h"
 
 namespace holdfast {
 
@@ -17,6 +17,9 @@ struct NodeMeasurements {
   std::uint64_t resident_memory_size = 0;
   std::map<std::string, double> busy_seconds_by_thread;
 };
+
+// Returns the settings whose difference between two nodes would show in a takeover.
+nlohmann::json format_settings(const NodeOptions& options);
 
 // Returns the document of the status endpoint. docs/monitoring.md lists its fields.
 nlohmann::json format_status(const ReplicaOptions& options, const ReplicaStatus& status,

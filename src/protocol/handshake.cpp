@@ -158,13 +158,24 @@ class AuthenticatedConnection final : public Connection {
 
     [[nodiscard]] std::string compute_proof(HandshakeRole prover) const {
       const bool is_initiator = role == HandshakeRole::kInitiator;
-      return compute_hmac(options.cluster_secret,
-                          encode_value(prover) +
-                              (is_initiator ? greeting + peer_greeting : peer_greeting + greeting));
+      return compute_hmac(secret, encode_value(prover) + (is_initiator ? greeting + peer_greeting
+                                                                       : peer_greeting + greeting));
+    }
+
+    bool check_peer_proof(std::string_view proof) {
+      if (role == HandshakeRole::kInitiator)
+        return are_digests_equal(proof, compute_proof(HandshakeRole::kAcceptor));
+      for (std::string& accepted_secret : options.cluster_secret.list_accepted()) {
+        secret = std::move(accepted_secret);
+        if (are_digests_equal(proof, compute_proof(HandshakeRole::kInitiator))) return true;
+      }
+      return false;
     }
 
     HandshakeRole role;
     HandshakeOptions options;
+    std::string secret =
+        options.cluster_secret.get_current();  // An acceptor adopts the initiator's.
     HandshakeHandlers handlers;
     Timer timer;
     std::string greeting;
@@ -198,8 +209,7 @@ class AuthenticatedConnection final : public Connection {
 
   void handle_proof(std::string_view proof) {
     const bool is_acceptor = handshake_->role == HandshakeRole::kAcceptor;
-    const HandshakeRole peer = is_acceptor ? HandshakeRole::kInitiator : HandshakeRole::kAcceptor;
-    const bool is_valid = are_digests_equal(proof, handshake_->compute_proof(peer));
+    const bool is_valid = handshake_->check_peer_proof(proof);
     // The acceptor proves second, so connecting to it yields nothing to test guessed secrets on.
     if (is_acceptor) {
       transport_->send_message(is_valid ? handshake_->compute_proof(HandshakeRole::kAcceptor) : "");

@@ -9,6 +9,7 @@
 #include <memory>
 #include <string>
 
+#include "common/credential_ring.h"
 #include "common/event_loop.h"
 #include "common/network.h"
 #include "common/pair_id.h"
@@ -25,7 +26,7 @@ enum class ConnectionPurpose : std::uint8_t {
 enum class HandshakeRole : std::uint8_t { kInitiator, kAcceptor };
 
 struct HandshakeOptions {
-  std::string cluster_secret;
+  SecretRing cluster_secret;
   std::string pair_name;
   ConnectionPurpose purpose = ConnectionPurpose::kSession;
   // Counted from the call to authenticate_connection(), so it includes connecting.

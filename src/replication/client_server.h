@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "common/credential_ring.h"
 #include "common/event_loop.h"
 #include "common/network.h"
 #include "common/random.h"
@@ -24,7 +25,7 @@ namespace holdfast {
 
 struct ClientServerOptions {
   std::string listen_address;
-  std::string cluster_secret;
+  SecretRing cluster_secret;
   std::string pair_name;
   PairId pair_id{};
   // A node that is not the primary sends its own heartbeats less often.

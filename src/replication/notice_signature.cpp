@@ -1,5 +1,8 @@
 #include "replication/notice_signature.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "protocol/digest.h"
 
 namespace holdfast {
@@ -15,15 +18,33 @@ std::uint64_t compute_signature(std::string_view key, DataId data_id,
   return (to_integer(data_id) & kSignaturePairMask) | (hmac & ~kSignaturePairMask);
 }
 
-}  // namespace
-
-CommitNotice sign_commit_notice(std::string_view key, DataId data_id, Position position) {
-  return {compute_signature(key, data_id, CommitNotice{.position = position}), position};
+template <typename Notice>
+bool matches_any_key(const SecretRing& key, DataId data_id, Notice notice) {
+  const std::uint64_t signature = std::exchange(notice.signature, 0);
+  return std::ranges::any_of(key.list_accepted(), [&](const std::string& value) {
+    return compute_signature(value, data_id, notice) == signature;
+  });
 }
 
-PromotionNotice sign_promotion_notice(std::string_view key, DataId data_id, Epoch forced_epoch) {
-  return {compute_signature(key, data_id, PromotionNotice{.forced_epoch = forced_epoch}),
-          forced_epoch};
+}  // namespace
+
+CommitNotice sign_commit_notice(const SecretRing& key, DataId data_id, Position position) {
+  return {compute_signature(key.get_current(), data_id, CommitNotice{.position = position}),
+          position};
+}
+
+PromotionNotice sign_promotion_notice(const SecretRing& key, DataId data_id, Epoch forced_epoch) {
+  return {
+      compute_signature(key.get_current(), data_id, PromotionNotice{.forced_epoch = forced_epoch}),
+      forced_epoch};
+}
+
+bool is_signature_valid(const SecretRing& key, DataId data_id, const CommitNotice& notice) {
+  return matches_any_key(key, data_id, notice);
+}
+
+bool is_signature_valid(const SecretRing& key, DataId data_id, const PromotionNotice& notice) {
+  return matches_any_key(key, data_id, notice);
 }
 
 }  // namespace holdfast

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "common/credential_ring.h"
 #include "common/event_loop.h"
 #include "common/pair_id.h"
 #include "coordination/member.h"
@@ -25,9 +26,9 @@ struct ReplicaOptions {
   std::string node_name;
   std::string client_address;  // Listen address for gateways and other clients.
   std::string peer_address;    // Listen address for the other nodes of the pair.
-  std::string cluster_secret;
+  SecretRing cluster_secret;
   // The same on all nodes, and unknown to gateways; see replication/notice_signature.h.
-  std::string node_secret;
+  SecretRing node_secret;
   ExclusiveResources resources;
 
   // A member that is silent for this long is replaced.

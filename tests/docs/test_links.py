@@ -1,36 +1,10 @@
 """Every relative link in a Markdown file resolves, and the indexes list every page."""
 
-import re
-
 import pytest
 from holdfast_tools.cluster import REPOSITORY_ROOT
+from markdown_links import list_broken_links, list_links
 
 SOURCE_DIRECTORIES = ["bench", "docs", "journal", "packaging", "python", "src", "tests"]
-
-
-def read_prose(path):
-    return re.sub(r"^ *```.*?^ *```", "", path.read_text(), flags=re.M | re.DOTALL)
-
-
-def list_anchors(path):
-    headings = re.findall(r"^#+ (.*)", read_prose(path), re.M)
-    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
-
-
-def list_links(path):
-    """Return the target path and the anchor of each relative link, inline or by reference."""
-    text = re.sub(r"`[^`]*`", "", read_prose(path))
-    targets = re.findall(r"(?:\]\(|^\[[^]]+\]: )([^)\s]+)", text, re.M)
-    parts = [target.partition("#") for target in targets if ":" not in target]
-    return [((path.parent / name).resolve() if name else path, anchor) for name, _, anchor in parts]
-
-
-def list_broken_links(path):
-    return [
-        (target, anchor)
-        for target, anchor in list_links(path)
-        if not target.exists() or (anchor and anchor not in list_anchors(target))
-    ]
 
 
 def test_missing_files_and_anchors_are_detected(tmp_path):

@@ -8,6 +8,7 @@ import sys
 
 import pytest
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, run_holdfast
+from markdown_links import list_broken_links
 
 BUILD_DIRECTORY = HOLDFAST_PROGRAM.parent
 
@@ -53,6 +54,12 @@ def test_installed_program_keeps_transactions_across_a_takeover(prefix, tmp_path
     }
     output = run_program(sys.executable, "-m", "holdfast_tools.demo", cwd=tmp_path, env=environment)
     assert "ok  A commits: COMMIT" in output
+
+
+def test_links_of_the_installed_manual_resolve(prefix):
+    pages = list(prefix.rglob("*.md"))
+    assert prefix / "share/doc/holdfast/docs/monitoring.md" in pages
+    assert [(page, link) for page in pages for link in list_broken_links(page)] == []
 
 
 def test_units_are_valid(prefix, tmp_path):

@@ -59,9 +59,10 @@ def wait_for_durable_commit(cluster, node):
 
 def get_continuity_directory(cluster, node):
     config = tomllib.loads((cluster.directory / f"config/{node.name}.toml").read_text())
-    secret = (cluster.directory / "secrets/cluster_secret").read_bytes().strip()
-    identity = f"continuity {config['peer_address']} {node.data_directory}/"
-    return f"/dev/shm/holdfast-{hmac.digest(secret, identity.encode(), 'sha256')[:16].hex()}"
+    digest = hmac.digest(
+        config["peer_address"].encode(), f"{node.data_directory}/".encode(), "sha256"
+    )
+    return f"/dev/shm/holdfast-{digest[:16].hex()}"
 
 
 def power_off(cluster, nodes):

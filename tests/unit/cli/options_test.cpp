@@ -45,7 +45,7 @@ TEST_F(OptionsTest, ReadsAFileAndLetsFlagsOverrideIt) {
   EXPECT_EQ(options.replica.node_name, "z");
   EXPECT_EQ(options.data_directory, std::filesystem::canonical(directory) / "data");
   EXPECT_THAT(options.etcd.endpoints, ElementsAre("127.0.0.1:7005"));
-  EXPECT_EQ(options.replica.cluster_secret, kSecret);
+  EXPECT_EQ(options.replica.cluster_secret.get_current(), kSecret);
   EXPECT_EQ(options.replica.failure_timeout, std::chrono::milliseconds(1500));
   EXPECT_EQ(options.replica.buffer_pool_size, std::size_t{2} << 30);
 }

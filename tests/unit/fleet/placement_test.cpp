@@ -98,6 +98,17 @@ TEST_F(PlacementTest, UsesEveryNodeOfAFleetWithSharedSpareHosts) {
       std::ranges::count(directory.list_nodes(), NodeState::kUnassigned, &DirectoryNode::state), 0);
 }
 
+TEST_F(PlacementTest, ExceedsTheCapacityOfAMachineOnlyAsALastResort) {
+  add_nodes({"a", "b", "c", "d", "e"});
+  for (const char* name : {"s1", "s2"})
+    add_node({.name = name, .machine = "host", .is_spare_host = true, .machine_capacity = 1});
+  add_pair("first", 1);
+  const PairId pair_id = add_pair("second", 1);
+  EXPECT_THAT(list_pair("first"), ElementsAre("a", "b", "s1"));
+  EXPECT_THAT(list_pair("second"), ElementsAre("c", "d", "e"));
+  EXPECT_THAT(list_names(list_candidates(directory, pair_id, "e")), ElementsAre("s2"));
+}
+
 TEST_F(PlacementTest, RefusesAPairOnTwoMachines) {
   add_nodes({"a", "b"});
   add_node({.name = "x", .machine = "a", .is_dedicated_arbiter = true});

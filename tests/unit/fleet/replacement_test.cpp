@@ -102,6 +102,7 @@ TEST_F(ReplacementTest, ReplacesANodeWithOneOfTheSameKind) {
 TEST_F(ReplacementTest, FillsThePlaceOfARemovedNodeAtOnce) {
   add_nodes({"d"});
   retire_node(kPairId, "c");
+  directory.nodes.erase("c");
   repair_pair({kPairId, "a", "b"});
   EXPECT_THAT(list_pair("sales"), ElementsAre("a", "b", "d"));
 }

@@ -97,6 +97,21 @@ TEST_F(HandshakeTest, BothEndsLearnTheCauseOfAMismatchAndNoMessagePasses) {
   }
 }
 
+TEST_F(HandshakeTest, AcceptorTakesEachSecretOfItsRingAndAnInitiatorUsesTheFirst) {
+  acceptor_options.cluster_secret.set_values({"new", "old"});
+  const std::pair<std::vector<std::string>, std::optional<HandshakeError>> test_cases[] = {
+      {{"old"}, std::nullopt},
+      {{"new"}, std::nullopt},
+      {{"other", "new"}, HandshakeError::kWrongSecret}};
+  for (const auto& [secrets, expected_error] : test_cases) {
+    const HandshakeOptions options{.pair_name = "main"};
+    options.cluster_secret.set_values(secrets);
+    connect_with(options);
+    EXPECT_EQ(initiator.error, expected_error);
+    EXPECT_EQ(acceptor.error, expected_error);
+  }
+}
+
 TEST_F(HandshakeTest, ComparesPairIdsOnlyIfBothEndsHaveOne) {
   acceptor_options.pair_id = PairId{7};
   const std::pair<PairId, std::optional<HandshakeError>> test_cases[] = {
