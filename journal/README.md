@@ -37,6 +37,8 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Model check of the recovery rules](recovery-model.md)
 - [Forced promotion](forced-promotion.md)
 - [A directory that the nodes can rebuild](fleet-directory-ids.md)
+- [Starting 64 pairs on three cores](fleet-start.md)
+- [Rotating secrets without a restart](reload.md)
 - [Backup](backup.md)
 
 ## Storage, transactions and scheduling
