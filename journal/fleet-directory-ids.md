@@ -31,3 +31,5 @@ deleted while its nodes were down served again. With the record on the pair's vo
 - **Reading the replica's status after its exit** gave no log, so etcd missed the last commit of an orderly stop. The log is taken at the signal.
 - **Simulating a reboot by deleting the tmpfs.** The kernel's boot id stayed, so the bound address proved that the member had ended, and the test of the
   hardware UUID passed clones as originals. The tests now also replace the boot id.
+- **Counting a node without a zone as being in a free one.** When a fleet restarted with zones, primaries moved their arbiters to nodes that had not registered theirs yet.
+  etcd then stopped, and a pair was left with three voters in one zone. Such a node now ranks like a second voter in a zone, and each new arbiter confirms its machine and zone.

@@ -68,7 +68,8 @@ std::optional<DirectoryNode> choose_arbiter(const FleetDirectory& directory, Pai
     for (const DirectoryVoter& voter : pair.voters) ++pair_counts_by_node[voter.node_name];
   }
   return std::ranges::min(candidates, {}, [&](const DirectoryNode& node) {
-    return std::tuple(count_zone_voters(voters, node.zone),
+    // A node that declares no zone may be in that of a voter.
+    return std::tuple(node.zone.empty() ? 1 : count_zone_voters(voters, node.zone),
                       std::ranges::count(present_arbiters, node) == 0, !node.is_dedicated_arbiter,
                       pair_counts_by_node[node.name]);
   });

@@ -23,6 +23,21 @@ bool has_enough_space(const nlohmann::json& disk, std::uint64_t own_available_si
          std::min(3 * reserve_size, own_available_size);
 }
 
+// Returns the nodes that answer, and have not moved since the directory was read.
+NodeNames list_confirmed_nodes(FleetClient& fleet, const std::vector<DirectoryNode>& nodes) {
+  const std::vector<nlohmann::json> statuses =
+      fleet.fetch_statuses(nodes, FleetClient::kLivenessTimeout);
+  NodeNames names;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const nlohmann::json& status = statuses[index];
+    if (status.is_object() && status.value("machine", "") == nodes[index].machine &&
+        status.value("zone", "") == nodes[index].zone) {
+      names.insert(nodes[index].name);
+    }
+  }
+  return names;
+}
+
 VoterChange make_voter_change(const std::vector<DirectoryVoter>& present_voters,
                               const std::vector<DirectoryVoter>& next_voters) {
   VoterChange change;
@@ -108,7 +123,7 @@ void PairMaintainer::repair_arbiters(const PairView& view) {
   search_time_ = now;
   search_interval_ = std::clamp(2 * search_interval_, kMinSearchInterval, kMaxSearchInterval);
 
-  const NodeNames live_nodes = fleet_.list_live_nodes(directory.list_nodes());
+  const NodeNames live_nodes = list_confirmed_nodes(fleet_, directory.list_nodes());
   VoterChange change = make_voter_change(present_voters, choose_next_voters(live_nodes));
   // The registered address of a silent voter may be older than that in the record.
   std::erase_if(change.added_voters,

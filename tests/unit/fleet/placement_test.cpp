@@ -135,6 +135,8 @@ TEST_F(PlacementTest, PutsAtMostTwoVotersIntoAZone) {
   EXPECT_THAT(choose_arbiters(pair_id), IsEmpty());
   add_node({.name = "z", .zone = "b"});
   EXPECT_THAT(choose_arbiters(pair_id), ElementsAre("x", "z"));
+  add_nodes({"without_zone"});
+  EXPECT_THAT(choose_arbiters(pair_id), ElementsAre("x", "z"));
 }
 
 TEST_F(PlacementTest, NodeWithDataReturnsOnlyToItsOwnPairUntilItIsEmptied) {
