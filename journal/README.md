@@ -40,6 +40,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Starting 64 pairs on three cores](fleet-start.md)
 - [Rotating secrets without a restart](reload.md)
 - [Backup](backup.md)
+- [The archive](archive.md)
 
 ## Storage, transactions and scheduling
 
