@@ -139,8 +139,7 @@ Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaO
     register_.get_voter().get_store().advance_last_commit(position);
   };
   peers_.emplace(
-      context_, register_, environment.create_heartbeat_transport,
-      [this] { return make_peer_status(); },
+      context_, register_, [this] { return make_peer_status(); },
       [this](const PeerStatus& peer) {
         witnesses_.add_peer_status(peer, resources_.describe_log());
         restarts_.record_status(peer, context_.loop.get_time());

@@ -22,15 +22,6 @@ struct FailoverTimeouts {
   Duration latency_interval = std::max(failure, disk / 8);
   Duration large_probe_interval = std::chrono::milliseconds(500);
 
-  // Detection by datagrams (failover/heartbeat_tracker.h). An operator who has raised `failure`
-  // expects pauses, so it then saves no time.
-  Duration heartbeat_interval = std::chrono::milliseconds(10);
-  Duration min_heartbeat = failure > std::chrono::milliseconds(250)
-                               ? failure
-                               : std::min(failure, 6 * heartbeat_interval);
-  Duration jitter_memory = std::chrono::seconds(30);      // A gap counts for once to twice as long.
-  Duration slow_stream_memory = std::chrono::seconds(1);  // See FrameBatch::takeover_delay.
-
   // Failure detection.
   Duration late_message = failure / 2;  // A peer or a client is not yet lost, but not responsive.
   Duration reported_silence = failure * 7 / 5;  // For which the partner has not heard this node.

@@ -54,8 +54,6 @@ class FollowerFeed {
 
  private:
   void handle_acknowledgement(std::string_view message);
-  void check_round_trip();
-  [[nodiscard]] Duration get_takeover_delay(TimePoint now) const;
   void retain_frames();
   void send_buffered_frames();
   void send_wal_entries();
@@ -69,9 +67,6 @@ class FollowerFeed {
   Member follower_;
   std::function<void(FollowerFeed&)> on_acknowledgement_;
   Acknowledgement progress_;
-  TimePoint checked_send_time_;
-  TimePoint
-      slow_end_time_;  // Until then, round trips count as too slow for a short takeover_delay.
   Lsn sent_lsn_;
   std::uint64_t sent_byte_count_ = 0;
   // The received byte count at each of the last ticks, latest first.
