@@ -35,4 +35,4 @@ error that the end of the stream follows.
 | **Answer two further requests, or close after 1 s** | Chosen. |
 
 The first version sent ReadyForQuery with the status *idle*. A tester showed that psycopg then skips the `COMMIT` of an application that has caught the error
-around a savepoint, and reports success. The status is now *failed*.
+around a savepoint, and reports success. The status is now *failed* if the transaction had any output. Otherwise it stays *idle*, or psycopg would send a `COMMIT` after an autocommit statement.

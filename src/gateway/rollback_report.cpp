@@ -15,8 +15,7 @@ std::string RollbackReport::answer_request(postgres::FrontendType last_type) {
   if (!is_rest_of_failed_copy && !std::exchange(is_skipping_to_sync_, true))
     postgres::append_error(output, make_lost_session_error());
   if (std::exchange(is_in_query_, false) || last_type == kQuery || last_type == kSync) {
-    // After kIdle, a driver would skip COMMIT and report success.
-    postgres::append_ready_for_query(output, postgres::TransactionStatus::kFailed);
+    postgres::append_ready_for_query(output, status_);
     is_skipping_to_sync_ = false;
     ++ready_for_query_count_;
   }

@@ -13,8 +13,10 @@ namespace holdfast {
 // because drivers send ROLLBACK and a reset at once, and let their errors replace the first one.
 class RollbackReport {
  public:
-  // `is_in_query`: a Query has no ReadyForQuery yet.
-  explicit RollbackReport(bool is_in_query) : is_in_query_(is_in_query) {}
+  // `is_in_query`: a Query has no ReadyForQuery yet. `status` must be kFailed if the lost
+  // transaction had any output, because after kIdle a driver skips COMMIT and reports success.
+  RollbackReport(bool is_in_query, postgres::TransactionStatus status)
+      : is_in_query_(is_in_query), status_(status) {}
 
   // Returns the answer to a request whose last message has `last_type`.
   [[nodiscard]] std::string answer_request(postgres::FrontendType last_type);
@@ -26,6 +28,7 @@ class RollbackReport {
 
  private:
   bool is_in_query_;
+  postgres::TransactionStatus status_;
   bool is_skipping_to_sync_ = false;
   bool is_input_expected_ = true;
   int ready_for_query_count_ = 0;

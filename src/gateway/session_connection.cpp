@@ -110,7 +110,8 @@ void SessionConnection::send_next_request(std::string_view& input) {
 }
 
 void SessionConnection::start_rollback_report() {
-  rollback_report_.emplace(is_in_query_);
+  rollback_report_.emplace(is_in_query_, is_in_transaction_ ? postgres::TransactionStatus::kFailed
+                                                            : postgres::TransactionStatus::kIdle);
   if (!is_reporting_activity_) send_bytes(rollback_report_->answer_request(last_sent_type_));
   finish_request(ReplyStatus::kComplete);
 }
