@@ -37,3 +37,11 @@ The two later programs were built with -O1. The kill followed the pause by about
 | Voters and datagrams | 85, 75, 85, 73, 92, 123 | 18, 219, 13, 23, 36, 39 |
 
 I did not find the cause of the 219 ms.
+
+## Status
+
+Built in fa7e37ac and removed in 6d7da9fb, because its rate of needless takeovers on a saturated host is unmeasured. It passed 900 seeds of six simulator scenarios. Before it returns:
+
+- Run `bench/false-takeovers` for 30 minutes on a busy host, and `bench/peak --fault pause cut`.
+- Make its HMAC follow a rotation of the node secret. It keeps the one from its start.
+- Test the ephemeral ports behind a stateful firewall, and fuzz `Heartbeat`.

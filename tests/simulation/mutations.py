@@ -54,7 +54,7 @@ MUTATIONS = {
         (
             COMMITS,
             "signal.wait_for_notification();",
-            "if (!signal.wait_until_deadline(deadline)) "
+            "if (!signal.wait_until_deadline(own_deadline)) "
             "throw SqlException(make_standby_timeout_error(standby_wait_timeout_));",
         )
     ],
