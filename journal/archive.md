@@ -26,4 +26,30 @@ guess whether it has every commit up to its target. The price is one small objec
 **A gap starts a new chain.** WAL that is kept without limit would turn an outage of the archive into one of the pair. Only the primary gives a chain up, 3 s after it has found its
 own WAL too short, so a node with more WAL can still continue it.
 
+**A base is stored in parts of about 8 MiB.** Its name is its published LSN, which is known only at its end, whereas S3's multipart upload needs the name first.
+With parts, every object fits in memory, and a store has just four operations. The first version streamed one file per base, and worked only for directories.
+
+**The record names the files with the secrets.** Arbiters and etcd hold copies of the record, so it cannot have the key. Options of the nodes would need a restart.
+The endpoint is in the file too, so no change of the record can send data to another server.
+
 Objects do not name their predecessor's hash. Each has its timeline and both its positions, with their epochs, and a node refuses to continue from a position that its log lacks.
+
+[SeaweedFS 4.16](https://github.com/seaweedfs/seaweedfs/issues/8800) refused a second conditional write, but accepted concurrent ones. `archive enable` therefore probes with four at once.
+
+## What failed
+
+A standby looked for the archive's end only once it lagged. One that took over within 0.75 s of `archive enable` took the archive for empty, and started a second chain inside the first.
+Targets in that object were then refused, because its chain had no base. `test_restores_are_exact_prefixes_across_takeovers` found it. A node now looks before it starts a chain.
+A dead primary's request can still arrive late, so the planner also skips such an object.
+
+## Measurements
+
+One run of an unoptimized (`-O1`) build with a directory, on a shared machine at a load average of 35 to 50, with 60,000 statements/s offered for 40 s. The machine
+sustained that rate for only part of the time, so latencies with and without the archive cannot be compared.
+
+| | |
+|---|---|
+| Highest `archive_lag_seconds` of the primary | 0.94 s |
+| Log objects for 120,000 bookings, which are 30 s at the peak | 18 MiB |
+| Their replay, together with the base's own WAL | 2.6 s |
+| `cluster start --from-archive`, until the pair was in sync | 9.7 s |

@@ -1,2 +1,2 @@
-pkg_check_modules(zstd REQUIRED IMPORTED_TARGET GLOBAL libzstd)
-holdfast_add_library(archive holdfast_failover holdfast_io PkgConfig::zstd)
+pkg_check_modules(archive_libraries REQUIRED IMPORTED_TARGET GLOBAL libcurl libzstd pugixml re2)
+holdfast_add_library(archive holdfast_failover holdfast_io PkgConfig::archive_libraries)

@@ -1,116 +1,144 @@
 #include "archive/archive_object.h"
 
-#include <fcntl.h>
-#include <fmt/core.h>
-#include <unistd.h>
+#include <openssl/evp.h>
+#include <openssl/rand.h>
 #include <zstd.h>
 
-#include <cerrno>
-#include <system_error>
-#include <utility>
+#include <memory>
 
-#include "io/directory.h"
-#include "io/system_random.h"
-#include "io/text_file.h"
+#include "common/check.h"
+#include "common/encoding.h"
+#include "protocol/digest.h"
 #include "storage/checksum.h"
 #include "storage/page.h"
 
 namespace holdfast::archive {
 namespace {
 
-namespace fs = std::filesystem;
-
-// The magic, and the format version 1.
-constexpr std::string_view kPreamble("HOLDARCH\1\0\0\0", 12);
+// The magic, the format version 1, and whether the blocks are encrypted.
+constexpr std::string_view kPlainPreamble("HOLDARCH\1\0\0\0", 12);
+constexpr std::string_view kEncryptedPreamble("HOLDARCH\1\0\1\0", 12);
 constexpr int kCompressionLevel = 1;
 constexpr std::uint64_t kMaxBlockSize = std::uint64_t{1} << 30;
+constexpr std::size_t kNonceSize = 12;
+constexpr std::size_t kTagSize = 16;
 
 struct BlockPrefix {
-  std::uint64_t compressed_size;
-  std::uint64_t checksum;  // Of the compressed bytes, seeded with the previous block's checksum.
+  std::uint64_t stored_size;
+  std::uint64_t checksum;  // Of the stored bytes, seeded with that of the block's name.
 };
+
+// Each block of an archive has its own name, and so its own AES key.
+std::string make_block_name(ObjectIdentity identity, std::string_view kind) {
+  return std::string(identity.key).append(" ").append(kind);
+}
+
+unsigned char* get_bytes(std::string& text) {
+  return reinterpret_cast<unsigned char*>(text.data());
+}
+
+// Runs AES-256-GCM in place on `block`, which is a nonce, the text and a tag. Returns false if
+// decryption finds another tag.
+bool apply_cipher(std::string cipher_key, std::string& block, bool is_encryption) {
+  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> owner(EVP_CIPHER_CTX_new(),
+                                                                              EVP_CIPHER_CTX_free);
+  EVP_CIPHER_CTX* context = owner.get();
+  unsigned char* text = get_bytes(block) + kNonceSize;
+  const auto size = static_cast<int>(block.size() - kNonceSize - kTagSize);
+  int output_size = 0;
+  return EVP_CipherInit(context, EVP_aes_256_gcm(), get_bytes(cipher_key), get_bytes(block),
+                        is_encryption ? 1 : 0) == 1 &&
+         EVP_CipherUpdate(context, text, &output_size, text, size) == 1 &&
+         (is_encryption ||
+          EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_SET_TAG, kTagSize, text + size) == 1) &&
+         EVP_CipherFinal_ex(context, text + size, &output_size) == 1 &&
+         (!is_encryption ||
+          EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_GET_TAG, kTagSize, text + size) == 1);
+}
+
+void append_block(std::string& object, ObjectIdentity identity, std::string_view kind,
+                  std::string_view bytes) {
+  HOLDFAST_CHECK(bytes.size() <= kMaxBlockSize);
+  const std::string name = make_block_name(identity, kind);
+  std::string block(ZSTD_compressBound(bytes.size()), '\0');
+  const std::size_t size =
+      ZSTD_compress(block.data(), block.size(), bytes.data(), bytes.size(), kCompressionLevel);
+  if (ZSTD_isError(size) != 0) throw std::runtime_error(ZSTD_getErrorName(size));
+  block.resize(size);
+  if (!identity.secret.empty()) {
+    block.insert(0, kNonceSize, '\0').append(kTagSize, '\0');
+    if (RAND_bytes(get_bytes(block), kNonceSize) != 1 ||
+        !apply_cipher(compute_hmac(identity.secret, name), block, /*is_encryption=*/true)) {
+      throw std::runtime_error("cannot encrypt " + name);
+    }
+  }
+  const BlockPrefix prefix{block.size(),
+                           storage::compute_checksum(block, storage::compute_checksum(name, 0))};
+  object.append(storage::get_object_bytes(prefix)).append(block);
+}
+
+std::string_view take_bytes(std::string_view& input, std::uint64_t size) {
+  if (size > input.size()) throw DecodeError("it is truncated or altered");
+  const std::string_view bytes = input.substr(0, size);
+  input.remove_prefix(size);
+  return bytes;
+}
+
+std::string decompress_block(std::string_view block) {
+  const std::uint64_t size = ZSTD_getFrameContentSize(block.data(), block.size());
+  if (size > kMaxBlockSize) throw DecodeError("a block has an invalid size");
+  std::string bytes(size, '\0');
+  if (ZSTD_decompress(bytes.data(), size, block.data(), block.size()) != size) {
+    throw DecodeError("a block cannot be decompressed");
+  }
+  return bytes;
+}
+
+std::string take_block(std::string_view& input, ObjectIdentity identity, std::string_view kind) {
+  const std::string name = make_block_name(identity, kind);
+  const auto prefix =
+      storage::load_unaligned<BlockPrefix>(take_bytes(input, sizeof(BlockPrefix)).data());
+  const std::string_view block = take_bytes(input, prefix.stored_size);
+  if (storage::compute_checksum(block, storage::compute_checksum(name, 0)) != prefix.checksum) {
+    throw DecodeError("a checksum does not match");
+  }
+  if (identity.secret.empty()) return decompress_block(block);
+  std::string text(block);
+  if (text.size() < kNonceSize + kTagSize || text.size() >= 2 * kMaxBlockSize ||
+      !apply_cipher(compute_hmac(identity.secret, name), text, /*is_encryption=*/false)) {
+    throw DecodeError("it was encrypted with another key, or is forged");
+  }
+  return decompress_block(
+      std::string_view(text).substr(kNonceSize, text.size() - kNonceSize - kTagSize));
+}
+
+std::string take_header(std::string_view& input, ObjectIdentity identity) {
+  const std::string_view preamble = take_bytes(input, kPlainPreamble.size());
+  if (preamble == (identity.secret.empty() ? kPlainPreamble : kEncryptedPreamble))
+    return take_block(input, identity, "header");
+  if (preamble == kEncryptedPreamble) throw DecodeError("it is encrypted; pass --key-file");
+  if (preamble == kPlainPreamble) throw DecodeError("it is not encrypted, but --key-file is given");
+  throw DecodeError("it is not an archive object of format version 1");
+}
 
 }  // namespace
 
-DamagedObjectError::DamagedObjectError(const fs::path& path, std::string_view cause)
-    : std::runtime_error(
-          fmt::format("cannot use the archive object {}: {}", path.string(), cause)) {}
-
-ObjectWriter::ObjectWriter(const fs::path& temporary_directory)
-    : temporary_path_(temporary_directory /
-                      fmt::format("{:016x}", SystemRandom().generate_value<std::uint64_t>())),
-      file_(create_private_file(temporary_path_)) {}
-
-ObjectWriter::~ObjectWriter() { unlink(temporary_path_.c_str()); }
-
-void ObjectWriter::append_block(std::string_view bytes) {
-  if (bytes.empty()) return;
-  std::string buffer(ZSTD_compressBound(bytes.size()), '\0');
-  const std::size_t size =
-      ZSTD_compress(buffer.data(), buffer.size(), bytes.data(), bytes.size(), kCompressionLevel);
-  if (ZSTD_isError(size) != 0) throw std::runtime_error(ZSTD_getErrorName(size));
-  write_block(std::string_view(buffer).substr(0, size));
-  // One large sync at the end would delay the commits of any node that shares the disk.
-  if (sync_file_range(file_.get_value(), 0, 0,
-                      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) != 0) {
-    throw_system_error("cannot write " + temporary_path_.string());
-  }
+std::string encode_object(ObjectIdentity identity, std::string_view header, std::string_view body) {
+  std::string object(identity.secret.empty() ? kPlainPreamble : kEncryptedPreamble);
+  append_block(object, identity, "header", header);
+  HOLDFAST_CHECK(object.size() <= kMaxHeaderEndOffset);
+  append_block(object, identity, "body", body);
+  return object;
 }
 
-void ObjectWriter::write_block(std::string_view compressed_bytes) {
-  if (!std::exchange(has_preamble_, true)) write_bytes(file_, temporary_path_, kPreamble);
-  checksum_ = storage::compute_checksum(compressed_bytes, checksum_);
-  const BlockPrefix prefix{compressed_bytes.size(), checksum_};
-  write_bytes(file_, temporary_path_, storage::get_object_bytes(prefix));
-  write_bytes(file_, temporary_path_, compressed_bytes);
+ObjectContent decode_object(ObjectIdentity identity, std::string_view bytes) {
+  ObjectContent content{take_header(bytes, identity), take_block(bytes, identity, "body")};
+  if (!bytes.empty()) throw DecodeError("bytes follow its last block");
+  return content;
 }
 
-bool ObjectWriter::publish_object(const fs::path& path) {
-  write_block({});
-  if (fsync(file_.get_value()) != 0) throw_system_error("cannot sync " + temporary_path_.string());
-  const bool is_created = link(temporary_path_.c_str(), path.c_str()) == 0;
-  if (!is_created && errno != EEXIST) throw_system_error("cannot create " + path.string());
-  sync_path(path.parent_path());
-  return is_created;
-}
-
-ObjectReader::ObjectReader(fs::path path) : path_(std::move(path)), file_(path_, std::ios::binary) {
-  if (!file_) throw DamagedObjectError(path_, std::generic_category().message(errno));
-  remaining_size_ = fs::file_size(path_);
-  if (read_bytes(kPreamble.size()) != kPreamble) {
-    throw DamagedObjectError(path_, "it is not an archive object of format version 1");
-  }
-}
-
-std::string ObjectReader::read_block() {
-  const auto prefix = storage::load_unaligned<BlockPrefix>(read_bytes(sizeof(BlockPrefix)).data());
-  const std::string compressed_bytes = read_bytes(prefix.compressed_size);
-  checksum_ = storage::compute_checksum(compressed_bytes, checksum_);
-  if (checksum_ != prefix.checksum) throw DamagedObjectError(path_, "a checksum does not match");
-  if (compressed_bytes.empty()) {
-    if (remaining_size_ > 0) throw DamagedObjectError(path_, "bytes follow its last block");
-    return {};
-  }
-  const std::uint64_t size =
-      ZSTD_getFrameContentSize(compressed_bytes.data(), compressed_bytes.size());
-  if (size == 0 || size > kMaxBlockSize)
-    throw DamagedObjectError(path_, "a block has an invalid size");
-  std::string bytes(size, '\0');
-  if (ZSTD_decompress(bytes.data(), size, compressed_bytes.data(), compressed_bytes.size()) !=
-      size) {
-    throw DamagedObjectError(path_, "a block cannot be decompressed");
-  }
-  return bytes;
-}
-
-std::string ObjectReader::read_bytes(std::uint64_t size) {
-  if (size > remaining_size_) throw DamagedObjectError(path_, "it is truncated or altered");
-  remaining_size_ -= size;
-  std::string bytes(size, '\0');
-  if (!file_.read(bytes.data(), static_cast<std::streamsize>(size))) {
-    throw DamagedObjectError(path_, "reading failed");
-  }
-  return bytes;
+std::string decode_object_header(ObjectIdentity identity, std::string_view prefix) {
+  return take_header(prefix, identity);
 }
 
 }  // namespace holdfast::archive

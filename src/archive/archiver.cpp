@@ -14,9 +14,13 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kStepInterval = 500ms;
+// A new timeline needs several steps of two nodes until it is restorable.
+constexpr Duration kStartupStepInterval = 100ms;
+constexpr Duration kStartupDuration = 5s;
 // A node that has more WAL than the primary gets this long to continue a chain.
 constexpr Duration kGapDelay = 3s;
 constexpr std::size_t kMaxSampleCount = 100'000;
+constexpr std::size_t kMinPartSize = std::size_t{8} << 20;
 // A restore replays at most this much log, or as much as its base holds.
 constexpr std::uint64_t kMaxReplaySize = std::uint64_t{4} << 30;
 constexpr Duration kMaxBaseInterval = 24h;
@@ -44,25 +48,28 @@ LogHeader make_next_header(LogHeader header, const LogPiece& piece, const std::s
   return header;
 }
 
-bool needs_base(const Timeline& timeline, const LogHeader& head, Duration retention) {
+// Returns the newest base from which the log leads to `head`.
+std::optional<BaseHeader> find_base(const Timeline& timeline, const LogHeader& head) {
   const std::vector<Lsn> base_lsns = timeline.list_bases();
-  if (base_lsns.empty() || base_lsns.back() < head.chain_start_lsn) return true;
-  ObjectReader reader(timeline.get_base_path(base_lsns.back()));
-  const LogHeader base_head = timeline.read_base_header(reader, base_lsns.back()).log_head;
-  return head.chain_size >
-             base_head.chain_size + std::max(kMaxReplaySize, reader.get_remaining_size()) ||
-         head.last_commit.time - base_head.last_commit.time >
+  if (base_lsns.empty() || base_lsns.back() < head.chain_start_lsn) return std::nullopt;
+  return timeline.read_base_header(base_lsns.back());
+}
+
+bool is_base_recent(const std::optional<BaseHeader>& base, const LogHeader& head,
+                    Duration retention) {
+  return base &&
+         head.chain_size <= base->log_head.chain_size + std::max(kMaxReplaySize, base->size) &&
+         head.last_commit.time - base->log_head.last_commit.time <=
              std::min(kMaxBaseInterval, retention / 2);
 }
 
 void expire_timelines(const Timeline& current, WallTime min_time) {
   current.expire_objects(min_time);
-  for (const Timeline& timeline : Timeline::list_timelines(current.get_directory().parent_path())) {
-    if (timeline.get_id().data_id != current.get_id().data_id ||
-        timeline.get_id() >= current.get_id())
-      continue;
-    if (timeline.find_last_header().value_or(LogHeader{}).last_commit.time < min_time) {
-      std::filesystem::remove_all(timeline.get_directory());
+  for (const Timeline& timeline : Timeline::list_timelines(current.get_archive())) {
+    if (timeline.get_id().data_id == current.get_id().data_id &&
+        timeline.get_id() < current.get_id() &&
+        timeline.find_last_header().value_or(LogHeader{}).last_commit.time < min_time) {
+      timeline.remove_all_objects();
     }
   }
 }
@@ -84,7 +91,7 @@ ArchiverStatus Archiver::get_status() const {
   const std::scoped_lock lock(mutex_);
   if (!input_) return {};
   ArchiverStatus status{
-      .url = input_->record.archive->url,
+      .url = input_->record.archive->location.url,
       .error = log_worker_.error.empty() ? base_worker_.error : log_worker_.error};
   if (!unarchived_samples_.empty()) {
     status.lag = std::chrono::floor<Duration>(Clock::now() - unarchived_samples_.front().time);
@@ -97,16 +104,25 @@ Duration Archiver::run_step(Worker& worker, Duration (Archiver::*function)(const
   std::unique_lock lock(mutex_);
   const std::optional<ArchiverInput> input = input_;
   lock.unlock();
-  if (!input || input->published_position.epoch == Epoch{}) return kStepInterval;
+  if (!input || input->published_position.epoch == Epoch{}) {
+    worker.timeline.reset();
+    return kStepInterval;
+  }
 
   Duration pause = error_pause;
   std::string error;
   try {
     if (!worker.send_request) worker.send_request = create_sender_();
-    const Timeline timeline(parse_archive_url(input->record.archive->url),
-                            {input->record.data_id, input->record.forced_epoch});
-    pause = (this->*function)({*input, timeline, worker.send_request});
+    const ArchiveLocation& location = input->record.archive->location;
+    const TimelineId id{input->record.data_id, input->record.forced_epoch};
+    const bool is_reopened = std::exchange(worker.location, location) != location ||
+                             !worker.timeline || worker.timeline->get_id() != id;
+    if (is_reopened) worker.timeline.emplace(Archive(location, stop_source_.get_token()), id);
+    pause = (this->*function)({*input, *worker.timeline, worker.send_request, is_reopened});
   } catch (const std::exception& exception) {
+    if (stop_source_.stop_requested()) return error_pause;
+    worker.send_request = nullptr;  // Its certificate may have been replaced.
+    worker.timeline.reset();
     error = exception.what();
   }
   lock.lock();
@@ -118,89 +134,105 @@ Duration Archiver::run_step(Worker& worker, Duration (Archiver::*function)(const
 
 Duration Archiver::continue_log(const Step& step) {
   const Timeline& timeline = step.timeline;
-  // After an exception, the next step reads the head from the archive again.
-  std::optional<LogHeader> head = std::exchange(head_, std::nullopt);
-  if (std::exchange(timeline_directory_, timeline.get_directory()) != timeline.get_directory() ||
-      !head) {
-    publish_progress({}, /*is_writer=*/false);
+  if (step.is_reopened) {
+    head_ = {.timeline_id = timeline.get_id()};
+    publish_progress(/*is_writer=*/false);
     loss_time_.reset();
-    timeline.create_directories();
-    head = timeline.find_last_header().value_or(LogHeader{.timeline_id = timeline.get_id()});
+    open_time_ = Clock::now();
+    head_ = timeline.find_last_header().value_or(head_);
   }
-  const bool has_other_writer = follow_other_writers(timeline, *head);
-  publish_progress(*head, is_writer_ && !has_other_writer);
+  const bool has_other_writer = follow_other_writers(timeline);
+  publish_progress(is_writer_ && !has_other_writer);
   if (has_other_writer) loss_time_.reset();
 
   const bool is_due = is_writer_ || get_status().lag >= get_writer_delay(step.input.role);
-  if (is_due && !is_writer_ && !has_other_writer) {
+  if ((is_due || head_.end_position.lsn == Lsn{}) && !is_writer_ && !has_other_writer) {
     // Another node may have started a new chain.
     const std::optional<LogHeader> last_header = timeline.find_last_header();
-    if (last_header && last_header->end_position.lsn > head->end_position.lsn) head = last_header;
+    if (last_header && last_header->end_position.lsn > head_.end_position.lsn) {
+      head_ = *last_header;
+      loss_time_.reset();
+    }
   }
-  const bool is_empty = head->end_position.lsn == Lsn{};
+  const bool is_empty = head_.end_position.lsn == Lsn{};
   const auto [data_id, forced_epoch] = timeline.get_id();
   auto piece = expect_reply<LogPiece>(step.send_request(
       step.input.record.pair_id,
-      LogRequest{data_id, forced_epoch, head->end_position, is_due && !is_empty}));
+      LogRequest{data_id, forced_epoch, head_.end_position, is_due && !is_empty}));
 
-  Duration pause = kStepInterval;
   if (is_empty || piece.lacks_entries) {
-    handle_lost_entries(step, *head);
-  } else if (piece.end_position.lsn > head->end_position.lsn) {
-    const LogObject object{make_next_header(*head, piece, step.input.record.name),
+    handle_lost_entries(step);
+  } else if (piece.end_position.lsn > head_.end_position.lsn) {
+    loss_time_.reset();
+    const LogObject object{make_next_header(head_, piece, step.input.record.name),
                            std::move(piece.entries)};
     const bool is_written = timeline.write_log_object(object);
-    if (is_written) head = object.header;
+    if (is_written) head_ = object.header;
     // The primary leaves the rest of a chain that it has started, and so its base, to the spare.
-    publish_progress(*head, is_written && head->start_position.lsn != head->chain_start_lsn);
-    if (is_written && head->end_position.lsn < step.input.published_position.lsn) pause = {};
+    publish_progress(is_written && head_.start_position.lsn != head_.chain_start_lsn);
+    if (is_written && head_.end_position.lsn < step.input.published_position.lsn) return {};
   }
-  head_ = std::move(head);
-  return pause;
+  return Clock::now() - open_time_ < kStartupDuration ? kStartupStepInterval : kStepInterval;
 }
 
-bool Archiver::follow_other_writers(const Timeline& timeline, LogHeader& head) {
-  const Lsn previous_lsn = head.end_position.lsn;
-  while (exists(timeline.get_log_path(head.end_position.lsn))) {
-    head = timeline.read_log_header(head.end_position.lsn);
-  }
-  return head.end_position.lsn != previous_lsn;
+bool Archiver::follow_other_writers(const Timeline& timeline) {
+  const Lsn previous_lsn = head_.end_position.lsn;
+  while (auto header = timeline.find_log_header(head_.end_position.lsn)) head_ = std::move(*header);
+  return head_.end_position.lsn != previous_lsn;
 }
 
-void Archiver::handle_lost_entries(const Step& step, LogHeader& head) {
+void Archiver::handle_lost_entries(const Step& step) {
+  publish_progress(/*is_writer=*/false);
   if (!loss_time_) loss_time_ = Clock::now();
   const Position position = step.input.published_position;
-  if (step.input.role != Role::kPrimary || position.lsn <= head.end_position.lsn) return;
-  if (head.end_position.lsn != Lsn{}) {
+  if (step.input.role != Role::kPrimary || position.lsn <= head_.end_position.lsn) return;
+  if (head_.end_position.lsn != Lsn{}) {
     if (Clock::now() - *loss_time_ < kGapDelay) return;
     spdlog::error(
         "the archive has a gap from LSN {} to {}, because no node has that WAL; see "
         "max_archive_backlog",
-        to_integer(head.end_position.lsn), to_integer(position.lsn));
+        to_integer(head_.end_position.lsn), to_integer(position.lsn));
   }
   loss_time_.reset();
-  head = {.timeline_id = head.timeline_id,
-          .end_position = position,
-          .last_commit = {.time = head.last_commit.time},
-          .chain_start_lsn = position.lsn};
+  head_ = {.timeline_id = head_.timeline_id,
+           .end_position = position,
+           .last_commit = {.time = head_.last_commit.time},
+           .chain_start_lsn = position.lsn};
+  is_writer_ = true;
 }
 
-void Archiver::publish_progress(const LogHeader& head, bool is_writer) {
+void Archiver::publish_progress(bool is_writer) {
   is_writer_ = is_writer;
+  const bool has_object = head_.end_position.lsn > head_.chain_start_lsn;
   const std::scoped_lock lock(mutex_);
-  written_head_ = is_writer ? std::optional(head) : std::nullopt;
-  while (!unarchived_samples_.empty() && unarchived_samples_.front().lsn <= head.end_position.lsn) {
+  if (is_writer && has_object && !written_head_) base_thread_.request_step();
+  written_head_ = is_writer && has_object ? std::optional(head_) : std::nullopt;
+  while (!unarchived_samples_.empty() &&
+         unarchived_samples_.front().lsn <= head_.end_position.lsn) {
     unarchived_samples_.pop_front();
   }
 }
 
 Duration Archiver::continue_bases(const Step& step) {
+  if (step.is_reopened) last_base_.reset();
+  if (unfinished_base_) {
+    Timeline(step.timeline.get_archive(), unfinished_base_->log_head.timeline_id)
+        .remove_base_parts(*unfinished_base_);
+    unfinished_base_.reset();
+  }
   std::unique_lock lock(mutex_);
   const std::optional<LogHeader> head = written_head_;
   lock.unlock();
+  if (!head || head->timeline_id != step.timeline.get_id()) return kStepInterval;
+
   const Duration retention = step.input.record.archive->retention;
-  if (head && head->timeline_id == step.timeline.get_id() &&
-      needs_base(step.timeline, *head, retention)) {
+  if (is_base_recent(last_base_, *head, retention) &&
+      last_base_->log_head.chain_start_lsn == head->chain_start_lsn)
+    return kStepInterval;
+  last_base_ = find_base(step.timeline, *head);
+  // After a change of the URL, `head` may still be that of the former archive.
+  if (!is_base_recent(last_base_, *head, retention) &&
+      step.timeline.find_log_header(head->start_position.lsn)) {
     // First, because a full archive may need that space.
     expire_timelines(step.timeline, head->last_commit.time - retention);
     write_base(step, *head);
@@ -209,22 +241,25 @@ Duration Archiver::continue_bases(const Step& step) {
 }
 
 void Archiver::write_base(const Step& step, const LogHeader& head) {
-  ObjectWriter writer(step.timeline.get_temporary_directory());
-  writer.append_block(encode_value(BaseHeader{head}));
-  BackupRequest request{.backup_id = SystemRandom().generate_value<BackupId>(),
-                        .min_published_lsn = head.end_position.lsn};
+  BaseHeader base{head, SystemRandom().generate_value<BackupId>()};
+  unfinished_base_ = base;
   BackupPiece piece;
-  while (!piece.is_last) {
-    piece = expect_reply<BackupPiece>(step.send_request(step.input.record.pair_id, request));
-    writer.append_block(piece.bytes);
-    request.offset += piece.bytes.size();
+  for (std::string part; !piece.is_last;) {
+    piece = expect_reply<BackupPiece>(step.send_request(
+        step.input.record.pair_id,
+        BackupRequest{base.backup_id, base.size + part.size(), head.end_position.lsn}));
+    part += piece.bytes;
+    if (piece.is_last || part.size() >= kMinPartSize)
+      step.timeline.append_base_part(base, std::exchange(part, {}));
     // After a forced promotion, the backup could hold another timeline's commits.
     const std::scoped_lock lock(mutex_);
-    if (is_stopping_ || !input_ || input_->record.forced_epoch != head.timeline_id.forced_epoch)
+    if (stop_source_.stop_requested() || !input_ ||
+        input_->record.forced_epoch != head.timeline_id.forced_epoch)
       return;
   }
-  writer.publish_object(step.timeline.get_base_path(piece.published_lsn));
-  spdlog::info("archived a base backup of {} MiB at LSN {}", request.offset >> 20,
+  unfinished_base_.reset();
+  step.timeline.publish_base(base, piece.published_lsn);
+  spdlog::info("archived a base backup of {} MiB at LSN {}", base.size >> 20,
                to_integer(piece.published_lsn));
 }
 

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <atomic>
 #include <chrono>
 #include <deque>
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <stop_token>
 #include <string>
 
 #include "archive/timeline.h"
@@ -41,7 +41,7 @@ class Archiver {
   explicit Archiver(std::function<RequestSender()> create_sender)
       : create_sender_(std::move(create_sender)) {}
   // Waits for the file operations in progress.
-  ~Archiver() { is_stopping_ = true; }
+  ~Archiver() { stop_source_.request_stop(); }
 
   // Neither blocks. Without an input, nothing is archived.
   void set_input(std::optional<ArchiverInput> input);
@@ -53,12 +53,15 @@ class Archiver {
   // The state of one thread.
   struct Worker {
     RequestSender send_request;
-    std::string error;  // Guarded by `mutex_`.
+    ArchiveLocation location;
+    std::optional<Timeline> timeline;  // It is reopened after an error, which rereads its files.
+    std::string error;                 // Guarded by `mutex_`.
   };
   struct Step {
     const ArchiverInput& input;
     const Timeline& timeline;
     const RequestSender& send_request;
+    bool is_reopened;  // What the thread knew of the timeline is void.
   };
   struct PublicationSample {
     Lsn lsn;
@@ -71,15 +74,16 @@ class Archiver {
   Duration continue_log(const Step& step);
   Duration continue_bases(const Step& step);
 
-  // Advances `head` over the objects that other nodes have written. Returns whether there were any.
-  static bool follow_other_writers(const Timeline& timeline, LogHeader& head);
-  // Starts a new chain on the primary, if no node has continued `head` for a while.
-  void handle_lost_entries(const Step& step, LogHeader& head);
+  // Advances `head_` over the objects that other nodes have written. Returns whether there were
+  // any.
+  bool follow_other_writers(const Timeline& timeline);
+  // Starts a new chain on the primary, if no node has continued `head_` for a while.
+  void handle_lost_entries(const Step& step);
   void write_base(const Step& step, const LogHeader& head);
-  void publish_progress(const LogHeader& head, bool is_writer);
+  void publish_progress(bool is_writer);
 
   std::function<RequestSender()> create_sender_;
-  std::atomic<bool> is_stopping_ = false;
+  std::stop_source stop_source_;
 
   mutable std::mutex mutex_;  // Guards the next three.
   std::optional<ArchiverInput> input_;
@@ -87,21 +91,25 @@ class Archiver {
   std::optional<LogHeader> written_head_;  // The last log object, if this node has written it.
 
   // Only the log thread uses these.
-  std::filesystem::path timeline_directory_;
-  std::optional<LogHeader> head_;  // Of that timeline. Without any object, it ends at LSN 0.
+  LogHeader head_;  // Without any object, it ends at LSN 0.
   bool is_writer_ = false;
+  Clock::time_point open_time_;
   std::optional<Clock::time_point>
       loss_time_;  // Since when the node lacks the entries after `head_`.
 
+  // Only the base thread uses these.
+  std::optional<BaseHeader> last_base_;
+  std::optional<BaseHeader> unfinished_base_;
+
   Worker log_worker_;
   Worker base_worker_;
-  PeriodicThread log_thread_{
-      "archive-log",
-      [this] { return run_step(log_worker_, &Archiver::continue_log, std::chrono::seconds(1)); }};
   PeriodicThread base_thread_{"archive-base", [this] {
                                 return run_step(base_worker_, &Archiver::continue_bases,
                                                 std::chrono::seconds(5));
                               }};
+  PeriodicThread log_thread_{
+      "archive-log",
+      [this] { return run_step(log_worker_, &Archiver::continue_log, std::chrono::seconds(1)); }};
 };
 
 }  // namespace holdfast::archive

@@ -8,6 +8,7 @@
 #include <utility>
 #include <variant>
 
+#include "common/encoding.h"
 #include "replication/backup_format.h"
 
 namespace holdfast::archive {
@@ -38,13 +39,11 @@ class ChunkStream final : private std::streambuf, public std::istream {
 class BaseReader {
  public:
   BaseReader(const Timeline& timeline, Lsn base_lsn)
-      : path_(timeline.get_base_path(base_lsn)), base_lsn_(base_lsn) {
-    timeline.read_base_header(object_, base_lsn);
-  }
+      : timeline_(timeline), base_lsn_(base_lsn), header_(timeline.read_base_header(base_lsn)) {}
 
   // Returns nothing instead of the trailer.
   std::optional<BackupRecord> read_record() try {
-    if (!backup_) backup_.emplace(blocks_);
+    if (!backup_) backup_.emplace(parts_);
     BackupRecord record = backup_->read_record();
     const auto* trailer = std::get_if<BackupTrailer>(&record);
     if (trailer == nullptr) return record;
@@ -52,16 +51,23 @@ class BaseReader {
       throw InvalidBackupError("its LSN does not match its name");
     return std::nullopt;
   } catch (const InvalidBackupError& error) {
-    throw DamagedObjectError(path_, error.what());
+    timeline_.get_archive().throw_damage(timeline_.get_base_key(base_lsn_), error.what());
   }
 
-  [[nodiscard]] std::uint64_t get_remaining_size() const { return object_.get_remaining_size(); }
+  [[nodiscard]] std::uint64_t get_offset() const { return offset_; }
 
  private:
-  std::filesystem::path path_;
+  std::string read_part() {
+    std::string bytes = offset_ < header_.size ? timeline_.read_base_part(header_, offset_) : "";
+    offset_ += bytes.size();
+    return bytes;
+  }
+
+  const Timeline& timeline_;
   Lsn base_lsn_;
-  ObjectReader object_{path_};
-  ChunkStream blocks_{[this] { return object_.read_block(); }};
+  BaseHeader header_;
+  std::uint64_t offset_ = 0;
+  ChunkStream parts_{[this] { return read_part(); }};
   std::optional<BackupReader> backup_;
 };
 
@@ -95,9 +101,7 @@ class BackupBuilder {
   }
 
   void append_log_object(std::string& chunk) {
-    const Timeline& timeline = plan_.timeline;
-    const LogObject object =
-        timeline.read_log_object(timeline.find_continuation(end_lsn_).start_position.lsn);
+    const LogObject object = plan_.timeline.read_continuation(end_lsn_);
     const Lsn previous_lsn =
         std::exchange(end_lsn_, std::min(object.header.end_position.lsn, plan_.last_commit.lsn));
     for (Decoder decoder(object.entries); !decoder.is_at_end();) {
@@ -123,28 +127,21 @@ std::unique_ptr<std::istream> open_planned_backup(RestorePlan plan) {
 }
 
 void verify_timeline(const Timeline& timeline,
-                     const std::function<void(std::uint64_t, std::uint64_t)>& on_progress) {
-  const std::vector<Lsn> base_lsns = timeline.list_bases();
-  const std::vector<Lsn> start_lsns = timeline.list_log_objects();
-  std::uint64_t total_size = 0;
-  for (const Lsn lsn : base_lsns) total_size += file_size(timeline.get_base_path(lsn));
-  for (const Lsn lsn : start_lsns) total_size += file_size(timeline.get_log_path(lsn));
-
+                     const std::function<void(std::uint64_t)>& on_progress) {
   std::uint64_t size = 0;
-  for (const Lsn lsn : base_lsns) {
-    size += file_size(timeline.get_base_path(lsn));
-    for (BaseReader base(timeline, lsn); base.read_record();) {
-      on_progress(size - base.get_remaining_size(), total_size);
-    }
+  for (const Lsn lsn : timeline.list_bases()) {
+    BaseReader base(timeline, lsn);
+    while (base.read_record()) on_progress(size + base.get_offset());
+    size += base.get_offset();
   }
   std::map<Lsn, Lsn> end_lsns_by_chain;
-  for (const Lsn lsn : start_lsns) {
-    const LogHeader header = timeline.read_log_object(lsn).header;
+  for (const Lsn lsn : timeline.list_log_objects()) {
+    const auto [header, entries] = timeline.read_log_object(lsn);
     Lsn& end_lsn = end_lsns_by_chain.try_emplace(header.chain_start_lsn, lsn).first->second;
     // A listing may omit an object that was created while it ran.
-    if (end_lsn != lsn) std::ignore = timeline.read_log_object(end_lsn);
+    while (end_lsn < lsn) end_lsn = timeline.read_log_object(end_lsn).header.end_position.lsn;
     end_lsn = header.end_position.lsn;
-    on_progress(size += file_size(timeline.get_log_path(lsn)), total_size);
+    on_progress(size += entries.size());
   }
   std::ignore =
       list_restorable_intervals(timeline);  // Needs the first object after each first base.

@@ -16,8 +16,8 @@ namespace holdfast::archive {
 std::unique_ptr<std::istream> open_planned_backup(RestorePlan plan);
 
 // Reads every object, and checks that none is missing between a base and the end of its chain.
-// `on_progress` gets the bytes that were read so far, and their total.
+// `on_progress` gets the bytes that were read so far.
 void verify_timeline(const Timeline& timeline,
-                     const std::function<void(std::uint64_t, std::uint64_t)>& on_progress);
+                     const std::function<void(std::uint64_t)>& on_progress);
 
 }  // namespace holdfast::archive

@@ -6,7 +6,10 @@
 #include <algorithm>
 #include <boost/range/adaptor/reversed.hpp>
 #include <iterator>
+#include <numeric>
 #include <stdexcept>
+
+#include "common/encoding.h"
 
 namespace holdfast::archive {
 namespace {
@@ -16,13 +19,25 @@ bool is_included(const CommitPoint& commit, const RestoreTarget& target) {
          commit.lsn <= target.lsn.value_or(commit.lsn);
 }
 
+// Returns the start of the first log object with a commit beyond `target`, or else
+// `last_start_lsn`.
+Lsn find_target_object(const Timeline& timeline, const RestoreTarget& target, Lsn last_start_lsn) {
+  std::uint64_t high = to_integer(last_start_lsn);
+  for (std::uint64_t low = target.has_limit() ? 0 : high; low < high;) {
+    const std::uint64_t middle = std::midpoint(low, high);
+    const std::optional<LogHeader> header = timeline.find_last_header(Lsn{middle});
+    if (header && !is_included(header->last_commit, target)) {
+      high = to_integer(header->start_position.lsn);
+    } else {
+      low = middle + 1;
+    }
+  }
+  return Lsn{high};
+}
+
 // Returns nothing unless the log proves which commit is the last one up to `target`.
-std::optional<RestorePlan> plan_on_timeline(const Timeline& timeline, const RestoreTarget& target) {
-  const std::vector<Lsn> start_lsns = timeline.list_log_objects();
-  if (start_lsns.empty()) return std::nullopt;
-  const Lsn start_lsn = *std::partition_point(
-      start_lsns.begin(), start_lsns.end() - 1,
-      [&](Lsn lsn) { return is_included(timeline.read_log_header(lsn).last_commit, target); });
+std::optional<RestorePlan> plan_with_object(const Timeline& timeline, const RestoreTarget& target,
+                                            Lsn start_lsn) {
   const LogObject object = timeline.read_log_object(start_lsn);
 
   CommitPoint last_commit = object.header.previous_commit;
@@ -42,7 +57,7 @@ std::optional<RestorePlan> plan_on_timeline(const Timeline& timeline, const Rest
     // The object before this one has expired, or is missing.
     const std::optional<LogHeader> previous = timeline.find_previous_header(start_lsn);
     if (previous && previous->chain_start_lsn == object.header.chain_start_lsn) {
-      std::ignore = timeline.find_continuation(previous->end_position.lsn);
+      std::ignore = timeline.read_continuation(previous->end_position.lsn);
     }
     return std::nullopt;
   }
@@ -59,6 +74,25 @@ std::optional<RestorePlan> plan_on_timeline(const Timeline& timeline, const Rest
   return RestorePlan{timeline, *std::prev(later_base), last_commit};
 }
 
+std::optional<RestorePlan> plan_on_timeline(const Timeline& timeline, const RestoreTarget& target) {
+  const std::optional<LogHeader> head = timeline.find_last_header();
+  if (!head) return std::nullopt;
+  const Lsn start_lsn = find_target_object(timeline, target, head->start_position.lsn);
+  if (auto plan = plan_with_object(timeline, target, start_lsn)) return plan;
+
+  // The target may be the last commit before a gap. Or two successive primaries may each have
+  // started a chain, of which only one has a base.
+  std::optional<LogHeader> header = timeline.find_previous_header(start_lsn);
+  if (!header || (!target.has_limit() && header->end_position.lsn <= start_lsn))
+    return std::nullopt;
+  while (is_included(header->last_commit, target)) {
+    std::optional<LogHeader> next_header = timeline.find_log_header(header->end_position.lsn);
+    if (!next_header) break;
+    header = std::move(next_header);
+  }
+  return plan_with_object(timeline, target, header->start_position.lsn);
+}
+
 }  // namespace
 
 std::string format_commit_time(WallTime time) {
@@ -70,9 +104,9 @@ std::string ArchivedPair::format_id() const {
   return fmt::format("{:016x}", static_cast<std::uint64_t>(timelines.front().get_id().data_id));
 }
 
-std::vector<ArchivedPair> list_archived_pairs(const std::filesystem::path& root_directory) {
+std::vector<ArchivedPair> list_archived_pairs(const Archive& archive) {
   std::vector<ArchivedPair> pairs;
-  for (const Timeline& timeline : Timeline::list_timelines(root_directory)) {
+  for (const Timeline& timeline : Timeline::list_timelines(archive)) {
     const std::optional<LogHeader> head = timeline.find_last_header();
     if (!head) continue;
     if (pairs.empty() ||
@@ -110,9 +144,9 @@ std::vector<RestorableInterval> list_restorable_intervals(const Timeline& timeli
        head = timeline.find_previous_header(head->chain_start_lsn)) {
     const auto base_lsn = std::ranges::lower_bound(base_lsns, head->chain_start_lsn);
     if (base_lsn == base_lsns.end() || *base_lsn >= head->last_commit.lsn) continue;
-    LogHeader first = timeline.find_continuation(*base_lsn);
+    LogHeader first = timeline.read_continuation(*base_lsn).header;
     while (first.last_commit.lsn == Lsn{})
-      first = timeline.find_continuation(first.end_position.lsn);
+      first = timeline.read_continuation(first.end_position.lsn).header;
     intervals.insert(intervals.begin(), {first.last_commit, head->last_commit});
   }
   return intervals;
@@ -122,7 +156,7 @@ RestorePlan plan_restore(const ArchivedPair& pair, const RestoreTarget& target) 
   for (const Timeline& timeline : boost::adaptors::reverse(pair.timelines)) {
     if (auto plan = plan_on_timeline(timeline, target)) return std::move(*plan);
     // The end of an earlier timeline may have commits that a forced promotion gave up.
-    if (!target.time && !target.lsn) break;
+    if (!target.has_limit()) break;
   }
   std::vector<std::string> descriptions;
   for (const Timeline& timeline : pair.timelines) {

@@ -21,7 +21,7 @@ struct ArchivedPair {
   std::vector<Timeline> timelines;  // Oldest first. Each has a log object.
 };
 
-std::vector<ArchivedPair> list_archived_pairs(const std::filesystem::path& root_directory);
+std::vector<ArchivedPair> list_archived_pairs(const Archive& archive);
 // `source` is a name, a result of format_id(), or empty for the only pair. Throws
 // std::runtime_error unless exactly one pair matches.
 ArchivedPair select_archived_pair(const std::vector<ArchivedPair>& pairs,
@@ -37,6 +37,8 @@ std::vector<RestorableInterval> list_restorable_intervals(const Timeline& timeli
 
 // A restore includes the commits up to both limits. Without any, it includes all.
 struct RestoreTarget {
+  [[nodiscard]] bool has_limit() const { return time || lsn; }
+
   std::optional<WallTime> time;
   std::optional<Lsn> lsn;
 };

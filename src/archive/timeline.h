@@ -1,19 +1,16 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "archive/archive_object.h"
+#include "archive/archive.h"
 #include "replication/backup_request.h"
 
 namespace holdfast::archive {
-
-// Returns the directory of a file:// URL. Throws std::invalid_argument for any other `url`.
-std::filesystem::path parse_archive_url(std::string_view url);
 
 // A restore changes the first field, and a forced promotion the second.
 struct TimelineId {
@@ -23,9 +20,8 @@ struct TimelineId {
   friend auto operator<=>(const TimelineId&, const TimelineId&) = default;
 };
 
-// The first block of a log object. Its second block has the TimedEntries after `start_position`, up
-// to `end_position`. A *chain* is a sequence of objects of which each starts where the previous
-// ends.
+// The body of a log object has the TimedEntries after `start_position`, up to `end_position`.
+// A *chain* is a sequence of objects of which each starts where the previous one ends.
 struct LogHeader {
   TimelineId timeline_id;
   std::string pair_name;
@@ -43,60 +39,78 @@ struct LogObject {
   std::string entries;
 };
 
-// The first block of a base object. The other blocks form a backup file.
+// A base is this header, and a backup file in parts. The header is written last.
 struct BaseHeader {
   LogHeader log_head;  // The last log object when the backup started.
+  BackupId backup_id{};
+  std::uint64_t size = 0;  // Of the backup file.
 };
 
 // The archived history of one pair, between its restores and forced promotions:
 //
-//   ROOT/DATA_ID-FORCED_EPOCH/base/PUBLISHED_LSN
-//                             log/START_LSN_PREFIX/START_LSN
-//                             partial/RANDOM
+//   DATA_ID-FORCED_EPOCH/base/PUBLISHED_LSN
+//                        parts/HEAD_LSN-BACKUP_ID/OFFSET
+//                        log/LSN_PREFIX/LSN_PREFIX/LSN_PREFIX/START_LSN
 //
-// Objects are created only if absent and never change, so several nodes may write at once. All
-// functions block, and throw std::system_error or DamagedObjectError.
+// Objects are created only if absent and never change, so several nodes may write at once. The
+// functions block and throw as those of Archive do.
 class Timeline {
  public:
-  Timeline(const std::filesystem::path& root_directory, TimelineId id);
+  static constexpr Lsn kMaxLsn{~std::uint64_t{0}};
+
+  Timeline(Archive archive, TimelineId id);
 
   // In ascending order of their ids.
-  static std::vector<Timeline> list_timelines(const std::filesystem::path& root_directory);
+  static std::vector<Timeline> list_timelines(const Archive& archive);
 
+  [[nodiscard]] const Archive& get_archive() const { return archive_; }
   [[nodiscard]] TimelineId get_id() const { return id_; }
-  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
-  [[nodiscard]] std::filesystem::path get_log_path(Lsn start_lsn) const;
-  [[nodiscard]] std::filesystem::path get_base_path(Lsn published_lsn) const;
-  [[nodiscard]] std::filesystem::path get_temporary_directory() const {
-    return directory_ / "partial";
+  [[nodiscard]] std::string describe_location() const {
+    return archive_.get_store().describe_object(prefix_);
   }
+  [[nodiscard]] std::string get_base_key(Lsn published_lsn) const;
 
   // Both ascending.
-  [[nodiscard]] std::vector<Lsn> list_log_objects() const;
+  [[nodiscard]] std::vector<Lsn> list_log_objects(Lsn max_start_lsn = kMaxLsn) const;
   [[nodiscard]] std::vector<Lsn> list_bases() const;
+  [[nodiscard]] std::optional<LogHeader> find_log_header(Lsn start_lsn) const;
   // Returns the header of the last log object that starts at or before `max_start_lsn`.
-  [[nodiscard]] std::optional<LogHeader> find_last_header(Lsn max_start_lsn = Lsn{
-                                                              ~std::uint64_t{0}}) const;
+  [[nodiscard]] std::optional<LogHeader> find_last_header(Lsn max_start_lsn = kMaxLsn) const;
   [[nodiscard]] std::optional<LogHeader> find_previous_header(Lsn start_lsn) const;
-  [[nodiscard]] LogHeader read_log_header(Lsn start_lsn) const;
   [[nodiscard]] LogObject read_log_object(Lsn start_lsn) const;
-  // Returns the header of a log object that has the entries directly after `lsn`.
-  [[nodiscard]] LogHeader find_continuation(Lsn lsn) const;
-  // Reads the first block of `reader`, which is that of the base `published_lsn`.
-  BaseHeader read_base_header(ObjectReader& reader, Lsn published_lsn) const;
+  // Returns a log object that has the entries directly after `lsn`.
+  [[nodiscard]] LogObject read_continuation(Lsn lsn) const;
+  [[nodiscard]] BaseHeader read_base_header(Lsn published_lsn) const;
+  [[nodiscard]] std::string read_base_part(const BaseHeader& base, std::uint64_t offset) const;
+  // Returns about how many bytes of the newest base are written, even if it is incomplete.
+  [[nodiscard]] std::uint64_t measure_newest_parts() const;
 
-  // Does not create the root directory, whose absence may mean that its file system is not mounted.
-  void create_directories() const;
   // Returns false if another object has that start position.
   [[nodiscard]] bool write_log_object(const LogObject& object) const;
+  void append_base_part(BaseHeader& base, std::string_view bytes) const;
+  void publish_base(const BaseHeader& base, Lsn published_lsn) const;
+  // Precondition: publish_base() was not called for it, because a failed request may take effect.
+  void remove_base_parts(const BaseHeader& base) const { remove_children(get_part_prefix(base)); }
   // Removes the objects that no restore to `min_time` or later needs. The last base stays.
   void expire_objects(WallTime min_time) const;
+  void remove_all_objects() const { remove_objects_before(kMaxLsn, kMaxLsn); }
 
  private:
-  [[nodiscard]] LogHeader read_log_header(ObjectReader& reader, Lsn start_lsn) const;
+  [[nodiscard]] std::string get_log_key(Lsn start_lsn) const;
+  [[nodiscard]] std::string get_part_prefix(const BaseHeader& base) const;
+  // Returns the LSNs that name the children of `prefix`, in ascending order.
+  [[nodiscard]] std::vector<Lsn> list_lsns(const std::string& prefix) const;
+  // Visits start LSNs in descending order until `visit_lsn` returns false, and returns false then.
+  bool visit_log_objects(const std::string& prefix, std::size_t level_count, Lsn max_start_lsn,
+                         const std::function<bool(Lsn)>& visit_lsn) const;
+  [[nodiscard]] ObjectContent read_object(const std::string& key) const;
+  [[nodiscard]] LogObject decode_log_object(Lsn start_lsn, ObjectContent content) const;
+  void remove_children(const std::string& prefix) const;
+  void remove_objects_before(Lsn base_lsn, Lsn log_lsn) const;
 
+  Archive archive_;
   TimelineId id_;
-  std::filesystem::path directory_;
+  std::string prefix_;
 };
 
 }  // namespace holdfast::archive

@@ -26,14 +26,19 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kMaxRetentionDayCount = 36500;
 constexpr std::chrono::seconds kProgressTimeout = 20s;
 
+// The interval of heartbeats, and the time to archive one.
+constexpr std::chrono::seconds kMaxExpectedLag = 3s;
+
 struct ArchiveCommand {
   std::string pair_name;
-  fs::path root_directory;
+  ArchiveLocation location;
   Duration retention = std::chrono::days(14);
   std::string source;
   archive::RestoreTarget target;
   fs::path node_directory;
 };
+
+std::string make_absolute_path(const std::string& path) { return fs::absolute(path); }
 
 Duration parse_retention(const std::string& text) {
   if (!text.ends_with('d')) return parse_duration(text);
@@ -58,6 +63,19 @@ std::string describe_commit(const CommitPoint& commit) {
                      to_integer(commit.lsn));
 }
 
+// A target that has only just passed may be on its way to the archive.
+void wait_for_recent_target(const archive::Timeline& timeline, WallTime target_time) {
+  const auto is_recent = [&] {
+    const WallTime now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+    return target_time <= now && target_time > now - kMaxExpectedLag;
+  };
+  while (is_recent() &&
+         timeline.find_last_header().value_or(archive::LogHeader{}).last_commit.time <
+             target_time) {
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
 std::string fetch_archiver_errors(FleetClient& fleet, const PairAccess& pair) {
   std::string errors;
   const std::vector<nlohmann::json> statuses = fleet.fetch_statuses(pair.get_data_nodes());
@@ -71,31 +89,22 @@ std::string fetch_archiver_errors(FleetClient& fleet, const PairAccess& pair) {
   return errors;
 }
 
-// Returns the size of the largest object that is being written.
-std::uint64_t measure_partial_size(const archive::Timeline& timeline) {
-  std::uint64_t max_size = 0;
-  std::error_code error;  // The directory may be absent, and its files come and go.
-  for (const auto& entry : fs::directory_iterator(timeline.get_temporary_directory(), error)) {
-    const std::uint64_t size = entry.file_size(error);
-    if (!error) max_size = std::max(max_size, size);
-  }
-  return max_size;
-}
-
 void enable_archive(const AdminOptions& options, const ArchiveCommand& command) {
   FleetClient fleet = create_fleet_client(options);
   PairAccess pair(options, fleet, select_pair(fleet.fetch_directory(), command.pair_name));
   const ReplicaStatus primary = pair.wait_for_primary();
-  if (!fs::exists(command.root_directory)) create_private_directory(command.root_directory);
-  if (!fs::is_directory(command.root_directory)) {
-    throw std::runtime_error(command.root_directory.string() + " is not a directory");
+  if (const auto directory = archive::find_archive_directory(command.location.url);
+      directory && !fs::exists(*directory)) {
+    create_private_directory(*directory);
   }
-  const ArchiveSettings settings{"file://" + command.root_directory.string(), command.retention};
+  const archive::Timeline timeline(archive::Archive(command.location),
+                                   {primary.record->data_id, primary.record->forced_epoch});
+  archive::check_conditional_writes(command.location);
+  std::ignore = archive::list_archived_pairs(timeline.get_archive());  // Fails for another key.
+  const ArchiveSettings settings{command.location, command.retention};
   if (const auto error = pair.change_record(ArchiveChange{settings}))
     throw std::runtime_error(*error);
 
-  const archive::Timeline timeline(command.root_directory,
-                                   {primary.record->data_id, primary.record->forced_epoch});
   ProgressPrinter progress("writing the base backup");
   std::uint64_t written_size = 0;
   for (auto progress_time = std::chrono::steady_clock::now();; std::this_thread::sleep_for(100ms)) {
@@ -105,15 +114,14 @@ void enable_archive(const AdminOptions& options, const ArchiveCommand& command) 
                  describe_commit(intervals.back().first_commit));
       return;
     }
-    if (const std::uint64_t size = measure_partial_size(timeline); size > written_size) {
+    if (const std::uint64_t size = timeline.measure_newest_parts(); size != written_size) {
       progress.report_progress(written_size = size, 0);
       progress_time = std::chrono::steady_clock::now();
     } else if (std::chrono::steady_clock::now() - progress_time > kProgressTimeout) {
       throw std::runtime_error(fmt::format(
           "archiving is enabled, but {} has made no progress for {} s; this machine and every node "
-          "must share it, and the pair must be in sync{}",
-          command.root_directory.string(), kProgressTimeout.count(),
-          fetch_archiver_errors(fleet, pair)));
+          "must reach it, and the pair must be in sync{}",
+          command.location.url, kProgressTimeout.count(), fetch_archiver_errors(fleet, pair)));
     }
   }
 }
@@ -126,7 +134,7 @@ void disable_archive(const AdminOptions& options, const ArchiveCommand& command)
 }
 
 std::vector<archive::ArchivedPair> list_selected_pairs(const ArchiveCommand& command) {
-  auto pairs = archive::list_archived_pairs(command.root_directory);
+  auto pairs = archive::list_archived_pairs(archive::Archive(command.location));
   if (command.source.empty() && !pairs.empty()) return pairs;
   return {archive::select_archived_pair(pairs, command.source)};
 }
@@ -150,20 +158,30 @@ void verify_archive(const ArchiveCommand& command) {
     ProgressPrinter progress("verifying pair " + pair.name);
     for (const archive::Timeline& timeline : pair.timelines) {
       archive::verify_timeline(timeline,
-                               std::bind_front(&ProgressPrinter::report_progress, &progress));
+                               [&](std::uint64_t size) { progress.report_progress(size, 0); });
     }
     if (!print_intervals(pair)) {
       throw std::runtime_error(
-          fmt::format("{} has no base backup", pair.timelines.back().get_directory().string()));
+          fmt::format("{} has no base backup", pair.timelines.back().describe_location()));
     }
   }
 }
 
 }  // namespace
 
-OptionDefinition define_archive_url(const std::string& key, const std::string& description,
-                                    fs::path& root_directory) {
-  return define_scalar(key, "URL", description, root_directory, archive::parse_archive_url);
+std::string parse_archive_url(const std::string& text) {
+  if (text.empty()) throw std::invalid_argument("the URL is empty");
+  return text;
+}
+
+OptionDefinition define_key_file(ArchiveLocation& location) {
+  return define_path("key_file", "File of mode 0600 with the archive's encryption key",
+                     location.key_path, make_absolute_path);
+}
+
+OptionDefinition define_s3_config_file(ArchiveLocation& location) {
+  return define_path("s3_config_file", "File of mode 0600 with the S3 endpoint and credentials",
+                     location.s3_config_path, make_absolute_path);
 }
 
 OptionDefinition define_target_time(archive::RestoreTarget& target) {
@@ -182,6 +200,7 @@ OptionDefinition define_target_lsn(archive::RestoreTarget& target) {
 
 void restore_from_archive(const archive::ArchivedPair& pair, const archive::RestoreTarget& target,
                           const fs::path& node_directory) {
+  if (target.time) wait_for_recent_target(pair.timelines.back(), *target.time);
   restore_node_directory(*archive::open_planned_backup(archive::plan_restore(pair, target)),
                          node_directory);
 }
@@ -189,7 +208,10 @@ void restore_from_archive(const archive::ArchivedPair& pair, const archive::Rest
 void add_archive_commands(CLI::App& parent) {
   const auto command = std::make_shared<ArchiveCommand>();
   const OptionDefinition url_option = mark_required(
-      define_archive_url("url", "The archive, as file:///PATH", command->root_directory));
+      define_scalar("url", "URL", "The archive, as file:///PATH or s3://BUCKET/PREFIX",
+                    command->location.url, parse_archive_url));
+  const OptionDefinition key_option = define_key_file(command->location);
+  const OptionDefinition s3_option = define_s3_config_file(command->location);
   const OptionDefinition source_option =
       define_name("source", "The name or the id of an archived pair", command->source);
 
@@ -198,7 +220,7 @@ void add_archive_commands(CLI::App& parent) {
   group.require_subcommand(1);
   add_admin_command(
       group, "enable", "Archive a pair's commits, and wait until it is restorable",
-      {define_pair_option(command->pair_name), url_option,
+      {define_pair_option(command->pair_name), url_option, key_option, s3_option,
        define_scalar("retention", "DURATION", "How far back a restore can go (default: 14d)",
                      command->retention, parse_retention)},
       [command](const AdminOptions& options) { enable_archive(options, *command); });
@@ -206,17 +228,19 @@ void add_archive_commands(CLI::App& parent) {
                     {define_pair_option(command->pair_name)},
                     [command](const AdminOptions& options) { disable_archive(options, *command); });
   add_command(group, "status", "Show the times to which an archive can restore",
-              {url_option, source_option},
+              {url_option, key_option, s3_option, source_option},
               [command] { std::ranges::for_each(list_selected_pairs(*command), print_intervals); });
   add_command(group, "verify", "Read and check every object of an archive",
-              {url_option, source_option}, [command] { verify_archive(*command); });
+              {url_option, key_option, s3_option, source_option},
+              [command] { verify_archive(*command); });
   add_command(group, "restore", "Create the data directory of a new pair's first node",
-              {url_option, source_option, define_target_time(command->target),
-               define_target_lsn(command->target),
+              {url_option, key_option, s3_option, source_option,
+               define_target_time(command->target), define_target_lsn(command->target),
                mark_required(define_path("node_dir", "The node's data_dir; absent or empty",
                                          command->node_directory))},
               [command] {
-                const auto pairs = archive::list_archived_pairs(command->root_directory);
+                const auto pairs =
+                    archive::list_archived_pairs(archive::Archive(command->location));
                 restore_from_archive(archive::select_archived_pair(pairs, command->source),
                                      command->target, command->node_directory);
               });

@@ -12,8 +12,10 @@ namespace holdfast::cli {
 // Adds `archive` and its subcommands.
 void add_archive_commands(CLI::App& parent);
 
-OptionDefinition define_archive_url(const std::string& key, const std::string& description,
-                                    std::filesystem::path& root_directory);
+// Refuses an empty `text`, which would stand for no archive.
+std::string parse_archive_url(const std::string& text);
+OptionDefinition define_key_file(ArchiveLocation& location);
+OptionDefinition define_s3_config_file(ArchiveLocation& location);
 OptionDefinition define_target_time(archive::RestoreTarget& target);
 OptionDefinition define_target_lsn(archive::RestoreTarget& target);
 

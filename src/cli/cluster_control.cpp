@@ -68,7 +68,7 @@ ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options
         "--restore creates a new cluster; omit it or choose another --data-dir");
   }
   ClusterOptions options = stored_options.value_or(ClusterOptions{});
-  if (!flags.archive_directory.empty()) {
+  if (!flags.archive_location.url.empty()) {
     if (stored_options) {
       throw std::runtime_error(
           "--from-archive creates a new cluster; omit it or choose another --data-dir");
@@ -76,7 +76,8 @@ ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options
     if (!flags.backups.empty()) throw std::runtime_error("--from-archive excludes --restore");
     options.pair_count =
         flags.archive_sources.empty()
-            ? std::max<std::size_t>(archive::list_archived_pairs(flags.archive_directory).size(), 1)
+            ? std::max<std::size_t>(
+                  archive::list_archived_pairs(archive::Archive(flags.archive_location)).size(), 1)
             : flags.archive_sources.size();
   } else if (flags.restore_target.time || flags.restore_target.lsn ||
              !flags.archive_sources.empty()) {
@@ -110,7 +111,7 @@ ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options
 // The cluster comes into existence only after every backup has been accepted.
 void create_cluster(const ClusterLayout& layout, const std::filesystem::path& directory,
                     const ClusterStartFlags& flags) {
-  if (flags.backups.empty() && flags.archive_directory.empty()) return layout.create_files();
+  if (flags.backups.empty() && flags.archive_location.url.empty()) return layout.create_files();
   std::vector<std::string> pair_names;
   std::ranges::transform(layout.get_pairs(), std::back_inserter(pair_names), &PairLayout::name);
 
@@ -121,14 +122,14 @@ void create_cluster(const ClusterLayout& layout, const std::filesystem::path& di
   };
   remove_staging_directory();
   const auto cleanup = absl::MakeCleanup(remove_staging_directory);
-  if (flags.archive_directory.empty()) {
+  if (flags.archive_location.url.empty()) {
     for (const auto& [pair_name, path] : assign_backups(flags.backups, pair_names)) {
       restore_node_directory(path, staging_directory / pair_name);
     }
   } else {
-    for (const auto& [pair_name, source] :
-         assign_archived_pairs(archive::list_archived_pairs(flags.archive_directory),
-                               flags.archive_sources, pair_names)) {
+    for (const auto& [pair_name, source] : assign_archived_pairs(
+             archive::list_archived_pairs(archive::Archive(flags.archive_location)),
+             flags.archive_sources, pair_names)) {
       restore_from_archive(source, flags.restore_target, staging_directory / pair_name);
     }
   }

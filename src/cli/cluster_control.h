@@ -22,7 +22,7 @@ struct ClusterStartFlags {
   bool has_tls = false;
   std::vector<std::string> backups;  // Only for a new cluster; see assign_backups().
   // Likewise; see assign_archived_pairs().
-  std::filesystem::path archive_directory;
+  ArchiveLocation archive_location;
   std::vector<std::string> archive_sources;
   archive::RestoreTarget restore_target;
 };

@@ -102,12 +102,7 @@ std::string parse_name(const std::string& text) {
 
 std::vector<std::string> read_secret_file(const std::filesystem::path& path,
                                           std::size_t minimum_size) {
-  using std::filesystem::perms;
-  const std::string content = read_text_file(path);
-  if ((std::filesystem::status(path).permissions() & (perms::group_all | perms::others_all)) !=
-      perms::none) {
-    throw_invalid_value("{0} is accessible to other users; run: chmod 600 {0}", path.string());
-  }
+  const std::string content = read_private_file(path);
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   std::vector<std::string> secrets =
       absl::StrSplit(absl::StripPrefix(content, std::string(kByteOrderMark)),

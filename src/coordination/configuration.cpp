@@ -85,9 +85,14 @@ std::optional<std::string> find_record_error(const Configuration& record) {
     if (record.find_voter(voter.node_name) != &voter)
       return fmt::format("node {} is listed twice as a voter", voter.node_name);
   }
-  if (record.archive && !is_valid_string(record.archive->url))
-    return fmt::format("the archive's URL is empty, is not UTF-8, or exceeds {} bytes",
-                       kMaxStringSize);
+  if (record.archive) {
+    const auto& [url, key_path, s3_config_path] = record.archive->location;
+    for (const std::string& text : {url, key_path, s3_config_path}) {
+      if (!text.empty() && !is_valid_string(text))
+        return fmt::format("the archive's URL or a path is not UTF-8, or exceeds {} bytes",
+                           kMaxStringSize);
+    }
+  }
   if (record.epoch == Epoch{}) return std::nullopt;
   for (const Member& member : {record.primary, record.get_mirror().value_or(record.primary)}) {
     if (!record.has_data_node(member.node_name))
@@ -127,7 +132,10 @@ std::string format_configuration(const Configuration& configuration) {
   if (configuration.voided_epoch != Epoch{}) json["voided_epoch"] = configuration.voided_epoch;
   if (configuration.candidate) json["candidate"] = format_member(*configuration.candidate);
   if (const auto& archive = configuration.archive) {
-    json["archive"] = {{"url", archive->url}, {"retention_us", archive->retention.count()}};
+    json["archive"] = {{"url", archive->location.url},
+                       {"key_path", archive->location.key_path},
+                       {"s3_config_path", archive->location.s3_config_path},
+                       {"retention_us", archive->retention.count()}};
   }
   return json.dump();
 }
@@ -154,7 +162,7 @@ Configuration parse_configuration(std::string_view text) try {
   record.stream_version = json.at("stream_version");
   record.version = json.at("version");
   if (const auto archive = json.find("archive"); archive != json.end()) {
-    record.archive = {archive->at("url"),
+    record.archive = {{archive->at("url"), archive->at("key_path"), archive->at("s3_config_path")},
                       Duration(archive->at("retention_us").get<Duration::rep>())};
   }
   return record;

@@ -31,8 +31,17 @@ struct Voter {
   friend bool operator==(const Voter&, const Voter&) = default;
 };
 
-struct ArchiveSettings {
+// The files hold secrets, so the record has only their paths. Either may be empty.
+struct ArchiveLocation {
   std::string url;
+  std::string key_path;
+  std::string s3_config_path;
+
+  friend bool operator==(const ArchiveLocation&, const ArchiveLocation&) = default;
+};
+
+struct ArchiveSettings {
+  ArchiveLocation location;
   Duration retention{};
 
   friend bool operator==(const ArchiveSettings&, const ArchiveSettings&) = default;

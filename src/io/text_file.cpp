@@ -25,6 +25,17 @@ std::string read_text_file(const std::filesystem::path& path) {
   return content;
 }
 
+std::string read_private_file(const std::filesystem::path& path) {
+  using std::filesystem::perms;
+  std::string content = read_text_file(path);
+  if ((std::filesystem::status(path).permissions() & (perms::group_all | perms::others_all)) !=
+      perms::none) {
+    throw std::invalid_argument(
+        fmt::format("{0} is accessible to other users; run: chmod 600 {0}", path.string()));
+  }
+  return content;
+}
+
 void write_bytes(const FileDescriptor& descriptor, const std::filesystem::path& path,
                  std::string_view bytes) {
   while (!bytes.empty()) {

@@ -1,8 +1,10 @@
 """`holdfast archive` and `cluster start --from-archive`."""
 
 import os
+import random
 import re
 import shutil
+import signal
 import subprocess
 import threading
 import time
@@ -16,10 +18,16 @@ import psycopg
 import pytest
 from disk_faults import invert_bytes
 from history import REFUSAL_SQLSTATE
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, run_holdfast, wait_until
+from holdfast_tools.cluster import (
+    HOLDFAST_PROGRAM,
+    REPOSITORY_ROOT,
+    run_cluster,
+    run_holdfast,
+    wait_until,
+)
 from holdfast_tools.ports import reserve_ports
 from large_table import LargeTable
-from node_tools import kill_and_restart, kill_nodes, measure_file_size
+from node_tools import kill_and_restart, kill_nodes, make_case, measure_file_size
 from postgres_tools import query_column
 from recovery_tools import (
     commit_sale,
@@ -29,9 +37,11 @@ from recovery_tools import (
     wait_for_activity,
     wait_for_last_commit,
 )
+from s3_server import BUCKET, SECRET_KEY, run_s3_server
 
 WRITER_COUNT = 3
 MAX_LOSS = timedelta(seconds=2)
+LIST_LARGE_ROWS = "SELECT * FROM large ORDER BY key"
 LIST_ENTRIES = "SELECT token FROM entries ORDER BY number"
 
 
@@ -40,16 +50,22 @@ def get_time():
 
 
 class Archive:
-    def __init__(self, directory, create_cluster):
+    def __init__(self, directory):
         self.directory = directory
         self.url = f"file://{directory}"
-        self.create_cluster = create_cluster
+        self.options = []
+
+    def create_key(self):
+        self.key_path = self.directory.with_name("key")
+        self.key_path.touch(0o600)
+        self.key_path.write_text(f"{uuid.uuid4()}\n")
+        self.options.append(f"--key-file={self.key_path}")
 
     def enable_for(self, cluster, *options):
-        run_command(cluster, "archive", "enable", "--url", self.url, *options)
+        run_command(cluster, "archive", "enable", "--url", self.url, *self.options, *options)
 
     def run_command(self, name, *options):
-        return run_holdfast("archive", name, "--url", self.url, *options)
+        return run_holdfast("archive", name, "--url", self.url, *self.options, *options)
 
     def list_intervals(self, *options):
         output = self.run_command("status", *options).stdout
@@ -71,12 +87,13 @@ class Archive:
 
     @contextmanager
     def run_restored_cluster(self, target_time=None, arguments=(), **options):
-        arguments = [f"--from-archive={self.url}", *arguments]
+        arguments = [f"--from-archive={self.url}", *self.options, *arguments]
         if target_time:
             arguments.append(f"--target-time={target_time}")
-        cluster = self.create_cluster(spares=0, buffer_pool="16MB", arguments=arguments, **options)
-        yield cluster
-        cluster.stop_processes()
+        directory = self.directory.with_name("restored")
+        with run_cluster(directory, spares=0, arguments=arguments, **options) as cluster:
+            yield cluster
+        shutil.rmtree(directory)
 
     def restore_sales(self, target_time=None):
         with self.run_restored_cluster(target_time) as cluster:
@@ -91,8 +108,27 @@ class Archive:
 
 
 @pytest.fixture
-def archive(tmp_path, create_cluster):
-    return Archive(tmp_path / "archive", create_cluster)
+def archive(tmp_path):
+    return Archive(tmp_path / "archive")
+
+
+@pytest.fixture
+def s3_server(tmp_path_factory):
+    with run_s3_server(tmp_path_factory.mktemp("s3")) as server:
+        yield server
+
+
+@pytest.fixture
+def s3_archive(archive, s3_server):
+    archive.url = f"s3://{BUCKET}/site/archive"
+    archive.create_key()
+    archive.options.append(f"--s3-config-file={s3_server.config_path}")
+    return archive
+
+
+@pytest.fixture(params=["archive", "s3_archive"])
+def any_archive(request):
+    return request.getfixturevalue(request.param)
 
 
 @dataclass
@@ -167,7 +203,8 @@ def test_example_of_the_manual(cluster, tmp_path):
     assert output.split()[-3:] == [b"180", b"(1", b"row)"]
 
 
-def test_restores_are_exact_prefixes_across_takeovers(cluster, archive):
+def test_restores_are_exact_prefixes_across_takeovers(cluster, any_archive):
+    archive = any_archive
     with run_writers(cluster) as commits:
         archive.enable_for(cluster)
         target_times = [get_time()]
@@ -194,15 +231,24 @@ def test_restores_are_exact_prefixes_across_takeovers(cluster, archive):
         assert tokens == all_tokens[: len(tokens)]
 
 
-def test_refused_commits_are_never_restored(create_cluster, archive):
+@pytest.mark.parametrize(
+    "random_target_count", [make_case(0, is_default=True), make_case(100, is_default=False)]
+)
+def test_refused_commits_are_never_restored(create_cluster, archive, random_target_count):
     cluster = create_cluster(spares=0)
     archive.enable_for(cluster)
     with run_writers(cluster) as commits:
+        start_time = get_time()
         with cluster.pause_node("standby"):
             wait_until(lambda: commits.refused_tokens)
-            refusal_time = get_time()
+            target_times = [get_time()]
+        for _ in range(random_target_count // 20):
+            time.sleep(2)
+            kill_and_restart(cluster, "primary")
         commits.wait_for_more()
-    for target_time in refusal_time, archive.wait_until_current():
+    duration = get_time() - start_time
+    target_times += [start_time + duration * random.random() for _ in range(random_target_count)]
+    for target_time in [*target_times, archive.wait_until_current()]:
         with archive.run_restored_cluster(target_time) as restored:
             commits.check_restore(restored, target_time, target_time)
 
@@ -251,15 +297,15 @@ def test_damaged_objects_are_named(cluster, archive):
         archive.wait_until_current()
     cluster.stop_processes()
     *_, log_path, last_path = archive.list_objects("log")
-    base_path = archive.list_objects("base")[-1]
+    [base_path], [part_path] = archive.list_objects("base"), archive.list_objects("parts")
     damages = [
         lambda path: invert_bytes(path, [path.stat().st_size // 2]),
         lambda path: os.truncate(path, path.stat().st_size - 16),
         lambda path: shutil.copyfile(last_path, path),
     ]
-    for path, path_damages in (base_path, damages), (log_path, [*damages, os.unlink]):
+    for path in base_path, part_path, log_path:
         content = path.read_bytes()
-        for damage_object in path_damages:
+        for damage_object in damages if path == base_path else [*damages, os.unlink]:
             damage_object(path)
             result = archive.run_command("verify")
             assert result.returncode == 1 and str(path) in result.stderr
@@ -283,6 +329,63 @@ def test_invalid_arguments_are_refused(cluster, archive):
         ("--target-time=now", "need --from-archive"),
     ]:
         run_command(cluster, "cluster", "start", argument, expected_error=expected_error)
+
+
+def test_encrypted_archive_needs_its_key(cluster, archive):
+    archive.create_key()
+    archive.enable_for(cluster)
+    assert not any(b"pair1" in path.read_bytes() for path in archive.list_objects("*"))
+    assert archive.run_command("verify").returncode == 0
+    archive.key_path.write_text("another key".ljust(32))
+    assert "encrypted with another key" in archive.get_restore_error()
+    archive.key_path.write_text("short")
+    assert "at least 32 bytes" in archive.get_restore_error()
+    archive.key_path.chmod(0o644)
+    assert "chmod 600" in archive.get_restore_error()
+    run_command(cluster, "archive", "enable", "--url", archive.url, expected_error="--key-file")
+
+
+def test_s3_errors_name_their_cause(cluster, s3_archive, s3_server):
+    s3_archive.enable_for(cluster)
+    # These precede the timeline, which is then on the second page of a listing.
+    for number in range(1100):
+        s3_server.put_object(f"site/archive/0-{number}", b"other")
+    assert len(s3_archive.list_intervals()) == 1
+
+    config = s3_server.config_path.read_text()
+    for old_text, new_text, expected_error in [
+        (SECRET_KEY, SECRET_KEY + "x", "403 SignatureDoesNotMatch"),
+        ("ca_bundle", "# ca_bundle", "certificate"),
+        ("aws_secret_access_key =", "", "line 4"),
+        ("endpoint_url", "# endpoint_url", "lacks endpoint_url"),
+        ("https://", "ftp://", "endpoint_url must be"),
+    ]:
+        s3_server.config_path.write_text(config.replace(old_text, new_text))
+        error = s3_archive.get_restore_error()
+        assert expected_error in error and SECRET_KEY not in error
+    s3_server.config_path.write_text(config)
+    s3_archive.url = "s3://absent"
+    assert "NoSuchBucket" in s3_archive.get_restore_error()
+    s3_archive.options.pop(0)
+    assert "needs --key-file" in s3_archive.get_restore_error()
+
+
+def test_hung_s3_server_delays_neither_commits_nor_a_stop(cluster, s3_archive, s3_server):
+    table = LargeTable(cluster, size_mib=20)
+    s3_archive.enable_for(cluster)
+    s3_server.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: cluster.find_node("primary").fetch_status()["archive"]["lag_s"] > 2)
+    start_time = get_time()
+    commit_sale(cluster, 1)
+    cluster.stop_processes()
+    assert get_time() - start_time < timedelta(seconds=4)
+    cluster.start_processes()
+    s3_server.process.send_signal(signal.SIGCONT)
+    s3_archive.wait_until_current()
+    assert len(s3_archive.list_intervals()) == 1
+    with s3_archive.run_restored_cluster() as restored:
+        assert list_sales(restored) == [1]
+        table.check_rows(restored.open_connection().execute(LIST_LARGE_ROWS).fetchall())
 
 
 @contextmanager
@@ -322,8 +425,7 @@ def test_outage_leaves_a_gap_only_beyond_the_backlog_limit(cluster, archive):
     assert archive.restore_sales(outage_time) == [1]
     with archive.run_restored_cluster() as restored:
         assert list_sales(restored) == [1, 2]
-        rows = restored.open_connection().execute("SELECT * FROM large ORDER BY key").fetchall()
-        table.check_rows(rows)
+        table.check_rows(restored.open_connection().execute(LIST_LARGE_ROWS).fetchall())
     for node in find_nodes(cluster):
         wait_until(lambda: node.fetch_status()["archive"]["lag_s"] < 1)
 
@@ -341,16 +443,19 @@ def test_forced_promotion_starts_a_timeline(cluster, archive):
     commit_sale(cluster, 2)
     archive.wait_until_current()
 
-    assert len(list(archive.directory.iterdir())) == 2
+    assert len(list(archive.directory.glob("*/base"))) == 2
     assert archive.restore_sales(early_time) == [1]
     assert archive.restore_sales() == [1, 2]
 
 
-def test_old_objects_expire_until_archiving_is_disabled(cluster, archive):
+def test_old_objects_expire_until_archiving_is_disabled(cluster, any_archive):
+    archive = any_archive
     commit_sale(cluster, 1)
     archive.enable_for(cluster, "--retention=2s")
-    first_paths = [archive.list_objects(kind)[0] for kind in ("base", "log")]
-    wait_until(lambda: not any(path.exists() for path in first_paths))
+    early_time = get_time()
+    early_paths = archive.list_objects("*")
+    wait_until(lambda: any(start_time > early_time for start_time, _ in archive.list_intervals()))
+    wait_until(lambda: not any(path.exists() for path in early_paths))
     run_command(cluster, "archive", "disable")
     for node in find_nodes(cluster):
         wait_until(lambda: node.fetch_status()["archive"]["url"] == "")

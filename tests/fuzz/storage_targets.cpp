@@ -2,20 +2,15 @@
 // directory, or to the chunks of its copy. Its first byte selects whether the checksums are
 // recomputed afterwards.
 
-#include <sys/mman.h>
-#include <unistd.h>
 #include <algorithm>
 #include <array>
 #include <cstddef>
-#include <filesystem>
-#include <fstream>
 #include <span>
 #include <sstream>
 
 #include "archive/timeline.h"
 #include "common/encoding.h"
 #include "fuzz/fuzz_target.h"
-#include "io/text_file.h"
 #include "replication/backup_format.h"
 #include "storage/checkpoint_copy.h"
 #include "storage/checksum.h"
@@ -352,44 +347,52 @@ void run_backup(std::string_view input) {
   });
 }
 
-// Returns a file in memory with `bytes`, and a path that is valid while it is open.
-std::pair<FileDescriptor, std::string> create_memory_file(std::string_view bytes) {
-  FileDescriptor file(memfd_create("fuzz", MFD_CLOEXEC));
-  std::string path = "/proc/self/fd/" + std::to_string(file.get_value());
-  write_bytes(file, path, bytes);
-  return {std::move(file), std::move(path)};
+archive::ObjectIdentity make_object_identity(bool is_encrypted) {
+  return {"key", is_encrypted ? "secret" : ""};
 }
 
-std::string make_archive_object() {
-  const std::filesystem::path directory = std::filesystem::temp_directory_path();
-  const std::filesystem::path path = directory / ("holdfast-fuzz-" + std::to_string(getpid()));
-  archive::ObjectWriter writer(directory);
-  writer.append_block(encode_value(archive::LogHeader{.pair_name = "pair"}));
-  writer.append_block(
-      encode_value(TimedEntry{{{Epoch{1}, Lsn{2}}, std::string(100, 'e')}, WallTime{}}));
-  writer.publish_object(path);
-  std::ostringstream bytes;
-  bytes << std::ifstream(path).rdbuf();
-  std::filesystem::remove(path);
-  return bytes.str();
+const archive::ObjectContent& get_sample_content() {
+  static const archive::ObjectContent content{
+      encode_value(archive::LogHeader{.pair_name = "pair"}),
+      encode_value(TimedEntry{{{Epoch{1}, Lsn{2}}, std::string(100, 'e')}, WallTime{}})};
+  return content;
+}
+
+// Bit 0 of the first byte repairs the checksums, and bit 1 selects encryption.
+Strings make_object_seeds() {
+  const auto& [header, body] = get_sample_content();
+  Strings seeds;
+  for (const char mode : {'0', '1', '2', '3'}) {
+    seeds.push_back(mode + archive::encode_object(make_object_identity(mode >= '2'), header, body));
+  }
+  return seeds;
+}
+
+// After the preamble, each block is its size, its checksum and its bytes.
+void repair_object(std::string& bytes) {
+  std::size_t offset = 12;
+  for (const std::string_view name : {"key header", "key body"}) {
+    if (offset + 16 > bytes.size()) return;
+    const std::string_view block =
+        std::string_view(bytes).substr(offset + 16, load_unaligned<std::uint64_t>(&bytes[offset]));
+    store_unaligned(&bytes[offset + 8], compute_checksum(block, compute_checksum(name, 0)));
+    offset += 16 + block.size();
+  }
 }
 
 void run_archive_object(std::string_view input) {
-  static const std::string intact_bytes = make_archive_object();
-  const bool repairs_checksums = take_byte(input) % 2 == 1;
+  const std::size_t mode = take_byte(input) % 4;
   std::string bytes(input);
-  if (repairs_checksums) repair_backup(bytes);  // Both formats frame their blocks alike.
-  const auto [file, path] = create_memory_file(bytes);
-  try {
-    archive::ObjectReader reader(path);
-    reader.read_value<archive::LogHeader>();
-    for (std::string block; !(block = reader.read_block()).empty();) {
-      run_allowing<DecodeError>([&] { decode_value<TimedEntry>(block); });
+  if (mode % 2 == 1) repair_object(bytes);
+  run_allowing<DecodeError>([&] {
+    const auto [header, body] = archive::decode_object(make_object_identity(mode >= 2), bytes);
+    if (mode != 1) {
+      check_equal(header, get_sample_content().header, "an altered header is rejected");
+      check_equal(body, get_sample_content().body, "an altered body is rejected");
     }
-  } catch (const archive::DamagedObjectError&) {
-    return;
-  }
-  if (!repairs_checksums) check_equal(bytes, intact_bytes, "a damaged object is rejected");
+    decode_value<archive::LogHeader>(header);
+    decode_value<TimedEntry>(body);
+  });
 }
 
 }  // namespace
@@ -409,8 +412,7 @@ std::vector<FuzzTarget> make_storage_targets() {
        .make_seeds = make_chunk_seeds,
        .quick_input_count = 300},
       {"backup", run_backup, [] { return Strings{"0" + make_backup(), "1" + make_backup()}; }},
-      {"archive_object", run_archive_object,
-       [] { return Strings{"0" + make_archive_object(), "1" + make_archive_object()}; }},
+      {"archive_object", run_archive_object, make_object_seeds},
   };
 }
 
