@@ -42,7 +42,6 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Rotating secrets without a restart](reload.md)
 - [Backup](backup.md)
 - [The archive](archive.md)
-- [The archive](archive.md)
 
 ## Storage, transactions and scheduling
 

@@ -53,3 +53,6 @@ sustained that rate for only part of the time, so latencies with and without the
 | Log objects for 120,000 bookings, which are 30 s at the peak | 18 MiB |
 | Their replay, together with the base's own WAL | 2.6 s |
 | `cluster start --from-archive`, until the pair was in sync | 9.7 s |
+
+Those figures precede the division of bases into parts. Afterwards, restores to 100 random times across five takeovers and refused commits each had exactly the expected commits
+(`test_refused_commits_are_never_restored` in the full fault suite, one run).
