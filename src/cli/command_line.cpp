@@ -26,6 +26,7 @@
 #include "cli/server_options.h"
 #include "cli/status_command.h"
 #include "cli/switchover_command.h"
+#include "cli/upgrade_check_command.h"
 #include "common/heap_limit.h"
 #include "io/termination_signals.h"
 #include "io/text_file.h"
@@ -162,6 +163,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_switchover_command(program);
   add_recovery_commands(program);
   add_backup_commands(program);
+  add_upgrade_check_command(program);
   add_archive_commands(program);
   add_fleet_commands(program);
   add_bench_command(program);

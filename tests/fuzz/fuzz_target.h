@@ -29,6 +29,7 @@ std::vector<FuzzTarget> make_protocol_targets();
 std::vector<FuzzTarget> make_storage_targets();
 std::vector<FuzzTarget> make_value_targets();
 std::vector<FuzzTarget> make_tree_targets();
+std::vector<FuzzTarget> make_catalog_targets();
 std::vector<FuzzTarget> make_engine_targets();
 std::vector<FuzzTarget> make_mirror_targets();
 const std::vector<FuzzTarget>& get_all_targets();

@@ -51,6 +51,20 @@ bool reads_rows(const ResolvedExpression& operand) {
   return is_found;
 }
 
+// Returns whether the releases could compute another result from the same arguments.
+bool has_changed_evaluation(const ResolvedExpression& expression) {
+  // These two lost their collation.
+  if (expression.has_node<resolved::FieldSelection, resolved::NullIf>()) {
+    return expression.type.collation.collation != Collation::kDefault;
+  }
+  // A cast or a function that reads a time or the name of a zone.
+  return has_input_rules(expression.type.id) &&
+         std::ranges::any_of(expression.arguments, [](const ResolvedPtr& argument) {
+           const TypeId type = argument->type.id;
+           return is_string_type(is_array_type(type) ? get_element_type(type) : type);
+         });
+}
+
 }  // namespace
 
 bool is_invalid_text(SqlState sqlstate) {
@@ -255,6 +269,7 @@ TreeVisitor TextUpgrader::make_source_checker() {
   return {[this](const ResolvedExpression& expression, EnclosingQueries) {
     check_input_source(expression);
     check_pattern_source(expression);
+    may_change_results_ |= has_changed_evaluation(expression);
   }};
 }
 
