@@ -41,6 +41,13 @@ constexpr std::tuple kNumberedFields<SchemaDefinition>{
 };
 
 template <>
+constexpr std::tuple kNumberedFields<NotNullConstraint>{
+    Field{1, &NotNullConstraint::id},
+    Field{2, &NotNullConstraint::name},
+    Field{3, &NotNullConstraint::comment},
+};
+
+template <>
 constexpr std::tuple kNumberedFields<ColumnDefinition>{
     Field{1, &ColumnDefinition::name},
     Field{2, &ColumnDefinition::number},
@@ -55,6 +62,7 @@ constexpr std::tuple kNumberedFields<ColumnDefinition>{
     Field{11, &ColumnDefinition::default_id},
     Field{12, &ColumnDefinition::collation},
     Field{13, &ColumnDefinition::comment},
+    Field{14, &ColumnDefinition::not_null},
 };
 
 template <>

@@ -31,6 +31,13 @@ const ColumnDefinition& TableDefinition::get_copyable_column(std::string_view co
                       .detail = "Generated columns cannot be used in COPY."});
 }
 
+ColumnDefinition* TableDefinition::find_not_null_column(std::string_view constraint_name) {
+  const auto column = std::ranges::find_if(columns, [&](const ColumnDefinition& candidate) {
+    return candidate.not_null.name == constraint_name;
+  });
+  return column == columns.end() ? nullptr : &*column;
+}
+
 const IndexDefinition* TableDefinition::find_primary_key() const {
   return !indexes.empty() && indexes.front().is_primary ? &indexes.front() : nullptr;
 }
@@ -45,6 +52,12 @@ const ForeignKeyDefinition* TableDefinition::find_foreign_key(ObjectId constrain
   return key == foreign_keys.end() ? nullptr : &*key;
 }
 
+bool is_system_column_name(std::string_view name) {
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"});
+  return std::ranges::count(kNames, name) > 0;
+}
+
 std::string_view get_kind_name(RelationKind kind) {
   constexpr std::array kNames = {"table", "index", "sequence", "view", "table"};
   return kNames[to_integer(kind)];
@@ -56,6 +69,9 @@ std::map<std::string_view, ObjectId> TableDefinition::list_constraints() const {
   for (const ForeignKeyDefinition& key : foreign_keys) ids_by_name[key.name] = key.id;
   for (const IndexDefinition& index : indexes) {
     if (index.constraint_id != kNoObject) ids_by_name[index.name] = index.constraint_id;
+  }
+  for (const ColumnDefinition& column : columns) {
+    if (column.not_null.id != kNoObject) ids_by_name[column.not_null.name] = column.not_null.id;
   }
   return ids_by_name;
 }

@@ -42,6 +42,14 @@ struct SchemaDefinition {
   std::string comment;
 };
 
+struct NotNullConstraint {
+  // Only a constraint that DDL has named has an id, and a row in pg_constraint. Clients of
+  // PostgreSQL 15, the version that Holdfast reports, expect none for the others.
+  ObjectId id = kNoObject;
+  std::string name;
+  std::string comment;
+};
+
 struct ColumnDefinition {
   std::string name;
   ColumnNumber number = 0;
@@ -59,6 +67,7 @@ struct ColumnDefinition {
   std::optional<std::string> missing_value;
   ObjectId default_id = kNoObject;  // The OID of either expression in pg_attrdef.
   Collation collation = Collation::kDefault;
+  NotNullConstraint not_null;  // Empty unless `is_not_null`. See update_not_null_names().
   std::string comment;
 
   [[nodiscard]] bool is_generated() const { return !generation_expression.is_empty(); }
@@ -152,7 +161,7 @@ struct TableDefinition {
   StorageParameters storage_parameters;  // They have no effect, and are kept for dumps.
   std::string comment;
 
-  // Returns the ids of the constraints by name.
+  // Returns the constraints that have ids, by name.
   [[nodiscard]] std::map<std::string_view, ObjectId> list_constraints() const;
   [[nodiscard]] const ColumnDefinition& get_column(ColumnNumber number) const {
     return columns[static_cast<std::size_t>(number - 1)];
@@ -168,6 +177,7 @@ struct TableDefinition {
   [[nodiscard]] const ColumnDefinition& get_copyable_column(std::string_view column_name) const;
   // These return nullptr if there is no match. Dropped columns never match.
   [[nodiscard]] const ColumnDefinition* find_column(std::string_view column_name) const;
+  [[nodiscard]] ColumnDefinition* find_not_null_column(std::string_view constraint_name);
   [[nodiscard]] const IndexDefinition* find_primary_key() const;
   [[nodiscard]] const IndexDefinition* find_index(ObjectId index_id) const;
   [[nodiscard]] const ForeignKeyDefinition* find_foreign_key(ObjectId constraint_id) const;
@@ -222,6 +232,9 @@ struct RoleDefinition {
   std::string verifier;             // In PostgreSQL's text form. Empty: no password is valid.
   PrivilegesByRelation privileges;  // May name relations that have been dropped.
 };
+
+// Returns whether every table of PostgreSQL has a hidden column `name`, such as xmin.
+bool is_system_column_name(std::string_view name);
 
 // Returns "table", "index", "sequence" or "view".
 std::string_view get_kind_name(RelationKind kind);

@@ -54,6 +54,7 @@ void rename_column(TableDefinition& table, const std::string& old_name,
 void set_constraint_comment(TableDefinition& table, const std::string& name,
                             const std::string& text) {
   if (!has_constraint(table, name)) throw_undefined_constraint(table, name);
+  if (ColumnDefinition* column = table.find_not_null_column(name)) column->not_null.comment = text;
   for (CheckDefinition& check : table.checks) {
     if (check.name == name) check.comment = text;
   }
@@ -177,8 +178,9 @@ void set_comment(CatalogEditor& editor, const ast::Comment& statement) {
     edit_column(edit_table_or_view(editor, entry, kMode), statement.column_name).comment =
         statement.text;
   } else if (!statement.constraint_name.empty()) {
-    set_constraint_comment(edit_table_or_view(editor, entry, kMode), statement.constraint_name,
-                           statement.text);
+    TableDefinition& table = edit_table_or_view(editor, entry, kMode);
+    declare_not_null_name(editor, table, statement.constraint_name);
+    set_constraint_comment(table, statement.constraint_name, statement.text);
   } else if (entry.kind != statement.kind) {
     throw_wrong_kind(entry.name, statement.kind);
   } else if (entry.kind == RelationKind::kSequence) {

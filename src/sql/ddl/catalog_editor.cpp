@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/generated_names.h"
 #include "sql/migration/catalog_migration.h"
 
 namespace holdfast::sql {
@@ -266,6 +267,8 @@ void CatalogEditor::update_derived_entries(EditedDefinition& edited, CatalogValu
 void CatalogEditor::flush_changes() {
   for (auto& [id, edited] : definitions_by_id_) {
     if (edited.is_removed) continue;
+    if (auto* table = std::get_if<TableDefinition>(&edited.definition))
+      update_not_null_names(*table);
     std::string value = encode_catalog_entry(edited.definition);
     if (value == edited.stored_value) continue;
     get_access().get_writer().put_entry(kCatalogTree, make_definition_key(id), value);

@@ -1,8 +1,10 @@
 #include "sql/ddl/columns.h"
+#include <algorithm>
 
 #include <fmt/format.h>
 
 #include "sql/binder/definition_binder.h"
+#include "sql/ddl/object_names.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/types/type_info.h"
 
@@ -19,6 +21,13 @@ std::optional<TypeId> find_serial_type(const ast::TypeName& type) {
   return std::nullopt;
 }
 
+// PostgreSQL could not restore the dump of such a table.
+void reject_system_column_name(const TableDefinition& table, std::string_view name) {
+  if (table.kind != RelationKind::kTable || !is_system_column_name(name)) return;
+  throw_sql_error(sqlstate::kDuplicateColumn,
+                  fmt::format("column name \"{}\" conflicts with a system column name", name));
+}
+
 }  // namespace
 
 ColumnDefinition& append_column(TableDefinition& table, const std::string& name,
@@ -31,6 +40,7 @@ ColumnDefinition& append_column(TableDefinition& table, const std::string& name,
     throw_sql_error(sqlstate::kTooManyColumns,
                     fmt::format("tables can have at most {} columns", kMaxColumnCount));
   }
+  reject_system_column_name(table, name);
   check_column_type(name, type.type_id);
   const auto number = static_cast<ColumnNumber>(table.columns.size() + 1);
   return table.columns.emplace_back(
@@ -53,6 +63,10 @@ ColumnNumber declare_column(CatalogEditor& editor, TableDefinition& table,
                                 : resolve_type_name(declaration.type, editor.open_reader()));
   set_column_collation(column, declaration.collation);
   column.is_not_null = declaration.is_not_null || serial_type;
+  if (!declaration.not_null_name.empty()) {
+    check_constraint_name_unused(table, declaration.not_null_name);
+    column.not_null = {editor.get_access().get_writer().allocate_id(), declaration.not_null_name};
+  }
   if (serial_type) {
     create_column_sequence(editor, table, column.number, {}, IdentityKind::kNone);
   } else if (const auto& identity = declaration.identity) {
@@ -81,7 +95,24 @@ void set_column_default(CatalogEditor& editor, ColumnDefinition& column,
   column.default_id = editor.get_access().get_writer().allocate_id();
 }
 
+void drop_not_null(const TableDefinition& table, ColumnDefinition& column) {
+  if (column.identity != IdentityKind::kNone) {
+    throw_sql_error(sqlstate::kSyntaxError,
+                    fmt::format(R"(column "{}" of relation "{}" is an identity column)",
+                                column.name, table.name));
+  }
+  const IndexDefinition* primary_key = table.find_primary_key();
+  if (primary_key != nullptr &&
+      std::ranges::count(primary_key->referenced_columns, column.number) != 0) {
+    throw_sql_error(sqlstate::kInvalidTableDefinition,
+                    fmt::format("column \"{}\" is in a primary key", column.name));
+  }
+  column.is_not_null = false;
+  column.not_null = {};
+}
+
 void check_column_name_unused(const TableDefinition& table, std::string_view name) {
+  reject_system_column_name(table, name);
   if (table.find_column(name) == nullptr) return;
   throw_sql_error(sqlstate::kDuplicateColumn,
                   fmt::format("column \"{}\" of relation \"{}\" already exists", name, table.name));

@@ -21,7 +21,10 @@ ExpressionOptions make_default_options(const ColumnDefinition& column);
 void set_column_default(CatalogEditor& editor, ColumnDefinition& column,
                         const ast::ExpressionPtr& expression);
 
-// Throws 42701 if `table` has a column of that name.
+// Throws 42601 for an identity column, and 42P16 for a column of the primary key.
+void drop_not_null(const TableDefinition& table, ColumnDefinition& column);
+
+// Throws 42701 if `table` has a column of that name, or would have a system column of it.
 void check_column_name_unused(const TableDefinition& table, std::string_view name);
 // Throws 42P16 for a pseudo-type.
 void check_column_type(std::string_view column_name, TypeId type);

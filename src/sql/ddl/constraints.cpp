@@ -8,8 +8,8 @@
 #include "sql/binder/definition_binder.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/object_names.h"
+#include "sql/ddl/pending_checks.h"
 #include "sql/ddl/table_data.h"
-#include "sql/executor/deferred_checks.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -198,6 +198,7 @@ void add_constraints(CatalogEditor& editor, TableDefinition& table,
 }
 
 void validate_constraint(CatalogEditor& editor, TableDefinition& table, const std::string& name) {
+  if (table.find_not_null_column(name) != nullptr) return;
   if (!has_constraint(table, name)) throw_undefined_constraint(table, name);
   const auto check = std::ranges::find(table.checks, name, &CheckDefinition::name);
   const auto key = std::ranges::find(table.foreign_keys, name, &ForeignKeyDefinition::name);
@@ -215,8 +216,11 @@ void validate_constraint(CatalogEditor& editor, TableDefinition& table, const st
 
 void rename_constraint(CatalogEditor& editor, TableDefinition& table, const std::string& old_name,
                        const std::string& new_name) {
+  declare_not_null_name(editor, table, old_name);
   if (!has_constraint(table, old_name)) throw_undefined_constraint(table, old_name);
   check_constraint_name_unused(table, new_name);
+  if (ColumnDefinition* column = table.find_not_null_column(old_name))
+    column->not_null.name = new_name;
   for (CheckDefinition& check : table.checks) {
     if (check.name == old_name) check.name = new_name;
   }
@@ -240,14 +244,7 @@ void revalidate_column_constraints(CatalogEditor& editor, const TableDefinition&
   }
   const auto revalidate_key = [&](const TableDefinition& owner, const ForeignKeyDefinition& key) {
     // A stored check holds values of the old type.
-    if (has_stored_check(key.id, editor.get_access())) {
-      throw SqlException(
-          {.sqlstate = sqlstate::kObjectInUse,
-           .message = fmt::format(
-               "cannot ALTER TABLE \"{}\" because constraint \"{}\" has pending deferred checks",
-               table.name, key.name),
-           .hint = "Run SET CONSTRAINTS ALL IMMEDIATE first."});
-    }
+    reject_pending_checks(key, fmt::format("ALTER TABLE \"{}\"", table.name), editor.get_access());
     check_foreign_key_types(owner, editor.edit_table(key.referenced_table_id), key);
     if (key.is_validated) validate_foreign_key(editor, owner, key);
   };

@@ -8,9 +8,11 @@
 #include <tuple>
 
 #include "common/fiber.h"
+#include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/generated_columns.h"
 #include "sql/ddl/object_names.h"
+#include "sql/ddl/pending_checks.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/ddl/table_data.h"
 #include "sql/parser/sql_text.h"
@@ -76,6 +78,7 @@ class ObjectDropper {
     TableDefinition& table = editor_.edit_table(id);
     if (table.kind == RelationKind::kTable) editor_.reject_if_in_use(id, "DROP TABLE", table.name);
     const std::string description = describe_relation(table.kind, table.name);
+    reject_pending_checks(table, "drop " + target_, editor_.get_access());
     editor_.remove_definition(id);
     drop_dependents(id, description);
     for (const IndexDefinition& index : table.indexes) drop_dependents(index.id, description);
@@ -125,6 +128,10 @@ class ObjectDropper {
   }
 
   void drop_foreign_key(TableDefinition& table, ObjectId key_id) {
+    if (!editor_.is_removed(table.id)) {
+      reject_pending_checks(*table.find_foreign_key(key_id), "drop " + target_,
+                            editor_.get_access());
+    }
     TableDefinition& referenced_table =
         editor_.edit_table(table.find_foreign_key(key_id)->referenced_table_id);
     std::erase_if(referenced_table.referencing_foreign_keys,
@@ -363,6 +370,8 @@ void drop_column(CatalogEditor& editor, TableDefinition& table, const ast::DropC
 void drop_constraint(CatalogEditor& editor, TableDefinition& table,
                      const ast::DropConstraint& action) {
   const std::string& name = action.constraint_name;
+  if (ColumnDefinition* column = table.find_not_null_column(name))
+    return drop_not_null(table, *column);
   if (!has_constraint(table, name)) {
     if (!action.if_exists) throw_undefined_constraint(table, name);
     editor.send_notice(fmt::format("constraint \"{}\" of relation \"{}\" does not exist, skipping",
@@ -408,6 +417,7 @@ void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
   for (std::size_t index = 0; index < tables.size(); ++index) {
     TableDefinition& table = *tables[index];
     editor.reject_if_in_use(table.id, "TRUNCATE", table.name);
+    reject_pending_checks(table, "TRUNCATE", editor.get_access());
     for (const ForeignKeyReference& reference : table.referencing_foreign_keys) {
       TableDefinition& owner = editor.edit_table(reference.table_id);
       if (is_listed(owner)) continue;

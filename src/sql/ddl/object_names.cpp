@@ -2,40 +2,24 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
-#include "sql/types/utf8.h"
-#include "sql/types/value.h"
+#include "sql/catalog/generated_names.h"
 
 namespace holdfast::sql {
-namespace {
-
-// Shortens the longer of the first two parts until the name fits.
-std::string join_name_parts(std::string_view table_part, std::string_view column_part,
-                            std::string_view suffix) {
-  const std::string_view separator = column_part.empty() ? "" : "_";
-  const std::size_t available_size = kMaxNameSize - suffix.size() - 1 - separator.size();
-  std::size_t table_size = table_part.size();
-  std::size_t column_size = column_part.size();
-  while (table_size + column_size > available_size) {
-    --(table_size > column_size ? table_size : column_size);
-  }
-  return fmt::format("{}{}{}_{}", truncate_utf8(table_part, table_size), separator,
-                     truncate_utf8(column_part, column_size), suffix);
-}
-
-}  // namespace
 
 std::string choose_object_name(CatalogEditor& editor, const TableDefinition& table,
                                const std::vector<std::string>& column_names,
                                std::string_view suffix) {
   const std::string column_part = fmt::to_string(fmt::join(column_names, "_"));
   CatalogReader& catalog = editor.open_reader();
-  for (int number = 0;; ++number) {
-    std::string name = join_name_parts(
-        table.name, column_part, std::string(suffix) + (number == 0 ? "" : std::to_string(number)));
-    if (!has_constraint(table, name) && !catalog.find_relation(table.schema, name)) return name;
-  }
+  return generate_name(table.name, column_part, suffix, [&](const std::string& name) {
+    return has_constraint(table, name) || catalog.find_relation(table.schema, name);
+  });
+}
+
+void declare_not_null_name(CatalogEditor& editor, TableDefinition& table, std::string_view name) {
+  ColumnDefinition* column = table.find_not_null_column(name);
+  if (column == nullptr || column->not_null.id != kNoObject) return;
+  column->not_null.id = editor.get_access().get_writer().allocate_id();
 }
 
 bool has_constraint(const TableDefinition& table, std::string_view name) {

@@ -19,4 +19,7 @@ bool has_constraint(const TableDefinition& table, std::string_view name);
 // Throws 42710 if `table` has a constraint of that name.
 void check_constraint_name_unused(const TableDefinition& table, std::string_view name);
 
+// Gives the NOT NULL constraint `name` an id, if it exists and has none.
+void declare_not_null_name(CatalogEditor& editor, TableDefinition& table, std::string_view name);
+
 }  // namespace holdfast::sql

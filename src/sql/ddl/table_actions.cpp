@@ -155,18 +155,9 @@ class ActionRunner {
 
   void operator()(const ast::SetColumnNullability& action) {
     ColumnDefinition& column = edit_column(table_, action.column_name);
-    if (!action.is_not_null) {
-      reject_identity_column(column);
-      const IndexDefinition* primary_key = table_.find_primary_key();
-      if (primary_key != nullptr &&
-          std::ranges::count(primary_key->referenced_columns, column.number) != 0) {
-        throw_sql_error(sqlstate::kInvalidTableDefinition,
-                        fmt::format("column \"{}\" is in a primary key", column.name));
-      }
-    } else if (!column.is_not_null) {
-      validate_not_null(editor_, table_, column.number);
-    }
-    column.is_not_null = action.is_not_null;
+    if (!action.is_not_null) return drop_not_null(table_, column);
+    if (!column.is_not_null) validate_not_null(editor_, table_, column.number);
+    column.is_not_null = true;
   }
 
   void operator()(const ast::AddIdentity& action) {

@@ -112,15 +112,19 @@ void run_stored_checks(const std::set<ObjectId>& constraint_ids, ExecutionContex
   });
 }
 
-bool has_stored_check(ObjectId constraint_id, DataAccess& access) {
-  if (!access.get_writer().has_written_tree(kDeferredCheckTree)) return false;
+PendingChecks find_pending_checks(ObjectId constraint_id, DataAccess& access) {
+  PendingChecks pending;
+  if (!access.get_writer().has_written_tree(kDeferredCheckTree)) return pending;
   Scanner scanner(access.get_reader(), kDeferredCheckTree,
                   make_prefix_range(make_prefix(access, EntryKind::kCheck)),
                   ScanDirection::kForward, ReadMode::kLatest);
   while (const Entry* entry = scanner.read_next()) {
-    if (decode_value<ForeignKeyCheck>(entry->value).constraint_id == constraint_id) return true;
+    const auto check = decode_value<ForeignKeyCheck>(entry->value);
+    if (check.constraint_id != constraint_id) continue;
+    const bool is_referencing = check.kind == ForeignKeyCheck::Kind::kReferencingRow;
+    (is_referencing ? pending.has_referencing_write : pending.has_referenced_write) = true;
   }
-  return false;
+  return pending;
 }
 
 void set_constraint_modes(const ast::SetConstraints& statement, ExecutionContext& context) {

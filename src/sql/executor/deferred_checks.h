@@ -29,7 +29,14 @@ struct ForeignKeyCheck {
 // Returns whether the checks of `foreign_key` currently wait for the commit.
 bool is_constraint_deferred(const ForeignKeyDefinition& foreign_key, DataAccess& access);
 void store_deferred_check(const ForeignKeyCheck& check, DataAccess& access);
-bool has_stored_check(ObjectId constraint_id, DataAccess& access);
+
+// The tables of a foreign key whose writes have caused a stored check.
+struct PendingChecks {
+  bool has_referencing_write = false;
+  bool has_referenced_write = false;
+};
+PendingChecks find_pending_checks(ObjectId constraint_id, DataAccess& access);
+
 // Runs and erases the stored checks of `constraint_ids`. An empty set stands for all constraints.
 void run_stored_checks(const std::set<ObjectId>& constraint_ids, ExecutionContext& context);
 

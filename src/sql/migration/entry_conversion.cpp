@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "sql/catalog/generated_names.h"
 #include "sql/catalog/role_defaults.h"
 
 namespace holdfast::sql {
@@ -200,6 +201,7 @@ TableDefinition convert_table_structure(const released::Table& source,
   for (const released::ForeignKeyReference& reference : source.referencing_foreign_keys) {
     table.referencing_foreign_keys.push_back({reference.table_id, reference.constraint_id});
   }
+  update_not_null_names(table);
   return table;
 }
 

@@ -54,8 +54,9 @@ struct ColumnDeclaration {
   bool is_not_null = false;
   ExpressionPtr default_value;  // May be null.
   std::optional<Identity> identity;
-  std::string collation;     // Empty without COLLATE.
-  ExpressionPtr generation;  // GENERATED ALWAYS AS (...) STORED. May be null.
+  std::string collation;      // Empty without COLLATE.
+  ExpressionPtr generation;   // GENERATED ALWAYS AS (...) STORED. May be null.
+  std::string not_null_name;  // Empty unless NOT NULL follows CONSTRAINT.
 };
 
 // PRIMARY KEY or UNIQUE.

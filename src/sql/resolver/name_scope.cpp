@@ -92,10 +92,8 @@ void find_column(const FromEntry& entry, std::string_view name, ast::Location lo
 
 // Throws 0A000 if `name` is a system column that `entry` would have in PostgreSQL.
 void reject_system_column(const FromEntry& entry, std::string_view name, ast::Location location) {
-  constexpr auto kNames =
-      std::to_array<std::string_view>({"cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"});
   if (entry.table == nullptr || entry.table->kind == RelationKind::kView ||
-      std::ranges::count(kNames, name) == 0) {
+      !is_system_column_name(name)) {
     return;
   }
   throw_error_at(location, sqlstate::kFeatureNotSupported,

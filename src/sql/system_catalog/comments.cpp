@@ -9,6 +9,7 @@ std::vector<ObjectComment> list_comments(CatalogReader& catalog) {
     comments.push_back({"pg_class", table->id, table->comment});
     for (const ColumnDefinition& column : table->columns) {
       comments.push_back({"pg_class", table->id, column.comment, column.number});
+      comments.push_back({"pg_constraint", column.not_null.id, column.not_null.comment});
     }
     for (const IndexDefinition& index : table->indexes) {
       comments.push_back({"pg_class", index.id, index.comment});

@@ -106,6 +106,9 @@ OptionalText format_constraint_definition(const TableDefinition& table, ObjectId
     return fmt::format("CHECK ({}){}", format_resolved_expression(check.expression, table, context),
                        format_validity(check.is_validated));
   }
+  for (const ColumnDefinition& column : table.columns) {
+    if (column.not_null.id == constraint_id) return "NOT NULL " + format_identifier(column.name);
+  }
   const ForeignKeyDefinition* key = table.find_foreign_key(constraint_id);
   return key != nullptr ? format_foreign_key(table, *key, context.catalog) : std::nullopt;
 }

@@ -47,7 +47,7 @@ void emit_constraint(VirtualScan& scan, const TableDefinition& table, const Cons
                  {"confdeltype", key ? kActionCodes[to_integer(key->on_delete)] : " "},
                  {"confmatchtype", key ? (key->is_match_full ? "f" : "s") : " "},
                  {"conislocal", true},
-                 {"connoinherit", row.check_expression == nullptr},
+                 {"connoinherit", row.type_code != "c" && row.type_code != "n"},
                  {"conkey", row.columns.empty() ? Value() : make_integer_array(row.columns)},
                  {"confkey", key ? make_integer_array(key->referenced_columns) : Value()},
                  {"conbin", row.check_expression != nullptr && scan.is_column_used("conbin")
@@ -81,6 +81,14 @@ void generate_pg_constraint(VirtualScan& scan) {
                        .columns = check.referenced_columns,
                        .is_validated = check.is_validated,
                        .check_expression = &check.expression});
+    }
+    for (const ColumnDefinition& column : table->columns) {
+      if (column.not_null.id == kNoObject) continue;
+      emit_constraint(scan, *table,
+                      {.id = column.not_null.id,
+                       .name = column.not_null.name,
+                       .type_code = "n",
+                       .columns = {column.number}});
     }
     for (const ForeignKeyDefinition& key : table->foreign_keys) {
       emit_constraint(scan, *table,

@@ -55,7 +55,9 @@ std::vector<TableConstraint> list_table_constraints(VirtualScan& scan, Privilege
     for (const ColumnDefinition& column : table->columns) {
       if (column.is_dropped || !column.is_not_null) continue;
       std::string name =
-          fmt::format("{}_{}_{}_not_null", schema_oid, to_integer(table->id), column.number);
+          column.not_null.id != kNoObject
+              ? column.not_null.name
+              : fmt::format("{}_{}_{}_not_null", schema_oid, to_integer(table->id), column.number);
       constraints.push_back({table, std::move(name), kNotNull, {column.number}});
     }
   }

@@ -286,6 +286,7 @@ TEST(DurableFormatTest, PinsTableDefinitions) {
                        .missing_value = "y",
                        .default_id = TreeId{22},
                        .collation = sql::Collation::kPosix,
+                       .not_null = {.id = TreeId{35}, .name = "not_null", .comment = "c7"},
                        .comment = "c1"}},
           .indexes = {{.id = TreeId{23},
                        .name = "index",

@@ -79,6 +79,12 @@ ast::ColumnDeclaration Converter::convert_column(const ColumnDef& column,
         is_declared_nullable = true;
         break;
       case CONSTR_NOTNULL:
+        if (constraint->conname != nullptr) {
+          reject_conflict_if(!declaration.not_null_name.empty() &&
+                                 declaration.not_null_name != constraint->conname,
+                             "conflicting not-null constraint names");
+          declaration.not_null_name = constraint->conname;
+        }
         declaration.is_not_null = true;
         break;
       case CONSTR_DEFAULT:
