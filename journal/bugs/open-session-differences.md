@@ -1,16 +1,10 @@
-# Open: small differences in transaction modes and portals
+# Open: two statements that PostgreSQL refuses are accepted
 
-**Found by** an independent tester of clients (a model), against PostgreSQL 15. No fix was built for any of these, for lack of time. The
-last column comes from reading the code.
+**Found by** an independent tester of clients (a model), against PostgreSQL 15. Refusing either would break programs that work, and prevent no wrong answer.
 
-| symptom | cause, and what a fix needs |
+| symptom | why it is harmless |
 |---|---|
-| `READ UNCOMMITTED` is shown as `read committed`. | The parser and the setting map it to that level. It needs a fourth level, and a review of each comparison of levels. |
-| `SHOW transaction_deferrable` gives 42704. | The parser drops `DEFERRABLE`. A constant would be a wrong answer, so the transaction needs a mirrored field. |
-| A failed portal gives 34000, not 25P02. | The error closes it. It needs a failed state that survives `ROLLBACK TO`. |
-| `COPY (SELECT $1) TO STDOUT` starts, instead of 42P18. | Its query is bound like any other. Rejecting it would break programs that rely on it. |
-| `DISCARD ALL` after a query in a pipeline is accepted. | Only blocks and scripts are rejected. The same compatibility concern applies. |
-| `SET CONSTRAINTS` outside a block gives no warning. | It runs in the SQL layer, and the warning belongs to session commands. |
-| `TRUNCATE` with pending deferred checks is accepted, instead of 55006. | Kept for compatibility. It commits no violation: it also empties every referencing table, and the check of a row in a replaced tree validates the whole table. |
+| `TRUNCATE` with pending deferred checks is accepted, instead of 55006. | It commits no violation: it also empties every referencing table, and the check of a row in a replaced tree validates the whole table. |
+| `COPY (SELECT $1) TO STDOUT` runs, instead of 42P02. Only a parameter that Parse declares without a type gives 42P18, as in PostgreSQL. | Its query is bound like any other. |
 
-**Tests.** Expected failures in `test_known_differences.py` and `test_transaction_commands.py` of `tests/sql`.
+**Test.** An expected failure in `tests/sql/test_known_differences.py`.

@@ -18,7 +18,7 @@ ChangeFeed::ChangeFeed(DataAccess& access, TreeId tree_id, std::function<void()>
       tree_id_(tree_id),
       on_progress_(std::move(on_progress)),
       snapshot_(take_snapshot()),
-      counted_sequence_(snapshot_->get_snapshot_sequence()) {
+      counted_sequence_(snapshot_->get_reader().get_snapshot_sequence()) {
   access_.get_manager().versions.start_recording_inserts(
       tree_id_, access_.get_manager().transaction_memory_limit / kRecordingMemoryDivisor);
 }
@@ -29,20 +29,20 @@ std::size_t ChangeFeed::advance_snapshot(Visitor visit_old, Visitor visit_new,
                                          StepCounter count_steps) {
   std::unique_ptr<DataAccess> new_snapshot = take_snapshot();
   const RangeEndsByBegin ranges =
-      find_changed_ranges(new_snapshot->get_snapshot_sequence(), count_steps);
+      find_changed_ranges(new_snapshot->get_reader().get_snapshot_sequence(), count_steps);
   const std::size_t old_count = visit_ranges(*snapshot_, ranges, visit_old, count_steps);
   snapshot_ = std::move(new_snapshot);
   return old_count + visit_ranges(*snapshot_, ranges, visit_new, count_steps);
 }
 
 void ChangeFeed::reset_new_step_count() {
-  counted_sequence_ = take_snapshot()->get_snapshot_sequence();
+  counted_sequence_ = take_snapshot()->get_reader().get_snapshot_sequence();
 }
 
 std::size_t ChangeFeed::count_new_steps() {
   // Only the write sets after `snapshot_` are certain to be retained.
   const CommitSequence previous_sequence =
-      std::max(counted_sequence_, snapshot_->get_snapshot_sequence());
+      std::max(counted_sequence_, snapshot_->get_reader().get_snapshot_sequence());
   reset_new_step_count();
   std::size_t change_count = 0;
   visit_changes(previous_sequence, counted_sequence_,
@@ -64,7 +64,7 @@ ChangeFeed::RangeEndsByBegin ChangeFeed::find_changed_ranges(CommitSequence last
     range->second = std::max(range->second, get_next_key(last_key));
     count_steps(is_new ? 1 : kStepCountPerChange);
   };
-  visit_changes(snapshot_->get_snapshot_sequence(), last_sequence, add_range);
+  visit_changes(snapshot_->get_reader().get_snapshot_sequence(), last_sequence, add_range);
   return ranges;
 }
 
@@ -112,7 +112,7 @@ std::size_t ChangeFeed::visit_ranges(DataAccess& snapshot, const RangeEndsByBegi
 
 std::size_t ChangeFeed::visit_range(DataAccess& snapshot, KeyRange range, Visitor visit) {
   std::size_t entry_count = 0;
-  Scanner scanner(snapshot, tree_id_, std::move(range), ScanDirection::kForward,
+  Scanner scanner(snapshot.get_reader(), tree_id_, std::move(range), ScanDirection::kForward,
                   ReadMode::kSnapshot);
   for (; const Entry* entry = scanner.read_next(); ++entry_count) {
     on_progress_();

@@ -111,9 +111,10 @@ ReferencingRowScanner::ReferencingRowScanner(const TableDefinition& table, const
     best_prefix = std::move(prefix);
     secondary_index_ = index.is_primary ? nullptr : &index;
   }
-  scanner_.emplace(
-      *snapshot_, secondary_index_ != nullptr ? secondary_index_->tree_id : table.tree_id,
-      make_prefix_range(best_prefix.bytes), ScanDirection::kForward, ReadMode::kSnapshot);
+  scanner_.emplace(snapshot_->get_reader(),
+                   secondary_index_ != nullptr ? secondary_index_->tree_id : table.tree_id,
+                   make_prefix_range(best_prefix.bytes), ScanDirection::kForward,
+                   ReadMode::kSnapshot);
 }
 
 bool ReferencingRowScanner::read_next() {
@@ -124,9 +125,9 @@ bool ReferencingRowScanner::read_next() {
     row_key_ = secondary_index_ != nullptr
                    ? get_indexed_row_key(*secondary_index_, entry->key, entry->value)
                    : entry->key;
-    if (!load_row(secondary_index_ != nullptr
-                      ? snapshot_->read_entry(table_.tree_id, row_key_, ReadMode::kSnapshot)
-                      : *entry)) {
+    if (!load_row(secondary_index_ != nullptr ? snapshot_->get_reader().read_entry(
+                                                    table_.tree_id, row_key_, ReadMode::kSnapshot)
+                                              : *entry)) {
       continue;
     }
     const std::optional<Entry> row =

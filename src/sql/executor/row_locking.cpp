@@ -66,11 +66,12 @@ std::optional<Entry> lock_tracked_row(DataAccess& snapshot, TreeId tree_id, std:
   RowTracker tracker(snapshot, tree_id, key);
   for (Change change = tracker.follow_markers(); change != Change::kDeleted && lock_key();) {
     // The read precedes the markers, because an insert that the lock did not wait for may commit.
-    const std::optional<Entry> entry = snapshot.read_entry(tree_id, key, ReadMode::kLatest);
+    const std::optional<Entry> entry =
+        snapshot.get_reader().read_entry(tree_id, key, ReadMode::kLatest);
     if (entry && !entry->is_newer_than_snapshot) return entry;
     change = tracker.follow_markers();
     if (change != Change::kNone) continue;
-    return entry ? snapshot.read_entry(tree_id, key, ReadMode::kLatest) : std::nullopt;
+    return entry ? snapshot.get_reader().read_entry(tree_id, key, ReadMode::kLatest) : std::nullopt;
   }
   return std::nullopt;
 }

@@ -246,8 +246,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   }
 
   void open_scanner(KeyRange range) {
-    scanner_.emplace(runtime_.get_access(), tree_id_, std::move(range), node_.direction,
-                     read_mode_);
+    scanner_.emplace(runtime_.get_access().get_reader(), tree_id_, std::move(range),
+                     node_.direction, read_mode_);
     scanner_->set_key_suffix_hint(key_suffix_);
     prefetcher_.start_range();
   }

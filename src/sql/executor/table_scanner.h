@@ -13,7 +13,7 @@ class TableScanner {
  public:
   TableScanner(const TableDefinition& table, DataAccess& access, ReadMode mode)
       : format_(table),
-        scanner_(access, table.tree_id, KeyRange{}, ScanDirection::kForward, mode),
+        scanner_(access.get_reader(), table.tree_id, KeyRange{}, ScanDirection::kForward, mode),
         row_(table.columns.size()) {}
 
   // Returns false at the end. The row and its key remain valid until the next call.

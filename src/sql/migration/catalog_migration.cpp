@@ -109,7 +109,8 @@ class ReleasedCatalog final : public ConvertedCatalog {
 }  // namespace
 
 bool has_released_catalog(DataAccess& access, ReadMode mode) {
-  return Scanner(access, kCatalogTree, make_released_range(), ScanDirection::kForward, mode)
+  return Scanner(access.get_reader(), kCatalogTree, make_released_range(), ScanDirection::kForward,
+                 mode)
              .read_next() != nullptr;
 }
 

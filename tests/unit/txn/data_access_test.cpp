@@ -48,7 +48,7 @@ class DataAccessTest : public ::testing::Test, public testing::TaskRunner {
       primary.emplace(scheduler);
       follower.emplace(scheduler);
       primary->manager->set_record_writer(writer);
-      start_statement(kFirst).allocate_id();
+      start_statement(kFirst).get_writer().allocate_id();
       commit_transaction(kFirst);
     });
   }
@@ -117,7 +117,7 @@ TEST_F(DataAccessTest, RefusesAnIdAfterTheLastOne) {
 
 TEST_F(DataAccessTest, HidesACommitUntilItIsPublishedAndAfterItIsVoided) {
   run_task([&] {
-    start_statement(kFirst).put_entry(kTree, "a", "1");
+    start_statement(kFirst).get_writer().put_entry(kTree, "a", "1");
     const Lsn published_lsn = get_versions().get_published_lsn();
     get_versions().append_commit(kFirst);
     seal_frame();
@@ -133,7 +133,8 @@ TEST_F(DataAccessTest, HidesACommitUntilItIsPublishedAndAfterItIsVoided) {
 }
 
 TEST_F(DataAccessTest, MakesALockingReadWaitForAnUncommittedInsert) {
-  run_task([&] { EXPECT_TRUE(start_statement(kFirst).insert_entry(kTree, "a", "1")); });
+  run_task(
+      [&] { EXPECT_TRUE(start_statement(kFirst).get_writer().insert_entry(kTree, "a", "1")); });
   std::optional<Rows> rows;
   const Task reader =
       scheduler.start_task([&] { rows = scan_rows(start_statement(kSecond), ReadMode::kLocking); });
@@ -198,10 +199,11 @@ TEST_F(DataAccessTest, LetsAnInserterWriteIntoARangeWhileItsReaderSearchesIt) {
   constexpr int kInsertCount = 50;
   run_task([&] {
     for (int index = 0; index < kCommittedCount; ++index) {
-      start_statement(kFirst).put_entry(kTree, fmt::format("m{:05}", index), "committed");
+      start_statement(kFirst).get_writer().put_entry(kTree, fmt::format("m{:05}", index),
+                                                     "committed");
     }
     commit_transaction(kFirst);
-    start_statement(kFirst).put_entry(kTree, "z", "uncommitted");
+    start_statement(kFirst).get_writer().put_entry(kTree, "z", "uncommitted");
   });
   Interrupts reader_interrupts(scheduler);
   std::size_t row_count = 0;
@@ -213,7 +215,8 @@ TEST_F(DataAccessTest, LetsAnInserterWriteIntoARangeWhileItsReaderSearchesIt) {
   run_task([&] {
     for (int index = 0; index < kInsertCount; ++index) {
       scheduler.yield_now();
-      start_statement(kFirst).put_entry(kTree, fmt::format("a{}", index), "uncommitted");
+      start_statement(kFirst).get_writer().put_entry(kTree, fmt::format("a{}", index),
+                                                     "uncommitted");
     }
     commit_transaction(kFirst);
   });
@@ -245,7 +248,7 @@ TEST_F(DataAccessTest, KeepsLittleUndoForTheLaterPiecesOfABulkInsertAndRollsThem
 
 TEST_F(DataAccessTest, BlocksAnInsertIntoALockedRange) {
   run_task([&] {
-    start_statement(kFirst).lock_range(kTree, {"b", "d"}, LockMode::kForShare);
+    start_statement(kFirst).get_locks().lock_range(kTree, {"b", "d"}, LockMode::kForShare);
     DataAccess access = start_statement(kSecond, {.lock_timeout = 1s});
     EXPECT_TRUE(access.get_writer().insert_entry(kTree, "d", "outside"));
     EXPECT_THROW(std::ignore = access.get_writer().insert_entry(kTree, "c", "phantom"),
@@ -255,7 +258,7 @@ TEST_F(DataAccessTest, BlocksAnInsertIntoALockedRange) {
 
 TEST_F(DataAccessTest, RollsBackABulkInsertThatHasNoUndoRecords) {
   run_task([&] {
-    start_statement(kSecond).put_entry(kTree, "15000 other", "kept");
+    start_statement(kSecond).get_writer().put_entry(kTree, "15000 other", "kept");
     {
       DataAccess access = start_statement(kFirst);
       for (int index = 0; index < 20'000; ++index) {
@@ -275,15 +278,15 @@ TEST_F(DataAccessTest, RollsBackABulkInsertThatHasNoUndoRecords) {
 TEST_F(DataAccessTest, AppendsOnlyAscendingUnlockedKeysAtTheEndOfATree) {
   run_task([&] {
     const auto append_entries = [&](const std::vector<KeyValue>& entries) {
-      return start_statement(kFirst).append_entries(kTree, entries);
+      return start_statement(kFirst).get_writer().append_entries(kTree, entries);
     };
-    start_statement(kFirst).put_entry(kTree, "b", "1");
+    start_statement(kFirst).get_writer().put_entry(kTree, "b", "1");
     commit_transaction(kFirst);
     EXPECT_EQ(append_entries({{"a", "2"}, {"c", "2"}}), 0U);
     EXPECT_EQ(append_entries({{"b", "2"}}), 0U);
     EXPECT_EQ(append_entries({{"c", "22"}, {"d", ""}, {"d", "2"}, {"e", "2"}}), 2U);
     EXPECT_EQ(scan_rows(start_statement(kSecond)), (Rows{{"b", "1"}}));
-    start_statement(kSecond).lock_range(kTree, {"f", "g"}, LockMode::kForShare);
+    start_statement(kSecond).get_locks().lock_range(kTree, {"f", "g"}, LockMode::kForShare);
     EXPECT_EQ(append_entries({{"e", "3"}, {"f", "3"}}), 0U);
     commit_transaction(kFirst);
     EXPECT_EQ(scan_rows(start_statement(kSecond)), (Rows{{"b", "1"}, {"c", "22"}, {"d", ""}}));
@@ -294,7 +297,7 @@ TEST_F(DataAccessTest, AppendsOnlyAscendingUnlockedKeysAtTheEndOfATree) {
 TEST_F(DataAccessTest, AppliesAndRollsBackAnAppendThatSpansLeaves) {
   run_task([&] {
     const WriteId write_id = get_versions().get_next_write_id();
-    start_statement(kFirst).put_entry(kTree, "2000 other", "");
+    start_statement(kFirst).get_writer().put_entry(kTree, "2000 other", "");
     std::deque<std::string> keys;
     AppendRecord record{write_id, kTree, {}};
     while (keys.size() < 4000) {
@@ -303,7 +306,8 @@ TEST_F(DataAccessTest, AppliesAndRollsBackAnAppendThatSpansLeaves) {
     get_versions().apply_record(record, {});
     EXPECT_EQ(scan_rows(start_statement(kFirst)).size(), 4001U);
     for (const std::string& key : keys) {
-      ASSERT_TRUE(start_statement(kFirst).read_entry(kTree, key, ReadMode::kLatest)) << key;
+      ASSERT_TRUE(start_statement(kFirst).get_reader().read_entry(kTree, key, ReadMode::kLatest))
+          << key;
     }
     primary->manager->roll_back_transaction(kFirst);
     seal_frame();
@@ -314,7 +318,7 @@ TEST_F(DataAccessTest, AppliesAndRollsBackAnAppendThatSpansLeaves) {
 
 TEST_F(DataAccessTest, CountsReservedWritesTowardTheTransactionMemoryLimit) {
   const auto write_row = [&] {
-    start_statement(kFirst).put_entry(kTree, "a", std::string(100'000, 'v'));
+    start_statement(kFirst).get_writer().put_entry(kTree, "a", std::string(100'000, 'v'));
   };
   run_task([&] {
     write_row();
@@ -339,7 +343,7 @@ TEST_F(DataAccessTest, FreesTheUndoOfReservedWritesThatAreRepeated) {
         for (int row = 0; row < row_count; ++row) {
           const std::string& key = keys.emplace_back(fmt::format("{:05}", row));
           rows[key] = key + std::string(row_size, 'x');
-          start_statement(kFirst).put_entry(kTree, key, rows[key]);
+          start_statement(kFirst).get_writer().put_entry(kTree, key, rows[key]);
         }
         commit_transaction(kFirst);
         rows = scan_rows(start_statement(kSecond));
@@ -387,9 +391,10 @@ TEST_F(DataAccessTest, FreesOrChargesTheDiscardedUndoOfSmallWriteSets) {
   constexpr int kAttemptCount = 100;
   for (const bool keeps_record : {false, true}) {
     run_task([&] {
-      start_statement(kFirst).put_entry(kTree, "large", std::string(kRowSize, 'x'));
+      start_statement(kFirst).get_writer().put_entry(kTree, "large", std::string(kRowSize, 'x'));
       for (int attempt = 0; attempt < kAttemptCount; ++attempt)
-        start_statement(kFirst).put_entry(kTree, fmt::format("old {}", attempt), "old");
+        start_statement(kFirst).get_writer().put_entry(kTree, fmt::format("old {}", attempt),
+                                                       "old");
       commit_transaction(kFirst);
       const Rows rows = scan_rows(start_statement(kSecond));
       primary->compute_digest();  // Waits for the purge.
@@ -425,14 +430,14 @@ TEST_F(DataAccessTest, FreesOrChargesTheDiscardedUndoOfSmallWriteSets) {
 TEST_F(DataAccessTest, PausedReadSurvivesTheEndOfUndoneVersions) {
   for (const bool is_overwritten : {false, true}) {
     run_task([&] {
-      start_statement(kFirst).put_entry(kTree, "a", "old");
+      start_statement(kFirst).get_writer().put_entry(kTree, "a", "old");
       commit_transaction(kFirst);
       for (int count = 0; count < 100'000; ++count)
-        start_statement(kFirst).put_entry(kTree, "a", "");
+        start_statement(kFirst).get_writer().put_entry(kTree, "a", "");
       get_versions().reserve_writes(kFirst, WriteId{});
       bool has_ended = false;
       const Task writer_task = scheduler.start_task([&] {
-        is_overwritten ? start_statement(kFirst).put_entry(kTree, "a", "new")
+        is_overwritten ? start_statement(kFirst).get_writer().put_entry(kTree, "a", "new")
                        : primary->manager->roll_back_transaction(kFirst);
         has_ended = true;
       });
@@ -478,7 +483,7 @@ class LongVersionChainTest : public DataAccessTest {
 TEST_F(LongVersionChainTest, CleansUpARollbackInFewSteps) {
   for (const bool restarts_follower : {false, true}) {
     run_task([&] {
-      start_statement(kFirst).put_entry(kTree, "a", "old");
+      start_statement(kFirst).get_writer().put_entry(kTree, "a", "old");
       commit_transaction(kFirst);
       write_versions();
       if (restarts_follower) restart_follower_from_checkpoint();
@@ -496,7 +501,7 @@ TEST_F(LongVersionChainTest, WritesOverUndoneVersionsInFewSteps) {
       check_visit_counts([&] {
         reserves_writes ? get_versions().reserve_writes(kFirst, write_ids[100])
                         : get_versions().roll_back_writes(kFirst, write_ids[100]);
-        start_statement(kFirst).put_entry(kTree, "a", "new");
+        start_statement(kFirst).get_writer().put_entry(kTree, "a", "new");
         get_versions().roll_back_writes(kFirst, write_ids[100]);
       });
       EXPECT_EQ(scan_rows(start_statement(kFirst)), (Rows{{"a", "99"}, {"b", "98"}}));
@@ -527,12 +532,13 @@ TEST_F(LongVersionChainTest, SkipsExactlyTheVersionsAfterEachSavepoint) {
 
 TEST_F(DataAccessTest, RollsBackCommandsThatWriteAKeyBeforeAndAfterNestedCommands) {
   run_task([&] {
-    start_statement(kFirst).put_entry(kTree, "a", "old");
+    start_statement(kFirst).get_writer().put_entry(kTree, "a", "old");
     commit_transaction(kFirst);
     for (int outer_index = 0; outer_index < 300; ++outer_index) {
       DataAccess outer_access = start_statement(kFirst);
       outer_access.get_writer().put_entry(kTree, "a", "before");
-      for (int count = 0; count < 12; ++count) start_statement(kFirst).put_entry(kTree, "a", "");
+      for (int count = 0; count < 12; ++count)
+        start_statement(kFirst).get_writer().put_entry(kTree, "a", "");
       outer_access.get_writer().put_entry(kTree, "a", "after");
     }
     primary->manager->roll_back_transaction(kFirst);
@@ -542,15 +548,16 @@ TEST_F(DataAccessTest, RollsBackCommandsThatWriteAKeyBeforeAndAfterNestedCommand
 
 TEST_F(DataAccessTest, SuspendsAReadOfALongVersionChain) {
   run_task([&] {
-    start_statement(kFirst).put_entry(kTree, "a", "old");
+    start_statement(kFirst).get_writer().put_entry(kTree, "a", "old");
     commit_transaction(kFirst);
     const Snapshot snapshot = get_versions().take_snapshot();
-    for (int count = 0; count < 100'000; ++count) start_statement(kFirst).put_entry(kTree, "a", "");
+    for (int count = 0; count < 100'000; ++count)
+      start_statement(kFirst).get_writer().put_entry(kTree, "a", "");
 
     int write_count = 0;
     const Task updater = scheduler.start_task([&] {
       for (;; ++write_count) {
-        start_statement(kFirst).put_entry(kTree, "a", "");
+        start_statement(kFirst).get_writer().put_entry(kTree, "a", "");
         scheduler.yield_now();
       }
     });
@@ -558,7 +565,8 @@ TEST_F(DataAccessTest, SuspendsAReadOfALongVersionChain) {
       write_count = 0;
       EXPECT_EQ(scan_rows(start_statement(kSecond), mode), (Rows{{"a", "old"}}));
       EXPECT_GT(std::exchange(write_count, 0), 3);
-      EXPECT_EQ(start_statement(kSecond).read_entry(kTree, "a", mode).value().value, "old");
+      EXPECT_EQ(start_statement(kSecond).get_reader().read_entry(kTree, "a", mode).value().value,
+                "old");
       EXPECT_GT(write_count, 3);
     }
   });
@@ -567,12 +575,12 @@ TEST_F(DataAccessTest, SuspendsAReadOfALongVersionChain) {
 TEST_F(DataAccessTest, ReturnsNoIntermediateVersionIfTheWriterEndsDuringALongRead) {
   for (const bool commits : {false, true}) {
     run_task([&] {
-      start_statement(kFirst).put_entry(kTree, "a", "old");
+      start_statement(kFirst).get_writer().put_entry(kTree, "a", "old");
       commit_transaction(kFirst);
       for (int count = 0; count < 100'000; ++count) {
-        start_statement(kFirst).put_entry(kTree, "a", "intermediate");
+        start_statement(kFirst).get_writer().put_entry(kTree, "a", "intermediate");
       }
-      start_statement(kFirst).put_entry(kTree, "a", "new");
+      start_statement(kFirst).get_writer().put_entry(kTree, "a", "new");
       DataAccess access = start_statement(kSecond);
       const Task ending = scheduler.start_task([&] {
         scheduler.yield_now();
@@ -589,12 +597,12 @@ TEST_F(DataAccessTest, ReturnsNoIntermediateVersionIfTheWriterEndsDuringALongRea
 
 TEST_F(DataAccessTest, SerializesACheckpointAsOfItsCapture) {
   run_task([&] {
-    start_statement(kFirst).put_entry(kTree, "a", "1");
+    start_statement(kFirst).get_writer().put_entry(kTree, "a", "1");
     commit_transaction(kFirst);
     std::optional<Snapshot> snapshot = get_versions().take_snapshot();
-    start_statement(kFirst).erase_entry(kTree, "a");
+    start_statement(kFirst).get_writer().erase_entry(kTree, "a");
     commit_transaction(kFirst);
-    start_statement(kSecond).put_entry(kTree, "b", "1");
+    start_statement(kSecond).get_writer().put_entry(kTree, "b", "1");
     DataAccess access = start_statement(kFirst);
     access.get_writer().put_entry(kTree, "c", "1");
     const std::string expected_checkpoint =
@@ -617,7 +625,8 @@ TEST_F(DataAccessTest, TheUndoOfLargeRowsStaysWithinTheMemoryLimit) {
       constexpr std::size_t kLimit = 1'000'000;
       const std::size_t row_count = 3 * kLimit / row_size;
       for (std::size_t row = 0; row < row_count; ++row) {
-        start_statement(kFirst).put_entry(kTree, std::to_string(row), std::string(row_size, 'x'));
+        start_statement(kFirst).get_writer().put_entry(kTree, std::to_string(row),
+                                                       std::string(row_size, 'x'));
         commit_transaction(kFirst);
       }
       primary->manager->transaction_memory_limit = kLimit;
@@ -672,7 +681,7 @@ TEST_F(ScatteredInsertTest, ThePurgeDoesNotWaitForTheScanOfARollback) {
     primary->disk.set_stalled(true);
     const std::size_t undo_size = get_undo_size();
     for (int count = 0; count < 10; ++count) {
-      start_statement(kSecond).put_entry(kDeferredCheckTree, "key", "value");
+      start_statement(kSecond).get_writer().put_entry(kDeferredCheckTree, "key", "value");
       commit_transaction(kSecond);
     }
     EXPECT_EQ(get_undo_size(), undo_size);
@@ -726,7 +735,7 @@ TEST_F(DataAccessTest, CheckpointKeepsTheFragmentsOfALargeWrite) {
       restart_follower_from_checkpoint();
       ++restart_count;
     };
-    start_statement(kFirst).put_entry(kTree, "a", value);
+    start_statement(kFirst).get_writer().put_entry(kTree, "a", value);
     commit_transaction(kFirst);
     EXPECT_EQ(restart_count, 4);
     EXPECT_TRUE(scan_rows(start_statement(kSecond)) == (Rows{{"a", value}}));
