@@ -54,6 +54,7 @@ class StatementScope final : private sql::SessionServices {
   sql::CheckedSetting check_setting(std::string_view name,
                                     const std::optional<std::string>& value) const override;
   std::vector<sql::CursorInfo> list_cursors() const override;
+  std::vector<sql::PreparedStatementInfo> list_prepared_statements() const override;
   std::optional<std::int64_t> get_sequence_value(TreeId sequence_id) const override;
   TreeId get_last_sequence_id() const override;
   void set_sequence_value(TreeId sequence_id, std::int64_t value, bool is_nextval) override;

@@ -48,6 +48,12 @@ struct CursorInfo {
   bool is_binary;
 };
 
+struct PreparedStatementInfo {
+  std::string name;
+  std::string statement_text;
+  bool is_from_sql;
+};
+
 struct SequencePosition {
   std::int64_t value;
   bool is_called;  // Whether nextval has already returned `value`.
@@ -77,6 +83,9 @@ class SessionServices {
   }
 
   [[nodiscard]] virtual std::vector<CursorInfo> list_cursors() const { return {}; }
+  [[nodiscard]] virtual std::vector<PreparedStatementInfo> list_prepared_statements() const {
+    return {};
+  }
 
   // For currval and lastval.
   [[nodiscard]] virtual std::optional<std::int64_t> get_sequence_value(

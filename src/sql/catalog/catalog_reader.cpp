@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/absent_relations.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/harmless_changes.h"
@@ -234,6 +235,8 @@ ast::RelationName qualify_stored_name(ast::RelationName name) {
 }
 
 void throw_undefined_relation(const ast::RelationName& name) {
+  if ((name.schema.empty() || name.schema == "pg_catalog") && is_absent_system_relation(name.name))
+    throw_unsupported(fmt::format("the system relation {}", name.name));
   throw SqlException({.sqlstate = sqlstate::kUndefinedTable,
                       .message = fmt::format("relation \"{}{}{}\" does not exist", name.schema,
                                              name.schema.empty() ? "" : ".", name.name),

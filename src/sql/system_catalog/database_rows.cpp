@@ -9,6 +9,7 @@
 #include "sql/catalog/role_defaults.h"
 #include "sql/system_catalog/acl_text.h"
 #include "sql/system_catalog/virtual_scan.h"
+#include "sql/types/time_zone_database.h"
 
 namespace holdfast::sql {
 namespace {
@@ -150,6 +151,44 @@ void generate_pg_settings(VirtualScan& scan) {
   }
 }
 
+void generate_pg_shadow(VirtualScan& scan) {
+  if (!is_administrator(scan.context))
+    throw_sql_error(sqlstate::kInsufficientPrivilege, "permission denied for view pg_shadow");
+  std::map<RoleId, Value> settings_by_role = read_role_settings(scan);
+  for (const RoleDefinition& role : scan.context.authorizer.list_roles(scan.catalog)) {
+    if (!role.can_log_in) continue;
+    scan.emit_row({{"usename", role.name},
+                   {"usesysid", role.id},
+                   {"usesuper", role.is_administrator},
+                   {"passwd", role.verifier.empty() ? Value() : Value::from_string(role.verifier)},
+                   {"useconfig", settings_by_role[role.id]}});
+  }
+}
+
+void generate_pg_timezone_names(VirtualScan& scan) {
+  const absl::Time now = absl::FromUnixMicros(scan.context.transaction_time.time_since_epoch() /
+                                              std::chrono::microseconds(1));
+  for (const std::string& name : list_iana_zone_names()) {
+    scan.context.access.check_interrupts();
+    absl::TimeZone zone;
+    if (!absl::LoadTimeZone(name, &zone)) continue;
+    const absl::TimeZone::CivilInfo local_time = zone.At(now);
+    const Duration offset = std::chrono::seconds(local_time.offset);
+    scan.emit_row({{"name", name},
+                   {"abbrev", std::string(local_time.zone_abbr)},
+                   {"utc_offset", Value::from_interval({.microseconds = offset.count()})},
+                   {"is_dst", local_time.is_dst}});
+  }
+}
+
+void generate_pg_prepared_statements(VirtualScan& scan) {
+  for (const PreparedStatementInfo& statement : scan.context.session.list_prepared_statements()) {
+    scan.emit_row({{"name", statement.name},
+                   {"statement", statement.statement_text},
+                   {"from_sql", statement.is_from_sql}});
+  }
+}
+
 void generate_pg_cursors(VirtualScan& scan) {
   for (const CursorInfo& cursor : scan.context.session.list_cursors()) {
     scan.emit_row({{"name", cursor.name},
@@ -165,6 +204,13 @@ VirtualTableSources get_database_sources() {
   static constexpr auto kSources = std::to_array<VirtualTableSource>({
       {12009, "pg_cursors", generate_pg_cursors,
        "name:text statement:text is_holdable:bool is_binary:bool is_scrollable:bool"},
+      {12011, "pg_prepared_statements", generate_pg_prepared_statements,
+       "name:text statement:text from_sql:bool"},
+      {12012, "pg_timezone_names", generate_pg_timezone_names,
+       "name:text abbrev:text utc_offset:interval is_dst:bool"},
+      {12013, "pg_shadow", generate_pg_shadow,
+       "usename:name usesysid:oid usecreatedb:bool usesuper:bool userepl:bool usebypassrls:bool "
+       "passwd:text? valuntil:timestamptz? useconfig:_text?"},
       {1262, "pg_database", generate_pg_database,
        "oid:oid datname:name datdba:oid encoding:int4 datlocprovider:char datistemplate:bool "
        "datallowconn:bool datconnlimit:int4 dattablespace:oid datcollate:text datctype:text "

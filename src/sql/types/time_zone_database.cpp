@@ -134,4 +134,11 @@ std::uint64_t hash_all_zone_rules() {
   return kHash;
 }
 
+std::vector<std::string> list_iana_zone_names() {
+  std::vector<std::string> names;
+  names.reserve(get_zone_names().size());
+  for (const auto& [lowercase_name, name] : get_zone_names()) names.push_back(name);
+  return names;
+}
+
 }  // namespace holdfast::sql

@@ -2,6 +2,9 @@
 
 // The IANA time zones that are installed on this machine. A process reads each of them once.
 
+#include <string>
+#include <vector>
+
 #include "sql/types/format_settings.h"
 
 namespace holdfast::sql {
@@ -27,5 +30,7 @@ bool is_local_abbreviation(std::string_view zone_name);
 // These are equal in two processes if the zones have the same offsets at all times.
 std::uint64_t hash_zone_rules(absl::TimeZone zone);
 std::uint64_t hash_all_zone_rules();
+
+std::vector<std::string> list_iana_zone_names();
 
 }  // namespace holdfast::sql
