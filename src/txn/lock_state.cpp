@@ -413,6 +413,15 @@ bool LockState::find_conflicting_holders(SessionId session_id, const LockRequest
   });
 }
 
+bool LockState::has_running_key_holder(SessionId session_id, LockIndex::PointCursor& cursor,
+                                       std::string_view key) const {
+  return index_.find_key_holders(cursor, key, [&](LockOwner owner) {
+    const std::optional<Holding> holding = find_holding(owner);
+    return holding && holding->session_id != session_id &&
+           (waiter_count_ == 0 || find_waiter(holding->session_id) == nullptr);
+  });
+}
+
 std::optional<LockState::Holding> LockState::find_holding(LockOwner owner) const {
   if (owner.generation == 0) return Holding{owner.session_id, {}};
   const auto key = group_keys_.find(owner.generation);

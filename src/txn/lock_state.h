@@ -113,6 +113,10 @@ class LockState {
   // These visit other sessions than `session_id`, and return whether `visit` stopped the search.
   bool find_conflicting_holders(SessionId session_id, const LockRequest& request,
                                 absl::FunctionRef<bool(SessionId)> visit) const;
+  // For HeldKeyProbe. Ignores a holder that waits, because it may wait for an insert of `key` by
+  // this session, which then needs no lock.
+  [[nodiscard]] bool has_running_key_holder(SessionId session_id, LockIndex::PointCursor& cursor,
+                                            std::string_view key) const;
   bool find_conflicting_waiters(SessionId session_id, const LockRequest& request,
                                 const WaiterFilter& filter, WaiterIndex::Visitor visit) const;
   [[nodiscard]] bool has_conflicting_waiter(SessionId session_id, const LockRequest& request,

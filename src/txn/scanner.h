@@ -26,7 +26,13 @@ class Scanner {
   // Returns the next entry for which `filter(key, value)` holds. Its last call is for that entry.
   // `filter` must not suspend or call the reader, because it runs on the leaf itself.
   template <typename Filter>
-  [[gnu::always_inline]] const Entry* read_next(const Filter& filter);
+  [[gnu::always_inline]] const Entry* read_next(const Filter& filter) {
+    return read_next(filter, [](std::string_view /*key*/) { return false; });
+  }
+  // Also allows the scanner to omit an entry, without reading its versions, if `is_skipped(key)`.
+  // That function has the restrictions of `filter`.
+  template <typename Filter, typename KeyTest>
+  [[gnu::always_inline]] const Entry* read_next(const Filter& filter, const KeyTest& is_skipped);
   // For prefetching. Calls `visit(key, value)` for some of the `count` entries that follow the one
   // just read, and returns how many of them it has considered. Never suspends.
   template <typename Visitor>
@@ -71,8 +77,8 @@ class Scanner {
   std::optional<TreeCursor> cursor_;  // Unless `is_buffered_`.
 };
 
-template <typename Filter>
-inline const Entry* Scanner::read_next(const Filter& filter) {
+template <typename Filter, typename KeyTest>
+inline const Entry* Scanner::read_next(const Filter& filter, const KeyTest& is_skipped) {
   while (is_buffered_) {
     task_.check_interrupts();
     if (buffer_.take_entry(entry_)) {
@@ -88,6 +94,7 @@ inline const Entry* Scanner::read_next(const Filter& filter) {
   bool is_accepted = false;
   const auto is_selected = [&](std::string_view key, std::string_view stored_entry)
                                __attribute__((always_inline)) {
+                                 if (is_skipped(key)) return false;
                                  const Version version = decode_version(stored_entry);
                                  if (!is_settled(table, version)) return true;
                                  if (version.is_tombstone || !filter(key, version.payload))

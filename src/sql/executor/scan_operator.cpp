@@ -10,6 +10,7 @@
 #include "sql/executor/row_filter.h"
 #include "sql/executor/row_locking.h"
 #include "sql/executor/scan_prefetcher.h"
+#include "txn/held_key_probe.h"
 
 namespace holdfast::sql {
 namespace {
@@ -45,6 +46,13 @@ const Value* find_last_key_value(const ScanNode& node, const RowFilter& filter) 
   return filter.find_required_value(column->slot, node.index->keys.back().type_id);
 }
 
+// Returns whether the scan may pass over a locked row without evaluating its filter.
+bool can_skip_held_keys(const ScanNode& node) {
+  return node.lock && node.lock->wait_action == WaitAction::kSkipLocked &&
+         node.direction == ScanDirection::kForward &&
+         (!node.filter || (!node.filter->is_volatile() && !node.filter->has_subquery));
+}
+
 // Adjacent keys mostly have one size, and then this avoids the general assignment.
 void copy_key(std::string_view key, std::string& destination) {
   if (destination.size() != key.size()) destination.resize(key.size());
@@ -58,6 +66,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         table_(*node.target.table),
         tree_id_(get_scanned_tree(node)),
         is_secondary_(is_secondary_scan(node)),
+        can_skip_held_keys_(can_skip_held_keys(node)),
         ranges_(node, evaluator_),
         index_key_slots_(find_index_key_slots(node)),
         filter_(table_, remove_columns(node.target.columns, index_key_slots_), node.filter,
@@ -181,9 +190,33 @@ class ScanOperator final : public NodeOperator<ScanNode> {
 
   // Precondition: `scanner_` reads the table's own tree.
   [[gnu::always_inline]] const Entry* load_next_row() {
+    if (can_skip_held_keys_ && runtime_.get_access().is_on_write_thread()) [[unlikely]]
+      return load_next_unheld_row();
     return scanner_->read_next(
         [this](std::string_view key, std::string_view value)
             __attribute__((always_inline)) { return filter_.load_row(key, value, key_prefix_); });
+  }
+
+  [[gnu::noinline]] const Entry* load_next_unheld_row() {
+    DataAccess& access = runtime_.get_access();
+    access.assert_write_thread();
+    const ConcurrencyMode mode = runtime_.get_concurrency_mode();
+    HeldKeyProbe probe(access, tree_id_,
+                       mode == ConcurrencyMode::kTwoPhaseLocking
+                           ? get_two_phase_mode(node_.lock->mode)
+                           : node_.lock->mode);
+    // After a later commit, a statement snapshot may have to follow a row to another key.
+    const VersionStore& versions = access.get_manager().versions;
+    const CommitSequence snapshot_sequence = access.get_reader().get_snapshot_sequence();
+    return scanner_->read_next(
+        [this](std::string_view key, std::string_view value) {
+          return filter_.load_row(key, value, key_prefix_);
+        },
+        [&](std::string_view key) {
+          return (mode != ConcurrencyMode::kStatementSnapshot ||
+                  versions.get_published_sequence() == snapshot_sequence) &&
+                 probe.is_held_by_other(key);
+        });
   }
 
   // Returns whether a view hides rows from a role that cannot read them in the table.
@@ -403,6 +436,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   const TableDefinition& table_;
   const TreeId tree_id_;
   const bool is_secondary_;
+  const bool can_skip_held_keys_;
   KeyRangeIterator ranges_;
   const std::vector<std::optional<Slot>> index_key_slots_;
   RowFilter filter_;

@@ -1,0 +1,46 @@
+# SKIP LOCKED in a sale opening
+
+## Problem
+
+With 16,000 buyers, `bench/sale-opening` saturated the write thread for 7 s. About half of its samples in that time were in scans, locks and versions.
+For each held seat, a buyer resolved the committed version from the holder's undo, evaluated the filter, and searched the lock index three times.
+A scan of 780 held seats outlasted its first time slice, and yielded tasks share a third of a saturated thread, so those scans waited for seconds.
+
+## Options
+
+| Option | Result |
+|---|---|
+| **Walk along the sorted key locks beside the leaf, and pass over held keys** | Chosen: `HeldKeyProbe` |
+| Let a worker find the candidates | Not built. Workers cannot read the lock table, and a seat is locked before it is written |
+| Remember the end of the last run of held rows | Not built. Every rollback in the run invalidates it, and 40% of the buyers abandon their seat |
+
+The probe only skips what the lock request would refuse. So it is off for a filter that is volatile or has a subquery, and at `READ COMMITTED`
+once a commit follows the snapshot, because the row may have moved (`skip_locked.txt`). It ignores a holder that waits, which may wait for this
+transaction's insert; no test reaches that case. Backward scans and secondary indexes do not use it.
+
+## Measurements
+
+Built with `-O1`, alternately, on a 32-core machine with a load average of 35 to 45.
+
+`bench/sale-opening --duration-s 6 --rate 1000 --services 20`, in ms. No run had an abort, a refusal, an error or a wrong answer.
+
+| | Before | After |
+|---|---|---|
+| Ordinary bookings, p99 of the worst second | 1,098, 1,589, 1,073 | 112, 9, 545 |
+| All statements of the buyers, p99 | 3,424, 4,325, 3,277 | 134, 8, 557 |
+| `SKIP LOCKED`, median | 1,835, 2,294, 1,671 | 6, 0.5, 67 |
+
+In a profile of the new version, the write thread's largest costs were polling and the kernel's scheduler. The spread probably comes from the
+machine's other load, which an idle machine has yet to confirm.
+
+With `--kill-after-s 1`, once at each isolation level and at a load average of 135, nothing was lost or refused. The longest stalls were 1.1 and 1.3 s.
+
+What 780 held seats add to the median latency of one query, in µs:
+
+| Before | After | PostgreSQL 18 |
+|---|---|---|
+| 632, 584, 392 | 127, 78, 58 | 1,029, 945, 1,001 |
+
+## A wrong guess
+
+The first test of the moved row passed without its guard, because a scanner tests keys inside a leaf only after its first entries.
