@@ -68,9 +68,11 @@ void FuzzedDatabase::finish_request(Session& session) {
     check_property(event_count < kMaxCancelEventCount, "a cancelled request ends");
     // The engine ignores a cancel request that repeats a call id.
     last_call_id_ = get_successor(last_call_id_);
-    pair.get_primary().handle_message(
-        EnginePair::kClientId,
-        CancelRequest{last_call_id_, SessionId{session.process_id}, session.secret_key, {}});
+    pair.get_primary().handle_message(EnginePair::kClientId,
+                                      CancelRequest{last_call_id_,
+                                                    SessionId{session.process_id},
+                                                    session.secret_key,
+                                                    {session.request.sequence_number}});
     wait_for_reply(session, kMaxRequestEventCount);
   }
   pair.takeover_probability = takeover_probability;

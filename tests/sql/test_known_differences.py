@@ -7,12 +7,6 @@ SCRIPTS_BY_CAUSE = {
     "a date is cast to timestamp for a comparison, also beyond the range of that type": [
         "SELECT date '2202020-10-05' > timestamp '2020-10-05'",
     ],
-    "TRUNCATE accepts a table with pending deferred checks": [
-        "CREATE TABLE parts (id int PRIMARY KEY, parent int REFERENCES parts INITIALLY DEFERRED)",
-        "BEGIN; INSERT INTO parts VALUES (1, 2)",
-        "TRUNCATE parts",
-        "ROLLBACK",
-    ],
 }
 
 

@@ -33,13 +33,13 @@ def test_chained_rollback_inherits_the_mode_before_the_savepoints(
 @pytest.mark.parametrize(
     ("script", "expected_sqlstate"),
     [
-        ("DELETE FROM trains; TRUNCATE trains", "0A000"),
-        ("INSERT INTO seats VALUES (2); TRUNCATE seats; INSERT INTO seats VALUES (2)", "23503"),
-        ("DELETE FROM trains; TRUNCATE trains CASCADE; INSERT INTO seats VALUES (1)", "23503"),
+        ("DELETE FROM trains; TRUNCATE trains", "55006"),
+        ("INSERT INTO seats VALUES (2); TRUNCATE seats; INSERT INTO seats VALUES (2)", "55006"),
+        ("DELETE FROM trains; TRUNCATE trains CASCADE; INSERT INTO seats VALUES (1)", "55006"),
         (
             "INSERT INTO seats VALUES (2); SAVEPOINT s; TRUNCATE seats;"
             " SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s",
-            "23503",
+            "55006",
         ),
         ("DELETE FROM trains; SAVEPOINT s; TRUNCATE seats; ROLLBACK TO s", "23503"),
     ],
@@ -126,3 +126,9 @@ def test_pipeline_is_a_block_after_its_first_statement(cluster):
         for pair in itertools.product(statements, repeat=2):
             pipeline = [*pair, "SHOW lock_timeout"]
             assert run_pipeline(cluster.uri, pipeline) == run_pipeline(postgres_uri, pipeline), pair
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="COPY binds its query like any other")
+def test_copy_rejects_a_parameter(connection):
+    result = connection.pgconn.exec_params(b"COPY (SELECT 1 / $1) TO STDOUT", [b"0"], [23])
+    assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"42P02"
