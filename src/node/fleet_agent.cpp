@@ -263,6 +263,9 @@ void FleetAgent::follow_directory(const AgentInput& input) {
   const DirectoryNode self = fleet_.get_directory().get_node(get_name());
   const DirectoryPair* pair = fleet_.get_directory().find_pair(self.pair_id);
   if (self.state == NodeState::kAssigned && pair != nullptr) {
+    // The last read of the directory may be older than the deletion.
+    const auto record = std::ranges::find(input.records, self.pair_id, &Configuration::pair_id);
+    if (record != input.records.end() && record->is_deleted) return;
     handlers_.on_idle_state({"waiting for the pair's record from another data node", pair->name});
     if (pair->is_new()) handlers_.on_record(make_first_record(self.pair_id, *pair));
   } else if (self.state == NodeState::kRetired) {

@@ -278,7 +278,11 @@ def test_empty_and_outdated_machines_do_not_serve_together(create_networked_clus
     # With five voters, a second empty one would also prevent the recovery below.
     for name in emptied_names[:2]:
         shutil.rmtree(cluster.directory / "data" / name)
-    for name in emptied_names + outdated_names:
+    for name in emptied_names:
+        cluster.start_process(name)
+    # An empty etcd member exits if a peer that knows it answers before it has created its WAL.
+    wait_until((cluster.directory / "data" / ETCD_MEMBERS[0] / "member/wal").exists)
+    for name in outdated_names:
         cluster.start_process(name)
     cluster.find_etcd_leader()
     for name in primary, standby:
