@@ -50,6 +50,7 @@ def test_locks_of_a_lost_gateway_are_released_after_the_grace_period(networked_c
     assert query_value(waiter, "SELECT sale_id FROM sales") == 7
 
     cluster.network.heal_links()
+    assert start_call(holder.execute, "COMMIT").exception(timeout=10).sqlstate == "40P02"
     assert start_call(holder.execute, "COMMIT").exception(timeout=10) and holder.closed
     assert query_value(waiter, "SELECT total FROM counter") == 1
     assert cluster.fetch_pair().epoch == epoch

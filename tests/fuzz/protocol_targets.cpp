@@ -1,8 +1,10 @@
 // Targets for the decoders of network input.
 
 #include <absl/strings/escaping.h>
+#include <fmt/format.h>
 #include <xxhash.h>
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include "failover/admin_messages.h"
