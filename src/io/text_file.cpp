@@ -1,5 +1,7 @@
 #include "io/text_file.h"
 
+#include <fmt/format.h>
+
 #include <fcntl.h>
 #include <sys/stat.h>
 

@@ -74,20 +74,20 @@ ExpressionPtr build_overload_call(BinderState& state, const ResolvedCall& call,
   return fold_call(state, *call.function, {call.result_type}, std::move(arguments));
 }
 
-const Function& select_zone_variant(const Function& function, const ExpressionList& arguments) {
+const Function* select_zone_variant(const Function& function, const ExpressionList& arguments) {
   for (const SessionZoneVariant& variant : get_session_zone_variants()) {
     if (variant.function.name != function.name ||
         variant.function.parameter_types != function.parameter_types)
       continue;
     // A call with a zone column, or with a constant that is no abbreviation, can match an index.
     const Expression& zone = *arguments[variant.zone_argument_index];
-    if (!get_slots(zone).empty()) return function;
+    if (!get_slots(zone).empty()) return &function;
     const bool is_literal = zone.kind == ExpressionKind::kConstant || zone.literal_usage != nullptr;
-    if (!is_literal || zone.constant.is_null()) return variant.function;
+    if (!is_literal || zone.constant.is_null()) return &variant.function;
     require_constant_literals(zone);
-    return is_local_abbreviation(zone.constant.get_string()) ? variant.function : function;
+    return is_local_abbreviation(zone.constant.get_string()) ? &variant.function : &function;
   }
-  return function;
+  return &function;
 }
 
 Value cast_float_to_exact_text(Arguments arguments, const CallContext& context) {
@@ -154,7 +154,7 @@ ExpressionPtr build_call(BinderState& state, const Function& function, TypeId re
                                {build_cast(state, arguments[0], {TypeId::kText})});
   }
   const Function& variant =
-      state.ignores_session_settings ? function : select_zone_variant(function, arguments);
+      state.ignores_session_settings ? function : *select_zone_variant(function, arguments);
   return fold_call(state, variant, {result_type}, std::move(arguments));
 }
 

@@ -211,9 +211,9 @@ void TableWriter::clear_values() {
 
 void TableWriter::complete_row(std::span<Value> row) {
   if (!plan_->generations.empty()) evaluator_.load_table_row(row);
-  for (std::size_t index = 0; index < plan_->generations.size(); ++index) {
-    row[get_column_index(plan_->generations[index].column_number)] =
-        evaluator_.evaluate_expression(*plan_->generations[index].value);
+  for (const BoundGeneration& generation : plan_->generations) {
+    row[get_column_index(generation.column_number)] =
+        evaluator_.evaluate_expression(*generation.value);
   }
   check_constraints(row);
 }

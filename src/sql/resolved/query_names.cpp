@@ -104,6 +104,7 @@ class ColumnNamer {
     for (std::uint32_t index = 0; index < query_.relations.size(); ++index) add_columns(index);
     reserve_unqualified_names();
     std::vector<std::vector<ColumnId>> visible_groups;
+    visible_groups.reserve(query_.relations.size());
     for (std::uint32_t index = 0; index < query_.relations.size(); ++index) {
       visible_groups.push_back(separate_visible_groups(index, visible_groups));
     }

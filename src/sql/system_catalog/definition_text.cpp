@@ -137,6 +137,7 @@ std::string reformat_node_tree(std::string_view text, const TableDefinition& tab
   if (!context.is_pretty || text.find('(') == std::string_view::npos) return std::string(text);
   const DeparseContext plain_context{context.catalog, context.execution};
   std::vector<const StoredExpression*> expressions;
+  expressions.reserve(table.columns.size());
   for (const ColumnDefinition& column : table.columns) {
     expressions.push_back(column.is_generated() ? &column.generation_expression
                                                 : &column.default_expression);

@@ -140,6 +140,7 @@ void generate_pg_index(VirtualScan& scan) {
   for (const TablePtr& table : scan.catalog.list_tables()) {
     for (const IndexDefinition& index : table->indexes) {
       std::vector<Value> options;
+      options.reserve(index.keys.size());
       for (const IndexKey& key : index.keys) {
         options.push_back(Value::from_integer((key.is_descending ? kIndexOptionDescending : 0) |
                                               (key.is_nulls_first ? kIndexOptionNullsFirst : 0)));
