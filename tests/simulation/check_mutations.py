@@ -1,5 +1,6 @@
-"""Breaks each safety rule in a copy of the sources, and prints which check catches it.
+"""Breaks each safety rule in a copy of the sources, and runs the test or seed that detects it.
 
+mutation_checks.json names that check. If it no longer fails, other tests and seeds are searched.
 Exits with 1 if a broken rule passes the simulation, the unit tests and those of real threads.
 A mutant compiles only the objects that its edits affect, and takes the others from build/.
 """
@@ -16,15 +17,16 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from functools import cache, partial
+from functools import cache
 from pathlib import Path
 
 from mutations import MUTATIONS, mutate_sources
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = REPOSITORY / "build"
+RECORD_PATH = Path(__file__).with_name("mutation_checks.json")
 SIMULATOR = "tests/simulation/holdfast_simulate"
-UNIT_TESTS = (
+UNIT_TEST_PATHS = (
     "tests/unit/failover/failover_test",
     "tests/unit/replication/replication_test",
     "tests/unit/client/client_test",
@@ -32,8 +34,9 @@ UNIT_TESTS = (
     "tests/unit/engine/engine_test",
     "tests/unit/storage/storage_test",
 )
+UNIT_TESTS = {Path(path).name: path for path in UNIT_TEST_PATHS}
 # The simulator runs the seeds of these suites.
-SCRIPTED_TEST_FILTER = "--gtest_filter=-SimulationTest.*:CoverageTest.*"
+SCRIPTED_TEST_FILTER = "-SimulationTest.*:CoverageTest.*"
 TEST_TIMEOUT_S = 180  # A mutant may never end.
 # Concurrent clusters would miss their time bounds, which would count as catching a mutant.
 CLUSTER_LOCK = threading.Lock()
@@ -43,6 +46,10 @@ def run_program(*command, **options):
     return subprocess.run(
         command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace", **options
     )
+
+
+def run_test_program(*command):
+    return run_program("timeout", "--signal=KILL", str(TEST_TIMEOUT_S), *command)
 
 
 def run_build_step(*command):
@@ -106,91 +113,81 @@ class Mutant:
         return (self.directory if program in self.rebuilt_names else BUILD_DIRECTORY) / program
 
 
-def find_simulation_failure(scenario, seeds, mutant):
+def check_seeds(mutant, scenario, first_seed, last_seed=None):
     program = mutant.build_program(SIMULATOR)
-    for seed in seeds:
-        result = run_program(
-            program, f"--scenario={scenario}", f"--seed={seed}", timeout=TEST_TIMEOUT_S
-        )
-        if result.returncode != 0:
-            message = re.search(
-                r"(?:^seed \d+: |invariant violated: )(.{1,70})", result.stdout, re.M
-            )
-            return f"seed {seed}: {message.group(1) if message else 'crash'}"
+    for seed in range(int(first_seed), int(last_seed or first_seed) + 1):
+        if run_test_program(program, f"--scenario={scenario}", f"--seed={seed}").returncode != 0:
+            return f"seeds {scenario} {seed}"
     return None
 
 
-def find_unit_test_failure(test, mutant):
-    result = run_program(
-        mutant.build_program(test),
-        "--gtest_fail_fast",
-        SCRIPTED_TEST_FILTER,
-        timeout=TEST_TIMEOUT_S,
-    )
+def check_unit_tests(mutant, program_name, test_filter=SCRIPTED_TEST_FILTER):
+    program = mutant.build_program(UNIT_TESTS[program_name])
+    result = run_test_program(program, "--gtest_fail_fast", f"--gtest_filter={test_filter}")
     if result.returncode == 0:
         return None
     names = re.findall(r"\[  FAILED  \] (\S+\.[\w/]+)", result.stdout)
-    return (names or re.findall(r"\[ RUN      \] (\S+)", result.stdout))[-1]
+    names = names or re.findall(r"\[ RUN      \] (\S+)", result.stdout)
+    return f"unit {program_name} {names[-1]}"
 
 
-def find_thread_test_failure(mutant):
+def check_processes(mutant, test_id):
     environment = {**os.environ, "HOLDFAST_PROGRAM": str(mutant.build_program("holdfast"))}
-    test_path = REPOSITORY / "tests/fault/test_workers.py"
     with CLUSTER_LOCK:
         result = run_program(
-            sys.executable, "-m", "pytest", "--exitfirst", test_path, env=environment
+            sys.executable, "-m", "pytest", "--exitfirst", test_id, env=environment, cwd=REPOSITORY
         )
     if result.returncode == 0:
         return None
-    name = re.search(r"^(?:FAILED|ERROR) \S+::(\S+)", result.stdout, re.M)
-    if not name:
+    failed_id = re.search(r"^(?:FAILED|ERROR) (\S+::\S+)", result.stdout, re.M)
+    if not failed_id:
         raise RuntimeError(result.stdout)
-    return name.group(1)
+    return f"pytest {failed_id.group(1)}"
 
 
-# In the order in which they run.
-CHECKS = {
-    "overlapping": partial(find_simulation_failure, "overlapping", range(1, 61)),
-    "no-standby": partial(find_simulation_failure, "no-standby", range(1, 21)),
-    **{Path(test).name: partial(find_unit_test_failure, test) for test in UNIT_TESTS},
-    **{
-        scenario: partial(find_simulation_failure, scenario, range(1, 21))
-        for scenario in ("switchover", "single", "stepwise", "primary-crash", "restores")
-    },
-    "test_workers.py": find_thread_test_failure,
-    **{
-        f"overlapping from {seed}": partial(
-            find_simulation_failure, "overlapping", range(seed, seed + 240)
-        )
-        for seed in range(61, 1501, 240)
-    },
-}
+# A check is a key of this table and that function's arguments, separated by spaces. The function
+# returns the narrowest check that failed, which is one seed or one test, or None.
+CHECK_FUNCTIONS = {"seeds": check_seeds, "unit": check_unit_tests, "pytest": check_processes}
+# In the order in which a search tries them.
+SEARCHED_CHECKS = [
+    *(f"unit {name}" for name in UNIT_TESTS),
+    "seeds overlapping 1 60",
+    *(
+        f"seeds {scenario} 1 20"
+        for scenario in "no-standby switchover single stepwise primary-crash restores".split()
+    ),
+    "pytest tests/fault/test_workers.py",
+    "seeds overlapping 61 1500",
+]
 
 
-def find_failure(work_directory, edits, check_names):
-    """Return the name of the first check that fails with `edits` and its message, or None."""
-    with tempfile.TemporaryDirectory(dir=work_directory) as directory:
+def find_failure(edits, checks):
+    """Return the first seed or test of `checks` that fails with `edits`, or None."""
+    with tempfile.TemporaryDirectory(prefix="mutant-", dir=BUILD_DIRECTORY) as directory:
         mutant = Mutant(Path(directory), edits)
-        for name in check_names:
-            try:
-                if message := CHECKS[name](mutant):
-                    return name, message
-            except subprocess.TimeoutExpired:
-                return name, f"no result within {TEST_TIMEOUT_S} s"
+        for kind, *arguments in map(str.split, checks):
+            if failed_check := CHECK_FUNCTIONS[kind](mutant, *arguments):
+                return failed_check
     return None
+
+
+def find_detecting_check(rule, recorded_check):
+    """Return a check that passes with `rule` and fails without it, or raise RuntimeError."""
+    check = find_failure(MUTATIONS[rule], filter(None, [recorded_check, *SEARCHED_CHECKS]))
+    if check is None:
+        raise RuntimeError("no check fails without this rule")
+    if find_failure([], [check]):
+        raise RuntimeError(f"{check!r} also fails on the unchanged sources")
+    return check
 
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
-        "work_directory",
-        type=Path,
-        help="receives the mutants, and records each rule's check, which the next run tries first",
-    )
-    parser.add_argument(
         "rule_pattern", nargs="?", default="", help="a regular expression that selects rules"
     )
     parser.add_argument("--jobs", type=int, default=4, help="parallel mutants (default: 4)")
+    parser.add_argument("--record", action="store_true", help=f"update {RECORD_PATH.name}")
     arguments = parser.parse_args()
     if arguments.jobs < 1:
         parser.error(f"--jobs is {arguments.jobs}, expected at least 1")
@@ -204,37 +201,28 @@ def parse_arguments():
 
 def main():
     arguments = parse_arguments()
-    work_directory = arguments.work_directory.resolve()
-    work_directory.mkdir(parents=True, exist_ok=True)
-    record_path = work_directory / "checks_by_rule.json"
-    checks_by_rule = json.loads(record_path.read_text()) if record_path.exists() else {}
+    recorded_checks = json.loads(RECORD_PATH.read_text())
+    checks_by_rule = {rule: recorded_checks.get(rule) for rule in MUTATIONS}
     for rule in arguments.rules:
         mutate_sources(REPOSITORY, MUTATIONS[rule])  # Fails early if an edit is outdated.
-    run_build_step("ninja", f"-j{arguments.jobs}", "holdfast", SIMULATOR, *UNIT_TESTS)
+    run_build_step("ninja", f"-j{arguments.jobs}", "holdfast", SIMULATOR, *UNIT_TESTS.values())
 
     def check_rule(rule):
         start_time = time.monotonic()
-        check_names = sorted(CHECKS, key=lambda name: name != checks_by_rule.get(rule))
         try:
-            failure = find_failure(work_directory, MUTATIONS[rule], check_names)
+            checks_by_rule[rule] = find_detecting_check(rule, checks_by_rule[rule])
         except RuntimeError as error:
-            print(f"| {rule} | NOT CHECKED |\n{error}", flush=True)
+            print(f"FAILED {rule}: {error}", flush=True)
             return False
-        outcome = ", ".join(failure) if failure else "NOT CAUGHT"
-        print(f"| {rule} | {outcome} | {time.monotonic() - start_time:.0f} s |", flush=True)
-        checks_by_rule[rule] = failure and failure[0]
-        return failure is not None
-
-    def check_unchanged_sources(check_name):
-        if failure := find_failure(work_directory, [], [check_name]):
-            print(f"THE UNCHANGED SOURCES FAIL: {', '.join(failure)}", flush=True)
-        return failure is None
+        print(f"{rule}: {checks_by_rule[rule]} ({time.monotonic() - start_time:.0f} s)", flush=True)
+        return True
 
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        futures = [executor.submit(check_rule, rule) for rule in arguments.rules]
-        futures += [executor.submit(check_unchanged_sources, name) for name in CHECKS]
-    record_path.write_text(json.dumps(checks_by_rule, indent=2))
-    return 0 if all([future.result() for future in futures]) else 1
+        failure_count = list(executor.map(check_rule, arguments.rules)).count(False)
+    if arguments.record:
+        RECORD_PATH.write_text(json.dumps(checks_by_rule, indent=2) + "\n")
+    print(f"mutations: {len(arguments.rules) - failure_count} passed, {failure_count} failed")
+    return 1 if failure_count else 0
 
 
 if __name__ == "__main__":
