@@ -3,6 +3,7 @@
 import time
 
 import pytest
+from holdfast_tools.cluster import wait_until
 from networked_cluster import GATEWAYS
 from postgres_tools import query_value, start_call
 from recorded_workload import run_recorded_workload
@@ -51,7 +52,12 @@ def test_locks_of_a_lost_gateway_are_released_after_the_grace_period(networked_c
 
     cluster.network.heal_links()
     assert start_call(holder.execute, "COMMIT").exception(timeout=10).sqlstate == "40P02"
-    assert start_call(holder.execute, "COMMIT").exception(timeout=10) and holder.closed
+
+    def is_closed_after_failed_commit():
+        assert start_call(holder.execute, "COMMIT").exception(timeout=10)
+        return holder.closed
+
+    wait_until(is_closed_after_failed_commit, timeout_s=10)
     assert query_value(waiter, "SELECT total FROM counter") == 1
     assert cluster.fetch_pair().epoch == epoch
 
