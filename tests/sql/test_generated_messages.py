@@ -9,7 +9,7 @@ import struct
 import psycopg
 import pytest
 from postgres_messages import encode_message
-from postgres_server import run_postgres
+from postgres_server import install_postgres_18, run_postgres
 
 SEEDS = range(*map(int, os.environ.get("MESSAGE_SEEDS", "0:4").split(":")))
 BATCH_COUNT = 400
@@ -115,7 +115,7 @@ def open_stream(connection, isolation_level):
 def test_replies_equal_those_of_postgres(create_cluster, isolation_level):
     cluster = create_cluster(buffer_pool="16MB")
     options = {"autocommit": True, "sslmode": "disable"}
-    with run_postgres() as reference_uri:
+    with run_postgres(binary_directory=install_postgres_18()) as reference_uri:
         for seed in SEEDS:
             with (
                 psycopg.connect(reference_uri, **options) as reference,
