@@ -13,6 +13,11 @@ gateway, and a lost machine needed an operator.
 Processes poll the key's revision with `keys_only`. A watch needs a streaming HTTP client and its own
 liveness check; 192 nodes and 4 gateways poll only about 35 times a second in total.
 
+A revision does not identify a value. In a fault test, an erased etcd restarted too quickly for any request to fail,
+and the primary did not register within 30 s. That recurred in 5 of 12 runs, each with revision 8 both before and after the erasure.
+A directory under 16 KiB is therefore transferred by every poll. A larger one is still transferred once a minute.
+A digest in a second key would cover both, but every writer would have to maintain it; it was not built.
+
 ## Who replaces a node
 
 The primary does, because it already hears every peer. Leases were rejected: they expire when etcd is

@@ -9,7 +9,10 @@ namespace {
 
 constexpr Duration kMinConflictDelay = std::chrono::milliseconds(50);
 constexpr Duration kMaxConflictDelay = std::chrono::seconds(10);
-// An etcd that has lost data may give another directory the same revision.
+// An etcd that has lost data may give another directory the same revision, and may restart between
+// two fetches. So a fetch trusts the revision only for a directory that is expensive to transfer,
+// and only for a limited time.
+constexpr std::size_t kMinCachedDirectoryBytes = 16'384;
 constexpr Duration kMaxTransferInterval = std::chrono::minutes(1);
 
 }  // namespace
@@ -19,7 +22,7 @@ FleetClient::FleetClient(EtcdOptions options, Duration timeout,
     : etcd_(std::move(options), timeout), node_tls_directory_(std::move(node_tls_directory)) {}
 
 const FleetDirectory& FleetClient::fetch_directory() try {
-  if (!transfer_time_ ||
+  if (!transfer_time_ || stored_directory_.value.size() < kMinCachedDirectoryBytes ||
       std::chrono::steady_clock::now() - *transfer_time_ > kMaxTransferInterval ||
       etcd_.read_revision(kDirectoryKey) != stored_directory_.revision) {
     set_directory(etcd_.read_value(kDirectoryKey));

@@ -3,11 +3,14 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <filesystem>
 #include <future>
 #include <optional>
 #include <thread>
 
 #include "cli/process.h"
+#include "coordination/fleet_client.h"
+#include "fleet/registration.h"
 #include "io/tcp_acceptor.h"
 #include "support/reserved_port.h"
 #include "support/system_loop_test.h"
@@ -16,8 +19,10 @@ namespace holdfast {
 namespace {
 
 using namespace std::literals;
+using testing::ElementsAre;
 using testing::FieldsAre;
 using testing::HasSubstr;
+using testing::Key;
 using testing::ThrowsMessage;
 
 constexpr std::chrono::seconds kTimeout{30};
@@ -105,6 +110,27 @@ TEST_F(EtcdClientTest, ReplacesAConnectionThatARestartClosed) {
   kill_etcd();
   start_etcd();
   EXPECT_EQ(single_attempt.read_value("key").value, "value");
+}
+
+TEST_F(EtcdClientTest, NodeRegistersAgainIfAnErasedEtcdReusesTheCachedRevision) {
+  const EtcdOptions options{.endpoints = {client_port.get_address()}};
+  const auto register_name = [](FleetClient& fleet, const std::string& name) {
+    fleet.update_directory(
+        [&](FleetDirectory& entries) { register_node(entries, {.name = name}, {}); });
+  };
+  FleetClient first(options, kTimeout);
+  register_name(first, "node1");
+  const auto cached_revision = client.read_revision(kDirectoryKey);
+
+  kill_etcd();
+  std::filesystem::remove_all(directory / "data");
+  start_etcd();
+  FleetClient second(options, kTimeout);
+  register_name(second, "node2");
+  ASSERT_EQ(client.read_revision(kDirectoryKey), cached_revision);
+
+  register_name(first, "node1");
+  EXPECT_THAT(second.fetch_directory().nodes, ElementsAre(Key("node1"), Key("node2")));
 }
 
 }  // namespace
