@@ -7,6 +7,17 @@ SCRIPTS_BY_CAUSE = {
     "a date is cast to timestamp for a comparison, also beyond the range of that type": [
         "SELECT date '2202020-10-05' > timestamp '2020-10-05'",
     ],
+    "pg_type has no row types": [
+        "CREATE TABLE vouchers (code text)",
+        "SELECT to_regtype('vouchers') IS NULL",
+    ],
+    "pg_proc has no built-in functions": [
+        "SELECT count(*) > 0 FROM pg_proc WHERE proname = 'lower'",
+    ],
+    "a column of type name loses its collation": [
+        "CREATE VIEW labels AS SELECT label::name FROM (VALUES (text 'öst')) AS input (label)",
+        "SELECT upper(label) FROM labels",
+    ],
 }
 
 
