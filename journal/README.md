@@ -68,6 +68,8 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Statement and plan caches](plan-cache.md)
 - [Value representation](value-representation.md)
 - [The catalog is entries of an ordinary tree](catalog-as-rows.md)
+- [Numbered catalog fields](catalog-format.md)
+- [Ambiguous definitions of earlier releases](released-definitions.md)
 - [A statement or cursor that meets its own writes](own-writes-in-a-statement.md)
 - [Indexes on functions that change](index-versions.md)
 - [Building an index beside writers](concurrent-index.md)
