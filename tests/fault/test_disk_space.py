@@ -210,12 +210,18 @@ def roll_back_without_space(cluster, nodes):
     connection = cluster.open_connection()
     load_rows(connection, 1000, CAPACITY // 3)
     connection.execute("CREATE TABLE archive AS SELECT * FROM imports")
+    other_connection = cluster.open_connection()
+    other_connection.execute("BEGIN; INSERT INTO sales VALUES (0)")
     connection.execute("BEGIN; UPDATE imports SET body = upper(body)")
     update_lsn = cluster.find_node("primary").fetch_status()["stream"]["end_lsn"]
     for node in nodes:
         wait_until(lambda: node.fetch_status()["stream"]["checkpoint_lsn"] >= update_lsn)
     take_released_space(nodes)
     connection.execute("ROLLBACK")
+    for node in nodes:
+        wait_until(lambda: "the disk is full" in cluster.get_log_path(node).read_text())
+    # A checkpoint may have preceded the undo, and the next one needs a later log record.
+    other_connection.execute("ROLLBACK")
     wait_for_postponed_checkpoints(cluster, nodes)
     return connection
 

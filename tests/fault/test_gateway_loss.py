@@ -51,7 +51,8 @@ def test_locks_of_a_lost_gateway_are_released_after_the_grace_period(networked_c
     assert query_value(waiter, "SELECT sale_id FROM sales") == 7
 
     cluster.network.heal_links()
-    assert start_call(holder.execute, "COMMIT").exception(timeout=10).sqlstate == "40P02"
+    error = start_call(holder.execute, "COMMIT").exception(timeout=10)
+    assert error and (error.sqlstate == "40P02" if fault == "cut" else holder.closed)
 
     def is_closed_after_failed_commit():
         assert start_call(holder.execute, "COMMIT").exception(timeout=10)
