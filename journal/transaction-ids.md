@@ -22,6 +22,15 @@ No rule can separate two restores of one backup, which share all their state. So
 counter, or by 2^40 to 2^41 if the clock is behind the ids. The first version added nothing random to the clock, and a test with a stopped clock
 reused an id at once. With a wrong clock, uniqueness across restores and forced promotions is thus only probable. The price is ids of 17 digits.
 
+That rule failed with a correct clock. A second recovery within 0.5 s found the clock behind the ids, took it for wrong, and jumped 18 minutes
+ahead. A forced promotion from an older disk then returned to the clock, below ids that clients had, and their status failed with 22023.
+
+| option | result |
+|---|---|
+| A larger jump after a restore or a forced promotion | The next one, from an older disk, is below it again. |
+| **A lead of up to 5 s is kept, and an id is returned only once the clock has passed it** | Chosen. With correct clocks, every recovery from any state continues above every returned id. The first call after a restart waits for up to 0.27 s. |
+| **NULL instead of 22023 once a history was abandoned** | Chosen too, because the abandoned primary's clock may have been ahead. |
+
 ## Remembering outcomes
 
 | option | result |

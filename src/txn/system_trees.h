@@ -15,6 +15,9 @@ inline constexpr TreeId kTableLockSpace{8};
 inline constexpr TreeId kAdvisoryLockSpace{9};
 inline constexpr TreeId kTransactionLockSpace{10};
 
+// A counter without a tree: the number of restores and forced promotions in the pair's history.
+inline constexpr TreeId kAbandonedHistoryCounter{64};
+
 // Equal to PostgreSQL's first OID for user objects, so that ids also serve as OIDs.
 inline constexpr TreeId kFirstUserTree{16384};
 

@@ -12,7 +12,10 @@ namespace {
 // Flow control lets a WAL fall 16 MiB behind, which is about a million TransactionIdRecords.
 constexpr std::uint64_t kMaxLostIdCount = std::uint64_t{1} << 28;
 constexpr std::size_t kMaxLostRangeCount = 1024;
-// If the clock is behind the ids, a recovery skips between one and two times this many.
+// Recoveries in quick succession move the ids ahead of the clock. A larger lead means a wrong
+// clock.
+constexpr std::uint64_t kMaxClockLead = std::chrono::nanoseconds(std::chrono::seconds(5)).count();
+// With a wrong clock, a recovery skips between one and two times this many ids.
 constexpr std::uint64_t kMinRandomGap = std::uint64_t{1} << 40;
 
 // Returns the nanoseconds since 2025, limited to 100 years so that ids fit a bigint.
@@ -60,10 +63,16 @@ TransactionId TransactionIdTable::choose_id_after_recovery(WallTime now, Random&
   const std::uint64_t clock_id = convert_time_to_id(now);
   // The random part separates two recoveries of the same state on a clock that repeats itself.
   const auto random_number = random.generate_value<std::uint64_t>();
-  if (clock_id >= next_id + kMaxLostIdCount) {
-    return TransactionId{clock_id + random_number % kMaxLostIdCount};
-  }
+  const std::uint64_t min_id = std::max(clock_id, next_id + kMaxLostIdCount);
+  if (min_id + kMaxLostIdCount <= clock_id + kMaxClockLead)
+    return TransactionId{min_id + random_number % kMaxLostIdCount};
   return TransactionId{next_id + kMinRandomGap + random_number % kMinRandomGap};
+}
+
+Duration TransactionIdTable::compute_disclosure_delay(TransactionId transaction_id, WallTime now) {
+  const std::uint64_t clock_id = convert_time_to_id(now);
+  const std::uint64_t lead = std::max(to_integer(transaction_id) + 1, clock_id) - clock_id;
+  return std::chrono::ceil<Duration>(std::chrono::nanoseconds(lead < 2 * kMaxClockLead ? lead : 0));
 }
 
 void TransactionIdTable::assign_id(const TransactionIdRecord& record) {

@@ -57,6 +57,14 @@ class TransactionIdTable {
   [[nodiscard]] TransactionStatus get_status(TransactionId transaction_id) const;
   // Returns RecoveryRecord::next_transaction_id; journal/transaction-ids.md gives the reasoning.
   [[nodiscard]] TransactionId choose_id_after_recovery(WallTime now, Random& random) const;
+  // Returns the time until the clock passes `transaction_id`, or zero if the clock is wrong. A
+  // client gets the id only after that, so a recovery from any older state continues above it.
+  [[nodiscard]] static Duration compute_disclosure_delay(TransactionId transaction_id,
+                                                         WallTime now);
+  // Returns whether `record` follows a restore or a forced promotion of a pair that had ids.
+  [[nodiscard]] bool abandons_history(const RecoveryRecord& record) const {
+    return state_.history_id != HistoryId{} && record.history_id != state_.history_id;
+  }
 
   void assign_id(const TransactionIdRecord& record);
   // Precondition: `session_id` has an id.

@@ -87,6 +87,8 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
             prepared_.cancel_action(abort.session_id);
           },
           [&](const RecoveryRecord& recovery) {
+            if (transaction_ids_.abandons_history(recovery))
+              ++state_.counters[kAbandonedHistoryCounter];
             transaction_ids_.apply_recovery(recovery);
             prepared_.cancel_all_actions();
           },

@@ -12,10 +12,13 @@ constexpr std::int64_t kFrozenId = 2;
 
 std::int64_t assign_current_id(const CallContext& context) {
   DataAccess& access = context.execution->access;
-  return access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
-    return static_cast<std::int64_t>(
-        access.get_manager().versions.assign_transaction_id(access.get_session_id()));
+  const TransactionId transaction_id = access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
+    return access.get_manager().versions.assign_transaction_id(access.get_session_id());
   });
+  const Duration delay = TransactionIdTable::compute_disclosure_delay(
+      transaction_id, access.get_scheduler().get_loop().get_wall_time());
+  if (delay > Duration::zero()) access.sleep_for(delay);
+  return static_cast<std::int64_t>(transaction_id);
 }
 
 Value find_current_id(const CallContext& context) {
@@ -32,8 +35,10 @@ Value get_transaction_status(std::int64_t number, const CallContext& context) {
   const auto transaction_id = static_cast<TransactionId>(number);
   DataAccess& access = context.execution->access;
   const TransactionStatus status = access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
-    const TransactionIdTable& table = access.get_manager().versions.get_transaction_ids();
-    if (transaction_id >= table.get_next_id()) {
+    const VersionStore& versions = access.get_manager().versions;
+    const TransactionIdTable& table = versions.get_transaction_ids();
+    // The primary of an abandoned history may have had a later clock, and so any higher id.
+    if (transaction_id >= table.get_next_id() && !versions.get_counter(kAbandonedHistoryCounter)) {
       throw_formatted_error(sqlstate::kInvalidParameterValue, "transaction ID {} is in the future",
                             to_integer(transaction_id));
     }

@@ -90,6 +90,35 @@ TEST_F(TransactionStatusTest, KnowsNothingOfWhatAForcedPromotionMayHaveLost) {
   }
 }
 
+TEST_F(TransactionStatusTest, ReturnsNoIdBeforeTheClockHasPassedIt) {
+  for (int count = 0; count < 4; ++count) {
+    restart_all_nodes();
+    restart_all_nodes();
+    TestSession new_session(pair);
+    new_session.send_query("SELECT txid_current()");
+    const TransactionId returned_id{std::stoull(get_first_value(new_session.wait_for_result(5s)))};
+    // A forced promotion or a restore may continue from any older state, even the empty one.
+    for (std::uint64_t seed = 0; seed < 100; ++seed) {
+      SeededRandom random(seed);
+      ASSERT_GT(TransactionIdTable().choose_id_after_recovery(pair.loop.get_wall_time(), random),
+                returned_id);
+    }
+  }
+}
+
+TEST_F(TransactionStatusTest, KnowsNothingOfHigherIdsOnceAHistoryWasAbandoned) {
+  // A primary whose clock is an hour ahead assigns such an id.
+  const std::int64_t later_id = begin_transaction(session) + std::chrono::nanoseconds(1h).count();
+  const std::string query = fmt::format("SELECT txid_status({})", later_id);
+  restart_all_nodes();
+  EXPECT_NE(TestSession(pair).run_query(query).find("E:22023"), std::string::npos);
+  pair.history_id = get_successor(pair.history_id);
+  for (int count = 0; count < 2; ++count) {
+    restart_all_nodes();
+    EXPECT_EQ(get_status(later_id), "unknown");
+  }
+}
+
 class TimestampTest : public TransactionStatusTest {
  protected:
   TimestampTest() {
