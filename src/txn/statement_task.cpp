@@ -32,6 +32,10 @@ WorkerLink* StatementTask::find_worker_link() const {
   return is_on_write_thread() ? nullptr : &thread_.handle->get_link();
 }
 
+void StatementTask::abandon_write_list() const {
+  if (!is_on_write_thread()) thread_.handle->abandon_write_list();
+}
+
 CommitSequence StatementTask::get_published_sequence() const {
   return is_on_write_thread() ? manager_.versions.get_published_sequence()
                               : thread_.handle->get_link().get_view().published_sequence;

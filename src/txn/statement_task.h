@@ -63,6 +63,10 @@ class StatementTask {
 
   // The remaining functions are for either thread.
 
+  // Precedes an effect outside the store that a second run of the statement must not repeat. Throws
+  // WriteListAbandoned if the statement is recording a write list.
+  void abandon_write_list() const;
+
   [[nodiscard]] SessionId get_session_id() const { return session_id_; }
   [[nodiscard]] Scheduler& get_scheduler() const { return *thread_.scheduler; }
   [[nodiscard]] Interrupts& get_interrupts() const { return *thread_.interrupts; }

@@ -6,6 +6,12 @@
 
 namespace holdfast {
 
+class WriteList;
+
+// Ends the recording of a write list, after which the statement runs again in a call. It is no
+// std::exception, so that no handler of SQL errors catches it.
+struct WriteListAbandoned {};
+
 // A worker's access to the transaction of one session. Functions do not suspend unless stated.
 class TransactionHandle {
  public:
@@ -26,6 +32,14 @@ class TransactionHandle {
   void finish_step(bool keeps_reservations);
   // Suspends until reads on the worker see the session's effects.
   void wait_for_effects();
+
+  // The list that the running statement is recording, or null.
+  [[nodiscard]] WriteList* find_write_list() const { return write_list_; }
+  void set_write_list(WriteList* list) { write_list_ = list; }
+  // Throws WriteListAbandoned if there is one.
+  void abandon_write_list() const {
+    if (write_list_ != nullptr) throw WriteListAbandoned{};
+  }
 
   // Some of the transaction's locks are remembered, so that a repeated request needs no call.
   [[nodiscard]] bool is_lock_remembered(const LockRequest& request) const;
@@ -49,6 +63,7 @@ class TransactionHandle {
   Interrupts interrupts_;
   TransactionSummary summary_;
   const WorkerLink::Call* call_ = nullptr;
+  WriteList* write_list_ = nullptr;
   std::uint64_t last_effect_number_ = 0;
   std::string remembered_locks_;  // Encoded LockRequests.
 };
