@@ -17,6 +17,7 @@ REFUSED_DEFINITIONS = [
     "public.lines: view lines",
     "public.runs: generated column is_late",
     "public.slots: index late_slots",
+    "public.stations: index stations_upper_idx",
     "public.stops: default arrival",
     "public.stops: default sale_start",
 ]
@@ -28,6 +29,7 @@ EVALUATIONS = [
     "INSERT INTO laps VALUES (3, '00:01')",
     "INSERT INTO runs VALUES (2, '09:00')",
     "INSERT INTO slots VALUES (3, '12:00')",
+    "INSERT INTO stations VALUES ('west')",
     "INSERT INTO stops (id, sale_start) VALUES (3, now())",
     "INSERT INTO stops (id, arrival) VALUES (4, '08:00')",
 ]
@@ -37,6 +39,7 @@ REPAIRS = """
     ALTER TABLE laps DROP CONSTRAINT laps_length_check, ADD CHECK (length < '10:30:00.5');
     ALTER TABLE runs DROP is_late, ADD is_late bool GENERATED ALWAYS AS (start > '10:30') STORED;
     DROP INDEX late_slots; CREATE UNIQUE INDEX ON slots (id) WHERE start > '10:30:00.5';
+    DROP INDEX stations_upper_idx; CREATE UNIQUE INDEX ON stations (upper(NULLIF(name, '')));
     ALTER TABLE stops ALTER arrival SET DEFAULT '10:30:00.5', ALTER sale_start DROP DEFAULT"""
 
 
@@ -96,12 +99,6 @@ def test_table_with_a_refused_definition_is_readable_and_dumpable(cluster):
     connection.execute("DELETE FROM laps WHERE id = 2; ALTER TABLE laps RENAME length TO duration")
     dump = run_tool("pg_dump", cluster.uri)
     assert "CHECK ((duration < '00:10:30.5'" in dump and "1\t09:00:00\n" in dump
-
-
-def test_index_whose_collation_was_ignored_is_rebuilt(cluster):
-    connection = cluster.open_connection()
-    with pytest.raises(psycopg.errors.UniqueViolation):
-        connection.execute("INSERT INTO stations VALUES ('öst')")
 
 
 def test_primary_stores_the_migration_once(cluster, monkeypatch, tmp_path):

@@ -117,10 +117,12 @@ def test_flag_in_the_middle_of_a_pattern(connection):
     check_outcomes(connection, {"UPDATE notes SET visit_count = 1": "UPDATE 1"})
 
 
-@pytest.mark.parametrize("table", ["laps", "trips"])
-def test_default_keeps_its_value(connection, table):
-    check_outcomes(connection, {f"INSERT INTO {table} VALUES (2)": "INSERT 0 1"})
-    assert query_value(connection, f"SELECT count(DISTINCT value) FROM {table}") == 1
+def test_default_keeps_its_value_unless_it_is_ambiguous(connection):
+    check_outcomes(
+        connection,
+        {"INSERT INTO trips VALUES (2)": "INSERT 0 1", "INSERT INTO laps VALUES (2)": "55000"},
+    )
+    assert query_value(connection, "SELECT count(DISTINCT value) FROM trips") == 1
 
 
 def test_invalid_views_do_not_prevent_a_dump(restore_backup):
@@ -139,7 +141,7 @@ def test_ddl_on_an_invalid_view_does_not_change_other_definitions(restore_backup
     ):
         connection = cluster.open_connection()
         connection.execute(statement)
-        assert query_value(connection, "SELECT value::text FROM clock") == "10:30:00.5", statement
+        assert get_outcome(connection, "TABLE clock") == "55000", statement
 
 
 def check_stored_results(connection, name):
@@ -154,10 +156,15 @@ def check_stored_results(connection, name):
 def check_literals(connection):
     check_stored_results(connection, "times")
     check_stored_results(connection, "nested_times")
+    connection.execute("INSERT INTO defaults DEFAULT VALUES")
+    assert len(set(connection.execute("SELECT defaults::text FROM defaults"))) == 1
+    check_constraint_literals(connection)
+
+
+def check_constraint_literals(connection):
     check_outcomes(
         connection,
         {
-            "INSERT INTO defaults DEFAULT VALUES": "INSERT 0 1",
             "UPDATE vectors SET id = id + 1": "UPDATE 1",
             "INSERT INTO vectors VALUES (2, '7 8')": "23505",
             "UPDATE stops SET visit_count = visit_count + 1": "UPDATE 1",
@@ -167,13 +174,27 @@ def check_literals(connection):
             "DELETE FROM stops WHERE arrival = '2024-01-01'": "DELETE 1",
         },
     )
-    assert len(set(connection.execute("SELECT defaults::text FROM defaults"))) == 1
     assert query_value(connection, "SELECT holdfast_check_table('stops')") == 1
 
 
-@pytest.mark.parametrize("release", ["4c65a43", "c5539ba"])
-def test_time_literals_keep_their_values(restore_backup, release):
-    connection = restore_backup(release).open_connection()
+def test_first_release_keeps_only_the_literals_that_the_second_read_alike(restore_backup):
+    """c5539ba can add a view or a default to this catalog without leaving a trace."""
+    connection = restore_backup("4c65a43").open_connection()
+    query = "SELECT array_agg(name::text ORDER BY name) FROM holdfast_refused_definitions"
+    expected = ["clock", "minutes", "moscow", "patterns", "start", "times"]
+    assert query_value(connection, query) == expected
+    check_outcomes(
+        connection, {"TABLE clock": "55000", "DELETE FROM slots WHERE start = '08:00'": "55000"}
+    )
+    check_constraint_literals(connection)
+    connection.execute(
+        "INSERT INTO defaults (minutes, moscow) SELECT minutes, moscow FROM defaults"
+    )
+    assert len(set(connection.execute("SELECT defaults::text FROM defaults"))) == 1
+
+
+def test_time_literals_keep_their_values(restore_backup):
+    connection = restore_backup("c5539ba").open_connection()
     check_literals(connection)
     # These changes store the upgraded text, which must not be upgraded again.
     connection.execute(
@@ -183,39 +204,27 @@ def test_time_literals_keep_their_values(restore_backup, release):
     check_literals(connection)
 
 
-@pytest.mark.parametrize("release", ["4c65a43", "c5539ba"])
-def test_dump_has_the_values_of_time_literals(restore_backup, create_cluster, tmp_path, release):
-    source, target = restore_backup(release), create_cluster(spares=0, buffer_pool="16MB")
+def test_dump_has_the_values_of_time_literals(restore_backup, create_cluster, tmp_path):
+    source, target = restore_backup("c5539ba"), create_cluster(spares=0, buffer_pool="16MB")
     run_tool("pg_dump", source.uri, "--format=custom", f"--file={tmp_path / 'dump'}")
     run_tool("pg_restore", f"--dbname={target.uri}", "--exit-on-error", tmp_path / "dump")
     check_literals(target.open_connection())
 
 
-@pytest.mark.parametrize(
-    "release, expected", [("4c65a43", "10:30:00.5"), ("c5539ba", "00:10:30.5")]
-)
-def test_view_keeps_its_value_without_the_constraints_of_the_release(
-    restore_backup, release, expected
-):
-    connection = restore_backup(release).open_connection()
+def test_view_keeps_its_value_without_the_constraints_of_the_release(restore_backup):
+    connection = restore_backup("c5539ba").open_connection()
     connection.execute(
         """DROP TABLE stops, runs, vectors CASCADE;
         ALTER TABLE slots DROP CONSTRAINT slots_pkey, ADD PRIMARY KEY (start)"""
     )
-    assert query_value(connection, "SELECT value::text FROM clock") == expected
-
-
-def test_cascade_evaluates_upgraded_text(restore_backup):
-    connection = restore_backup("4c65a43").open_connection()
-    connection.execute("DELETE FROM slots WHERE start = '08:00'")
-    assert query_value(connection, "SELECT start::text FROM runs") == "10:30:00.5"
+    assert query_value(connection, "SELECT value::text FROM clock") == "00:10:30.5"
 
 
 def test_new_text_in_an_old_definition_has_current_rules(restore_backup):
     connection = restore_backup("4c65a43").open_connection()
     connection.execute(
         """ALTER TABLE runs ADD length interval DEFAULT interval '02:30.0';
-        ALTER TABLE runs ADD finish time DEFAULT '10:30.5';
+        ALTER TABLE runs ADD finish time DEFAULT '10:30.5', ALTER start SET DEFAULT '10:30:00.5';
         DROP VIEW patterns; CREATE OR REPLACE VIEW clock AS SELECT time '10:30.5' AS value"""
     )
     assert (
@@ -229,7 +238,12 @@ def test_new_text_in_an_old_definition_has_current_rules(restore_backup):
 
 def test_re2_patterns_of_views_and_defaults(restore_backup):
     connection = restore_backup("4c65a43").open_connection()
-    check_stored_results(connection, "patterns")
+    # Two patterns are valid in both syntaxes, so the view is refused. The others are translated.
+    definition = query_value(connection, "SELECT pg_get_viewdef('patterns')")
+    connection.execute(f"CREATE OR REPLACE VIEW patterns AS {definition}")
+    query = "SELECT to_jsonb(result) - 'leading_flag' - 'hexadecimal' FROM {} result ORDER BY body"
+    expected = connection.execute(query.format("patterns_results")).fetchall()
+    assert connection.execute(query.format("patterns")).fetchall() == expected
     assert query_value(connection, "INSERT INTO codes DEFAULT VALUES RETURNING code") == "ab"
 
 

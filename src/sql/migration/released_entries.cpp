@@ -61,9 +61,10 @@ std::vector<InputRules> ReleasedEntries::list_candidate_rules(const released::Ta
   using enum InputRules;
   if (table.has_third_release_text) return {kThirdRelease};
   if (!traces_) traces_ = find_release_traces();
-  if (traces_->has_first_release == traces_->has_second_release)
-    return {kFirstRelease, kSecondRelease};
-  return {traces_->has_first_release ? kFirstRelease : kSecondRelease};
+  // The second release has then run, and it and its successor read all text under its rules. Traces
+  // of the first prove nothing: the second can add or replace a view or a default without any.
+  if (traces_->has_second_release && !traces_->has_first_release) return {kSecondRelease};
+  return {kFirstRelease, kSecondRelease};
 }
 
 }  // namespace holdfast::sql

@@ -47,10 +47,14 @@ std::string slice_vector_casts(const TableDefinition& table, const std::string& 
       });
 }
 
+// What becomes of the results of a definition.
+enum class ResultUse : std::uint8_t { kComputed, kStoredInColumn, kIndexed, kUniquelyIndexed };
+
 // How a Refusal names a definition, and the command that recreates it.
 struct DefinitionLabel {
   std::string description;
   std::string_view remedy;
+  ResultUse result_use = ResultUse::kComputed;
 };
 
 class TextConverter {
@@ -100,10 +104,11 @@ class TextConverter {
     for (const released::GeneratedColumn& source : source_.generated_columns) {
       ColumnDefinition& column = table_.get_column(source.number);
       column.generation_expression =
-          convert_expression(source.expression,
-                             {describe_part("generated column", column.name),
-                              "ALTER TABLE ... DROP COLUMN ..., ADD COLUMN"},
-                             {column.type_id, column.type_modifier}, source.referenced_columns)
+          convert_expression(
+              source.expression,
+              {describe_part("generated column", column.name),
+               "ALTER TABLE ... DROP COLUMN ..., ADD COLUMN", ResultUse::kStoredInColumn},
+              {column.type_id, column.type_modifier}, source.referenced_columns)
               .stored;
     }
   }
@@ -123,7 +128,9 @@ class TextConverter {
   }
 
   void convert_index(const released::Index& source, IndexDefinition& index) {
-    const DefinitionLabel label{describe_part("index", index.name), "DROP INDEX and CREATE INDEX"};
+    const DefinitionLabel label{
+        describe_part("index", index.name), "DROP INDEX and CREATE INDEX",
+        index.is_unique ? ResultUse::kUniquelyIndexed : ResultUse::kIndexed};
     const auto convert_part = [&](const std::string& text, TypeId target_type) {
       auto [stored, may_change_results] =
           convert_expression(text, label, {target_type}, source.referenced_columns);
@@ -159,6 +166,8 @@ class TextConverter {
     if (text.empty()) return {};
     StoredExpression stored;
     TextUpgrader upgrader(source_, context_);
+    if (label.result_use != ResultUse::kComputed) upgrader.keep_zone_abbreviations();
+    if (label.result_use == ResultUse::kIndexed) upgrader.allow_changed_collations();
     stored.refusal = resolve_text(text, label, upgrader, [&](const BindingContext& context) {
       const bool has_old_vectors = !source_.has_third_release_text && has_vector_column(table_);
       ast::Expression expression =

@@ -12,6 +12,8 @@
 #include "sql/migration/re2_translation.h"
 #include "sql/migration/released_literals.h"
 #include "sql/parser/sql_text.h"
+#include "sql/types/ascii.h"
+#include "sql/types/time_zone_database.h"
 #include "sql/types/type_info.h"
 #include "sql/types/value_errors.h"
 #include "sql/types/wire_format.h"
@@ -35,7 +37,36 @@ bool has_ignore_case_flag(const ast::FunctionCall& call) {
   return literal != nullptr && literal->text.find('i') != std::string::npos;
 }
 
+std::optional<std::size_t> find_zone_argument_index(std::string_view function_name,
+                                                    std::size_t argument_count) {
+  if (function_name == "timezone" && argument_count == 2) return 0;
+  if (function_name == "date_trunc" && argument_count == 3) return 2;
+  if (function_name == "make_timestamptz" && argument_count == 7) return 6;
+  return std::nullopt;
+}
+
+// Returns whether the releases knew `name` as an abbreviation that now follows the session's zone.
+bool is_changed_abbreviation(std::string_view name) {
+  return is_default_abbreviation(name) && is_local_abbreviation(name);
+}
+
+std::string describe_changed_abbreviation(std::string_view name) {
+  return fmt::format("The abbreviation {} now has the meaning that it has in the session's zone.",
+                     quote_input(name));
+}
+
 bool is_string_type(TypeId type) { return get_type_info(type).category == TypeCategory::kString; }
+
+void visit_string_constants(const ResolvedExpression& expression,
+                            absl::FunctionRef<void(std::string_view)> visit_text) {
+  visit_nodes(expression, {[&](const ResolvedExpression& node, EnclosingQueries) {
+                const auto* constant = node.find_node<resolved::Constant>();
+                if (constant != nullptr && !constant->value.is_null() &&
+                    (is_string_type(node.type.id) || node.type.id == TypeId::kUnknown)) {
+                  visit_text(constant->value.get_string());
+                }
+              }});
+}
 
 // Returns whether the value of `operand` can differ from row to row.
 bool reads_rows(const ResolvedExpression& operand) {
@@ -88,13 +119,15 @@ ast::ExpressionPtr TextUpgrader::replace_expression(const ast::Expression& expre
     operand = &comparison->array;
     *operand = replace_pattern_operand(**operand, comparison->operator_name.ends_with('*'));
   } else if (auto* call = std::get_if<ast::FunctionCall>(&copy.node)) {
-    if (call->arguments.size() < 2 ||
-        !(call->name.starts_with("regexp_") ||
-          (call->name == "substring" && call->arguments.size() == 2))) {
-      return nullptr;
+    const std::size_t argument_count = call->arguments.size();
+    if (const auto zone_index = find_zone_argument_index(call->name, argument_count)) {
+      operand = &call->arguments[*zone_index];
+      *operand = replace_zone_operand(**operand);
+    } else if ((call->name.starts_with("regexp_") && argument_count >= 2) ||
+               (call->name == "substring" && argument_count == 2)) {
+      operand = &call->arguments[1];
+      *operand = replace_pattern_operand(**operand, has_ignore_case_flag(*call));
     }
-    operand = &call->arguments[1];
-    *operand = replace_pattern_operand(**operand, has_ignore_case_flag(*call));
   }
   if (operand == nullptr || *operand == nullptr) return nullptr;
   return std::make_shared<const ast::Expression>(std::move(copy));
@@ -246,31 +279,79 @@ void TextUpgrader::check_input_source(const ResolvedExpression& expression) {
   if (!expression.has_node<resolved::Cast>() || !has_input_rules(expression.type.id)) return;
   const ResolvedExpression& operand = *expression.arguments.front();
   if (!is_string_type(operand.type.id) || !reads_rows(operand)) return;
-  visit_nodes(
-      operand, {[&](const ResolvedExpression& node, EnclosingQueries) {
-        const auto* constant = node.find_node<resolved::Constant>();
-        if (constant == nullptr || constant->value.is_null() ||
-            !(is_string_type(node.type.id) || node.type.id == TypeId::kUnknown))
-          return;
-        const std::string_view text = constant->value.get_string();
-        for (const TypeId type :
-             {expression.type.id,
-              expression.type.id == TypeId::kInterval ? TypeId::kInterval : TypeId::kTime}) {
-          if (has_changed_meaning(text, {type}, kAllReleases) &&
-              has_changed_meaning(text, {type}, list_candidate_rules())) {
-            record_ambiguity(fmt::format(
-                "It computes input from {}, which has another meaning now.", quote_input(text)));
-          }
-        }
-      }});
+  visit_string_constants(operand, [&](std::string_view text) {
+    for (const TypeId type :
+         {expression.type.id,
+          expression.type.id == TypeId::kInterval ? TypeId::kInterval : TypeId::kTime}) {
+      if (has_changed_meaning(text, {type}, kAllReleases) &&
+          has_changed_meaning(text, {type}, list_candidate_rules())) {
+        record_ambiguity(fmt::format("It computes input from {}, which has another meaning now.",
+                                     quote_input(text)));
+      }
+    }
+  });
+}
+
+// Finds the abbreviations that remain in a zone argument, or in text that is cast to timestamptz.
+void TextUpgrader::check_zone_source(const ResolvedExpression& expression) {
+  if (keeps_zone_abbreviations_) return;
+  const ResolvedExpression* operand = nullptr;
+  if (expression.has_node<resolved::Call>()) {
+    const std::string_view name = get_callee(expression).name;
+    const auto index = find_zone_argument_index(name, expression.arguments.size());
+    if (!index) return;
+    operand = expression.arguments[*index].get();
+  } else if (expression.has_node<resolved::Cast>() && expression.type.id == TypeId::kTimestampTz) {
+    operand = expression.arguments.front().get();
+    if (!is_string_type(operand->type.id)) return;
+  }
+  if (operand == nullptr) return;
+  visit_string_constants(*operand, [&](std::string_view text) {
+    if (!is_default_abbreviation(text) && find_time_zone_or_abbreviation(text, 0)) return;
+    while (!text.empty()) {
+      ascii::consume_while(text, [](char next) { return !ascii::is_letter(next); });
+      const std::string_view word = ascii::consume_while(text, ascii::is_letter);
+      if (is_changed_abbreviation(word)) record_ambiguity(describe_changed_abbreviation(word));
+    }
+  });
 }
 
 TreeVisitor TextUpgrader::make_source_checker() {
   return {[this](const ResolvedExpression& expression, EnclosingQueries) {
-    check_input_source(expression);
-    check_pattern_source(expression);
-    may_change_results_ |= has_changed_evaluation(expression);
-  }};
+            check_input_source(expression);
+            check_pattern_source(expression);
+            check_zone_source(expression);
+            collations_.add_expression(expression);
+            may_change_results_ |= has_changed_evaluation(expression);
+          },
+          [this](const ResolvedQuery& query) { collations_.add_query(query); }};
+}
+
+std::optional<std::string> TextUpgrader::get_ambiguity() const {
+  if (ambiguity_ || allows_changed_collations_ || !collations_.may_change_locale()) {
+    return ambiguity_;
+  }
+  return "It passes a collation through a field selection, NULLIF, a join or a subquery, which can "
+         "select "
+         "another locale now.";
+}
+
+// An abbreviation becomes the POSIX zone with its default offset.
+ast::ExpressionPtr TextUpgrader::replace_zone_operand(const ast::Expression& operand) {
+  if (keeps_zone_abbreviations_) return nullptr;
+  const std::optional<ConstantText> constant = evaluate_text(operand);
+  if (!constant) return nullptr;
+  return replace_text(*constant, [&](std::string_view name) -> std::optional<std::string> {
+    if (!is_changed_abbreviation(name)) return std::nullopt;
+    if (has_changing_offset(name)) {
+      record_ambiguity(describe_changed_abbreviation(name));
+      return std::nullopt;
+    }
+    const int minutes_east =
+        get_time_zone_or_abbreviation(name, 0).At(absl::UnixEpoch()).offset / 60;
+    return fmt::format("<{}>{}{:02}:{:02}", name, minutes_east > 0 ? '-' : '+',
+                       std::abs(minutes_east) / 60, std::abs(minutes_east) % 60);
+  });
 }
 
 ast::ExpressionPtr TextUpgrader::replace_pattern_operand(const ast::Expression& operand,

@@ -118,7 +118,7 @@ ValueType coerce_to_common_type(ResolverState& state, ResolvedList& expressions,
     return expression->type.modifier == modifier;
   });
   ValueType type = make_value_type({type_id, is_shared ? modifier : kNoTypeModifier},
-                                   derive_collation(state, expressions));
+                                   derive_collation(expressions));
   if (type_id == TypeId::kRecord) type.row_type = unify_row_types(state, expressions);
   return type;
 }
@@ -135,7 +135,7 @@ ResolvedPtr make_call(ResolverState& state, const ResolvedCall& call, resolved::
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     arguments[index] = coerce_implicitly(state, arguments[index], call.argument_types[index]);
   }
-  const DerivedCollation collation = derive_collation(state, arguments);
+  const DerivedCollation collation = derive_collation(arguments);
   return make_resolved(resolved::Call{select_locale_variant(*call.function, collation), syntax},
                        make_value_type({call.result_type}, collation), std::move(arguments),
                        location);

@@ -25,21 +25,17 @@ bool compares_strings(const Function& function) {
 
 }  // namespace
 
-DerivedCollation derive_collation(const ResolverState& state, const ResolvedList& operands) {
+DerivedCollation derive_collation(const ResolvedList& operands) {
   DerivedCollation result;
   for (const ResolvedPtr& operand : operands) {
     const DerivedCollation next = operand->type.collation;
     if (!result.is_explicit) {
       result = next.is_explicit ? next : merge_implicit_collations(result, next);
-    } else if (!next.is_explicit || next.collation == result.collation) {
-      continue;
-    } else if (!state.is_released_text()) {
+    } else if (next.is_explicit && next.collation != result.collation) {
       throw_error_at(
           operand->location, sqlstate::kCollationMismatch,
           fmt::format(R"(collation mismatch between explicit collations "{}" and "{}")",
                       get_collation_name(result.collation), get_collation_name(next.collation)));
-    } else if (is_ascii_collation(next.collation)) {
-      result = next;
     }
   }
   return result;

@@ -8,7 +8,7 @@
 namespace holdfast::sql {
 
 // Throws 42P21 if two of `operands` have different explicit collations.
-DerivedCollation derive_collation(const ResolverState& state, const ResolvedList& operands);
+DerivedCollation derive_collation(const ResolvedList& operands);
 
 // Returns the type of a value that is computed from operands with `input_collation`.
 ValueType make_value_type(ResolvedType type, DerivedCollation input_collation = {});

@@ -128,7 +128,7 @@ ResolvedPtr make_array_comparison(ResolverState& state, std::string_view name, b
   ResolvedList arguments = {coerce_implicitly(state, left, call.argument_types[0]),
                             std::move(array)};
   const resolved::ArrayComparison node{
-      select_locale_variant(*call.function, derive_collation(state, arguments)), is_all};
+      select_locale_variant(*call.function, derive_collation(arguments)), is_all};
   return make_resolved(node, {TypeId::kBool}, std::move(arguments), location);
 }
 

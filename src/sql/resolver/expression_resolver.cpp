@@ -235,7 +235,7 @@ class NodeResolver {
                   {make_resolved(resolved::Operand{}, value->type), arguments[1]}, location_);
     return make_node(resolved::NullIf{},
                      make_value_type({value->type.id, value->type.modifier},
-                                     derive_collation(state_, comparison->arguments)),
+                                     derive_collation(comparison->arguments)),
                      {value, comparison});
   }
 
@@ -271,7 +271,7 @@ class NodeResolver {
       }
       element = coerce_explicitly(state_, element, {element_type, target.type_modifier}, location_);
     }
-    const ValueType type = make_value_type(target, derive_collation(state_, elements));
+    const ValueType type = make_value_type(target, derive_collation(elements));
     return make_node(resolved::ArrayConstructor{}, type, std::move(elements));
   }
 

@@ -143,6 +143,8 @@ absl::TimeZone get_time_zone_or_abbreviation(std::string_view name, std::int64_t
                         quote_input(name));
 }
 
+bool is_default_abbreviation(std::string_view name) { return find_abbreviation(name) != nullptr; }
+
 bool has_changing_offset(std::string_view abbreviation) {
   const Abbreviation* entry = find_abbreviation(abbreviation);
   return entry != nullptr &&

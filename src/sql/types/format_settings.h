@@ -55,6 +55,7 @@ absl::TimeZone get_zone_of_local_time(std::string_view name, std::int64_t local_
 // The same for the opposite conversion. In both passes of a repeated hour, an abbreviation of
 // kZoneAbbreviations has the later offset, as in PostgreSQL.
 absl::TimeZone get_zone_of_utc_time(std::string_view name, std::int64_t timestamp);
+bool is_default_abbreviation(std::string_view name);
 bool has_changing_offset(std::string_view abbreviation);
 // Returns the zones that the words of `text` name, if their rules come from this machine's files.
 std::vector<absl::TimeZone> list_installed_zones(std::string_view text);
