@@ -29,3 +29,10 @@ command therefore refuses while any node hears a primary, and tells the operator
 
 Keeping only the truncated WAL entries would be smaller, but nothing could read them without the pages before them. A superseded
 node keeps its whole directory under a prefix instead, and a scratch cluster can query it.
+
+## Fenced members that return
+
+A rebooted member waited for the other data nodes only if the pair had a spare, only for nodes with a vote, and not under the record of its own promotion. Each
+exception let a powered-off member return beside arbiters that had missed a promotion: an only member served old reads, and two members committed after a node that an
+earlier promotion had fenced was promoted itself. Any data node can be promoted alone, so no set of arbiters can rule a promotion out. Members that have all rebooted now wait
+for every data node that may have data, or for `confirm-recovery`.

@@ -32,3 +32,28 @@ takeovers, at its 2 GiB quota. 64 busy pairs write 92,000 revisions a day. At an
 `--auto-compaction-retention` takes over two months to matter; at one write a second it would take about a day.
 
 The only member needs neither rule. Nothing commits without a standby, so its record names the last commit exactly.
+
+## A third disk before the reply
+
+Every witness learned of a commit after its client. So a power failure of every node at the reply, followed by snapshots of both members, lost the commit without an
+error. On an idle pair those snapshots could be of any age.
+
+| option | outcome |
+|---|---|
+| Ask the operator whenever both members have rebooted | Not built. A power failure must not need one. |
+| Every commit waits for a third disk | Not built. A voter may store only a published position, so its sync follows the members', and every commit would take two. The case below would remain. |
+| Advance the witnessed position while the pair is idle | Not built. Idle pairs would sync several disks ten times a second. |
+| **The first commit after 50 ms without one waits for a third disk; a busy pair refreshes one every 50 ms** | Chosen. A busy pair never waits, and both snapshots must now be from the last 100 ms before the witnesses ended. |
+
+The wait ends after 125 ms, and is skipped if no third voter is reachable, because two members must be able to commit alone. The voters have been told by then that
+the commit is published, so an eviction or a handover publishes it first.
+
+## What cannot be detected
+
+Two members commit while every other voter is down. Take two runs that are equal up to a time *t*:
+
+- In the first, every node loses power at *t*.
+- In the second, the other voters, etcd and the gateways lose power at *t*, and both members' disks are copied. The members commit, lose power, and get those copies back.
+
+All disks are then equal in both runs, and no memory is left, so the nodes act alike. They must recover from the first. Hence they recover from the second, unless
+every commit needs a third machine. With a third voter up, the same holds only for the time in which it has not synced.

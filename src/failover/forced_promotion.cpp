@@ -370,8 +370,9 @@ PromotionPlan plan_forced_promotion(const PromotionInput& input, Random& random)
 
   // No incarnation is named, so the node acts as a restarted member.
   plan.record = make_single_member_configuration(
-      latest, {node.member.node_name, Incarnation{}, node.member.resources}, log.end_position,
-      outcome == InDoubtChoice::kKeep ? log.end_position.lsn : confirmed_lsn);
+      latest,
+      {node.member.node_name, Incarnation{}, node.member.resources, node.member.continuity_id},
+      log.end_position, outcome == InDoubtChoice::kKeep ? log.end_position.lsn : confirmed_lsn);
   plan.record.voters = list_new_voters(latest, input.inspections, node.member.node_name);
   start_lineage(plan.record, evidence, input.inspections, random);
   plan.record.published_epoch = log.history.get_position(plan.record.published_lsn).epoch;

@@ -68,6 +68,11 @@ void LocalVoter::handle_request(Sender& sender, const VoterRequest& request) {
   sender.delay_time = sender.request_time - request.time_since_delay;
   if (request.record) adopt_record(*request.record);
   store_.advance_last_commit(request.last_commit);
+  if (request.syncs_last_commit && has_record()) {
+    sender.awaited_commit = request.last_commit;
+    store_.include_last_commit();
+    store_.request_sync();
+  }
   if (request.vote_request && has_record() && !is_clone(sender)) {
     VoterState state = get_state();
     const bool has_changed = apply_vote_request(state, *request.vote_request);
@@ -99,7 +104,8 @@ VoterReply LocalVoter::make_reply(const Sender& sender) const {
       .condition = {context_.self.continuity_id, !has_record() || get_state().is_empty()},
       .is_disk_working = store_.is_disk_working(),
       .is_sender_rejected = is_clone(sender),
-      .last_commit = get_last_commit()};
+      .last_commit = get_last_commit(),
+      .synced_commit = store_.get_synced().last_commit};
   if (has_record()) reply.record_id = get_state().record.get_id();
   if (reply.record_id > sender.record_id) reply.record = get_state().record;
   const std::optional<Proposal>& accepted = get_state().accepted_proposal;
@@ -131,7 +137,15 @@ void LocalVoter::send_vote_if_due(Sender& sender) {
 }
 
 void LocalVoter::handle_sync() {
-  for (Sender& sender : senders_) send_vote_if_due(sender);
+  for (Sender& sender : senders_) {
+    send_vote_if_due(sender);
+    if (sender.awaited_commit && *sender.awaited_commit <= store_.get_synced().last_commit) {
+      sender.awaited_commit.reset();
+      VoterReply reply = make_reply(sender);
+      reply.confirms_commit = true;
+      send_reply(sender, reply);
+    }
+  }
   send_vote_if_due(own_sender_);
   synced_.notify_all();
 }

@@ -54,6 +54,7 @@ class LocalVoter {
     TimePoint delay_time;
     // A vote is due when the state with this sequence number is synced.
     std::optional<std::uint64_t> vote_sequence_number;
+    std::optional<Position> awaited_commit;  // A reply is due when this one is synced.
   };
 
   void handle_request(Sender& sender, const VoterRequest& request);

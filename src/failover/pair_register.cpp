@@ -158,6 +158,22 @@ void PairRegister::request_padded_replies() {
   send_requests(request);
 }
 
+bool PairRegister::request_witness(WitnessRequest kind) {
+  VoterRequest request = make_request();
+  request.syncs_last_commit = true;
+  bool is_requested = false;
+  for (auto& [node_name, link] : links_) {
+    if (get_record().has_member(node_name) || get_record().find_voter(node_name) == nullptr ||
+        !link.is_reachable(context_.timeouts.voter_silence)) {
+      continue;
+    }
+    link.send_request(request, get_record());
+    is_requested = true;
+    if (kind == WitnessRequest::kOneVoter) break;
+  }
+  return is_requested;
+}
+
 bool PairRegister::propose_records(const SuccessorFunction& make_successor, TimePoint deadline) {
   while (std::optional<Configuration> successor = make_successor(get_record())) {
     if (context_.loop.get_time() >= deadline) return false;
@@ -242,9 +258,11 @@ void PairRegister::handle_reply(const VoterReply& reply) {
   changed_.notify_all();
   if (reply.record) voter_.adopt_record(*reply.record);
   if (!reply.padding.empty() && replica_ != nullptr) replica_->role_event.notify_all();
+  if (replica_ != nullptr && !get_record().has_member(reply.node_name))
+    replica_->on_witness(reply.synced_commit);
   if (!reply.vote) {
     // The voter has just connected.
-    if (!reply.request_time) request_timer_.start_soon();
+    if (!reply.request_time && !reply.confirms_commit) request_timer_.start_soon();
     return;
   }
   const Proposer::Phase phase = proposer_.get_phase();

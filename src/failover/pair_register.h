@@ -62,6 +62,8 @@ class PairRegister {
 
   // Sends every voter a request that fills several packets, as does its reply.
   void request_padded_replies();
+  // See NodeContext::request_witness. Confirmations go to NodeContext::on_witness of the replica.
+  bool request_witness(WitnessRequest kind);
 
   // Proposes until `make_successor` returns nothing, and then returns true. Returns false at
   // `deadline`; a proposal may then still be chosen later. Suspends.

@@ -235,16 +235,17 @@ bool has_rebooted(const PeerStatus& node, const Member& member) {
   return node.member.continuity_id != member.continuity_id;
 }
 
-// For a recovery after every member has rebooted, and so has lost the exact position of its last
-// commit. Only a spare can then show that the disks are old, because an arbiter learns of a commit
-// after its client. A spare may also have been promoted while the members were powered off.
+// For a recovery after every member has rebooted. Any other data node may have been promoted by
+// force while they were powered off, and may be the only witness that their disks are old.
 std::optional<Remain> check_other_data_nodes(const Observation& observation) {
   const Configuration& record = observation.self.configuration;
-  if (!record.has_spare() || observation.is_recovery_confirmed) return std::nullopt;
+  if (observation.is_recovery_confirmed) return std::nullopt;
+  // Otherwise a node without a vote was added, and has never answered.
+  const bool may_have_data_without_vote = record.version == 0 || record.forced_epoch != Epoch{};
   for (const Voter& voter : record.voters) {
     const PeerStatus* peer = find_node(observation.live_peers, voter.node_name);
     if (voter.is_arbiter || voter.node_name == observation.self.member.node_name ||
-        (!voter.has_vote() && record.version > 0) ||
+        (!voter.has_vote() && !may_have_data_without_vote) ||
         (peer != nullptr && peer->log.condition != DataCondition::kClosed)) {
       continue;
     }
@@ -308,9 +309,9 @@ Transition select_single_member_recovery(const Observation& observation,
     if (!observation.self.missing_commits.empty())
       return refuse_recovery(describe_missing_commit(observation.self));
     // A forced promotion has already examined the nodes.
-    if (configuration.epoch == configuration.forced_epoch)
-      return Recover{configuration.published_lsn};
-    if (is_awaiting_witnesses(observation, timeouts)) return wait_for_witnesses();
+    if (configuration.epoch != configuration.forced_epoch &&
+        is_awaiting_witnesses(observation, timeouts))
+      return wait_for_witnesses();
     if (has_rebooted(observation.self, configuration.primary)) {
       if (auto remain = check_other_data_nodes(observation)) return std::move(*remain);
     }

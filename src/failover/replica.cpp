@@ -138,6 +138,12 @@ Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaO
   context_.on_commit_published = [this](Position position) {
     register_.get_voter().get_store().advance_last_commit(position);
   };
+  context_.request_witness = [this](WitnessRequest kind) {
+    return register_.request_witness(kind);
+  };
+  context_.on_witness = [this](Position position) {
+    if (PrimaryStream* primary = resources_.get_primary()) primary->handle_witness(position);
+  };
   peers_.emplace(
       context_, register_, [this] { return make_peer_status(); },
       [this](const PeerStatus& peer) {

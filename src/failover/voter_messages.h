@@ -12,12 +12,14 @@
 
 namespace holdfast {
 
-// Answered at once. With `vote_request`, a second reply follows when the voter has synced.
+// Answered at once. With `vote_request` or `syncs_last_commit`, a second reply follows when the
+// voter has synced.
 struct VoterRequest {
   RecordId record_id;                   // Of the sender's newest record.
   std::optional<Configuration> record;  // That record, unless the voter has reported it.
   std::optional<VoteRequest> vote_request;
   Position last_commit;
+  bool syncs_last_commit = false;
   TimePoint send_time;
   Duration time_since_delay{};  // On this link; see PeerLatency.
   std::string padding;          // Returned in the reply; see StatusMessage::padding.
@@ -34,6 +36,8 @@ struct VoterReply {
   std::optional<Configuration> record;  // If it is later than the sender's.
   std::optional<Vote> vote;
   Position last_commit;
+  Position synced_commit;
+  bool confirms_commit = false;           // The second reply to VoterRequest::syncs_last_commit.
   std::optional<TimePoint> request_time;  // VoterRequest::send_time, in the immediate reply.
   std::map<std::string, Duration> times_since_delay;  // For the link of each sender, by node name.
   std::string padding;

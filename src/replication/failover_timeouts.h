@@ -21,6 +21,7 @@ struct FailoverTimeouts {
   // Of a LatencyWindow. One stall within `disk` covers only half of the window.
   Duration latency_interval = std::max(failure, disk / 8);
   Duration large_probe_interval = std::chrono::milliseconds(500);
+  Duration witness_interval = std::chrono::milliseconds(50);  // See WitnessRule.
 
   // Failure detection.
   Duration late_message = failure / 2;  // A peer or a client is not yet lost, but not responsive.
@@ -65,6 +66,7 @@ struct FailoverTimeouts {
 
   // Voters.
   Duration voter_silence = 2 * failure;
+  Duration witness_sync = failure / 2;  // Then a commit is published without a third disk.
   Duration min_ballot_backoff = tick / 5;
   Duration quorum_wait = 4 * failure;      // Then a primary asks its standby to take over.
   Duration record_delivery = 8 * failure;  // To removed voters, and from a node without a replica.

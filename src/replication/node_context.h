@@ -18,6 +18,7 @@
 #include "replication/monitored_disk.h"
 #include "replication/replica_options.h"
 #include "replication/running_clock.h"
+#include "replication/witness_rule.h"
 #include "txn/write_set.h"
 
 namespace holdfast {
@@ -54,6 +55,10 @@ struct NodeContext {
   Signal role_event;
   // On a primary, called with each published position before any reply that depends on it.
   std::function<void(Position)> on_commit_published = [](Position) {};
+  // Asks voters other than the members to sync that position. Returns false if none is reachable.
+  std::function<bool(WitnessRequest)> request_witness = [](WitnessRequest) { return false; };
+  // Called with the position that such a voter has synced.
+  std::function<void(Position)> on_witness = [](Position) {};
   // From the latest crash notices of the other nodes.
   std::deque<TaskLabel> crash_labels;
   std::map<std::string, TimePoint> handshake_warning_times;  // By peer name.

@@ -227,8 +227,6 @@ def test_members_on_old_disks_do_not_serve_without_a_spare_or_a_gateway(cluster,
         power_off(cluster, arbiters)
         kill_nodes(cluster, data_nodes)
     else:
-        # An arbiter syncs the last commit within its progress_interval of 1 s.
-        time.sleep(2)
         power_off(cluster, data_nodes + arbiters)
         for node in arbiters:
             shutil.rmtree(f"{node.data_directory}.snapshot")

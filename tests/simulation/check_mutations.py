@@ -67,7 +67,7 @@ def list_build_commands(program):
         for arguments in map(shlex.split, line.split(" && ")):
             if "-o" in arguments:
                 commands[arguments[arguments.index("-o") + 1]] = arguments
-            elif arguments[1:2] == ["qc"]:  # The options of ar.
+            elif arguments[1:2] in (["qc"], ["qcT"]):  # The options of ar.
                 commands[arguments[2]] = arguments
     return commands
 

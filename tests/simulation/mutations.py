@@ -271,6 +271,29 @@ MUTATIONS = {
     "a commit is in continuity memory before its reply": [
         (STREAM, "context_.on_commit_published(position);", "")
     ],
+    "the first commit after a gap waits for a third disk": [
+        (STREAM, "request == WitnessRequest::kAllVoters", "false")
+    ],
+    "a busy pair keeps a third disk current": [
+        ("replication/witness_rule.h", "request_time_ < timeouts_", "publication_time_ < timeouts_")
+    ],
+    "an eviction publishes the announced commits": [
+        (
+            STREAM,
+            "disable_commits() { if (witness_timer_.is_pending())",
+            "disable_commits() { witness_timer_.cancel(); if (false)",
+        )
+    ],
+    "a rebooted only member waits for its former standby": [
+        (
+            RECOVERY,
+            "if (observation.is_recovery_confirmed)",
+            "if (observation.is_recovery_confirmed || !record.has_spare())",
+        )
+    ],
+    "rebooted members wait for a fenced node": [
+        (RECOVERY, "|| record.forced_epoch != Epoch{};", ";")
+    ],
     "a recovery skips epochs": [
         (CONTROLLER, "next.epoch = choose_unused_epoch(", "choose_unused_epoch(")
     ],

@@ -128,6 +128,37 @@ TEST_P(ForcedPromotionTest, EarlierPromotionDoesNotSupersedeTheCommitsOfALaterOn
   EXPECT_THAT(list_sales(), ElementsAre(1, 2));
 }
 
+TEST_P(ForcedPromotionTest, FormerOnlyMemberDoesNotServeWithArbitersThatMissedThePromotion) {
+  convert_spare_to_arbiter();
+  standby->kill_process();
+  run_monitored(seconds(2));
+  leave_only(*standby);
+  ASSERT_TRUE(try_promotion().is_executable());
+  cluster.world.network.isolate_host(standby->get_name(), CutMode::kLoss);
+  cluster.start_nodes();
+  cluster.world.clock.run_for(seconds(5));
+  EXPECT_NE(primary->get_status()->role, Role::kPrimary);
+  EXPECT_EQ(primary->get_status()->operator_action, OperatorAction::kConfirmRecovery);
+}
+
+TEST_P(ForcedPromotionTest, RebootedMembersWaitForANodeThatAnEarlierPromotionFenced) {
+  spare->cut_power();
+  primary->cut_power();
+  standby->replace_machine();
+  primary->replace_machine();
+  for (SimulatedNode* member : {primary, standby}) member->start_process();
+  cluster.world.clock.run_for(seconds(3));
+  ASSERT_TRUE(try_promotion().is_executable());
+  commit_sale(2);
+  leave_only(*spare);
+  ASSERT_TRUE(try_promotion().is_executable());
+  cluster.world.network.isolate_host(spare->get_name(), CutMode::kLoss);
+  cluster.start_nodes();
+  cluster.world.clock.run_for(seconds(5));
+  for (SimulatedNode* member : {primary, standby})
+    EXPECT_NE(member->get_status()->role, Role::kPrimary);
+}
+
 // The operator has named members as powered off that still run behind a partition.
 TEST_P(ForcedPromotionTest, AnyWitnessOfTheNewLineageStopsTheOldOne) {
   SimulatedNetwork& network = cluster.world.network;

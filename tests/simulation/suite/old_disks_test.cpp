@@ -102,6 +102,65 @@ TEST_P(OldDisksTest, EachWitnessAlonePreventsTheRecovery) {
   expect_wait_for_disk(*standby, current_disk);
 }
 
+TEST_P(OldDisksTest, PowerFailureAtTheReplyToACommitLeavesAWitness) {
+  cluster.world.etcd.is_down = true;
+  if (GetParam() % 2 == 0) spare->kill_process();
+  commit_sale(2);
+  for (SimulatedNode* node : cluster.pair.list_voters()) node->cut_power();
+  const DiskContent current_disk = standby->disk_content;
+  restore_member_disks();
+  cluster.start_nodes();
+  // The spare may have synced the commit itself.
+  if (cluster.wait_until_healthy()) {
+    EXPECT_THAT(list_sales(), ElementsAre(1, 2));
+  } else {
+    expect_wait_for_disk(*standby, current_disk);
+  }
+}
+
+TEST_P(OldDisksTest, BusyPairLeavesAWitnessAgainstSnapshotsOf120Milliseconds) {
+  cluster.world.etcd.is_down = true;
+  spare->kill_process();
+  {
+    BlockingClient client(cluster, "agent");
+    int id = 1;
+    const auto commit_for = [&](Duration duration) {
+      const TimePoint end_time = cluster.world.clock.get_time() + duration;
+      while (cluster.world.clock.get_time() < end_time)
+        client.run_query(fmt::format("INSERT INTO sales VALUES ({})", ++id));
+    };
+    commit_for(milliseconds(110 * GetParam()));
+    for (SimulatedNode* member : {primary, standby}) old_disks[member] = member->disk_content;
+    commit_for(milliseconds(120));
+    for (SimulatedNode* node : cluster.pair.list_voters()) node->cut_power();
+  }
+  restore_member_disks();
+  cluster.start_nodes();
+  expect_wait_for_operator("has seen");
+}
+
+TEST_P(OldDisksTest, CommitDoesNotNeedAThirdDisk) {
+  spare->set_disk_stalled(true);
+  for (const auto& arbiter : cluster.pair.arbiters) arbiter->set_disk_stalled(true);
+  const TimePoint start_time = cluster.world.clock.get_time();
+  commit_sale(2);
+  EXPECT_LT(cluster.world.clock.get_time() - start_time, milliseconds(200));
+}
+
+// The voters have been told that the commit is published.
+TEST_P(OldDisksTest, EvictionPublishesACommitThatWaitsForAThirdDisk) {
+  spare->kill_process();
+  const auto set_disks_stalled = [&](bool is_stalled) {
+    for (const auto& arbiter : cluster.pair.arbiters) arbiter->set_disk_stalled(is_stalled);
+  };
+  set_disks_stalled(true);
+  Timer timer(cluster.world.clock, [&] { set_disks_stalled(false); });
+  timer.start_after(milliseconds(110));
+  Timer shutdown_timer(cluster.world.clock, [&] { standby->start_shutdown(); });
+  shutdown_timer.start_after(milliseconds(80));
+  EXPECT_TRUE(kill_standby_during_commit(milliseconds(200)));
+}
+
 // The spare has the commit record, but has missed the eviction that voided it.
 TEST_P(OldDisksTest, SpareDoesNotReviveARefusedCommit) {
   standby->set_disk_stalled(true);

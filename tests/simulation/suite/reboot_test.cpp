@@ -17,14 +17,7 @@ class RebootTest : public SalesFixture {
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(SalesFixture::SetUp());
     cluster.world.etcd.is_down = true;
-    if (GetParam() % 4 < 2) return;
-    cluster.change_record(*primary,
-                          VoterChange{{{spare->get_name(), spare->get_peer_address(), true}}});
-    const auto node =
-        std::ranges::find(cluster.pair.nodes, spare->get_name(), &SimulatedNode::get_name);
-    cluster.pair.arbiters.push_back(std::move(*node));
-    cluster.pair.nodes.erase(node);
-    ASSERT_TRUE(cluster.wait_until_healthy());
+    if (GetParam() % 4 >= 2) convert_spare_to_arbiter();
   }
 
   // Leaves the members and the fewest other voters that make a majority.

@@ -104,6 +104,16 @@ class SalesFixture : public ::testing::TestWithParam<std::uint64_t> {
     ASSERT_TRUE(std::holds_alternative<RecordReply>(cluster.change_record(*primary, change)));
   }
 
+  void convert_spare_to_arbiter() {
+    cluster.change_record(*primary,
+                          VoterChange{{{spare->get_name(), spare->get_peer_address(), true}}});
+    const auto node =
+        std::ranges::find(cluster.pair.nodes, spare->get_name(), &SimulatedNode::get_name);
+    cluster.pair.arbiters.push_back(std::move(*node));
+    cluster.pair.nodes.erase(node);
+    ASSERT_TRUE(cluster.wait_until_healthy());
+  }
+
   void confirm_recovery() {
     cluster.run_command([](SimulatedOperator& admin) { admin.confirm_recovery(); });
   }
