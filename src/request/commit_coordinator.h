@@ -2,7 +2,10 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
+
 #include "txn/transaction_manager.h"
+#include "txn/write_list_applier.h"
 
 namespace holdfast {
 
@@ -11,7 +14,7 @@ namespace holdfast {
 // The outcome of a commit is decided by the transaction table alone, so the wait can start over on
 // a new primary: a transaction that is absent was published, one with a pending commit record must
 // wait, and any other may append a record or roll back.
-class CommitCoordinator {
+class CommitCoordinator final : public ListCommitter {
  public:
   CommitCoordinator(TransactionManager& transactions, Duration standby_wait_timeout);
 
@@ -34,12 +37,26 @@ class CommitCoordinator {
     return transactions_.versions.has_written_system_tree(session_id, kCommitOutcomeTree);
   }
 
+  // A list that is refused or voided is followed by a call of commit_transaction().
+  [[nodiscard]] bool can_commit_list(SessionId session_id) const override;
+  void commit_list(SessionId session_id, Completion completion) override;
+  void cancel_list_commits() override { list_commits_.clear(); }
+
  private:
+  struct ListCommit {
+    SessionId session_id;
+    Completion completion;
+  };
+
+  void finish_list_commits();
+
   TransactionManager& transactions_;
   Duration standby_wait_timeout_;
   bool is_enabled_ = false;
   TimePoint earliest_refusal_time_;
   absl::btree_map<SessionId, Signal*> waiters_;
+  std::deque<ListCommit> list_commits_;  // In the order of their commit records.
+  Timer list_timer_{transactions_.scheduler.get_loop(), [this] { finish_list_commits(); }};
 };
 
 }  // namespace holdfast

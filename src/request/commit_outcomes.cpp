@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "txn/transaction_handle.h"
+
 namespace holdfast {
 
 SessionToken hash_session_token(const SessionToken& token) {
@@ -17,6 +19,18 @@ SessionToken hash_session_token(const SessionToken& token) {
 void store_commit_outcome(DataAccess& access, const SessionToken& token_hash,
                           std::string_view encoded_outcome) {
   access.get_writer().put_entry(kCommitOutcomeTree, encode_value(token_hash), encoded_outcome);
+}
+
+bool try_commit_by_list(TransactionHandle& handle, ListCommitter& committer,
+                        const SessionToken& token_hash, std::string_view encoded_outcome) {
+  if (!handle.get_link().has_thread() || handle.get_summary().has_deferred_checks ||
+      encoded_outcome.size() > storage::kPageSize)
+    return false;
+  const WorkerLink::PooledList list = handle.get_link().take_list(handle.get_session_id(), {});
+  list->edit_header().committer = &committer;
+  list->add_write(WriteKind::kPut, kCommitOutcomeTree, encode_value(token_hash), encoded_outcome,
+                  /*is_locked=*/true);
+  return handle.submit_list(*list);
 }
 
 std::optional<CommitOutcome> find_commit_outcome(TransactionManager& transactions,

@@ -25,6 +25,11 @@ SessionToken hash_session_token(const SessionToken& token);
 // These may suspend.
 void store_commit_outcome(DataAccess& access, const SessionToken& token_hash,
                           std::string_view encoded_outcome);
+// Stores the outcome and commits, without a task of the write thread. Returns false if the commit
+// has to continue in a call.
+[[nodiscard]] bool try_commit_by_list(TransactionHandle& handle, ListCommitter& committer,
+                                      const SessionToken& token_hash,
+                                      std::string_view encoded_outcome);
 std::optional<CommitOutcome> find_commit_outcome(TransactionManager& transactions,
                                                  const SessionToken& token_hash);
 

@@ -123,6 +123,7 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
   } else {
     scope.emplace(environment_, session_, purpose);
     scope->use_literal_analysis(source);
+    scope->get_context().allows_write_list = !session_.attempt.is_resumed();
   }
 
   std::vector<TreeId> cursor_object_ids;

@@ -58,6 +58,7 @@ class StatementScope final : private sql::SessionServices {
   std::optional<std::int64_t> get_sequence_value(TreeId sequence_id) const override;
   TreeId get_last_sequence_id() const override;
   void set_sequence_value(TreeId sequence_id, std::int64_t value, bool is_nextval) override;
+  void discard_sequence_values() override { changed_sequences_.reset(); }
   sql::SequencePosition record_sequence_read(
       TreeId counter_id, bool is_nextval, absl::FunctionRef<sql::SequencePosition()> read) override;
   void record_setval(TreeId counter_id, sql::SequencePosition position,

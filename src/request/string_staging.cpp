@@ -4,6 +4,7 @@ namespace holdfast {
 
 void stage_parts(SessionEnvironment& environment, Session& session,
                  std::initializer_list<std::string_view> parts, DataAccess* access) {
+  session.handle->abandon_write_list();
   std::size_t size = 0;
   for (const std::string_view part : parts) size += part.size();
 

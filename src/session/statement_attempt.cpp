@@ -71,9 +71,14 @@ AttemptEffects& StatementAttempt::get_effects() {
 
 void StatementAttempt::mirror_snapshot(DataAccess& access) {
   // The first attempt's snapshot stays mirrored, so that each restart knows if it has another one.
-  if (!inherited_snapshot_sequence_ && access.get_reader().has_own_snapshot())
-    access.get_manager().attempts.set_snapshot(session_.id,
-                                               access.get_reader().get_snapshot_sequence());
+  if (inherited_snapshot_sequence_ || !access.get_reader().has_own_snapshot()) return;
+  const CommitSequence sequence = access.get_reader().get_snapshot_sequence();
+  if (WriteList* list = access.find_write_list()) {
+    list->edit_header().mirrored_snapshot = sequence;
+  } else if (access.is_on_write_thread()) {  // Otherwise the plan locks no row.
+    access.assert_write_thread();
+    access.get_manager().attempts.set_snapshot(session_.id, sequence);
+  }
 }
 
 void StatementAttempt::check_snapshot_restored(const SnapshotReader& reader) const {

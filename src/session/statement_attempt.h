@@ -32,6 +32,7 @@ class StatementAttempt {
   void finish_attempt();
   // Forgets what is not mirrored.
   void discard_attempt();
+  [[nodiscard]] bool is_resumed() const { return is_resumed_; }
 
   [[nodiscard]] AttemptEffects& get_effects();
   // Throws 40001 if the statement has ended without an effect that an earlier attempt has had.
@@ -45,7 +46,7 @@ class StatementAttempt {
 
   // Makes later attempts use the statement's own snapshot, if it has one. With another, they could
   // request rows out of order, or see the writes of the next holder of a released advisory lock.
-  void mirror_snapshot(DataAccess& access) HOLDFAST_ON_WRITE_THREAD;
+  void mirror_snapshot(DataAccess& access);
   // Returns to the mirrored snapshot, if any, unless it has expired or `is_usable()` is false
   // there.
   void restore_snapshot(SnapshotReader& reader, absl::FunctionRef<bool()> is_usable) const {

@@ -93,6 +93,8 @@ class SessionServices {
   // Of the latest nextval, or 0.
   [[nodiscard]] virtual TreeId get_last_sequence_id() const = 0;
   virtual void set_sequence_value(TreeId sequence_id, std::int64_t value, bool is_nextval) = 0;
+  // Forgets the values that the statement has set, because it runs again.
+  virtual void discard_sequence_values() {}
   // Returns `read()`, which advances the counter if `is_nextval`, unless an earlier attempt of the
   // statement has recorded the result of this call.
   virtual SequencePosition record_sequence_read(TreeId /*counter_id*/, bool /*is_nextval*/,
@@ -106,7 +108,7 @@ class SessionServices {
     set(/*may_move_back=*/true);
   }
 
-  // See StatementAttempt for these two. The second is for the write thread.
+  // See StatementAttempt for these two.
   virtual void restore_snapshot(absl::FunctionRef<bool()> /*is_usable*/) {}
   virtual void mirror_snapshot() {}
 
@@ -152,6 +154,8 @@ struct ExecutionContext {
   // The query is its whole transaction, so it needs table locks only to wait behind DDL.
   bool is_sole_query = false;
   bool is_sole_ddl = false;  // The DDL statement is its whole transaction.
+  // The next plan is the first and only one of its step, so it may record a write list.
+  bool allows_write_list = false;
   WallTime transaction_time;
   WallTime statement_time;
   RoleId role_id;

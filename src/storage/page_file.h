@@ -49,8 +49,9 @@ class PageFile {
   // Combines read_blocks and verify_page.
   void read_page(PageLocation location, char* page);
 
+  [[nodiscard]] bool has_capacity() const { return staged_pages_.size() < max_backlog_; }
   void wait_for_capacity() {
-    if (staged_pages_.size() >= max_backlog_) wait_for_backlog_below(max_backlog_);
+    if (!has_capacity()) wait_for_backlog_below(max_backlog_);
   }
   // Like wait_for_capacity with a low limit, so that background work does not fill the queue.
   void wait_for_background_capacity();

@@ -43,6 +43,12 @@ PageStore::PageStore(Scheduler& scheduler, Disk& disk, const PageStoreOptions& o
 
 PageStore::~PageStore() = default;
 
+bool PageStore::visit_resident_entries(
+    TreeId tree_id, std::string_view first_key,
+    absl::FunctionRef<bool(std::string_view key, std::string_view value)> visit) {
+  return components_->trees.visit_resident_entries(tree_id, first_key, visit);
+}
+
 void PageStore::prefetch_entries(std::span<const TreeKey> keys) const {
   components_->trees.prefetch_entries(keys);
 }

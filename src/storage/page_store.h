@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -106,6 +108,11 @@ class PageStore {
   // waits for memory about as long as one seek. Seeks are fastest in the order of `keys`, and
   // for at most 16 keys. Invalidates nothing, and ignores absent pages.
   void prefetch_entries(std::span<const TreeKey> keys) const;
+  // Visits the entries from `first_key` on, until `visit` returns false. Returns false if it has
+  // stopped earlier, at a page miss or a value that is not stored in its leaf. Never suspends.
+  [[nodiscard]] bool visit_resident_entries(
+      TreeId tree_id, std::string_view first_key,
+      absl::FunctionRef<bool(std::string_view key, std::string_view value)> visit);
 
   void record_accesses(const LeafAccesses& accesses);
 

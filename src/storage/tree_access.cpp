@@ -17,9 +17,22 @@ constexpr std::size_t kShortRangeEntryCount = 4;
 // A put of any size needs no reservation: it may exceed the limit of the write queue.
 TreeSlot::TreeSlot(PageStore& store, TreeId tree_id, std::string_view key,
                    std::size_t /*max_value_size*/)
-    : store_(*store.components_), tree_id_(tree_id), key_(key) {
+    : TreeSlot(store, tree_id, key) {
   store_.file.wait_for_capacity();
   store_.trees.find_entry(tree_id, {key, SeekMode::kExact}, entry_);
+  record_versions();
+}
+
+std::optional<TreeSlot> TreeSlot::try_open(PageStore& store, TreeId tree_id, std::string_view key) {
+  TreeSlot slot(store, tree_id, key);
+  if (!slot.store_.file.has_capacity() ||
+      !slot.store_.trees.find_resident_entry(tree_id, {key, SeekMode::kExact}, slot.entry_))
+    return std::nullopt;
+  slot.record_versions();
+  return slot;
+}
+
+void TreeSlot::record_versions() {
   layout_version_ = store_.pool.get_layout_version() + store_.trees.get_drop_count();
   leaf_version_ = store_.pool.get_frame(entry_.position.frame).version;
 }

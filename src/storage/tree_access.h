@@ -21,6 +21,9 @@ class TreeSlot {
   // Suspends until the entry is resident and a value of `max_value_size` bytes can be stored.
   // `key` must outlive the slot.
   TreeSlot(PageStore& store, TreeId tree_id, std::string_view key, std::size_t max_value_size);
+  // Returns nothing instead of suspending, and for a value that is not stored in its leaf.
+  [[nodiscard]] static std::optional<TreeSlot> try_open(PageStore& store, TreeId tree_id,
+                                                        std::string_view key);
 
   [[nodiscard]] std::optional<std::string_view> get_value() const {
     if (!entry_.position.has_entry) return std::nullopt;
@@ -34,14 +37,18 @@ class TreeSlot {
   std::size_t append_entries(storage::EntrySource read_entry);
 
  private:
+  TreeSlot(PageStore& store, TreeId tree_id, std::string_view key)
+      : store_(*store.components_), tree_id_(tree_id), key_(key) {}
+
+  void record_versions();
   void consume_position();
 
   storage::StoreComponents& store_;
   TreeId tree_id_;
   std::string_view key_;
   storage::FoundEntry entry_;
-  std::uint64_t layout_version_;
-  std::uint64_t leaf_version_;
+  std::uint64_t layout_version_ = 0;
+  std::uint64_t leaf_version_ = 0;
 };
 
 // Reads single entries. Unlike a TreeCursor, it is small and copies no key.

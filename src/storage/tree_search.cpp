@@ -32,6 +32,34 @@ void TreeSet::find_entry(TreeId tree_id, const SeekRequest& request, FoundEntry&
     read_overflow_entry(tree_id, request, result);
 }
 
+bool TreeSet::find_resident_entry(TreeId tree_id, const SeekRequest& request, FoundEntry& result) {
+  if (try_find_position(tree_id, request, result.position).page_id != kNoPage) return false;
+  if (result.position.frame == kNoFrame) return true;
+  ++hit_count_;
+  pool_.record_leaf_access(result.position.frame);
+  if (!result.position.has_entry) return true;
+  const NodeEntry entry = get_node(result.position.frame).get_entry(result.position.index);
+  result.value = entry.value;
+  return !entry.is_overflow;
+}
+
+bool TreeSet::visit_resident_entries(
+    TreeId tree_id, std::string_view first_key,
+    absl::FunctionRef<bool(std::string_view key, std::string_view value)> visit) {
+  FoundEntry found;
+  for (SeekRequest request{first_key, SeekMode::kAtOrAfter};;) {
+    if (!find_resident_entry(tree_id, request, found)) return false;
+    if (!found.position.has_entry) return true;
+    const TreeNode& leaf = get_node(found.position.frame);
+    for (std::uint32_t index = found.position.index; index < leaf.get_entry_count(); ++index) {
+      const NodeEntry entry = leaf.get_entry(index);
+      if (entry.is_overflow) return false;
+      if (!visit(entry.key, entry.value)) return true;
+      request = {entry.key, SeekMode::kAfter};
+    }
+  }
+}
+
 // Reading the value may suspend, so the seek is repeated until it finds the value that was read.
 void TreeSet::read_overflow_entry(TreeId tree_id, const SeekRequest& request, FoundEntry& result) {
   std::optional<OverflowStore::Reader> reader;

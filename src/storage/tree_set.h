@@ -39,6 +39,12 @@ class TreeSet {
   // The result is correct as of the moment of return. After a kExact seek, the path from the root
   // to the leaf is resident too. Suspends.
   void find_entry(TreeId tree_id, const SeekRequest& request, FoundEntry& result);
+  // Like find_entry(), but returns false at a page miss or an overflow value. Never suspends.
+  bool find_resident_entry(TreeId tree_id, const SeekRequest& request, FoundEntry& result);
+  // See PageStore::visit_resident_entries().
+  bool visit_resident_entries(
+      TreeId tree_id, std::string_view first_key,
+      absl::FunctionRef<bool(std::string_view key, std::string_view value)> visit);
   // Makes the leaf that covers `key` resident, without counting an access. Returns kNoFrame for an
   // empty tree. Suspends.
   FrameIndex load_leaf(TreeId tree_id, std::string_view key);

@@ -5,19 +5,37 @@
 namespace holdfast {
 
 template <typename Function>
-bool LockClient::request_lock(const LockRequest& request, const Function& take_lock) {
+bool LockClient::request_lock(const LockRequest& request, WriterWait writer_wait,
+                              const Function& take_lock) {
   TransactionHandle* handle = task_.find_worker_handle();
-  if (handle != nullptr && handle->is_lock_remembered(request)) return true;
+  if (handle == nullptr) return task_.run_on_write_thread(take_lock);
+  if (handle->is_lock_remembered(request) || try_lock_by_list(*handle, request, writer_wait))
+    return true;
   if (!task_.run_on_write_thread(take_lock)) return false;
-  if (handle != nullptr) handle->remember_lock(request);
+  handle->remember_lock(request);
   return true;
+}
+
+bool LockClient::try_lock_by_list(TransactionHandle& handle, const LockRequest& request,
+                                  WriterWait writer_wait) {
+  if (request.scope != LockScope::kTransaction) return false;
+  if (WriteList* list = handle.find_write_list()) {
+    list->add_lock(request);
+    return true;
+  }
+  const WorkerLink::PooledList list =
+      handle.get_link().take_list(handle.get_session_id(), request.savepoint_number);
+  list->add_lock(request);
+  if (writer_wait == WriterWait::kBeforeGrant)
+    list->add_read(request.space, request.target, ReadMode::kLocking, 0);
+  return handle.submit_list(*list);
 }
 
 bool LockClient::lock_key(TreeId space, std::string_view key, LockMode mode, WaitPolicy policy,
                           LockScope scope) {
   const LockRequest request{space, mode, scope, LockTarget::make_key(truncate_bound(key)),
                             scope == LockScope::kSession ? SavepointNumber{} : savepoint_number_};
-  return request_lock(request,
+  return request_lock(request, WriterWait::kNone,
                       [&]() HOLDFAST_ON_WRITE_THREAD { return take_key_lock(request, policy); });
 }
 
@@ -25,7 +43,7 @@ bool LockClient::lock_entry(TreeId tree_id, std::string_view key, LockMode mode,
                             WaitPolicy policy) {
   const LockRequest request{tree_id, mode, LockScope::kTransaction,
                             LockTarget::make_key(truncate_bound(key)), savepoint_number_};
-  return request_lock(request, [&]() HOLDFAST_ON_WRITE_THREAD {
+  return request_lock(request, WriterWait::kBeforeGrant, [&]() HOLDFAST_ON_WRITE_THREAD {
     if (key.size() <= kMaxKeySize && can_meet_implicit_locks(request, policy)) {
       TreeCursor cursor(task_.get_manager().versions.get_pages(), tree_id);
       std::set<SessionId> writer_ids;
@@ -36,12 +54,10 @@ bool LockClient::lock_entry(TreeId tree_id, std::string_view key, LockMode mode,
 }
 
 bool LockClient::lock_range(TreeId space, const KeyRange& range, LockMode mode, WaitPolicy policy) {
-  LockTarget target = LockTarget::make_range(range);
-  target.begin = truncate_bound(target.begin);
-  target.end = truncate_bound(target.end);
+  const LockTarget target = make_lock_target(range);
   if (!target.extends_to(target.begin)) return true;
   const LockRequest request{space, mode, LockScope::kTransaction, target, savepoint_number_};
-  return request_lock(request,
+  return request_lock(request, WriterWait::kBeforeGrant,
                       [&]() HOLDFAST_ON_WRITE_THREAD { return take_range_lock(request, policy); });
 }
 

@@ -41,9 +41,14 @@ inline std::string_view truncate_bound(std::string_view key) {
   return key.substr(0, kMaxKeySize + 1);
 }
 
+inline LockTarget make_lock_target(const KeyRange& range) {
+  const LockTarget target = LockTarget::make_range(range);
+  return {target.kind, truncate_bound(target.begin), truncate_bound(target.end)};
+}
+
 // One statement's lock requests and waits. Any call may suspend, unless it says otherwise, and may
-// throw SqlException for a cancel, a timeout, a deadlock or a limit. A worker's request is a call
-// to the write thread, unless the worker knows that the transaction has the lock.
+// throw SqlException for a cancel, a timeout, a deadlock or a limit. A worker's request goes into a
+// write list, unless the worker knows that the transaction has the lock. Only a wait needs a call.
 class LockClient {
  public:
   // `lock_timeout` is zero for none. Transaction-scope locks get `savepoint_number`.
@@ -120,9 +125,15 @@ class LockClient {
     std::optional<Ticket> ticket;  // Of the first such wait. It is the key's position in the queue.
   };
 
-  // Runs `take_lock` on the write thread, unless the worker knows that `request` is held.
+  // Whether a request waits for the writers of the entries in its target.
+  enum class WriterWait : std::uint8_t { kNone, kBeforeGrant };
+
+  // Runs `take_lock` on the write thread, unless a worker gets the lock without a call.
   template <typename Function>
-  bool request_lock(const LockRequest& request, const Function& take_lock);
+  bool request_lock(const LockRequest& request, WriterWait writer_wait, const Function& take_lock);
+  // Adds `request` to the list being recorded, or else submits it as a list of its own.
+  static bool try_lock_by_list(TransactionHandle& handle, const LockRequest& request,
+                               WriterWait writer_wait);
   bool take_key_lock(const LockRequest& request, WaitPolicy policy) HOLDFAST_ON_WRITE_THREAD;
   bool take_range_lock(const LockRequest& request, WaitPolicy policy) HOLDFAST_ON_WRITE_THREAD;
   [[nodiscard]] bool can_meet_implicit_locks(const LockRequest& request,

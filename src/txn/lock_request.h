@@ -59,6 +59,12 @@ struct LockRequest {
            target.extends_to(other.target.begin) && other.target.extends_to(target.begin);
   }
 
+  // Returns whether holding this lock makes `other` redundant. Both have transaction scope.
+  [[nodiscard]] bool covers(const LockRequest& other) const {
+    return space == other.space && is_at_least(mode, other.mode) &&
+           savepoint_number <= other.savepoint_number && target.contains(other.target);
+  }
+
   friend bool operator==(const LockRequest&, const LockRequest&) = default;
 };
 

@@ -39,10 +39,6 @@ TreeId get_table_id(const LockRequest& request) {
   return parse_table_lock_key(request.target.begin);
 }
 
-bool is_exclusive_table_request(const LockRequest& request) {
-  return request.space == kTableLockSpace && request.mode == LockMode::kAccessExclusive;
-}
-
 // Returns the bit of SessionLocks::key_filter for the first key of `request`.
 std::uint64_t get_key_bit(const LockRequest& request) {
   return std::uint64_t{1} << (std::hash<std::string_view>()(request.target.begin) +
@@ -96,6 +92,18 @@ void LockState::apply_record(const LockRecord& record) {
              },
              record.change);
   if (!locks.holds_locks() && !locks.waiter) sessions_.erase_value(session_id);
+}
+
+void LockState::add_table_request(LockMode mode) {
+  if (mode == LockMode::kAccessExclusive) ++exclusive_table_request_count_;
+  if (mode >= LockMode::kShare) ++strong_table_request_count_;
+}
+
+void LockState::remove_table_request(LockMode mode) {
+  if (mode == LockMode::kAccessExclusive) --exclusive_table_request_count_;
+  if (mode < LockMode::kShare) return;
+  --strong_table_request_count_;
+  ++strong_table_release_count_;
 }
 
 void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const LockRequest& request) {
@@ -158,7 +166,7 @@ void LockState::insert_group_lock(SessionId session_id, SessionLocks& locks, Loc
       request, request.target.begin.size() + request.target.end.size() + kMaxRequestOverhead);
   if (request.space == kTableLockSpace) {
     const TreeId table_id = get_table_id(request);
-    if (is_exclusive_table_request(request)) ++exclusive_table_request_count_;
+    add_table_request(request.mode);
     locks.table_locks.push_back({table_id, request.mode, request.savepoint_number,
                                  table_index_.insert_holder(table_id, request.mode, session_id)});
     return;
@@ -187,7 +195,7 @@ void LockState::apply_enqueue(SessionId session_id, SessionLocks& locks,
     waiter_index_.insert_waiter(waiter);
     next_ticket_ = std::max(next_ticket_, get_successor(record.ticket));
     ++waiter_count_;
-    if (is_exclusive_table_request(waiter.request)) ++exclusive_table_request_count_;
+    if (waiter.request.space == kTableLockSpace) add_table_request(waiter.request.mode);
   }
   locks.waiter->may_pass_queue = record.may_pass_queue;
   locks.waiter->is_cycle_free = record.is_cycle_free;
@@ -196,7 +204,8 @@ void LockState::apply_enqueue(SessionId session_id, SessionLocks& locks,
 void LockState::apply_dequeue(SessionLocks& locks) {
   if (!locks.waiter) return;
   waiter_index_.erase_waiter(*locks.waiter);
-  if (is_exclusive_table_request(locks.waiter->request)) --exclusive_table_request_count_;
+  if (locks.waiter->request.space == kTableLockSpace)
+    remove_table_request(locks.waiter->request.mode);
   locks.waiter.reset();
   --waiter_count_;
 }
@@ -225,7 +234,7 @@ void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber f
   const auto released_tables =
       std::ranges::remove_if(locks.table_locks, [&](const HeldTableLock& lock) {
         if (lock.savepoint_number < first_number) return false;
-        if (lock.mode == LockMode::kAccessExclusive) --exclusive_table_request_count_;
+        remove_table_request(lock.mode);
         table_index_.erase_holder(lock.table_id, lock.mode, lock.holder_index);
         return true;
       });
@@ -324,7 +333,7 @@ void LockState::clear_locks() {
   lock_count_ = 0;
   total_memory_size_ = 0;
   waiter_count_ = 0;
-  exclusive_table_request_count_ = 0;
+  exclusive_table_request_count_ = strong_table_request_count_ = 0;
 }
 
 void LockState::drop_primary_state() {

@@ -150,6 +150,11 @@ class LockState {
   [[nodiscard]] bool has_exclusive_table_request() const {
     return exclusive_table_request_count_ > 0;
   }
+  // A *strong* table lock conflicts with that of a write.
+  [[nodiscard]] bool has_strong_table_request() const { return strong_table_request_count_ > 0; }
+  [[nodiscard]] std::uint64_t get_strong_table_release_count() const {
+    return strong_table_release_count_;
+  }
   [[nodiscard]] Ticket get_next_ticket() const { return next_ticket_; }
   // Counts the transactions that hold a lock, which includes all that have written.
   [[nodiscard]] std::uint64_t get_transaction_count() const { return transaction_count_; }
@@ -183,6 +188,9 @@ class LockState {
                                  const LockRequest& request) const;
   void insert_group_lock(SessionId session_id, SessionLocks& locks, LockGroup& group,
                          const LockRequest& request);
+  // These two count the table locks that are held or awaited.
+  void add_table_request(LockMode mode);
+  void remove_table_request(LockMode mode);
   void apply_grant(SessionId session_id, SessionLocks& locks, const LockRequest& request);
   void apply_enqueue(SessionId session_id, SessionLocks& locks, const EnqueueRecord& record);
   void apply_dequeue(SessionLocks& locks);
@@ -210,6 +218,8 @@ class LockState {
   std::uint64_t lock_count_ = 0;
   std::uint64_t waiter_count_ = 0;
   std::uint64_t exclusive_table_request_count_ = 0;
+  std::uint64_t strong_table_request_count_ = 0;
+  std::uint64_t strong_table_release_count_ = 0;
   std::size_t total_memory_size_ = 0;
   mutable std::uint64_t visit_count_ = 0;
   Signal released_;

@@ -44,6 +44,10 @@ class LockTable {
                                         std::optional<Ticket> earlier_ticket = {});
   // Returns whether another session holds or awaits a lock that conflicts with `request`.
   [[nodiscard]] bool is_contended(SessionId session_id, const LockRequest& request) const;
+  // Precondition: the session holds `request`, or it is not contended.
+  void grant_available_lock(SessionId session_id, const LockRequest& request) {
+    if (!state_.is_held(session_id, request)) emit_record({session_id, GrantRecord{request}});
+  }
 
   // Makes `request` an inactive waiter, so that later conflicting requests and writes queue behind
   // it until acquire_lock() is called for it. Has no effect if the session is a waiter already.

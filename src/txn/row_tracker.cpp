@@ -15,6 +15,12 @@ std::string make_marker_key(TreeId tree_id, std::string_view key) {
 }  // namespace
 
 RowTracker::Change RowTracker::follow_markers() {
+  // The row cannot have a marker unless its entry has changed, which refuses the list.
+  if (WriteList* list = access_.find_write_list();
+      list != nullptr && position_.first >= list->get_header().read_sequence) {
+    list->add_read(tree_id_, LockTarget::make_key(key_), ReadMode::kLatest, 1);
+    return Change::kNone;
+  }
   for (Change result = Change::kNone;; result = Change::kMoved) {
     const Change change = follow_next_marker();
     if (change != Change::kMoved) return change == Change::kNone ? result : change;

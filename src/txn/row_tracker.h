@@ -13,7 +13,7 @@ namespace holdfast {
 //
 // Both events leave a marker for the key in kMovedRowTree. The markers of a key are the versions of
 // one entry, and the newest is a tombstone, so each lasts as long as a snapshot that precedes it.
-// For the write thread.
+// For the write thread or a write list.
 class RowTracker {
  public:
   enum class Change : std::uint8_t {

@@ -6,6 +6,7 @@
 
 #include "common/large_strings.h"
 #include "storage/disk_space.h"
+#include "txn/transaction_handle.h"
 
 namespace holdfast {
 namespace {
@@ -49,13 +50,9 @@ void write_fragments(TransactionManager& manager, Interrupts& interrupts,
 
 }  // namespace
 
-InsertResult RowWriter::try_insert_entry(TreeId tree_id, std::string_view key,
-                                         std::string_view value, ConflictUse use) {
-  return write_entry(WriteKind::kInsert, tree_id, key, value, use);
-}
-
 std::size_t RowWriter::append_entries(TreeId tree_id, std::span<const KeyValue> entries) {
   HOLDFAST_CHECK(tree_id >= kFirstUserTree);
+  task_.assert_write_thread();
   if (entries.empty()) return 0;
   check_entry_size(entries.front().key, entries.front().value);
   quota_.account_for_record(storage::kPageSize);
@@ -83,18 +80,37 @@ void RowWriter::erase_entry(TreeId tree_id, std::string_view key) {
 InsertResult RowWriter::write_entry(WriteKind kind, TreeId tree_id, std::string_view key,
                                     std::string_view value, ConflictUse use) {
   check_entry_size(key, value);
+  if (WriteList* list = task_.find_write_list()) {
+    const LockRequest request = make_request(kind, tree_id, key);
+    list->add_write(kind, tree_id, key, value,
+                    !is_insert(kind) && (list->has_lock(request) ||
+                                         task_.find_worker_handle()->is_lock_remembered(request)));
+    return InsertResult::kNewKey;
+  }
+  task_.assert_write_thread();
   quota_.account_for_record(key.size() + value.size());
-  const bool has_payload = kind == WriteKind::kInsert || kind == WriteKind::kPut;
-  const WriteRecord record{
-      kind == WriteKind::kEraseKeepingVersion ? open_second_write_set() : open_write_set(), tree_id,
-      key, has_payload ? std::optional(value) : std::nullopt};
-  const LockRequest request{
-      tree_id, kind == WriteKind::kPut ? LockMode::kForNoKeyUpdate : LockMode::kForUpdate,
-      LockScope::kTransaction, LockTarget::make_key(key), locks_.get_savepoint_number()};
-  const TransactionTable& table = task_.get_manager().versions.get_table();
+  const WriteRecord record = make_record(kind, tree_id, key, value);
   if (needs_fragments(value.size())) [[unlikely]]
     write_fragments(task_.get_manager(), task_.get_interrupts(), record);
+  return wait_and_write(kind, record, use);
+}
 
+WriteRecord RowWriter::make_record(WriteKind kind, TreeId tree_id, std::string_view key,
+                                   std::string_view value) {
+  return {kind == WriteKind::kEraseKeepingVersion ? open_second_write_set() : open_write_set(),
+          tree_id, key, has_payload(kind) ? std::optional(value) : std::nullopt};
+}
+
+LockRequest RowWriter::make_request(WriteKind kind, TreeId tree_id, std::string_view key) const {
+  return {tree_id, get_lock_mode(kind), LockScope::kTransaction, LockTarget::make_key(key),
+          locks_.get_savepoint_number()};
+}
+
+InsertResult RowWriter::wait_and_write(WriteKind kind, const WriteRecord& record, ConflictUse use) {
+  const TreeId tree_id = record.tree_id;
+  const std::string_view key = record.key;
+  const LockRequest request = make_request(kind, tree_id, key);
+  const TransactionTable& table = task_.get_manager().versions.get_table();
   // Nothing suspends between the construction of the slot and the write.
   for (bool is_locked = false;;) {
     task_.check_interrupts();
@@ -113,8 +129,7 @@ InsertResult RowWriter::write_entry(WriteKind kind, TreeId tree_id, std::string_
       continue;
     }
     const bool is_present = resolution.kind == VersionResolution::Kind::kVisible;
-    if (kind == (is_present ? WriteKind::kInsert : WriteKind::kErase))
-      return InsertResult::kDuplicate;
+    if (is_present ? is_insert(kind) : kind == WriteKind::kErase) return InsertResult::kDuplicate;
 
     if (!is_locked && task_.get_manager().locks.is_contended(task_.get_session_id(), request)) {
       // A reader that locked the key after this transaction wrote it is waiting for the
@@ -127,7 +142,7 @@ InsertResult RowWriter::write_entry(WriteKind kind, TreeId tree_id, std::string_
           (last_writer->state == WriteState::kOpen || last_writer->state == WriteState::kReserved);
       // The lock would outlast an insert that finds a duplicate after the wait, and the turn does
       // not.
-      if (!is_own_entry && kind == WriteKind::kInsert && !locks_.holds_key_lock(tree_id, key)) {
+      if (!is_own_entry && is_insert(kind) && !locks_.holds_key_lock(tree_id, key)) {
         locks_.wait_for_turn(tree_id, key);
         continue;
       }
@@ -136,19 +151,59 @@ InsertResult RowWriter::write_entry(WriteKind kind, TreeId tree_id, std::string_
         continue;
       }
     }
-    check_disk_space(task_.get_manager().versions.get_pages().get_disk_space(), record,
-                     stored_entry.size());
-    if (is_present && !entry.is_from_current_command) quota_.account_for_undo(entry.value.size());
-    const bool is_new_key = kind != WriteKind::kInsert ||
-                            table.skip_rolled_back_versions(tree_id, key, stored_entry).empty();
-    task_.get_manager().versions.write_entry(slot, record);
+    const bool is_new_key =
+        !is_insert(kind) || table.skip_rolled_back_versions(tree_id, key, stored_entry).empty();
+    store_version(slot, record, is_present ? &entry : nullptr);
     if (is_new_key) return InsertResult::kNewKey;
     return entry.is_newer_than_snapshot ? InsertResult::kReusedKeyAfterSnapshot
                                         : InsertResult::kReusedKey;
   }
 }
 
+bool RowWriter::try_apply_write(const WriteList& list, const WriteList::Operation& write) {
+  TransactionManager& manager = task_.get_manager();
+  const WriteKind kind{write.mode};
+  Entry entry{.key = list.get_key(write)};
+  const WriteRecord record = make_record(kind, write.tree_id, entry.key, list.get_value(write));
+  std::optional<TreeSlot> slot =
+      TreeSlot::try_open(manager.versions.get_pages(), write.tree_id, entry.key);
+  if (!slot) return false;
+  const std::string_view stored_entry = slot->get_value().value_or(std::string_view());
+  std::unique_ptr<ChainPosition> position;
+  const VersionResolution resolution =
+      resolver_.resolve_version(write.tree_id, stored_entry, ReadMode::kCurrent, entry, position);
+  if (resolution.kind == VersionResolution::Kind::kBlocked) return false;
+  const bool is_present = resolution.kind == VersionResolution::Kind::kVisible;
+  if (is_present && is_insert(kind)) return false;
+  if (!is_present && kind == WriteKind::kErase) return true;
+  if (kind == WriteKind::kInsertNewKey &&
+      !manager.versions.get_table()
+           .skip_rolled_back_versions(write.tree_id, entry.key, stored_entry)
+           .empty())
+    return false;
+  if (!write.is_locked && manager.locks.is_contended(task_.get_session_id(),
+                                                     make_request(kind, write.tree_id, entry.key)))
+    return false;
+  store_version(*slot, record, is_present ? &entry : nullptr);
+  return true;
+}
+
+void RowWriter::store_version(TreeSlot& slot, const WriteRecord& record, const Entry* replaced) {
+  VersionStore& versions = task_.get_manager().versions;
+  check_disk_space(versions.get_pages().get_disk_space(), record,
+                   slot.get_value().value_or(std::string_view()).size());
+  if (replaced != nullptr && !replaced->is_from_current_command)
+    quota_.account_for_undo(replaced->value.size());
+  versions.write_entry(slot, record);
+}
+
+void RowWriter::require_commit_record() {
+  if (WriteList* list = task_.find_write_list()) return list->add_write_set();
+  open_write_set();
+}
+
 WriteId RowWriter::open_write_set() {
+  task_.assert_write_thread();
   if (current_write_id_) return *current_write_id_;
   const WriteSet& write_set = task_.get_manager().versions.open_write_set(
       task_.get_session_id(), locks_.get_savepoint_number());
@@ -158,6 +213,7 @@ WriteId RowWriter::open_write_set() {
 }
 
 WriteId RowWriter::get_first_write_id() {
+  task_.assert_write_thread();
   const TransactionTable& table = task_.get_manager().versions.get_table();
   if (table.find_transaction(task_.get_session_id()) == nullptr) open_write_set();
   return table.find_transaction(task_.get_session_id())->id;
@@ -174,23 +230,65 @@ WriteId RowWriter::open_second_write_set() {
 }
 
 void RowWriter::advance_command() {
+  if (WriteList* list = task_.find_write_list()) list->advance_command();
   current_write_id_.reset();
   second_write_id_.reset();
   resolver_.set_write_id_limit(task_.get_next_write_id());
 }
 
 TreeId RowWriter::allocate_id() {
+  task_.assert_write_thread();
   return task_.get_manager().versions.allocate_id(open_write_set());
 }
 
-void RowWriter::drop_id(TreeId id) { task_.get_manager().versions.drop_id(open_write_set(), id); }
+void RowWriter::drop_id(TreeId id) {
+  task_.assert_write_thread();
+  task_.get_manager().versions.drop_id(open_write_set(), id);
+}
 
 void RowWriter::set_counter(TreeId id, std::optional<std::int64_t> value) {
+  task_.assert_write_thread();
   open_write_set();
+  reused_value_count_ = drawn_values_.size();
   task_.get_manager().versions.set_counter(id, value);
 }
 
+std::optional<std::int64_t> RowWriter::advance_counter(
+    TreeId id, absl::FunctionRef<std::int64_t(std::int64_t)> compute_next) {
+  require_commit_record();
+  if (const WriteList* list = task_.find_write_list()) {
+    const WorkerLink& link = *task_.find_worker_link();
+    // A value that is drawn under a lock must exceed those of the lock's earlier holders.
+    if (list->has_key_locks() || link.get_view().has_strong_table_request)
+      task_.abandon_write_list();
+    const std::optional<std::int64_t> value =
+        link.get_manager().versions.advance_counter(id, CallerThread::kWorker, compute_next);
+    if (!value) task_.abandon_write_list();
+    drawn_values_.push_back({id, *value, *list->get_header().strong_table_release_count});
+    return value;
+  }
+  task_.assert_write_thread();
+  if (const std::optional<std::int64_t> value = take_drawn_value(id)) return value;
+  return task_.get_manager().versions.advance_counter(id, CallerThread::kWriteThread, compute_next);
+}
+
+// The holder of a lock that the statement has got since may have reset the counter.
+std::optional<std::int64_t> RowWriter::take_drawn_value(TreeId id) {
+  if (reused_value_count_ == drawn_values_.size()) return std::nullopt;
+  const DrawnValue& drawn = drawn_values_[reused_value_count_++];
+  if (drawn.counter_id == id && locks_.get_lock_wait_count() == 0 &&
+      drawn.strong_table_release_count == locks_.get_lock_state().get_strong_table_release_count())
+    return drawn.value;
+  reused_value_count_ = drawn_values_.size();
+  return std::nullopt;
+}
+
 bool RowWriter::has_written_tree(TreeId tree_id) const {
+  const WriteList* list = task_.find_write_list();
+  if (list != nullptr && tree_id == kDeferredCheckTree && !list->may_write_tree(tree_id) &&
+      !task_.find_worker_handle()->get_summary().has_deferred_checks)
+    return false;
+  task_.assert_write_thread();
   return task_.get_manager().versions.has_written_system_tree(task_.get_session_id(), tree_id);
 }
 

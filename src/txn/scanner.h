@@ -21,6 +21,8 @@ class Scanner {
   // Allows, but does not oblige, the scanner to omit entries whose keys do not end with `suffix`,
   // without waiting for their writers. `suffix` must outlive the scanner.
   void set_key_suffix_hint(std::string_view suffix) { key_suffix_hint_ = suffix; }
+  // For a scan that only finds candidates, each of which the caller locks and reads again.
+  void omit_from_write_list() { needs_validation_ = false; }
   // Returns the next entry, or nullptr at the end.
   const Entry* read_next();
   // Returns the next entry for which `filter(key, value)` holds. Its last call is for that entry.
@@ -56,6 +58,9 @@ class Scanner {
   bool copy_entries(WorkerLink& link, const storage::TreeNode& leaf, std::uint32_t first_index);
   void copy_on_write_thread();
   void skip_through(std::string_view key);
+  // Defined in list_recording.cpp. The first abandons a list with writes that the scan should see.
+  void check_list_writes(const WriteList& list) const;
+  void fill_buffer_for_list(TransactionHandle& handle);
 
   SnapshotReader& reader_;
   StatementTask& task_;
@@ -64,6 +69,7 @@ class Scanner {
   ScanDirection direction_;
   ReadMode mode_;
   std::string_view key_suffix_hint_;
+  bool needs_validation_ = true;
   bool is_positioned_ = false;
   bool is_finished_ = false;
   Entry entry_;
@@ -85,6 +91,8 @@ inline const Entry* Scanner::read_next(const Filter& filter, const KeyTest& is_s
       if (filter(entry_.key, entry_.value)) return &entry_;
     } else if (is_finished_) {
       return nullptr;
+    } else if (task_.find_write_list() != nullptr) {
+      fill_buffer_for_list(*task_.find_worker_handle());
     } else {
       fill_buffer();
     }

@@ -8,7 +8,10 @@ namespace holdfast {
 
 std::optional<Entry> SnapshotReader::read_entry(TreeId tree_id, std::string_view key,
                                                 ReadMode mode) {
-  if (WorkerLink* link = task_.find_worker_link()) return copy_entry(*link, tree_id, key, mode);
+  if (TransactionHandle* handle = task_.find_worker_handle()) {
+    return handle->find_write_list() == nullptr ? copy_entry(handle->get_link(), tree_id, key, mode)
+                                                : read_for_list(*handle, tree_id, key, mode);
+  }
   task_.assert_write_thread();
   Entry entry{.key = key};
   return find_entry(task_.get_point_lookup(), tree_id, mode, entry) ? std::optional(entry)
@@ -17,6 +20,7 @@ std::optional<Entry> SnapshotReader::read_entry(TreeId tree_id, std::string_view
 
 std::optional<Entry> SnapshotReader::read_conflict(TreeId tree_id, std::string_view key,
                                                    ConflictUse use) {
+  if (task_.find_write_list() != nullptr) return read_entry(tree_id, key, ReadMode::kCurrent);
   task_.assert_write_thread();
   Entry entry{.key = key};
   return find_entry(task_.get_point_lookup(), tree_id, ReadMode::kCurrent, entry, use)
@@ -52,9 +56,11 @@ bool SnapshotReader::find_entry(TreeLookup& lookup, TreeId tree_id, ReadMode mod
 }
 
 bool SnapshotReader::lock_key_if_present(TreeId tree_id, std::string_view key) {
-  task_.assert_write_thread();
   const auto is_present = [&] { return read_entry(tree_id, key, ReadMode::kCurrent).has_value(); };
   if (!is_present()) return false;
+  if (task_.find_write_list() != nullptr)
+    return locks_.lock_key(tree_id, key, LockMode::kForKeyShare);
+  task_.assert_write_thread();
   if (!locks_.holds_key_lock(tree_id, key) &&
       locks_.is_key_contended(tree_id, key, LockMode::kForKeyShare)) {
     locks_.wait_for_turn(tree_id, key);
@@ -74,6 +80,10 @@ bool SnapshotReader::has_changed_since_snapshot(TreeId tree_id, std::string_view
 }
 
 bool SnapshotReader::has_written_key(TreeId tree_id, std::string_view key, WriteId first_write_id) {
+  if (const WriteList* list = task_.find_write_list()) {
+    if (const auto* write = list->find_write(tree_id, key, list->get_next_write_id()))
+      return WriteList::get_write_id(*write) >= first_write_id;
+  }
   TransactionHandle* handle = task_.find_worker_handle();
   if (handle != nullptr && !may_have_written_key(*handle, tree_id, key, first_write_id))
     return false;
@@ -111,14 +121,20 @@ std::uint64_t SnapshotReader::estimate_entry_count(TreeId tree_id) const {
 
 std::optional<std::uint64_t> SnapshotReader::get_stable_catalog_version() const {
   if (task_.is_snapshot_expired(resolver_.get_snapshot_sequence())) return std::nullopt;
-  if (const WorkerLink* link = task_.find_worker_link())
-    return link->get_view().stable_catalog_version;
+  if (const TransactionHandle* handle = task_.find_worker_handle()) {
+    const auto version = handle->get_link().get_view().stable_catalog_version;
+    // The caller omits its reads of the catalog, so the list depends on the version instead.
+    if (WriteList* list = handle->find_write_list(); list && !list->get_header().catalog_version)
+      list->edit_header().catalog_version = version;
+    return version;
+  }
   task_.assert_write_thread();
   return task_.get_manager().versions.get_table().get_stable_catalog_version();
 }
 
 void SnapshotReader::refresh_snapshot() {
   if (!owns_snapshot_ || (!has_snapshot() && !keeps_snapshot_)) return;
+  if (WriteList* list = task_.find_write_list()) list->start_snapshot();
   resolver_.set_snapshot_sequence(task_.get_published_sequence());
   task_.pin_snapshot(resolver_.get_snapshot_sequence());
 }

@@ -32,11 +32,10 @@ class SnapshotReader {
   }
 
   std::optional<Entry> read_entry(TreeId tree_id, std::string_view key, ReadMode mode);
-  // A kCurrent read. For the write thread.
+  // A kCurrent read. For the write thread or a write list, like the next function.
   std::optional<Entry> read_conflict(TreeId tree_id, std::string_view key, ConflictUse use);
   // Returns whether a kCurrent read finds `key`, and then holds kForKeyShare on it. Callers that
-  // insert an absent key do not deadlock, because they wait for its eraser one at a time. For the
-  // write thread.
+  // insert an absent key do not deadlock, because they wait for its eraser one at a time.
   bool lock_key_if_present(TreeId tree_id, std::string_view key);
   // Makes reads, writes and scans that start at `keys` faster, if they follow soon. Worthwhile for
   // two or more unrelated keys. Never suspends, and leaves every Entry valid.
@@ -100,6 +99,12 @@ class SnapshotReader {
                             ReadMode mode, EntryBuffer& buffer) const;
   bool copy_recent_version(WorkerLink& link, TreeId tree_id, const storage::NodeEntry& stored,
                            ReadMode mode, EntryBuffer& buffer) const;
+
+  // For a worker that records a write list. Defined in list_recording.cpp.
+  std::optional<Entry> read_for_list(TransactionHandle& handle, TreeId tree_id,
+                                     std::string_view key, ReadMode mode);
+  static void record_read(TransactionHandle& handle, TreeId tree_id, const LockTarget& target,
+                          ReadMode mode, std::size_t entry_count);
 
   StatementTask& task_;
   VersionResolver& resolver_;

@@ -10,6 +10,7 @@ StatementTask::StatementTask(TransactionHandle& handle)
     : StatementTask(handle.get_link().get_manager(), handle.get_session_id(),
                     handle.get_interrupts()) {
   if (!handle.get_link().has_thread()) return;
+  handle.abandon_write_list();
   thread_.handle = &handle;
   thread_.scheduler = &handle.get_link().get_scheduler();
 }
@@ -32,6 +33,10 @@ WorkerLink* StatementTask::find_worker_link() const {
   return is_on_write_thread() ? nullptr : &thread_.handle->get_link();
 }
 
+WriteList* StatementTask::find_write_list() const {
+  return is_on_write_thread() ? nullptr : thread_.handle->find_write_list();
+}
+
 void StatementTask::abandon_write_list() const {
   if (!is_on_write_thread()) thread_.handle->abandon_write_list();
 }
@@ -42,6 +47,7 @@ CommitSequence StatementTask::get_published_sequence() const {
 }
 
 WriteId StatementTask::get_next_write_id() const {
+  if (const WriteList* list = find_write_list()) return list->get_next_write_id();
   return is_on_write_thread() ? manager_.versions.get_next_write_id()
                               : thread_.handle->get_next_write_id();
 }
@@ -62,6 +68,7 @@ void StatementTask::check_long_wait() const {
 }
 
 void StatementTask::sleep_for(Duration duration) {
+  abandon_write_list();
   check_long_wait();
   const TimePoint deadline = get_scheduler().get_loop().get_time() + duration;
   do {

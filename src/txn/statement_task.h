@@ -16,6 +16,7 @@ namespace holdfast {
 
 class TransactionHandle;
 class WorkerLink;
+class WriteList;
 
 // The task that runs one statement. That is a task of its session's worker, except inside
 // run_on_write_thread(). It hands out only the state that the current thread owns.
@@ -32,7 +33,10 @@ class StatementTask {
   StatementTask& operator=(const StatementTask&) = delete;
 
   [[nodiscard]] bool is_on_write_thread() const { return thread_.handle == nullptr; }
+  // A statement that records a write list abandons it, and gets here again on the write thread.
   void assert_write_thread() const HOLDFAST_ASSERTS_WRITE_THREAD {
+    if (!is_on_write_thread()) [[unlikely]]
+      abandon_write_list();
     HOLDFAST_CHECK(is_on_write_thread());
   }
   // Returns `function()`. See WorkerLink::Call for what the function may use.
@@ -57,7 +61,8 @@ class StatementTask {
   }
   // Pins the page of the last point read, at most until run_on_write_thread() returns to a worker.
   [[nodiscard]] TreeLookup& get_point_lookup() HOLDFAST_ON_WRITE_THREAD { return point_lookup_; }
-  // These two return null on the write thread.
+  // These three return null on the write thread. The first is the list being recorded, if any.
+  [[nodiscard]] WriteList* find_write_list() const;
   [[nodiscard]] TransactionHandle* find_worker_handle() const { return thread_.handle; }
   [[nodiscard]] WorkerLink* find_worker_link() const;
 

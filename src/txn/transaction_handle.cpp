@@ -4,6 +4,16 @@ namespace holdfast {
 namespace {
 
 constexpr std::size_t kMaxRememberedSize = 256;
+constexpr std::size_t kMaxImmediateListCost = 1024;
+
+// Precedes the bytes of its target.
+struct RememberedLock {
+  TreeId space;
+  LockMode mode;
+  LockTarget::Kind kind;
+  std::uint8_t begin_size;
+  std::uint8_t end_size;
+};
 
 }  // namespace
 
@@ -11,10 +21,12 @@ TransactionHandle::TransactionHandle(WorkerLink& link, SessionId session_id, boo
     : link_(link),
       session_id_(session_id),
       interrupts_(link.get_scheduler()),
-      summary_{link.get_view().next_write_id, is_inherited, is_inherited, is_inherited} {}
+      summary_{link.get_view().next_write_id, is_inherited, is_inherited, is_inherited,
+               is_inherited} {}
 
 void TransactionHandle::call_write_thread(absl::FunctionRef<void(Interrupts&)> function) {
   if (!link_.has_thread()) return function(interrupts_);
+  abandon_write_list();
   Signal completion(link_.get_scheduler());
   // A long wait of the call also occupies this task's stack.
   const bool has_reserve_stack = link_.get_scheduler().has_reserve_stack();
@@ -34,6 +46,26 @@ void TransactionHandle::call_write_thread(absl::FunctionRef<void(Interrupts&)> f
   if (call.failure) std::rethrow_exception(call.failure);
 }
 
+bool TransactionHandle::submit_list(const WriteList& list) {
+  if (interrupts_.find_error() != nullptr) return false;
+  WorkerLink::ListSubmission submission{.completion = Signal(link_.get_scheduler())};
+  if (list.get_cost() <= kMaxImmediateListCost) {
+    link_.start_list(list, submission);
+    submission.completion.wait_for_notification();
+    summary_ = submission.summary;
+  } else {
+    // A long list takes its turn among the write thread's tasks.
+    call_write_thread(
+        [&](Interrupts&) { submission.is_applied = apply_write_list(link_.get_manager(), list); });
+  }
+  if (!submission.is_applied) return false;
+  for (const WriteList::Operation& operation : list.get_operations()) {
+    if (operation.kind == WriteList::Operation::Kind::kLock)
+      remember_lock(list.get_lock(operation));
+  }
+  return true;
+}
+
 void TransactionHandle::raise_error(const SqlError& error) {
   interrupts_.raise_error(error);
   if (call_ != nullptr && call_->completion != nullptr) link_.interrupt_call(*call_, error);
@@ -44,7 +76,7 @@ void TransactionHandle::roll_back_transaction() {
   if (const TransactionSummary summary = get_summary(); !summary.has_writes && !summary.has_locks)
     return;
   post_effect(&TransactionManager::roll_back_transaction);
-  summary_.has_writes = summary_.has_locks = false;
+  summary_.has_writes = summary_.has_locks = summary_.has_deferred_checks = false;
 }
 
 void TransactionHandle::roll_back_to_savepoint(WriteId first_write_id, SavepointNumber number) {
@@ -62,6 +94,7 @@ void TransactionHandle::reserve_writes(WriteId first_write_id) {
 
 void TransactionHandle::post_effect(
     absl::AnyInvocable<void(TransactionManager&, SessionId)> effect) {
+  abandon_write_list();
   last_effect_number_ =
       link_.post_effect([effect = std::move(effect), &manager = link_.get_manager(),
                          session_id = session_id_]() mutable { effect(manager, session_id); });
@@ -85,19 +118,36 @@ void TransactionHandle::wait_for_effects() {
 }
 
 bool TransactionHandle::is_lock_remembered(const LockRequest& request) const {
-  for (Decoder decoder(remembered_locks_); !decoder.is_at_end();) {
-    auto lock = decoder.read_value<LockRequest>();
-    // A lock of an earlier savepoint lasts at least as long.
-    lock.savepoint_number = std::max(lock.savepoint_number, request.savepoint_number);
-    if (lock == request) return true;
+  if (request.scope != LockScope::kTransaction) return false;
+  for (std::string_view bytes = remembered_locks_; !bytes.empty();) {
+    const auto lock = storage::load_unaligned<RememberedLock>(bytes.data());
+    const std::string_view keys = bytes.substr(sizeof(lock), lock.begin_size + lock.end_size);
+    bytes.remove_prefix(sizeof(lock) + keys.size());
+    if (lock.space != request.space) continue;
+    // It lasts at least as long as `request`, because savepoint numbers only grow between
+    // rollbacks.
+    const LockRequest held{
+        lock.space,
+        lock.mode,
+        LockScope::kTransaction,
+        {lock.kind, keys.substr(0, lock.begin_size), keys.substr(lock.begin_size)}};
+    if (held.covers(request)) return true;
   }
   return false;
 }
 
 void TransactionHandle::remember_lock(const LockRequest& request) {
-  if (request.scope != LockScope::kTransaction) return;
+  const LockTarget& target = request.target;
+  if (request.scope != LockScope::kTransaction ||
+      target.begin.size() + target.end.size() > kMaxRememberedSize / 2)
+    return;
   if (remembered_locks_.size() > kMaxRememberedSize) remembered_locks_.clear();
-  append_encoded(remembered_locks_, request);
+  const std::size_t offset = remembered_locks_.size();
+  remembered_locks_.append(sizeof(RememberedLock), '\0').append(target.begin).append(target.end);
+  storage::store_unaligned(remembered_locks_.data() + offset,
+                           RememberedLock{request.space, request.mode, target.kind,
+                                          static_cast<std::uint8_t>(target.begin.size()),
+                                          static_cast<std::uint8_t>(target.end.size())});
 }
 
 }  // namespace holdfast

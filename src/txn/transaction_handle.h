@@ -6,8 +6,6 @@
 
 namespace holdfast {
 
-class WriteList;
-
 // Ends the recording of a write list, after which the statement runs again in a call. It is no
 // std::exception, so that no handler of SQL errors catches it.
 struct WriteListAbandoned {};
@@ -20,6 +18,9 @@ class TransactionHandle {
 
   // Runs `function` as a WorkerLink::Call, and rethrows its SqlException. Suspends.
   void call_write_thread(absl::FunctionRef<void(Interrupts&)> function);
+  // Returns whether the write thread has applied `list`, and if that commits, published it. A
+  // pending interrupt refuses it, and stays pending. Suspends.
+  [[nodiscard]] bool submit_list(const WriteList& list);
   // Interrupts the running statement, on whichever thread it is.
   void raise_error(const SqlError& error);
 
@@ -65,7 +66,7 @@ class TransactionHandle {
   const WorkerLink::Call* call_ = nullptr;
   WriteList* write_list_ = nullptr;
   std::uint64_t last_effect_number_ = 0;
-  std::string remembered_locks_;  // Encoded LockRequests.
+  std::string remembered_locks_;
 };
 
 }  // namespace holdfast

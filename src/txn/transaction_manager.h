@@ -10,6 +10,7 @@
 #include "txn/lock_table.h"
 #include "txn/system_trees.h"
 #include "txn/version_store.h"
+#include "txn/write_list_statistics.h"
 
 namespace holdfast {
 
@@ -82,6 +83,7 @@ struct TransactionManager {
   VersionStore versions;
   LockTable locks;
   AttemptTable attempts;
+  WriteListStatistics list_statistics;
   // Bytes of undo and locks that one transaction may hold; beyond it, 53200.
   std::size_t transaction_memory_limit = std::size_t{4} << 30;
   // Suspends a statement that produces records faster than the stream accepts them.
@@ -100,8 +102,11 @@ class Interrupts {
     signal_.notify_all();
   }
   void throw_if_raised() {
-    if (error_) throw SqlException(std::move(*std::exchange(error_, nullptr)));
+    if (!error_) return;
+    ++thrown_count_;
+    throw SqlException(std::move(*std::exchange(error_, nullptr)));
   }
+  [[nodiscard]] std::uint32_t get_thrown_count() const { return thrown_count_; }
   void clear_error() { error_.reset(); }
   [[nodiscard]] const SqlError* find_error() const { return error_.get(); }
 
@@ -111,6 +116,7 @@ class Interrupts {
  private:
   Signal signal_;
   std::unique_ptr<SqlError> error_;
+  std::uint32_t thrown_count_ = 0;
 };
 
 }  // namespace holdfast

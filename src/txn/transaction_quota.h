@@ -18,10 +18,10 @@ class TransactionQuota {
   void account_for_record(std::size_t size) HOLDFAST_ON_WRITE_THREAD;
   // A small record may move a large row to the undo. Does not suspend.
   void account_for_undo(std::size_t size) HOLDFAST_ON_WRITE_THREAD;
-
- private:
+  // Does not suspend.
   void check_memory_limits(std::size_t added_size) HOLDFAST_ON_WRITE_THREAD;
 
+ private:
   const StatementTask& task_;
   std::size_t exempt_size_;
   std::size_t unchecked_record_size_ = 0;

@@ -1,8 +1,10 @@
 #include "txn/version_store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "common/check.h"
 #include "common/large_strings.h"
@@ -18,11 +20,12 @@ VersionStore::VersionStore(Scheduler& scheduler, PageStore& pages,
       pages_(pages),
       expiry_(scheduler.get_loop(), memory_budget),
       cleaner_(scheduler, pages, table_, [this](TreeId id) {
-        state_.counters.erase(id);
+        apply_counter({id, std::nullopt});
         pages_.drop_tree(id);
       }) {
   if (!checkpoint.empty()) restore_checkpoint(checkpoint);
   shared_state_.purged_sequence = state_.purged_sequence;
+  last_write_ids_.fill(state_.next_write_id);
   pages_.get_disk_space().set_undo_size_source([this] {
     return table_.get_checkpoint_size() + assembler_.count_received_bytes() +
            prepared_.get_lock_size();
@@ -88,7 +91,8 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
           },
           [&](const RecoveryRecord& recovery) {
             if (transaction_ids_.abandons_history(recovery))
-              ++state_.counters[kAbandonedHistoryCounter];
+              apply_counter({kAbandonedHistoryCounter,
+                             get_counter(kAbandonedHistoryCounter).value_or(0) + 1});
             transaction_ids_.apply_recovery(recovery);
             prepared_.cancel_all_actions();
           },
@@ -112,6 +116,7 @@ void VersionStore::replace_entry(TreeSlot& slot, const WriteRecord& record,
       !stored_entry.empty() && previous_entry.data() != stored_entry.data();
   const WriteId undone_id = has_undone_version ? decode_version(stored_entry).write_id : WriteId{};
   remember_write(record, previous_entry);
+  mark_tree_written(record.tree_id, record.write_id);
   slot.put_value(entry);
   // Until the leaf has changed, a worker may follow its entry into the undo.
   if (has_undone_version) table_.discard_overwritten_undo(undone_id, record.tree_id, record.key);
@@ -169,6 +174,7 @@ std::size_t VersionStore::append_to_leaf(TreeSlot& slot, WriteId write_id, TreeI
                                   entry_buffer_.erase(tag_size).append(entries[index].value)};
       });
   if (count == 0) return 0;
+  mark_tree_written(tree_id, write_id);
   WriteSet& write_set = edit_write_set(write_id);
   include_key(write_set.inserted_ranges, tree_id, entries.front().key);
   include_key(write_set.inserted_ranges, tree_id, entries[count - 1].key);
@@ -177,6 +183,7 @@ std::size_t VersionStore::append_to_leaf(TreeSlot& slot, WriteId write_id, TreeI
 }
 
 void VersionStore::apply_counter(const CounterRecord& record) {
+  const std::lock_guard lock(counter_latch_);
   if (record.value) {
     state_.counters[record.id] = *record.value;
   } else {
@@ -310,11 +317,38 @@ void VersionStore::drop_id(WriteId write_id, TreeId id) { emit_record(DropIdReco
 
 void VersionStore::set_counter(TreeId id, std::optional<std::int64_t> value) {
   apply_counter({id, value});
-  changed_counters_.insert(id);
   writer_->mark_pending();
+  const std::lock_guard lock(counter_latch_);
+  changed_counters_.insert(id);
+}
+
+std::optional<std::int64_t> VersionStore::advance_counter(
+    TreeId id, CallerThread caller, absl::FunctionRef<std::int64_t(std::int64_t)> compute_next) {
+  // A worker's next batch starts a frame.
+  if (caller == CallerThread::kWriteThread) writer_->mark_pending();
+  const std::lock_guard lock(counter_latch_);
+  const auto counter = state_.counters.find(id);
+  if (counter == state_.counters.end() ||
+      (caller == CallerThread::kWorker && exclusive_counter_user_count_ > 0))
+    return std::nullopt;
+  counter->second = compute_next(counter->second);
+  changed_counters_.insert(counter->first);
+  return counter->second;
+}
+
+void VersionStore::run_with_exclusive_counters(absl::FunctionRef<void()> function) {
+  std::unique_lock lock(counter_latch_);
+  ++exclusive_counter_user_count_;
+  lock.unlock();
+  const absl::Cleanup end_exclusion = [&] {
+    lock.lock();
+    --exclusive_counter_user_count_;
+  };
+  function();
 }
 
 std::optional<std::int64_t> VersionStore::get_counter(TreeId id) const {
+  const std::lock_guard lock(counter_latch_);
   const auto counter = state_.counters.find(id);
   return counter == state_.counters.end() ? std::nullopt : std::optional(counter->second);
 }
@@ -374,8 +408,12 @@ void VersionStore::finish_recovery(HistoryId history_id, Random& random) {
 }
 
 void VersionStore::log_changed_counters() {
-  for (const TreeId id : changed_counters_) emit_record(CounterRecord{id, get_counter(id)});
-  changed_counters_.clear();
+  std::unique_lock lock(counter_latch_);
+  const absl::btree_set<TreeId> ids = std::exchange(changed_counters_, {});
+  lock.unlock();
+  // Applying these records could take back a value that a worker has drawn meanwhile.
+  for (const TreeId id : ids)
+    writer_->append_record(RecordClass::kData, DataRecord(CounterRecord{id, get_counter(id)}));
 }
 
 void VersionStore::finish_frame(SnapshotHorizon workers) {

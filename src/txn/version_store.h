@@ -3,7 +3,9 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <array>
 #include <functional>
+#include <mutex>
 #include <optional>
 #include <ranges>
 #include <string>
@@ -26,6 +28,8 @@
 namespace holdfast {
 
 class ChunkedDecoder;
+
+enum class CallerThread : std::uint8_t { kWriteThread, kWorker };
 
 // Keeps the locks of prepared transactions in step with their writes, on every node. It is called
 // while a record is applied, and must not call the store.
@@ -67,6 +71,13 @@ class VersionStore {
   void drop_id(WriteId write_id, TreeId id);
   // The record is deferred to finish_frame(), so a bulk insert logs each counter once per frame.
   void set_counter(TreeId id, std::optional<std::int64_t> value);
+  // Replaces the counter's value with `compute_next` of it, and returns the result. Returns nothing
+  // if the counter is absent, or to a worker while counters are exclusive. Thread-safe: the record
+  // is in the next frame that is sealed, and so precedes whatever the caller sends afterwards.
+  [[nodiscard]] std::optional<std::int64_t> advance_counter(
+      TreeId id, CallerThread caller, absl::FunctionRef<std::int64_t(std::int64_t)> compute_next);
+  // Calls `function`, during which no worker changes a counter.
+  void run_with_exclusive_counters(absl::FunctionRef<void()> function);
   // These two have no effect if there is nothing to undo. See their records.
   void reserve_writes(SessionId session_id, WriteId first_write_id);
   void roll_back_writes(SessionId session_id, WriteId first_write_id);
@@ -132,6 +143,11 @@ class VersionStore {
   [[nodiscard]] WriteId get_next_write_id() const { return state_.next_write_id; }
   [[nodiscard]] std::optional<std::int64_t> get_counter(TreeId id) const;
   [[nodiscard]] bool has_written_system_tree(SessionId session_id, TreeId tree_id) const;
+  // Returns false only if every version in the tree is visible to everyone.
+  [[nodiscard]] bool may_have_unsettled_writes(TreeId tree_id) const {
+    return last_write_ids_[to_integer(tree_id) % last_write_ids_.size()] >=
+           table_.get_oldest_write_id();
+  }
   [[nodiscard]] bool has_pending_rollbacks() const { return cleaner_.is_rolling_back(); }
   [[nodiscard]] const TransactionTable& get_table() const { return table_; }
   [[nodiscard]] const TransactionIdTable& get_transaction_ids() const { return transaction_ids_; }
@@ -178,6 +194,10 @@ class VersionStore {
     CommitSequence purged_sequence{};
   };
 
+  [[nodiscard]] ScalarState copy_scalar_state() const {
+    const std::lock_guard lock(counter_latch_);
+    return state_;
+  }
   void restore_checkpoint(std::string_view checkpoint);
   void restore_outcome_state(ChunkedDecoder& decoder);
   void emit_record(const DataRecord& record);
@@ -190,6 +210,10 @@ class VersionStore {
   // Stores `entry`, the version that `record` writes. Neither reads the bytes of its payload.
   void replace_entry(TreeSlot& slot, const WriteRecord& record, std::string_view entry);
   void remember_write(const WriteRecord& record, std::string_view previous_entry);
+  void mark_tree_written(TreeId tree_id, WriteId write_id) {
+    WriteId& last_id = last_write_ids_[to_integer(tree_id) % last_write_ids_.size()];
+    last_id = std::max(last_id, write_id);
+  }
   void apply_append(const AppendRecord& record);
   std::size_t append_to_leaf(TreeSlot& slot, WriteId write_id, TreeId tree_id,
                              std::span<const KeyValue> entries);
@@ -215,7 +239,12 @@ class VersionStore {
   TransactionIdTable transaction_ids_;
   PreparedTransactionTable prepared_;
   SharedState shared_state_;
+  // Guards `state_.counters` and the next two members.
+  alignas(kFalseSharingSize) mutable Latch counter_latch_;
   absl::btree_set<TreeId> changed_counters_;
+  unsigned exclusive_counter_user_count_ = 0;
+  // By tree id modulo the size: at least the highest id of a write set that has written the tree.
+  alignas(kFalseSharingSize) std::array<WriteId, 1024> last_write_ids_{};
   std::set<WriteId> skipped_ids_;
   CommitSequence restored_sequence_{};  // The checkpoint lacked the undo of the commits up to here.
   SnapshotRegistry snapshots_;

@@ -86,7 +86,7 @@ bool remove_version_prefix(std::string_view& checkpoint) {
 MetadataSerializer VersionStore::capture_checkpoint() {
   std::vector<PreparedTransaction> prepared = prepared_.copy_transactions();
   OutcomeState outcomes{last_timestamp_, transaction_ids_.get_state(), prepared.size()};
-  return [this, prefix = std::string(kVersion2Prefix) + encode_value(state_),
+  return [this, prefix = std::string(kVersion2Prefix) + encode_value(copy_scalar_state()),
           outcomes = std::move(outcomes), prepared = std::move(prepared),
           end_id = state_.next_write_id, capture = table_.start_capture(),
           assembler = assembler_](const BytePrepender& prepend_bytes) {
@@ -177,7 +177,7 @@ void VersionStore::restore_checkpoint(std::string_view checkpoint) {
 
 void VersionStore::add_to_digest(Digest& digest) {
   cleaner_.wait_until_idle();
-  digest.add_values(state_, last_timestamp_, transaction_ids_.get_state());
+  digest.add_values(copy_scalar_state(), last_timestamp_, transaction_ids_.get_state());
   for (const PreparedTransaction& transaction : prepared_.copy_transactions()) {
     digest.add_values<PreparedHeader>(transaction);
     digest.add_values(transaction.lock_chunks);

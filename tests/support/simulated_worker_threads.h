@@ -22,6 +22,8 @@ class SimulatedWorkerThreads {
     for (Thread& thread : threads_) threads.push_back(&thread);
     return threads;
   }
+  // What the worker posts to the write thread arrives no earlier than `delay` from now.
+  void delay_output(std::size_t index, Duration delay) { threads_.at(index).delay_output(delay); }
 
  private:
   class Thread final : public WorkerThread {
@@ -39,6 +41,9 @@ class SimulatedWorkerThreads {
       post_callback(write_arrival_time_, std::move(callback));
     }
     void run_blocking(absl::FunctionRef<void()> function) override { function(); }
+    void delay_output(Duration delay) {
+      write_arrival_time_ = std::max(write_arrival_time_, scheduler_.get_loop().get_time() + delay);
+    }
 
    private:
     // Mostly a few microseconds, and sometimes as long as a descheduled thread or a commit takes.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sql/executor/plan_executor.h"
+#include "sql/executor/speculation.h"
 
 namespace holdfast::sql {
 
@@ -28,6 +29,8 @@ class ExecutablePlan {
   PlanExecutor::StepResult run_step(std::span<const Value> parameters,
                                     std::span<const Value> literals, ExecutionContext& context,
                                     RowSink& sink, const StepOptions& options);
+  // For the worker.
+  [[nodiscard]] SpeculationBackoff& get_speculation_backoff() { return speculation_backoff_; }
 
  protected:
   ExecutablePlan() = default;
@@ -42,6 +45,7 @@ class ExecutablePlan {
   std::shared_ptr<const StatementDescription> description_;
   // Each thread keeps its idle executors in its own CPU cache.
   ExecutorPool worker_executors_;
+  SpeculationBackoff speculation_backoff_;
   alignas(kFalseSharingSize) ExecutorPool write_thread_executors_;
 };
 

@@ -282,6 +282,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     scanner_.emplace(runtime_.get_access().get_reader(), tree_id_, std::move(range),
                      node_.direction, read_mode_);
     scanner_->set_key_suffix_hint(key_suffix_);
+    if (node_.lock && node_.lock->wait_action == WaitAction::kSkipLocked)
+      scanner_->omit_from_write_list();
     prefetcher_.start_range();
   }
 

@@ -277,10 +277,11 @@ void TableWriter::encode_new_entries(std::span<const Value> row, std::string_vie
   } else if (!key.empty()) {
     row_entry.key = key;
   } else {
-    DataAccess& access = runtime_.get_access();
-    const std::int64_t row_id = access.get_reader().get_counter(tree_ids_[0]).value_or(0) + 1;
-    access.get_writer().set_counter(tree_ids_[0], row_id);
-    append_key_value(row_entry.key, TypeId::kInt8, Value::from_integer(row_id));
+    RowWriter& writer = runtime_.get_access().get_writer();
+    const std::optional<std::int64_t> row_id =
+        writer.advance_counter(tree_ids_[0], [](std::int64_t last_id) { return last_id + 1; });
+    if (!row_id) writer.set_counter(tree_ids_[0], 1);
+    append_key_value(row_entry.key, TypeId::kInt8, Value::from_integer(row_id.value_or(1)));
   }
   row_entry.value.clear();
   format_.append_value(row_entry.value, row);
@@ -331,6 +332,8 @@ bool TableWriter::try_insert_entry(std::size_t tree_index, ConflictUse use) {
   DataAccess& access = runtime_.get_access();
   const TreeId tree_id = tree_ids_[tree_index];
   const IndexEntry& entry = new_entries_[tree_index];
+  if (tree_index != 0 && runtime_.get_concurrency_mode() != ConcurrencyMode::kTransactionSnapshot)
+    return access.get_writer().insert_entry(tree_id, entry.key, entry.value, use);
   const InsertResult result =
       access.get_writer().try_insert_entry(tree_id, entry.key, entry.value, use);
   if (result == InsertResult::kDuplicate) return false;

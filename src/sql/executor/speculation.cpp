@@ -1,0 +1,79 @@
+#include "sql/executor/speculation.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <exception>
+
+#include "txn/list_recording.h"
+
+namespace holdfast::sql {
+namespace {
+
+// Keeps a result private until its list is applied.
+class BufferingSink final : public RowSink {
+ public:
+  void start_result(const std::shared_ptr<const StatementDescription>& description) override {
+    description_ = description;
+  }
+
+  bool write_row(std::span<const Value> row) override {
+    size_ += sizeof(Value);
+    for (const Value& value : row) size_ += sizeof(Value) + value.get_heap_size();
+    if (size_ > kMaxSize) throw WriteListAbandoned{};
+    values_.insert(values_.end(), row.begin(), row.end());
+    ++row_count_;
+    return true;
+  }
+
+  void deliver_rows(RowSink& sink) const {
+    if (description_) sink.start_result(description_);
+    for (std::size_t index = 0; index < row_count_; ++index) {
+      const std::size_t column_count = values_.size() / row_count_;
+      sink.write_row({values_.data() + index * column_count, column_count});
+    }
+  }
+
+ private:
+  static constexpr std::size_t kMaxSize = std::size_t{64} << 10;
+
+  std::shared_ptr<const StatementDescription> description_;
+  absl::InlinedVector<Value, 16> values_;
+  std::size_t row_count_ = 0;
+  std::size_t size_ = 0;
+};
+
+}  // namespace
+
+bool try_run_speculatively(SpeculationBackoff& backoff, ExecutionContext& context, RowSink& sink,
+                           absl::FunctionRef<void(RowSink&)> run) {
+  DataAccess& access = context.access;
+  if (access.is_on_write_thread() || !backoff.take_permission()) return false;
+  BufferingSink buffer;
+  std::exception_ptr failure;
+  bool is_applied = false;
+  try {
+    ListRecording recording(access);
+    const std::uint32_t interrupt_count = access.get_interrupts().get_thrown_count();
+    try {
+      run(buffer);
+    } catch (const SqlException&) {
+      // A cancel or a timeout does not depend on what was read, and would not recur.
+      if (access.get_interrupts().get_thrown_count() != interrupt_count) throw;
+      failure = std::current_exception();
+    }
+    is_applied = recording.submit_list();
+  } catch (const WriteListAbandoned&) {
+    is_applied = false;
+  }
+  if (!is_applied) {
+    backoff.record_failure();
+    context.session.discard_sequence_values();
+    return false;
+  }
+  backoff.record_success();
+  buffer.deliver_rows(sink);
+  if (failure) std::rethrow_exception(failure);
+  return true;
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,172 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/latch.h"
+#include "txn/lock_request.h"
+#include "txn/version_resolver.h"
+
+namespace holdfast {
+
+class ListCommitter;
+
+enum class WriteKind : std::uint8_t {
+  kInsert,
+  kInsertNewKey,  // In a list, its caller has assumed InsertResult::kNewKey.
+  kPut,
+  kErase,
+  kEraseKeepingVersion,
+  kPutTombstone,
+};
+
+constexpr bool is_insert(WriteKind kind) { return kind <= WriteKind::kInsertNewKey; }
+constexpr bool has_payload(WriteKind kind) { return kind <= WriteKind::kPut; }
+constexpr LockMode get_lock_mode(WriteKind kind) {
+  return kind == WriteKind::kPut ? LockMode::kForNoKeyUpdate : LockMode::kForUpdate;
+}
+
+// The lock requests, reads and writes of a statement that has run on a worker, on the assumption
+// that none of them meets another transaction. The write thread applies all of them if that is
+// true, and otherwise none: see write_list_applier.h. No function suspends.
+class WriteList {
+ public:
+  // While a list is recorded, its commands have the write ids from this one on.
+  static constexpr WriteId kFirstWriteId{std::uint64_t{1} << 62};
+
+  struct Operation {
+    enum class Kind : std::uint8_t { kLock, kRead, kWrite, kOpenWriteSet };
+
+    Kind kind;
+    std::uint8_t mode;  // A LockMode, a ReadMode or a WriteKind.
+    LockTarget::Kind target_kind;
+    bool is_locked;  // Of a write: the transaction has a lock for it, or gets one from the list.
+    TreeId tree_id;
+    std::uint16_t command_number;
+    // The key or the begin of the range, and then the value or the end, start at this byte.
+    std::uint16_t offset;
+    std::uint16_t key_size;
+    std::uint16_t value_size;
+  };
+
+  // What the list assumes and does besides its operations.
+  struct Header {
+    SessionId session_id{};
+    SavepointNumber savepoint_number{};
+    // No entry that was read may have changed after this commit.
+    CommitSequence read_sequence = SnapshotHorizon::kUnbounded;
+    // The values of WriteThreadView that must not have changed.
+    std::optional<std::uint64_t> catalog_version;
+    std::optional<std::uint64_t> strong_table_release_count;
+    std::optional<CommitSequence> mirrored_snapshot;  // For the AttemptTable.
+    ListCommitter* committer = nullptr;               // If set, the transaction then commits.
+  };
+
+  void reset(SessionId session_id, SavepointNumber savepoint_number);
+  [[nodiscard]] Header& edit_header() { return header_; }
+
+  // These four throw WriteListAbandoned if the list would take too long to apply in one step.
+  // Precondition: `request` has transaction scope and the list's savepoint number.
+  void add_lock(const LockRequest& request);
+  // `entry_count` is the approximate number of entries in `target`.
+  void add_read(TreeId tree_id, const LockTarget& target, ReadMode mode, std::size_t entry_count);
+  void add_write(WriteKind kind, TreeId tree_id, std::string_view key, std::string_view value,
+                 bool is_locked);
+  // Gives the transaction a commit record, even if the list has no write.
+  void add_write_set();
+
+  // Called when the statement takes a snapshot. After a lock or a write, that must include the
+  // commits for which those could have waited, so reads of it are validated too.
+  void start_snapshot() { validates_snapshot_reads_ = has_key_locks_ || has_writes(); }
+  [[nodiscard]] bool validates_snapshot_reads() const { return validates_snapshot_reads_; }
+  // Ends the current command.
+  void advance_command() { command_number_ = next_command_number_; }
+  // Above the write ids of the list's writes, and at most those of its later commands.
+  [[nodiscard]] WriteId get_next_write_id() const { return make_write_id(next_command_number_); }
+
+  // Returns true only if a lock of the list covers `request`.
+  [[nodiscard]] bool has_lock(const LockRequest& request) const;
+  // Returns whether the list has a lock other than a table lock.
+  [[nodiscard]] bool has_key_locks() const { return has_key_locks_; }
+  [[nodiscard]] bool has_writes() const { return written_tree_mask_ != 0; }
+  // Returns whether applying the list would change anything.
+  [[nodiscard]] bool has_changes() const { return has_changes_; }
+  // Returns false only if the list has no write to `tree_id`.
+  [[nodiscard]] bool may_write_tree(TreeId tree_id) const {
+    return (written_tree_mask_ & get_tree_bit(tree_id)) != 0;
+  }
+  // Returns the last write of `key` whose write id is below `end_id`, or null.
+  [[nodiscard]] const Operation* find_write(TreeId tree_id, std::string_view key,
+                                            WriteId end_id) const;
+
+  [[nodiscard]] const Header& get_header() const { return header_; }
+  [[nodiscard]] std::span<const Operation> get_operations() const { return operations_; }
+  [[nodiscard]] std::string_view get_bytes() const { return bytes_; }
+  // In units of the write thread's time for one entry of a read range.
+  [[nodiscard]] std::size_t get_cost() const { return cost_; }
+  [[nodiscard]] std::string_view get_key(const Operation& operation) const {
+    return {bytes_.data() + operation.offset, operation.key_size};
+  }
+  [[nodiscard]] std::string_view get_value(const Operation& operation) const {
+    return {bytes_.data() + operation.offset + operation.key_size, operation.value_size};
+  }
+  [[nodiscard]] LockTarget get_target(const Operation& operation) const {
+    return {operation.target_kind, get_key(operation), get_value(operation)};
+  }
+  [[nodiscard]] LockRequest get_lock(const Operation& operation) const {
+    return {operation.tree_id, LockMode{operation.mode}, LockScope::kTransaction,
+            get_target(operation), header_.savepoint_number};
+  }
+  [[nodiscard]] static WriteId get_write_id(const Operation& operation) {
+    return make_write_id(operation.command_number);
+  }
+
+ private:
+  // One more than an index of `operations_`, or 0 for none.
+  using OperationNumber = std::uint16_t;
+  static constexpr std::size_t kBucketCount = 128;
+
+  static WriteId make_write_id(std::uint16_t command_number) {
+    return WriteId{to_integer(kFirstWriteId) + command_number};
+  }
+  // The system trees have bits of their own.
+  static std::uint64_t get_tree_bit(TreeId tree_id) {
+    constexpr unsigned kSystemBitCount = to_integer(kTableLockSpace);
+    const unsigned id = to_integer(tree_id);
+    return std::uint64_t{1} << (id < kSystemBitCount
+                                    ? id
+                                    : kSystemBitCount + id % (64 - kSystemBitCount));
+  }
+  static std::size_t get_bucket_index(TreeId tree_id, std::string_view key);
+  Operation& add_operation(Operation::Kind kind, std::uint8_t mode, TreeId tree_id,
+                           const LockTarget& target, std::size_t cost);
+  void index_last_operation();
+  // Returns the last lock or write of the single `key` for which `is_match` holds.
+  template <typename Predicate>
+  const Operation* find_operation(TreeId tree_id, std::string_view key,
+                                  const Predicate& is_match) const;
+
+  // The write thread reads these.
+  Header header_;
+  std::vector<Operation> operations_;
+  std::string bytes_;
+
+  // A hash table of the writes and of the locks on single keys, chained through `predecessors_`.
+  alignas(kFalseSharingSize) std::array<OperationNumber, kBucketCount> buckets_{};
+  std::vector<OperationNumber> predecessors_;
+  OperationNumber last_range_lock_ = 0;
+  std::uint16_t command_number_ = 0;
+  std::uint16_t next_command_number_ = 0;
+  std::uint64_t written_tree_mask_ = 0;
+  std::size_t cost_ = 0;
+  bool has_key_locks_ = false;
+  bool has_changes_ = false;
+  bool validates_snapshot_reads_ = false;
+};
+
+}  // namespace holdfast
