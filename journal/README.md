@@ -174,7 +174,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a restore of an earlier release's snapshot, a deleted pair that started first kept its name for good](bugs/deleted-pair-starts-first.md)
 - [Any role change excused a difference between the simulator's digests](bugs/digest-difference-excused-by-epoch.md)
 - [Rollbacks to a savepoint kept undo that `total_memory_limit` did not count](bugs/discarded-undo-not-charged.md)
-- [Open: comparing a date after the year 294276 with a timestamp fails](bugs/distant-date-comparison-refused.md)
+- [Comparing a date after the year 294276 with a timestamp failed](bugs/distant-date-comparison-refused.md)
 - [A serializable ON CONFLICT DO NOTHING deadlocked with a one-row statement](bugs/do-nothing-locks-row-and-entry.md)
 - [PostgreSQL's dump of jsonb_extract_path was refused](bugs/dumped-variadic-path.md)
 - [A dumped view's column took the new name of a renamed enum type](bugs/dumped-view-column-follows-enum.md)
@@ -250,7 +250,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [NULLIF converted a date or a timestamp to the other argument's type](bugs/nullif-converts-time.md)
 - [COPY and arrays did not accept the names of regclass, regtype and regnamespace](bugs/object-names-in-copy-and-arrays.md)
 - [A faulty machine could become the only member, and then two healthy nodes could not serve](bugs/only-member-window.md)
-- [Open: COPY accepts parameters](bugs/open-session-differences.md)
+- [COPY accepted parameters](bugs/open-session-differences.md)
 - [After a restore of etcd, a name served a deleted or another database, or the nodes exited](bugs/outdated-directory-names.md)
 - [CREATE TABLE AS refused parameters, and a function call one of type void](bugs/parameters-refused.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)

@@ -1,4 +1,4 @@
-# Open: comparing a date after the year 294276 with a timestamp fails
+# Comparing a date after the year 294276 with a timestamp failed
 
 **Found by** an independent tester (a model).
 
@@ -11,4 +11,7 @@ And a stored literal that several comparisons share is read as all three types, 
 A tester of the fix (a model) showed that a released view with `GROUP BY day::timestamptz HAVING day < now()` then failed with 42803, and that comparisons lost an index on `day::timestamp`.
 PostgreSQL does the same, but those definitions had worked, and are more common than such dates. So the fix was undone.
 
-**Test.** An expected failure in `tests/sql/test_known_differences.py`.
+**Fix.** The saturating cast is chosen when the resolved tree is lowered, so no stored definition changes, and expression matching treats it as the checked cast.
+A group key or an index entry exists only where the checked cast has succeeded, and there both casts agree. Stored trees have meanwhile given a shared literal one constant for each type.
+
+**Tests.** `tests/sql/scripts/distant_dates.sql`, and `test_comparison_matches_an_explicit_cast_in_a_group_key_and_an_index`.

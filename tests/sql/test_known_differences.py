@@ -4,9 +4,6 @@ import pytest
 from sql_oracle.comparison import EXACT_ORDER
 
 SCRIPTS_BY_CAUSE = {
-    "a date is cast to timestamp for a comparison, also beyond the range of that type": [
-        "SELECT date '2202020-10-05' > timestamp '2020-10-05'",
-    ],
     "pg_type has no row types": [
         "CREATE TABLE vouchers (code text)",
         "SELECT to_regtype('vouchers') IS NULL",

@@ -30,6 +30,16 @@ def test_relative_time_parameter_uses_the_transaction_time(servers, value):
     assert (outcome.rows, servers.differences) == (((b"t",),), [])
 
 
+def test_comparison_matches_an_explicit_cast_in_a_group_key_and_an_index(server_uris):
+    with psycopg.connect(server_uris[1]) as connection:
+        connection.execute("CREATE TABLE cast_days AS SELECT date '2020-10-05' AS day")
+        connection.execute("CREATE INDEX cast_days_index ON cast_days ((day::timestamp))")
+        query = "SELECT count(*) FROM cast_days GROUP BY day::timestamptz HAVING day < now()"
+        assert connection.execute(query).fetchall() == [(1,)]
+        query = "EXPLAIN SELECT * FROM cast_days WHERE day = timestamp '2020-10-05'"
+        assert "cast_days_index" in str(connection.execute(query).fetchall())
+
+
 def test_now_in_copy_is_the_transaction_time(server_uris):
     with psycopg.connect(server_uris[1]) as connection:
         connection.execute("CREATE TABLE copied_times (time timestamptz)")

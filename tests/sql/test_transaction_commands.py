@@ -128,7 +128,6 @@ def test_pipeline_is_a_block_after_its_first_statement(cluster):
             assert run_pipeline(cluster.uri, pipeline) == run_pipeline(postgres_uri, pipeline), pair
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="COPY binds its query like any other")
 def test_copy_rejects_a_parameter(connection):
     result = connection.pgconn.exec_params(b"COPY (SELECT 1 / $1) TO STDOUT", [b"0"], [23])
     assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"42P02"

@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "sql/binder/compared_operands.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/large_values.h"
@@ -137,6 +138,7 @@ FunctionTable make_binder_functions() {
   for (const SessionZoneVariant& variant : get_session_zone_variants()) {
     table.internal_functions.push_back(&variant.function);
   }
+  for (const Function* cast : list_saturating_casts()) table.internal_functions.push_back(cast);
   return table;
 }
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "sql/binder/call_builder.h"
+#include "sql/binder/compared_operands.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/expression_lowering.h"
 #include "sql/binder/volatile_calls.h"
@@ -181,7 +182,7 @@ ExpressionPtr lower_call(Scope& scope, const ResolvedExpression& expression,
                          const resolved::Call& node) {
   const Function& function = get_function(node.function_id);
   ExpressionPtr call = build_call(scope.state, function, expression.type.id,
-                                  lower_expressions(scope, expression.arguments));
+                                  lower_operands(scope, function, expression.arguments));
   return function.is_set_returning() ? add_generator(scope, call, expression.type) : call;
 }
 

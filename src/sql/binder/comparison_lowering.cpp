@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sql/binder/call_builder.h"
+#include "sql/binder/compared_operands.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/expression_lowering.h"
 #include "sql/binder/query_lowering.h"
@@ -62,14 +63,16 @@ ExpressionList lower_quantified_test(Scope& scope, ast::Subquery::Kind kind,
   BoundStatement& statement = scope.state.statement;
   ExpressionList operands;
   for (const ResolvedPtr& comparison : comparisons) {
-    operands.push_back(lower_expression(scope, comparison->arguments[0]));
+    operands.push_back(lower_operand(scope, get_callee(*comparison), comparison->arguments[0]));
   }
   ExpressionList& outputs = subquery.query->outputs;
   SubqueryPlan& plan = subquery.plan;
   ExpressionList operand_values;
   ExpressionList row_values;
   for (std::size_t index = 0; index < operands.size(); ++index) {
-    outputs[index] = lower_with_operands(scope, comparisons[index]->arguments[1], outputs);
+    const ScopedAssignment<std::span<const ExpressionPtr>> guard(scope.operands, outputs);
+    outputs[index] =
+        lower_operand(scope, get_callee(*comparisons[index]), comparisons[index]->arguments[1]);
     plan.operand_slots.push_back(statement.allocate_slot());
     plan.row_slots.push_back(
         statement.allocate_slot({.name = subquery.query->columns[index].name}));
@@ -113,7 +116,7 @@ ExpressionPtr lower_value_test(Scope& scope, const resolved::ValueTest& node,
 }
 
 ExpressionPtr lower_distinct_test(Scope& scope, const ResolvedExpression& equality) {
-  const ExpressionList operands = lower_expressions(scope, equality.arguments);
+  const ExpressionList operands = lower_operands(scope, get_callee(equality), equality.arguments);
   if (is_null_constant(*operands[1])) return make_not(make_is_null(operands[0]));
   if (is_null_constant(*operands[0])) return make_not(make_is_null(operands[1]));
   OperandSharing sharing(scope.state);
@@ -131,8 +134,8 @@ ExpressionPtr lower_row_comparison(Scope& scope, const ResolvedList& comparisons
   const auto lower_row = [&](std::size_t argument_index) {
     ExpressionList fields;
     for (const ResolvedPtr& comparison : comparisons) {
-      fields.push_back(
-          sharing.share_operand(lower_expression(scope, comparison->arguments[argument_index])));
+      fields.push_back(sharing.share_operand(
+          lower_operand(scope, get_callee(*comparison), comparison->arguments[argument_index])));
     }
     return fields;
   };

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/fiber.h"
+#include "sql/binder/compared_operands.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/type_info.h"
@@ -50,7 +51,8 @@ class ShapeMatcher {
       return false;
     }
     return (left.type_id == right.type_id || !left.is_type_dependent()) &&
-           left.function == right.function && left.argument_types == right.argument_types &&
+           are_functions_equivalent(left.function, right.function) &&
+           left.argument_types == right.argument_types &&
            std::ranges::equal(left.arguments, right.arguments,
                               [&](const ExpressionPtr& first, const ExpressionPtr& second) {
                                 return match_trees(*first, *second);

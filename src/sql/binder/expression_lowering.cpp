@@ -10,6 +10,7 @@
 #include "common/fiber.h"
 #include "sql/binder/call_builder.h"
 #include "sql/binder/call_lowering.h"
+#include "sql/binder/compared_operands.h"
 #include "sql/binder/comparison_lowering.h"
 #include "sql/binder/constant_lowering.h"
 #include "sql/binder/expression_builder.h"
@@ -113,7 +114,7 @@ class NodeLowering {
     return make_expression(
         {.kind = node.is_all ? ExpressionKind::kAll : ExpressionKind::kAny,
          .type_id = TypeId::kBool,
-         .arguments = lower_arguments(),
+         .arguments = lower_operands(scope_, get_function(node.function_id), expression_.arguments),
          .function = &get_function(node.function_id),
          .argument_types = {expression_.arguments[0]->type.id,
                             get_element_type(expression_.arguments[1]->type.id)}});

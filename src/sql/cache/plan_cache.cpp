@@ -111,10 +111,15 @@ void PreparedPlan::plan_query(const StatementData& statement, const ast::Stateme
   }
   const std::vector<ast::Location> locations =
       options.is_shared ? list_literal_locations(statement) : std::vector<ast::Location>();
+  // As in PostgreSQL, the query of a COPY sees no parameter, so a reference to one fails with
+  // 42P02.
+  const bool hides_parameters =
+      syntax.parameter_count > 0 && std::holds_alternative<ast::CopyTo>(syntax.node);
+  if (hides_parameters) parameter_types.clear();
 
   set_plan(plan_statement(
       get_query(syntax),
-      {.parameter_count = syntax.parameter_count,
+      {.parameter_count = hides_parameters ? 0 : syntax.parameter_count,
        .parameter_types = parameter_types,
        .literal_locations = locations,
        .is_for_cursor = session_statement != nullptr &&

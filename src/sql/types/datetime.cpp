@@ -193,6 +193,15 @@ std::int64_t convert_datetime(std::int64_t value, TypeId source_type, TypeId tar
   }
 }
 
+std::int64_t convert_datetime_saturating(std::int64_t value, TypeId source_type, TypeId target_type,
+                                         const absl::TimeZone& zone) {
+  try {
+    return convert_datetime(value, source_type, target_type, zone);
+  } catch (const SqlException&) {
+    return value < 0 ? kMinDate * kMicrosecondsPerDay - 1 : kEndTimestamp;
+  }
+}
+
 std::int64_t add_interval_to_timestamp(std::int64_t timestamp, const Interval& interval,
                                        const absl::TimeZone& zone) {
   if (!is_finite_timestamp(timestamp)) return timestamp;

@@ -75,6 +75,10 @@ std::int64_t convert_local_to_utc(std::int64_t local_timestamp, const absl::Time
 // Precondition for time: `value` is finite.
 std::int64_t convert_datetime(std::int64_t value, TypeId source_type, TypeId target_type,
                               const absl::TimeZone& zone);
+// Like convert_datetime for a cast to a timestamp type, but a result that is out of range becomes a
+// value between the finite timestamps and an infinity, which is valid only in a comparison.
+std::int64_t convert_datetime_saturating(std::int64_t value, TypeId source_type, TypeId target_type,
+                                         const absl::TimeZone& zone);
 // Adds the months and the days in the local time of `zone`, then the microseconds.
 std::int64_t add_interval_to_timestamp(std::int64_t timestamp, const Interval& interval,
                                        const absl::TimeZone& zone = {});
