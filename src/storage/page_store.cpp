@@ -59,6 +59,18 @@ void PageStore::record_accesses(const LeafAccesses& accesses) {
 
 void PageStore::drop_tree(TreeId tree_id) { components_->trees.drop_tree(tree_id); }
 
+void PageStore::inspect_tree(TreeId tree_id, TreeInspector inspect) const {
+  components_->trees.inspect_tree(tree_id, inspect);
+}
+
+bool PageStore::visit_resident_leaf(TreeId tree_id, std::string_view key, LeafVisitor visit) const {
+  storage::TreeSet& trees = components_->trees;
+  return trees.visit_latched_leaf(tree_id, {key, storage::SeekMode::kAtOrAfter}, storage::kNoFrame,
+                                  [&](const storage::LeafPosition& position) {
+                                    visit(trees.get_node(position.frame), position.index);
+                                  });
+}
+
 std::uint64_t PageStore::get_entry_count(TreeId tree_id) const {
   return components_->trees.get_entry_count(tree_id);
 }

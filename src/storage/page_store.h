@@ -79,6 +79,15 @@ struct TreeKey {
   std::string_view key;
 };
 
+namespace storage {
+class TreeEstimator;
+class TreeNode;
+}  // namespace storage
+
+// These two must not suspend or call the store.
+using TreeInspector = absl::FunctionRef<void(const storage::TreeEstimator&)>;
+using LeafVisitor = absl::FunctionRef<void(const storage::TreeNode& leaf, std::uint32_t index)>;
+
 // Passes a byte string to `prepend_bytes` in parts, from its end to its start. Both may suspend.
 using MetadataSerializer =
     std::function<void(const std::function<void(std::string_view)>& prepend_bytes)>;
@@ -120,6 +129,12 @@ class PageStore {
   void drop_tree(TreeId tree_id);
   // Returns the exact number of entries.
   [[nodiscard]] std::uint64_t get_entry_count(TreeId tree_id) const;
+  // Calls `inspect`, unless the tree is empty.
+  void inspect_tree(TreeId tree_id, TreeInspector inspect) const;
+  // Calls `visit` with the first entry from `key` on, if there is one, without counting a use of
+  // its leaf. Returns false if a page is not resident.
+  [[nodiscard]] bool visit_resident_leaf(TreeId tree_id, std::string_view key,
+                                         LeafVisitor visit) const;
 
   // Returns the next `min_size` or more bytes of the metadata of the checkpoint that was opened, or
   // all that remain. A new store has none. Suspends. Precondition: no checkpoint has begun.

@@ -73,4 +73,9 @@ std::uint64_t TreeReader::estimate_entry_count(TreeId tree_id) const {
   return store_.trees.estimate_entry_count(tree_id);
 }
 
+void TreeReader::inspect_tree(TreeId tree_id, TreeInspector inspect) const {
+  const std::shared_lock lock(latch_);
+  store_.trees.inspect_tree(tree_id, inspect);
+}
+
 }  // namespace holdfast

@@ -19,7 +19,6 @@ namespace holdfast {
 class TreeReader {
  public:
   enum class Result : std::uint8_t { kFound, kAbsent, kNotResident };
-  using LeafVisitor = absl::FunctionRef<void(const storage::TreeNode& leaf, std::uint32_t index)>;
 
   explicit TreeReader(PageStore& store);
   TreeReader(const TreeReader&) = delete;
@@ -37,6 +36,8 @@ class TreeReader {
   void prefetch_entries(std::span<const TreeKey> keys);
   // Within 2% of PageStore::get_entry_count().
   [[nodiscard]] std::uint64_t estimate_entry_count(TreeId tree_id) const;
+  // See PageStore::inspect_tree().
+  void inspect_tree(TreeId tree_id, TreeInspector inspect) const;
   // Returns the argument for PageStore::record_accesses().
   [[nodiscard]] LeafAccesses take_accesses() { return std::exchange(accesses_, {}); }
 

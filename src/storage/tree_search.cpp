@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "storage/tree_estimator.h"
 #include "storage/tree_set.h"
 
 namespace holdfast::storage {
@@ -242,6 +243,11 @@ void TreeSet::prefetch_latched_entries(std::span<const TreeKey> keys,
 std::uint64_t TreeSet::estimate_entry_count(TreeId tree_id) const {
   const auto tree = trees_.find(tree_id);
   return tree == trees_.end() ? 0 : load_relaxed(tree->second.estimated_entry_count);
+}
+
+void TreeSet::inspect_tree(TreeId tree_id, TreeInspector inspect) const {
+  if (const auto tree = trees_.find(tree_id); tree != trees_.end())
+    inspect({pool_, tree->second.root, load_relaxed(tree->second.estimated_entry_count)});
 }
 
 void TreeSet::record_accesses(const LeafAccesses& accesses) {

@@ -55,7 +55,7 @@ class TreeSet {
   // See PageStore::prefetch_entries.
   void prefetch_entries(std::span<const TreeKey> keys);
 
-  // These three serve a TreeReader, which holds its structure latch.
+  // These four serve a TreeReader, which holds its structure latch.
 
   // Calls `visit` under the latch of the leaf at which `request` ends, unless the tree has no
   // further entry. Returns false if a page is not resident. `likely_leaf` is kNoFrame, or a leaf of
@@ -66,6 +66,7 @@ class TreeSet {
   void prefetch_latched_entries(std::span<const TreeKey> keys,
                                 absl::FunctionRef<void(const TreeKey&, FrameIndex)> visit);
   [[nodiscard]] std::uint64_t estimate_entry_count(TreeId tree_id) const;
+  void inspect_tree(TreeId tree_id, TreeInspector inspect) const;
 
   void record_accesses(const LeafAccesses& accesses);
   // `position` is the result of a kExact seek for `key`, with no change or eviction since.
