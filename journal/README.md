@@ -251,6 +251,8 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [COPY and arrays did not accept the names of regclass, regtype and regnamespace](bugs/object-names-in-copy-and-arrays.md)
 - [A faulty machine could become the only member, and then two healthy nodes could not serve](bugs/only-member-window.md)
 - [COPY accepted parameters](bugs/open-session-differences.md)
+- [A column of type name lost its collation](bugs/name-column-collation.md)
+- [Open: COPY accepts parameters](bugs/open-session-differences.md)
 - [After a restore of etcd, a name served a deleted or another database, or the nodes exited](bugs/outdated-directory-names.md)
 - [CREATE TABLE AS refused parameters, and a function call one of type void](bugs/parameters-refused.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)

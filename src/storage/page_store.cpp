@@ -5,6 +5,7 @@
 
 #include "storage/data_verification.h"
 #include "storage/store_components.h"
+#include "storage/tree_estimator.h"
 
 namespace holdfast {
 namespace {

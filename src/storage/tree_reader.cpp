@@ -5,6 +5,7 @@
 #include <shared_mutex>
 
 #include "storage/store_components.h"
+#include "storage/tree_estimator.h"
 
 namespace holdfast {
 

@@ -109,6 +109,7 @@ def test_abbreviations_of_the_session_zone_match_postgres(servers_18):
     zones = ["Europe/Dublin", "Europe/Moscow", "Asia/Kolkata", "Asia/Shanghai", "Asia/Manila"]
     zones += ["Asia/Seoul", "Asia/Jakarta", "America/Havana", "America/New_York", "UTC"]
     names = ["IST", "ist", "CST", "CDT", "PST", "MSK", "MSD", "KST", "WIB", "LMT", "BST", "EWT"]
+    names += ["GMT"]
     days = [(1850, 1, 1), (1916, 7, 1), (1958, 1, 1), (2012, 7, 1), (2026, 7, 1), (2300, 1, 1)]
     for zone in zones:
         servers_18.compare_statement(f"SET TimeZone = '{zone}'")

@@ -11,10 +11,6 @@ SCRIPTS_BY_CAUSE = {
     "pg_proc has no built-in functions": [
         "SELECT count(*) > 0 FROM pg_proc WHERE proname = 'lower'",
     ],
-    "a column of type name loses its collation": [
-        "CREATE VIEW labels AS SELECT label::name FROM (VALUES (text 'öst')) AS input (label)",
-        "SELECT upper(label) FROM labels",
-    ],
 }
 
 

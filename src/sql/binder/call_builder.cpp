@@ -11,6 +11,7 @@
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/large_values.h"
 #include "sql/functions/session_zone_variants.h"
+#include "sql/types/ascii.h"
 #include "sql/types/time_zone_database.h"
 #include "sql/types/try_compute.h"
 #include "sql/types/type_info.h"
@@ -86,7 +87,12 @@ const Function* select_zone_variant(const Function& function, const ExpressionLi
     const bool is_literal = zone.kind == ExpressionKind::kConstant || zone.literal_usage != nullptr;
     if (!is_literal || zone.constant.is_null()) return &variant.function;
     require_constant_literals(zone);
-    return is_local_abbreviation(zone.constant.get_string()) ? &variant.function : &function;
+    const std::string_view zone_name = zone.constant.get_string();
+    // GMT has one offset everywhere, but date_trunc takes it for the zone Europe/Dublin there.
+    const bool may_name_session_zone =
+        function.name == "date_trunc" && ascii::convert_to_lower(zone_name) == "gmt";
+    return is_local_abbreviation(zone_name) || may_name_session_zone ? &variant.function
+                                                                     : &function;
   }
   return &function;
 }

@@ -65,12 +65,18 @@ struct ColumnDefinition {
   // The value of rows that were stored before the column was added, in the binary wire format of
   // get_representation_type().
   std::optional<std::string> missing_value;
-  ObjectId default_id = kNoObject;  // The OID of either expression in pg_attrdef.
-  Collation collation = Collation::kDefault;
-  NotNullConstraint not_null;  // Empty unless `is_not_null`. See update_not_null_names().
+  ObjectId default_id = kNoObject;     // The OID of either expression in pg_attrdef.
+  std::optional<Collation> collation;  // Empty: that of the type.
+  NotNullConstraint not_null;          // Empty unless `is_not_null`. See update_not_null_names().
   std::string comment;
 
   [[nodiscard]] bool is_generated() const { return !generation_expression.is_empty(); }
+  [[nodiscard]] Collation get_collation() const {
+    return collation.value_or(get_type_collation(type_id));
+  }
+  void set_collation(Collation value) {
+    collation = value == get_type_collation(type_id) ? std::nullopt : std::optional(value);
+  }
 };
 
 struct IndexKey {

@@ -128,7 +128,7 @@ void check_column_type(std::string_view column_name, TypeId type) {
 
 void set_column_collation(ColumnDefinition& column, std::string_view collation_name) {
   if (!collation_name.empty()) check_collatable(column.type_id);
-  column.collation = find_collation(collation_name).value_or(Collation::kDefault);
+  column.set_collation(find_collation(collation_name).value_or(get_type_collation(column.type_id)));
 }
 
 }  // namespace holdfast::sql

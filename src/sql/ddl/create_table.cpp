@@ -45,7 +45,7 @@ void append_query_columns(TableDefinition& table, const std::vector<QueryColumn>
   for (std::size_t index = 0; index < columns.size(); ++index) {
     append_column(table, index < names.size() ? names[index] : columns[index].name,
                   columns[index].type)
-        .collation = columns[index].collation;
+        .set_collation(columns[index].collation);
   }
 }
 
@@ -69,11 +69,11 @@ void check_view_columns_kept(const std::vector<ColumnDefinition>& old_columns,
                       format_type_name(old_column.type_id, old_column.type_modifier),
                       format_type_name(column.type_id, column.type_modifier)));
     }
-    if (column.collation != old_column.collation) {
+    if (column.get_collation() != old_column.get_collation()) {
       throw_sql_error(
           kInvalid, fmt::format(R"(cannot change collation of view column "{}" from "{}" to "{}")",
-                                column.name, get_collation_name(old_column.collation),
-                                get_collation_name(column.collation)));
+                                column.name, get_collation_name(old_column.get_collation()),
+                                get_collation_name(column.get_collation())));
     }
   }
 }

@@ -133,8 +133,9 @@ class ActionRunner {
                      "is a generated column, so USING cannot be specified");
     const bool is_rewrite =
         action.conversion ||
-        is_ascii_collation(column.collation) !=
-            is_ascii_collation(find_collation(action.collation).value_or(Collation::kDefault)) ||
+        is_ascii_collation(column.get_collation()) !=
+            is_ascii_collation(
+                find_collation(action.collation).value_or(get_type_collation(type.type_id))) ||
         !is_widening_conversion(column, type);
     needs_rewrite_ |= is_rewrite;
     if (is_rewrite || column.type_id != type.type_id) converted_columns_.push_back(column.number);

@@ -78,7 +78,7 @@ class TextConverter {
           }
           visit_nodes(*decode_query(view.query), upgrader.make_source_checker());
           for (std::size_t index = 0; index < view.columns.size(); ++index) {
-            table_.columns[index].collation = view.columns[index].collation;
+            table_.columns[index].set_collation(view.columns[index].collation);
           }
           stored.bytes = view.query.bytes;
         });

@@ -21,7 +21,7 @@ std::vector<RecordField> list_row_fields(const TableDefinition& table) {
   for (const ColumnDefinition& column : table.columns) {
     if (column.is_dropped || is_system_column(table, column)) continue;
     fields.push_back(
-        {column.name, column.number, column.type_id, column.type_modifier, column.collation});
+        {column.name, column.number, column.type_id, column.type_modifier, column.get_collation()});
   }
   return fields;
 }

@@ -241,7 +241,7 @@ ResolvedPtr make_set_returning_call(ResolverState& state, std::string_view name,
   ResolvedPtr call =
       make_call(state, overload, resolved::CallSyntax::kFunction, std::move(arguments), location);
   if (overload.function->output_columns.size() < 2) return call;
-  const DerivedCollation collation = derive_collation(call->arguments);
+  const InputCollation collation = derive_collation(call->arguments);
   RowType row_type;
   for (const FunctionColumn& column : overload.function->output_columns) {
     const TypeId type = column.type == TypeId::kAnyElement

@@ -27,12 +27,12 @@ ResolvedPtr apply_cast(ResolverState& state, ResolvedPtr expression, ResolvedTyp
   const bool keeps_modifier = target.type_modifier == expression->type.modifier ||
                               (target.type_modifier == kNoTypeModifier && !cast.is_explicit);
   if (expression->type.id != target.type_id || !keeps_modifier) {
-    ValueType type = make_value_type(target, expression->type.collation);
+    InputCollation collation = derive_collation({expression});
     // The releases gave "C" to every name, also to one that is cast from another string.
-    if (target.type_id == TypeId::kName && is_collatable_type(expression->type.id) &&
-        !state.is_released_text()) {
-      type.collation = expression->type.collation;
-    }
+    if (state.is_released_text() && collation && collation->collation == Collation::kDefault &&
+        !collation->is_explicit)
+      collation.reset();
+    ValueType type = make_value_type(target, collation);
     expression = make_resolved(cast, std::move(type), {expression}, expression->location);
   }
   if (collate == nullptr || !is_collatable_type(target.type_id)) return expression;
@@ -135,7 +135,7 @@ ResolvedPtr make_call(ResolverState& state, const ResolvedCall& call, resolved::
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     arguments[index] = coerce_implicitly(state, arguments[index], call.argument_types[index]);
   }
-  const DerivedCollation collation = derive_collation(arguments);
+  const InputCollation collation = derive_collation(arguments);
   return make_resolved(resolved::Call{select_locale_variant(*call.function, collation), syntax},
                        make_value_type({call.result_type}, collation), std::move(arguments),
                        location);

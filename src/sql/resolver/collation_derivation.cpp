@@ -25,7 +25,7 @@ bool compares_strings(const Function& function) {
 
 }  // namespace
 
-DerivedCollation derive_collation(const ResolvedList& operands) {
+InputCollation derive_collation(const ResolvedList& operands) {
   DerivedCollation result;
   for (const ResolvedPtr& operand : operands) {
     const DerivedCollation next = operand->type.collation;
@@ -38,15 +38,18 @@ DerivedCollation derive_collation(const ResolvedList& operands) {
                       get_collation_name(result.collation), get_collation_name(next.collation)));
     }
   }
-  return result;
+  if (result.collation != Collation::kDefault || result.is_explicit) return result;
+  const bool has_collatable_operand = std::ranges::any_of(
+      operands, [](const ResolvedPtr& operand) { return is_collatable_type(operand->type.id); });
+  return has_collatable_operand ? InputCollation(result) : std::nullopt;
 }
 
-ValueType make_value_type(ResolvedType type, DerivedCollation input_collation) {
+ValueType make_value_type(ResolvedType type, InputCollation input_collation) {
   ValueType result{type.type_id, type.type_modifier};
-  if (input_collation.collation == Collation::kDefault && !input_collation.is_explicit) {
-    if (type.type_id == TypeId::kName) result.collation = {Collation::kC};
+  if (!input_collation) {
+    result.collation = {get_type_collation(type.type_id)};
   } else if (is_collatable_type(type.type_id)) {
-    result.collation = input_collation;
+    result.collation = *input_collation;
   }
   return result;
 }
@@ -63,13 +66,14 @@ void check_collation_determinate(DerivedCollation collation, std::string_view op
                  "Use the COLLATE clause to set the collation explicitly.");
 }
 
-FunctionId select_locale_variant(const Function& function, DerivedCollation input_collation) {
+FunctionId select_locale_variant(const Function& function, InputCollation input_collation) {
+  if (!input_collation) return function.id;
   const bool has_locale = function.ascii_variant != nullptr;
-  if (input_collation.is_indeterminate() && (has_locale || compares_strings(function))) {
-    check_collation_determinate(input_collation, has_locale ? function.name : "string comparison");
+  if (input_collation->is_indeterminate() && (has_locale || compares_strings(function))) {
+    check_collation_determinate(*input_collation, has_locale ? function.name : "string comparison");
   }
-  return has_locale && is_ascii_collation(input_collation.collation) ? function.ascii_variant->id
-                                                                     : function.id;
+  return has_locale && is_ascii_collation(input_collation->collation) ? function.ascii_variant->id
+                                                                      : function.id;
 }
 
 void check_key_collation(DerivedCollation collation, ast::Location location) {

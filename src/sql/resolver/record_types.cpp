@@ -124,7 +124,8 @@ ResolvedPtr select_record_field(const ResolverState& state, const ResolvedPtr& r
                    fmt::format("could not identify column \"{}\" in record data type", name));
   }
   return make_resolved(resolved::FieldSelection{field->number},
-                       make_value_type({field->type_id}, {field->collation}), {record}, location);
+                       make_value_type({field->type_id}, DerivedCollation{field->collation}),
+                       {record}, location);
 }
 
 }  // namespace holdfast::sql

@@ -120,7 +120,7 @@ void emit_column(VirtualScan& scan, const TableDefinition& table, const ColumnDe
     return sequence ? Value::from_string(std::to_string((*sequence).*option)) : Value();
   };
   constexpr std::array kIdentityNames = {"", "BY DEFAULT", "ALWAYS"};
-  const bool has_collation = column.collation != Collation::kDefault;
+  const bool has_collation = column.get_collation() != Collation::kDefault;
   const DeparseContext deparse_context{scan.catalog, scan.context};
   const bool needs_default = has_visible_default(column) && scan.is_column_used("column_default");
   scan.emit_row(
@@ -145,7 +145,7 @@ void emit_column(VirtualScan& scan, const TableDefinition& table, const ColumnDe
        {"collation_catalog", make_nullable_text(has_collation ? database_name : "")},
        {"collation_schema", make_nullable_text(has_collation ? kCatalogSchema : "")},
        {"collation_name",
-        make_nullable_text(has_collation ? get_collation_name(column.collation) : "")},
+        make_nullable_text(has_collation ? get_collation_name(column.get_collation()) : "")},
        {"udt_catalog", database_name},
        {"udt_schema", type_name.schema},
        {"udt_name", type_name.name},

@@ -43,7 +43,7 @@ void emit_attribute(VirtualScan& scan, ObjectId relation_id, const ColumnDefinit
        {"attidentity", kIdentityCodes[to_integer(column.identity)]},
        {"attisdropped", column.is_dropped},
        {"attislocal", true},
-       {"attcollation", get_collation_oid(column.type_id, column.collation)}});
+       {"attcollation", get_collation_oid(column.type_id, column.get_collation())}});
 }
 
 void emit_index_attributes(VirtualScan& scan, const TableDefinition& table,

@@ -44,7 +44,7 @@ void emit_type(VirtualScan& scan, const TypeInfo& type, ObjectId schema_id, Role
        {"typstorage", get_storage_code(type)},
        {"typalign", get_alignment_code(type)},
        {"typtypmod", kNoTypeModifier},
-       {"typcollation", is_pseudo ? 0 : get_collation_oid(type.id)}});
+       {"typcollation", is_pseudo ? 0 : get_collation_oid(type.id, get_type_collation(type.id))}});
 }
 
 void emit_enum_types(VirtualScan& scan, const EnumDefinition& definition) {

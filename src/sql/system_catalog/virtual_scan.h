@@ -99,7 +99,7 @@ std::vector<ColumnNumber> get_index_columns(const IndexDefinition& index);
 // Also true for a virtual table that is a view in PostgreSQL.
 bool is_listed_as_view(const TableDefinition& table);
 bool has_visible_default(const ColumnDefinition& column);
-int get_collation_oid(TypeId type, Collation collation = Collation::kDefault);
+int get_collation_oid(TypeId type, Collation collation);
 std::string_view get_storage_code(const TypeInfo& type);
 std::string_view get_alignment_code(const TypeInfo& type);
 // PostgreSQL defines a view by a rule, and pg_dump orders views by the dependencies of their rules.

@@ -30,6 +30,11 @@ bool is_collatable_type(TypeId type_id) {
   return type_id == TypeId::kUnknown || get_type_info(type_id).category == TypeCategory::kString;
 }
 
+Collation get_type_collation(TypeId type_id) {
+  if (is_array_type(type_id)) type_id = get_element_type(type_id);
+  return type_id == TypeId::kName ? Collation::kC : Collation::kDefault;
+}
+
 void check_collatable(TypeId type_id) {
   if (is_collatable_type(type_id)) return;
   throw_sql_error(sqlstate::kDatatypeMismatch,

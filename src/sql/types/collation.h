@@ -27,6 +27,8 @@ std::optional<Collation> find_collation(std::string_view name);
 std::string_view get_collation_name(Collation collation);
 
 bool is_collatable_type(TypeId type_id);
+// Returns the collation of a value that derives none: "C" for a name, else the default.
+Collation get_type_collation(TypeId type_id);
 // Throws 42804 unless is_collatable_type(type_id).
 void check_collatable(TypeId type_id);
 

@@ -52,6 +52,7 @@ std::vector<absl::Time> list_period_starts(absl::TimeZone zone) {
 }
 
 // For each lowercase abbreviation of a zone: its fixed offsets, by the time of their first use.
+// An offset occurs again if it changed between standard time and daylight saving time.
 using OffsetHistory = std::map<absl::Time, absl::TimeZone>;
 using AbbreviationHistory = std::map<std::string, OffsetHistory>;
 
@@ -59,11 +60,16 @@ const AbbreviationHistory& get_abbreviation_history(absl::TimeZone zone) {
   thread_local absl::node_hash_map<absl::TimeZone, AbbreviationHistory> histories;
   AbbreviationHistory& history = histories[zone];
   if (!history.empty()) return history;
+  std::map<std::string, bool> was_daylight_saving;
   for (const absl::Time start : list_period_starts(zone)) {
     const absl::TimeZone::CivilInfo period = zone.At(start);
     const absl::TimeZone offset = absl::FixedTimeZone(period.offset);
-    auto& offsets = history[ascii::convert_to_lower(period.zone_abbr)];
-    if (offsets.empty() || offsets.rbegin()->second != offset) offsets.emplace(start, offset);
+    const std::string name = ascii::convert_to_lower(period.zone_abbr);
+    auto& offsets = history[name];
+    const bool changes_kind =
+        std::exchange(was_daylight_saving[name], period.is_dst) != period.is_dst;
+    if (offsets.empty() || offsets.rbegin()->second != offset || changes_kind)
+      offsets.emplace(start, offset);
   }
   return history;
 }

@@ -22,7 +22,8 @@ std::optional<absl::TimeZone> find_abbreviation_in_zone(std::string_view abbrevi
 std::optional<absl::TimeZone> find_abbreviation_at_instant(std::string_view abbreviation,
                                                            absl::TimeZone zone,
                                                            std::int64_t timestamp);
-// Returns whether `zone` used `abbreviation` for several offsets.
+// Returns whether `zone` used `abbreviation` for several offsets, or for both standard time and
+// daylight saving time, as Europe/Dublin did with GMT.
 bool has_several_offsets(std::string_view abbreviation, absl::TimeZone zone);
 // Returns whether a zone might give `zone_name` another meaning than its default.
 bool is_local_abbreviation(std::string_view zone_name);

@@ -65,3 +65,15 @@ CREATE OR REPLACE VIEW stop_names AS SELECT plain, plain AS c FROM stops s
 CREATE OR REPLACE VIEW stop_names AS SELECT plain, posix AS c FROM stops s
 CREATE OR REPLACE VIEW stop_names AS SELECT plain, plain COLLATE "C" AS c, posix FROM stops s
 SELECT upper(plain), upper(c), upper(posix) FROM stop_names
+-- A name has "C" unless it derives another collation.
+CREATE VIEW labels AS SELECT plain::name AS derived, 'ö'::name AS literal FROM stops
+SELECT upper(derived), upper(literal), upper((l).derived) FROM labels l
+CREATE TABLE names (a name, b name COLLATE "default", c name[], d name[] COLLATE "default")
+INSERT INTO names VALUES ('ö', 'ö', '{ö}', '{ö}')
+SELECT upper(a), upper(b), upper(c[1]), upper(d[1]), upper(coalesce(b, b)), upper(nullif(b, 'x'::text)), upper((ARRAY[b])[1]) FROM names
+ALTER TABLE names ALTER a TYPE name COLLATE "default", ALTER b TYPE name
+SELECT upper(a), upper(b) FROM names
+SELECT column_name, collation_name FROM information_schema.columns WHERE table_name = 'names' ORDER BY 1
+SELECT typname, typcollation FROM pg_type WHERE typname IN ('name', '_name', 'text') ORDER BY 1
+CREATE TABLE cases AS SELECT CASE WHEN id = 1 THEN c ELSE plain END a, CASE c WHEN 'x' THEN plain END b, CASE WHEN id = 1 THEN plain::name END c, coalesce(plain::name, plain::name) d FROM stops
+SELECT attname, attcollation FROM pg_attribute WHERE attrelid = 'cases'::regclass AND attnum > 0 ORDER BY 1
