@@ -22,7 +22,7 @@ The data nodes also exchange datagrams every 10 ms, from a thread of their own. 
 ## What I had missed
 
 A primary may reply until `failure_timeout` after it sent a frame that the standby has acknowledged. That no longer precedes the takeover. Each batch
-now names the time for which the standby must wait. It is 60 ms unless a round trip has lately taken 40 ms, because a fixed 60 ms would release no reply on a slower stream.
+now names the time for which the standby must wait. It is 60 ms unless a round trip has lately been slow, because a fixed 60 ms would release no reply on a slower stream.
 The mutation check shows a failing test for either half.
 
 ## Measurements
@@ -38,10 +38,15 @@ The two later programs were built with -O1. The kill followed the pause by about
 
 I did not find the cause of the 219 ms.
 
-## Status
+At 40% of the peak with TLS, at a load average of 25 to 30, one run of `bench/peak --fault kill pause cut` stalled for 58, 121 and 110 ms.
 
-Built in fa7e37ac and removed in 6d7da9fb, because its rate of needless takeovers on a saturated host is unmeasured. It passed 900 seeds of six simulator scenarios. Before it returns:
+## Changes after the first version
 
-- Run `bench/false-takeovers` for 30 minutes on a busy host, and `bench/peak --fault pause cut`.
-- Make its HMAC follow a rotation of the node secret. It keeps the one from its start.
-- Test the ephemeral ports behind a stateful firewall, and fuzz `Heartbeat`.
+It was built in fa7e37ac, and removed in 6d7da9fb until needless takeovers were measured.
+
+- **Nodes share their longest gap.** A deposed primary starts a new incarnation, so its peers never saw its pause end, and the next brief pause deposed the next primary.
+- **Gaps of up to 1 s count as jitter.** Those over 250 ms had been ignored as failures, although a host that has them is the noisiest.
+- **A slow round trip raises the standby's wait to twice its length**, instead of to 250 ms from 40 ms on.
+- The HMAC follows a rotation of the node secret.
+
+The ephemeral ports have not been tested behind a stateful firewall. If it drops the datagrams, detection takes `failure_timeout`.

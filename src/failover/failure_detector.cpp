@@ -46,6 +46,12 @@ PartnerHealth FailureDetector::get_partner_health() const {
     measurements.is_connected = receiver->is_established();
     measurements.silence = receiver->get_silence();
     measurements.reported_silence = receiver->get_reported_silence();
+    if (measurements.heartbeat_timeout) {
+      // A statement that has silenced earlier primaries needs the extension of the usual timeout.
+      const bool has_stalled_step = resources_.get_data()->get_state()->get_max_stall_count() > 0;
+      if (has_stalled_step || context_.loop.get_time() < receiver->get_earliest_takeover_time())
+        measurements.heartbeat_timeout.reset();
+    }
   } else {
     const Acknowledgement& progress = source->get_mirror()->progress;
     measurements.is_connected = source->is_mirror_connected();
@@ -87,7 +93,9 @@ std::vector<LinkReport> FailureDetector::list_link_reports(const std::string& pa
     const std::string& name = voter.node_name;
     if (voter.is_arbiter || name == partner_name || name == context_.self.node_name) continue;
     const PeerStatus* spare = peers_.find_last_status(name);
-    const Duration partner_time = find_time_since_delay(spare, partner_name);
+    // The spare's heartbeats show the loss of the partner before its statuses do.
+    const Duration partner_time =
+        peers_.has_spare_lost_partner() ? Duration{} : find_time_since_delay(spare, partner_name);
     if (peers_.is_echo_overdue(name)) {
       // The spare's status is old. If the spare is down, the partner's status shows that.
       const PeerStatus* partner = peers_.find_last_status(partner_name);

@@ -42,13 +42,16 @@ PartnerHealth get_peer_health(const PeerMeasurements& measurements,
   return {.is_known_dead = is_known_dead,
           .has_restarted = is_known_dead && measurements.has_restarted,
           .is_unreachable = is_echo_lost || is_stream_stuck || is_lossy,
+          .has_missed_heartbeats = measurements.heartbeat_timeout &&
+                                   measurements.silence >= measurements.heartbeat_timeout,
           .silence = measurements.silence,
           .reported_silence = measurements.reported_silence,
           .disk_wait_time = measurements.disk_wait_time};
 }
 
 bool is_partner_lost(const PartnerHealth& health, const FailoverTimeouts& timeouts) {
-  return health.is_known_dead || health.is_unreachable || health.silence >= timeouts.failure;
+  return health.is_known_dead || health.is_unreachable || health.has_missed_heartbeats ||
+         health.silence >= timeouts.failure;
 }
 
 LinkRating rate_own_link(const std::vector<LinkReport>& reports, const FailoverTimeouts& timeouts) {

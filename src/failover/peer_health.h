@@ -39,6 +39,8 @@ struct PeerMeasurements {
   Duration time_since_new_echo{};
   Duration disk_wait_time{};
   std::vector<LinkReport> link_reports;
+  // Set while the heartbeats show it as lost: for how long its stream must have been silent too.
+  std::optional<Duration> heartbeat_timeout;
 };
 
 // How a member sees the other member.
@@ -46,6 +48,7 @@ struct PartnerHealth {
   bool is_known_dead = false;
   bool has_restarted = false;   // Unlike a refused connection, a firewall cannot cause this.
   bool is_unreachable = false;  // It receives nothing from this node, but may still send.
+  bool has_missed_heartbeats = false;
   Duration silence{};
   Duration reported_silence{};  // For how long it had not heard this node on the stream.
   Duration disk_wait_time{};

@@ -18,12 +18,14 @@ using WatchMessage = NoticeOrMessage<StatusMessage>;
 }  // namespace
 
 PeerMonitor::PeerMonitor(NodeContext& context, PairRegister& pair_register,
+                         const HeartbeatTransportFactory& create_heartbeat_transport,
                          std::function<PeerStatus()> make_status,
                          std::function<void(const PeerStatus&)> on_status)
     : context_(context),
       register_(pair_register),
       make_status_(std::move(make_status)),
-      on_status_(std::move(on_status)) {
+      on_status_(std::move(on_status)),
+      heartbeats_(context, create_heartbeat_transport) {
   update_peers();
 }
 
@@ -81,7 +83,9 @@ void PeerMonitor::accept_watcher(const WatchRequest& request,
 }
 
 StatusMessage PeerMonitor::make_message() const {
-  StatusMessage message{.status = make_status_(), .send_time = context_.loop.get_time()};
+  StatusMessage message{.status = make_status_(),
+                        .send_time = context_.loop.get_time(),
+                        .heartbeat_port = heartbeats_.get_port()};
   // A status is due after two ticks. A longer hold is a pause, which the round trip must show.
   const Duration max_hold_time = context_.timeouts.tick * 9 / 4;
   for (const auto& [node_name, peer] : peers_) {
@@ -117,8 +121,27 @@ void PeerMonitor::broadcast_message(const StatusMessage& status_message) {
   }
 }
 
+void PeerMonitor::update_heartbeat_roles() {
+  const Configuration& record = register_.get_record();
+  HeartbeatMonitor::Peers next{
+      .roles = {.self = context_.self.incarnation, .is_primary = record.primary == context_.self}};
+  if (record.standby && (next.roles.is_primary || record.standby == context_.self))
+    next.roles.partner = (next.roles.is_primary ? *record.standby : record.primary).incarnation;
+  for (const auto& [node_name, peer] : peers_) {
+    if (peer.heartbeat_port == 0 || !record.has_spare()) continue;
+    const PeerStatus& status = *peer.status;
+    next.addresses.push_back(
+        fmt::format("{}:{}", peer.address.substr(0, peer.address.rfind(':')), peer.heartbeat_port));
+    next.roles.peers.push_back(status.member.incarnation);
+    if (!record.has_member(node_name) && status.has_volatile_state && !status.is_stopping)
+      next.roles.ready_spares.push_back(status.member.incarnation);
+  }
+  heartbeats_.set_peers(std::move(next));
+}
+
 void PeerMonitor::handle_tick() {
   update_peers();
+  update_heartbeat_roles();
   for (auto& [node_name, peer] : peers_) {
     peer.subscription->handle_tick();
     if (is_echo_overdue(node_name)) peer.delay_time = context_.loop.get_time();
@@ -133,6 +156,7 @@ void PeerMonitor::handle_status_message(const std::string& node_name, Peer& peer
                                         const StatusMessage& message) {
   handle_status(node_name, peer, message.status);
   peer.send_time = message.send_time;
+  peer.heartbeat_port = message.heartbeat_port;
   if (!peer.first_send_time) {
     peer.first_send_time = message.send_time;
     peer.first_receive_time = context_.loop.get_time();
@@ -241,6 +265,8 @@ PeerMeasurements PeerMonitor::measure_peer(const Member& member) const {
   PeerMeasurements measurements{
       .has_refused_connection = peer.has_refused,
       .has_restarted = std::ranges::count(peer.ended_incarnations, member.incarnation) > 0};
+  if (heartbeats_.is_partner_lost(member))
+    measurements.heartbeat_timeout = heartbeats_.get_timeout();
   if (peer.echo_time) {
     measurements.echo_age = context_.clock.get_time_since(*peer.echo_time);
     measurements.time_since_new_echo = context_.clock.get_time_since(peer.echo_change_time);

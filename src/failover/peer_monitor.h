@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "failover/heartbeat_monitor.h"
 #include "failover/pair_register.h"
 #include "failover/peer_health.h"
 #include "failover/peer_status.h"
@@ -19,6 +20,7 @@ namespace holdfast {
 class PeerMonitor {
  public:
   PeerMonitor(NodeContext& context, PairRegister& pair_register,
+              const HeartbeatTransportFactory& create_heartbeat_transport,
               std::function<PeerStatus()> make_status,
               std::function<void(const PeerStatus&)> on_status);
 
@@ -31,6 +33,9 @@ class PeerMonitor {
   // Returns the statuses of the peers that were heard within failure_timeout.
   [[nodiscard]] std::vector<PeerStatus> get_live_statuses() const;
   [[nodiscard]] bool has_reachable_primary() const;
+  [[nodiscard]] bool has_spare_lost_partner() const {
+    return heartbeats_.get_loss() == HeartbeatLoss::kPartner;
+  }
 
   // Returns the last status of the peer, however old, or null.
   [[nodiscard]] const PeerStatus* find_last_status(const std::string& node_name) const;
@@ -52,6 +57,7 @@ class PeerMonitor {
  private:
   struct Peer {
     std::string address;
+    std::uint16_t heartbeat_port = 0;
     std::optional<PeerStatus> status;
     TimePoint send_time;  // Of `status`.
     std::optional<TimePoint> echo_time;
@@ -67,6 +73,7 @@ class PeerMonitor {
   };
 
   void update_peers();
+  void update_heartbeat_roles();
   void subscribe_to_peer(const std::string& name, Peer& peer);
   [[nodiscard]] StatusMessage make_message() const;
   void broadcast_padded_status(bool requests_echo);
@@ -83,6 +90,7 @@ class PeerMonitor {
   std::function<void(const PeerStatus&)> on_status_;
   std::map<std::string, Peer> peers_;
   TimePoint broadcast_time_;
+  HeartbeatMonitor heartbeats_;
 };
 
 }  // namespace holdfast

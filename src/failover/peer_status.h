@@ -87,6 +87,7 @@ struct StatusMessage {
   // Fills several packets in a request for an echo and in its answer, because a link that passes
   // only small packets cannot carry the stream.
   std::string padding;
+  std::uint16_t heartbeat_port = 0;  // See HeartbeatMonitor::get_port().
 };
 
 }  // namespace holdfast

@@ -145,7 +145,8 @@ Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaO
     if (PrimaryStream* primary = resources_.get_primary()) primary->handle_witness(position);
   };
   peers_.emplace(
-      context_, register_, [this] { return make_peer_status(); },
+      context_, register_, environment.create_heartbeat_transport,
+      [this] { return make_peer_status(); },
       [this](const PeerStatus& peer) {
         witnesses_.add_peer_status(peer, resources_.describe_log());
         restarts_.record_status(peer, context_.loop.get_time());

@@ -11,6 +11,7 @@
 #include "common/scheduler.h"
 #include "engine/replicated_state.h"
 #include "failover/forced_promotion.h"
+#include "failover/heartbeat_transport.h"
 #include "failover/replica_status.h"
 #include "failover/role_policy.h"
 #include "failover/voter_host.h"
@@ -31,6 +32,7 @@ struct ReplicaEnvironment {
   // of another pair, or an unreadable format. The replica has already closed its connections. The
   // callback must not destroy the replica; the process reports `message` and exits.
   std::function<void(const std::string& message)> on_fatal_error;
+  HeartbeatTransportFactory create_heartbeat_transport;
   RolePolicy role_policy = select_transition;  // The simulator also runs a random one.
 };
 

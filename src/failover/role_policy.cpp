@@ -43,7 +43,7 @@ std::optional<std::string> find_failure(const Observation& observation, const Me
     return std::nullopt;
   }
   if (health.is_known_dead) return fmt::format("node {} is dead", partner.node_name);
-  if (health.silence < timeouts.failure) {
+  if (health.silence < timeouts.failure && !health.has_missed_heartbeats) {
     return fmt::format("node {} receives nothing from this node", partner.node_name);
   }
   return fmt::format("node {} has been silent for {} ms", partner.node_name,

@@ -23,6 +23,16 @@ struct FailoverTimeouts {
   Duration large_probe_interval = std::chrono::milliseconds(500);
   Duration witness_interval = std::chrono::milliseconds(50);  // See WitnessRule.
 
+  // Detection by datagrams (failover/heartbeat_tracker.h). An operator who has raised `failure`
+  // expects pauses, so it then saves no time.
+  Duration heartbeat_interval = std::chrono::milliseconds(10);
+  Duration min_heartbeat = failure > std::chrono::milliseconds(250)
+                               ? failure
+                               : std::min(failure, 6 * heartbeat_interval);
+  Duration jitter_memory = std::chrono::seconds(30);  // A gap counts for once to twice as long.
+  Duration max_jitter = std::chrono::seconds(1);
+  Duration slow_stream_memory = std::chrono::seconds(1);  // See FrameBatch::takeover_delay.
+
   // Failure detection.
   Duration late_message = failure / 2;  // A peer or a client is not yet lost, but not responsive.
   Duration reported_silence = failure * 7 / 5;  // For which the partner has not heard this node.

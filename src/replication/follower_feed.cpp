@@ -123,7 +123,28 @@ void FollowerFeed::handle_acknowledgement(std::string_view message) {
     window_opened_.notify_all();
     send_frames();
   }
+  check_round_trip();
   on_acknowledgement_(*this);
+}
+
+void FollowerFeed::check_round_trip() {
+  const TimePoint now = context_.loop.get_time();
+  const FailoverTimeouts& timeouts = context_.timeouts;
+  // An idle follower repeats its last echo.
+  if (std::exchange(checked_send_time_, progress_.echoed_send_time) == progress_.echoed_send_time)
+    return;
+  const Duration required_delay =
+      std::min(2 * (now - progress_.echoed_send_time), timeouts.failure);
+  const Duration previous_delay = get_takeover_delay(now);
+  if (required_delay < previous_delay) return;
+  raised_delay_ = required_delay;
+  raised_delay_end_time_ = now + timeouts.slow_stream_memory;
+  // This acknowledgement may be too old to release the replies that it covers.
+  if (required_delay > previous_delay) send_heartbeat();
+}
+
+Duration FollowerFeed::get_takeover_delay(TimePoint now) const {
+  return now < raised_delay_end_time_ ? raised_delay_ : context_.timeouts.min_heartbeat;
 }
 
 void FollowerFeed::send_wal_entries() {
@@ -183,10 +204,11 @@ void FollowerFeed::read_wal_entries() {
 void FollowerFeed::send_batch(std::vector<std::string_view> frames) {
   // The connection may have closed during a read of the WAL.
   if (!is_open()) return;
+  const TimePoint now = context_.loop.get_time();
   // The frames are the last field, so they replace its count of zero without being copied.
   std::string header = encode_value(
-      SourceMessage{FrameBatch{context_.loop.get_time(), data_.get_stable_lsn(), is_mirror(),
-                               channel_->get_silence(), data_.get_log().get_retained_lsn()}});
+      SourceMessage{FrameBatch{now, data_.get_stable_lsn(), is_mirror(), channel_->get_silence(),
+                               data_.get_log().get_retained_lsn(), get_takeover_delay(now)}});
   header.pop_back();
   append_varint(header, frames.size());
   absl::FixedArray<std::string> sizes(frames.size());

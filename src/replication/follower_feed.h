@@ -54,6 +54,8 @@ class FollowerFeed {
 
  private:
   void handle_acknowledgement(std::string_view message);
+  void check_round_trip();
+  [[nodiscard]] Duration get_takeover_delay(TimePoint now) const;
   void retain_frames();
   void send_buffered_frames();
   void send_wal_entries();
@@ -67,6 +69,9 @@ class FollowerFeed {
   Member follower_;
   std::function<void(FollowerFeed&)> on_acknowledgement_;
   Acknowledgement progress_;
+  TimePoint checked_send_time_;
+  Duration raised_delay_{};  // FrameBatch::takeover_delay after a slow round trip.
+  TimePoint raised_delay_end_time_;
   Lsn sent_lsn_;
   std::uint64_t sent_byte_count_ = 0;
   // The received byte count at each of the last ticks, latest first.

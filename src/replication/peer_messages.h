@@ -59,6 +59,9 @@ struct FrameBatch {
   bool is_mirror = false;
   Duration follower_silence{};  // Since the source last received on this connection.
   Lsn retained_lsn{};           // Some follower needs the later frames, also after a takeover.
+  // The follower does not take over from a silent source within this time after the batch, so the
+  // source may reply until then. It is short only while round trips are, or replies would starve.
+  Duration takeover_delay{};
   std::vector<std::string_view> frames;
 };
 
@@ -80,6 +83,7 @@ struct Acknowledgement {
   bool is_congested = false;  // The follower's apply queue or WAL is too far behind.
   bool needs_residency_report = false;
   SpaceLevel space_level = SpaceLevel::kAmple;
+  Duration takeover_delay = Duration::max();  // Of the last batch.
 };
 
 }  // namespace holdfast

@@ -1,5 +1,7 @@
 #include "replication/reply_permit.h"
 
+#include <algorithm>
+
 #include "replication/peer_messages.h"
 
 namespace holdfast {
@@ -8,7 +10,8 @@ ReplyPermit make_mirrored_permit(Epoch epoch, const Acknowledgement& mirror_prog
                                  Duration failure_timeout) {
   return {.epoch = epoch,
           .max_lsn = mirror_progress.received_lsn,
-          .expiry_time = mirror_progress.echoed_send_time + failure_timeout};
+          .expiry_time = mirror_progress.echoed_send_time +
+                         std::min(mirror_progress.takeover_delay, failure_timeout)};
 }
 
 ReplyPermit make_solo_permit(Epoch epoch, Lsn open_frame_lsn) {

@@ -65,6 +65,10 @@ void StreamReceiver::receive_batch(const FrameBatch& batch) {
     acknowledgement_.received_byte_count += bytes.size();
   }
   acknowledgement_.echoed_send_time = batch.send_time;
+  acknowledgement_.takeover_delay = batch.takeover_delay;
+  earliest_takeover_time_ = std::max(
+      earliest_takeover_time_,
+      context_.loop.get_time() + std::min(batch.takeover_delay, context_.timeouts.failure));
   acknowledgement_.receive_wall_time = context_.loop.get_wall_time();
   data_.advance_stable_lsn(batch.stable_lsn);
   send_acknowledgement();

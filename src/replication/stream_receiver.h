@@ -26,6 +26,9 @@ class StreamReceiver {
   // Returns this node's silence, as the source measured it when it sent its last batch.
   [[nodiscard]] Duration get_reported_silence() const { return reported_silence_; }
 
+  // Until then, the source may release replies; see FrameBatch::takeover_delay.
+  [[nodiscard]] TimePoint get_earliest_takeover_time() const { return earliest_takeover_time_; }
+
  private:
   PeerRequest make_request();
   void handle_message(std::string_view message);
@@ -39,6 +42,7 @@ class StreamReceiver {
   bool is_rejected_ = false;
   bool is_mirror_ = false;
   Duration reported_silence_{};
+  TimePoint earliest_takeover_time_;
   Acknowledgement acknowledgement_;  // The last one sent.
   Epoch acknowledged_epoch_{};
   bool has_sent_since_tick_ = false;

@@ -8,6 +8,7 @@
 #include <xxhash.h>
 
 #include "failover/admin_messages.h"
+#include "failover/heartbeat_tracker.h"
 #include "failover/peer_status.h"
 #include "failover/voter_format.h"
 #include "failover/voter_messages.h"
@@ -281,7 +282,7 @@ Strings make_frame_seeds() {
 
 void run_peer_messages(std::string_view input) {
   check_encoding_round_trips<PeerRequest, SourceMessage, Acknowledgement, PeerStatus, VoterRequest,
-                             VoterReply, NoticeOrMessage<StatusMessage>>(input);
+                             VoterReply, Heartbeat, NoticeOrMessage<StatusMessage>>(input);
   run_allowing<std::runtime_error>([&] {
     const Configuration configuration = parse_configuration(input);
     check_property(parse_configuration(format_configuration(configuration)) == configuration,
@@ -301,6 +302,7 @@ Strings make_peer_message_seeds() {
           encode_value(PeerStatus{member, configuration}),
           encode_value(VoterRequest{.record = configuration, .vote_request = VoteRequest{}}),
           encode_value(VoterReply{.vote = Vote{}}),
+          encode_value(Heartbeat{.times_since_heartbeat = {{Incarnation{1}, Duration{2}}}}),
           format_configuration(configuration)};
 }
 

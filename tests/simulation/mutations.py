@@ -224,8 +224,12 @@ MUTATIONS = {
             "return true;",
         )
     ],
-    "replies need a recent acknowledgement": [
-        (PERMIT, "+ failure_timeout", "+ 1'000'000 * failure_timeout")
+    "replies need a recent acknowledgement": [(PERMIT, "std::min(", "1'000'000 * std::min(")],
+    "replies end before the earliest takeover": [
+        (PERMIT, "mirror_progress.takeover_delay", "failure_timeout")
+    ],
+    "a slow stream lengthens the takeover delay": [
+        ("replication/follower_feed.cpp", "now + timeouts.slow_stream_memory", "now")
     ],
     "clients drop replies of superseded epochs": [
         ("client/primary_router.cpp", "stamped->epoch >= highest_epoch_", "true")

@@ -6,6 +6,7 @@
 
 #include "engine/engine.h"
 #include "simulation/random_policy.h"
+#include "simulation/simulated_heartbeats.h"
 #include "storage/page_file.h"
 
 #include "support/simulated_worker_threads.h"
@@ -85,7 +86,7 @@ struct SimulatedNode::Process : SimulatedProcess {
               scheduler, *faulty_network, disk, random, voter_host,
               make_engine_factory(scheduler, random, make_engine_options(workers.list_threads())),
               [this](const std::string& message) { exit_with_error(message); },
-              make_random_policy(world)},
+              make_heartbeat_factory(world, loop, node.get_host()), make_random_policy(world)},
           node.options_);
       replica->set_witness_pending(true);
       etcd_task = scheduler.start_task([this] { exchange_with_etcd(); });

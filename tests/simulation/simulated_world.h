@@ -3,6 +3,7 @@
 #include <spdlog/logger.h>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -57,6 +58,9 @@ struct SimulatedWorld {
   SimulatedNetwork network;
   SimulatedEtcd etcd;
   VoterFaults voter_faults;
+  // By their times of arrival; see simulation/simulated_heartbeats.h.
+  std::map<std::string, std::multimap<TimePoint, std::string>> datagrams_by_host;
+  bool drops_datagrams = false;
   RecordHistory records;
   // While set, the members take steps at random (simulation/random_policy.h).
   bool has_random_policy = false;

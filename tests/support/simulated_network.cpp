@@ -155,6 +155,17 @@ class SimulatedNetwork::Fabric : public std::enable_shared_from_this<Fabric> {
     }
   }
 
+  std::optional<Duration> draw_datagram_delay(const std::string& source,
+                                              const std::string& destination) {
+    if (find_cut(source, destination)) return std::nullopt;
+    for (const auto& [host, faults] : link_faults) {
+      const bool is_affected = (host == source && faults.loses_outbound_packets) ||
+                               (host == destination && faults.loses_inbound_packets);
+      if (is_affected && random_.generate_bool(faults.loss_probability)) return std::nullopt;
+    }
+    return draw_arrival_time() - clock_.get_time();
+  }
+
   NetworkDelay delay;
   std::map<std::string, const AcceptHandler*> listeners;        // By address.
   std::map<std::pair<std::string, std::string>, CutMode> cuts;  // By source and destination host.
@@ -440,6 +451,11 @@ SimulatedNetwork::~SimulatedNetwork() = default;
 std::unique_ptr<Network> SimulatedNetwork::attach_process(const std::string& host,
                                                           EventLoop& process_loop) {
   return std::make_unique<ProcessNetwork>(fabric_, host, process_loop);
+}
+
+std::optional<Duration> SimulatedNetwork::draw_datagram_delay(const std::string& source_host,
+                                                              const std::string& destination_host) {
+  return fabric_->draw_datagram_delay(source_host, destination_host);
 }
 
 void SimulatedNetwork::set_delay(NetworkDelay delay) { fabric_->delay = delay; }

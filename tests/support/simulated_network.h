@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "common/event_loop.h"
@@ -48,6 +49,10 @@ class SimulatedNetwork {
   // Returns the network interface of a process on `host`. `process_loop` must outlive it and the
   // connections and listeners that it creates.
   std::unique_ptr<Network> attach_process(const std::string& host, EventLoop& process_loop);
+
+  // Returns how long a small datagram takes that is sent now, or nothing if it is lost.
+  std::optional<Duration> draw_datagram_delay(const std::string& source_host,
+                                              const std::string& destination_host);
 
   // Sets the one-way delay of later packets.
   void set_delay(NetworkDelay delay);
