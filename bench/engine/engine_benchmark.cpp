@@ -80,6 +80,7 @@ class EngineBenchmark final : private PrimaryHost {
   void send_message(ClientId, EngineMessage message, Lsn) override {
     messages_.push_back(std::move(message));
   }
+  [[nodiscard]] ReplyPermit get_reply_permit() const override { return {}; }
   void wait_for_stream_capacity() override {}
   [[nodiscard]] bool has_stream_capacity() const override { return true; }
   [[nodiscard]] bool has_crashed_peer(const TaskLabel&) const override { return false; }

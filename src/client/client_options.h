@@ -27,6 +27,8 @@ struct ClientOptions {
   // A request fails once it has waited this long with no serving primary. While there is one, a
   // request may take any time.
   Duration unavailable_timeout = std::chrono::seconds(30);
+  // Requests per second to one worker, from which a connection to it is worth its handshake.
+  std::size_t min_worker_request_rate = 32;
   ReassemblyBudget* reassembly_budget = nullptr;  // Null: no limit. Must outlive the client.
 };
 

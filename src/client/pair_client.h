@@ -14,6 +14,7 @@
 #include "client/client_options.h"
 #include "client/client_session.h"
 #include "client/primary_router.h"
+#include "client/worker_router.h"
 #include "common/sql_error.h"
 #include "protocol/scram.h"
 
@@ -54,6 +55,9 @@ class PairClient {
   [[nodiscard]] NodeStatus get_primary_status() const { return router_.get_primary_status(); }
   // Returns the number of unanswered calls, including those that close sessions.
   [[nodiscard]] std::size_t get_pending_call_count() const { return calls_.size(); }
+  [[nodiscard]] std::size_t count_worker_connections() const {
+    return workers_.count_ready_connections();
+  }
   // Returns the error for a login that no primary answered: 57P03.
   [[nodiscard]] SqlError make_login_timeout_error() const;
 
@@ -80,6 +84,7 @@ class PairClient {
   void send_call(Call& call);
   void send_request(ClientSession& session, Duration age);
   void resend_unanswered();
+  void resend_worker_requests(WorkerRouter::WorkerIndex index);
   [[nodiscard]] ClientSession* find_session(const SessionToken& token) const;
   void handle_message(const EngineMessageView& message);
   void complete_call(CallId call_id, const EngineMessageView& answer);
@@ -101,6 +106,8 @@ class PairClient {
   std::optional<scram::ClientKeys> cached_keys_;
   Timer expiry_timer_;
   PrimaryRouter router_;
+  WorkerRouter workers_{loop_, options_, router_,
+                        [this](auto index) { resend_worker_requests(index); }};
 };
 
 }  // namespace holdfast

@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/check.h"
 #include "common/event_loop.h"
 
 namespace holdfast {
@@ -55,6 +56,11 @@ class Connection {
   // Lets the process insert the notices of process_notice.h between outgoing messages. A simulated
   // process has none to send.
   virtual void enable_notices() {}
+  // These pass an accepted connection to another thread of the process, which calls join_loop() and
+  // then set_handlers(). In between, any thread may destroy it. Precondition: no handler is
+  // running.
+  virtual void leave_loop() { HOLDFAST_UNREACHABLE(); }
+  virtual void join_loop(EventLoop& /*loop*/) { HOLDFAST_UNREACHABLE(); }
 };
 
 // Stops listening on destruction.

@@ -56,6 +56,9 @@ SessionServer::SessionServer(const Resources& resources)
          .commits = resources.commits,
          .directory = workers_,
          .ended_sessions = ended_sessions_,
+         .route_request = [this](ClientId client_id,
+                                 Request request) { route_request(client_id, std::move(request)); },
+         .shared_view = shared_view_,
          .options = options_,
          .random = resources.random});
   }
@@ -126,6 +129,22 @@ void SessionServer::handle_message(ClientId client_id, ClientMessage message) {
                  },
              },
              message);
+}
+
+void SessionServer::adopt_connection(const WorkerHello& hello,
+                                     std::unique_ptr<Connection> connection) {
+  const WorkerAssignment assignment{kSessionSlotCount,
+                                    static_cast<std::uint32_t>(options_.worker_threads.size())};
+  workers_.post_to_owner(
+      hello.session_id, [client_id = hello.client_id, connection = std::move(connection),
+                         assignment](SessionWorker& worker) mutable {
+        worker.get_endpoint().adopt_connection(client_id, std::move(connection), assignment);
+      });
+}
+
+void SessionServer::release_replies(const ReplyPermit& permit) {
+  const TimePoint now = scheduler_.get_loop().get_time();
+  for (SessionWorker& worker : workers_.get_workers()) worker.release_replies(permit, now);
 }
 
 void SessionServer::route_request(ClientId client_id, Request request) {
@@ -204,6 +223,10 @@ void SessionServer::set_client_connected(ClientId client_id, bool is_connected) 
     connected_client_ids_.erase(client_id);
     disconnect_times_.try_emplace(client_id, scheduler_.get_loop().get_time());
     client_disconnected_.notify_all();
+    for (SessionWorker& worker : workers_.get_workers()) {
+      worker.get_link().post_to_worker(
+          [&worker, client_id] { worker.get_endpoint().close_connection(client_id); });
+    }
   }
 }
 

@@ -35,6 +35,8 @@ class SessionServer {
 
   // See ReplicatedState for these.
   void handle_message(ClientId client_id, ClientMessage message);
+  void adopt_connection(const WorkerHello& hello, std::unique_ptr<Connection> connection);
+  void release_replies(const ReplyPermit& permit);
   void set_client_connected(ClientId client_id, bool is_connected);
   void start_image_round(std::function<void(std::size_t)> pause_round);
   [[nodiscard]] bool is_image_round_active() const { return image_task_.is_active(); }
@@ -62,6 +64,7 @@ class SessionServer {
   SessionTable& sessions_;
   Scheduler& scheduler_;
   EndedSessions ended_sessions_;
+  SharedView shared_view_;
   WorkerPool workers_;
   LoginServer logins_;
 

@@ -44,7 +44,7 @@ std::string add_size_prefix(std::span<const std::string_view> parts) {
 class TcpConnection final : public Connection {
  public:
   TcpConnection(SystemEventLoop& loop, std::unique_ptr<TcpSocket> socket)
-      : loop_(loop), socket_(std::move(socket)), last_receive_time_(loop.get_time()) {
+      : loop_(&loop), socket_(std::move(socket)), last_receive_time_(loop.get_time()) {
     socket_->set_handlers(make_socket_handlers());
   }
 
@@ -79,7 +79,14 @@ class TcpConnection final : public Connection {
   }
 
   void enable_notices() override {
-    if (socket_) notice_socket_.emplace(loop_, std::move(socket_), make_socket_handlers());
+    if (socket_) notice_socket_.emplace(*loop_, std::move(socket_), make_socket_handlers());
+  }
+
+  void leave_loop() override { socket_->leave_loop(); }
+
+  void join_loop(EventLoop& loop) override {
+    loop_ = &dynamic_cast<SystemEventLoop&>(loop);
+    socket_->join_loop(*loop_);
   }
 
  private:
@@ -90,7 +97,7 @@ class TcpConnection final : public Connection {
 
   // Whole messages are delivered from the shared read buffer; only a split message is copied.
   void handle_data(std::string_view bytes) {
-    last_receive_time_ = loop_.get_time();
+    last_receive_time_ = loop_->get_time();
     while (!bytes.empty()) {
       if (!split_message_.empty() || bytes.size() < kPrefixSize) {
         fill_split_message(bytes, kPrefixSize);
@@ -140,7 +147,7 @@ class TcpConnection final : public Connection {
     std::shared_ptr(handlers_)->on_closed(reason);
   }
 
-  SystemEventLoop& loop_;
+  SystemEventLoop* loop_;
   std::unique_ptr<TcpSocket> socket_;          // Null after closure.
   std::optional<NoticeSocket> notice_socket_;  // Replaces `socket_` in enable_notices().
   std::shared_ptr<const ConnectionHandlers> handlers_;

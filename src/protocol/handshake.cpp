@@ -135,8 +135,10 @@ class AuthenticatedConnection final : public Connection {
            (handshake_ ? handshake_->held_size : 0);
   }
 
-  // Precondition: a message has been received, so the handshake is complete.
+  // Precondition of these three: a message has been received, so the handshake is complete.
   void enable_notices() override { transport_->enable_notices(); }
+  void leave_loop() override { transport_->leave_loop(); }
+  void join_loop(EventLoop& loop) override { transport_->join_loop(loop); }
 
   [[nodiscard]] TimePoint get_last_receive_time() const override {
     return transport_ ? transport_->get_last_receive_time() : final_receive_time_;

@@ -9,9 +9,13 @@ void append_client_envelope(std::string& output, const ClientMessageView& messag
   append_encoded(output, message);
 }
 
+void append_message_stamp(std::string& output, Epoch epoch) {
+  append_encoded(output, std::pair(mp_find<NodeEnvelope, StampedMessage>::value, epoch));
+}
+
 std::string_view start_node_envelope(std::string& output, Epoch epoch,
                                      const EngineMessage& message) {
-  append_encoded(output, std::pair(mp_find<NodeEnvelope, StampedMessage>::value, epoch));
+  append_message_stamp(output, epoch);
   const auto* reply = std::get_if<Reply>(&message);
   if (reply == nullptr) {
     append_encoded(output, message);

@@ -91,6 +91,27 @@ struct PayloadFragment {
 // Answers each PayloadFragment. A node sends fragments only to a client that has sent one of these.
 struct FragmentAcknowledgement {};
 
+// Replaces ClientHello on a connection that the node is to pass to the worker of `session_id`.
+struct WorkerHello {
+  ClientId client_id;
+  SessionId session_id;
+  CommitNotice last_commit;
+};
+
+// Answers WorkerHello. If `worker_count` is 0, the connection is of no use.
+struct WorkerAssignment {
+  std::uint32_t slot_count;
+  std::uint32_t worker_count;
+
+  [[nodiscard]] std::uint32_t get_worker_index(SessionId session_id) const {
+    return to_integer(session_id) % slot_count % worker_count;
+  }
+  friend bool operator==(const WorkerAssignment&, const WorkerAssignment&) = default;
+};
+
+// Answers a ClientHeartbeat on a worker connection.
+struct WorkerHeartbeat {};
+
 // Request and Reply with the same encoding, but without a copy of the payload.
 struct RequestView {
   SessionToken token;
@@ -116,13 +137,17 @@ struct StampedMessage {
   EngineMessageView message;
 };
 
-using ClientEnvelope = std::variant<ClientMessage, ClientHello, ClientHeartbeat, CommitNotice,
-                                    PromotionNotice, PayloadFragment, FragmentAcknowledgement>;
-using NodeEnvelope = std::variant<StampedMessage, NodeStatus, HeartbeatInterval, CommitNotice,
-                                  PromotionNotice, PayloadFragment, FragmentAcknowledgement>;
+using ClientEnvelope =
+    std::variant<ClientMessage, ClientHello, ClientHeartbeat, CommitNotice, PromotionNotice,
+                 PayloadFragment, FragmentAcknowledgement, WorkerHello>;
+using NodeEnvelope =
+    std::variant<StampedMessage, NodeStatus, HeartbeatInterval, CommitNotice, PromotionNotice,
+                 PayloadFragment, FragmentAcknowledgement, WorkerAssignment, WorkerHeartbeat>;
 
 // Appends the encoding of the ClientEnvelope that would hold `message`.
 void append_client_envelope(std::string& output, const ClientMessageView& message);
+// Appends the part of a NodeEnvelope's encoding that precedes its EngineMessage.
+void append_message_stamp(std::string& output, Epoch epoch);
 // Appends the start of a NodeEnvelope's encoding, and returns the rest, which points into
 // `message`.
 [[nodiscard]] std::string_view start_node_envelope(std::string& output, Epoch epoch,

@@ -134,7 +134,10 @@ void ClientServer::handle_envelope(Peer& peer, std::string_view bytes) {
   ClientEnvelope envelope;
   try {
     envelope = decode_value<ClientEnvelope>(bytes);
-    if (std::holds_alternative<ClientHello>(envelope) == peer.hello.has_value()) {
+    const bool is_hello = std::holds_alternative<ClientHello>(envelope) ||
+                          std::holds_alternative<WorkerHello>(envelope);
+    if (peer.transfer_timer) throw DecodeError("no message may precede the answer to WorkerHello");
+    if (is_hello == peer.hello.has_value()) {
       throw DecodeError("ClientHello must be the first message, and be sent once");
     }
     if (const auto* fragment = std::get_if<PayloadFragment>(&envelope)) {
@@ -158,16 +161,34 @@ void ClientServer::handle_envelope(Peer& peer, std::string_view bytes) {
     peer.fragments->handle_acknowledgement();
   } else if (const auto* hello = std::get_if<ClientHello>(&envelope)) {
     identify_peer(peer, *hello);
+  } else if (const auto* worker_hello = std::get_if<WorkerHello>(&envelope)) {
+    peer.transfer_timer.emplace(
+        loop_, [this, &peer, copy = *worker_hello] { transfer_connection(peer, copy); });
+    peer.transfer_timer->start_soon();
   } else if (const auto* promotion = std::get_if<PromotionNotice>(&envelope)) {
     if (!std::exchange(peer.accepts_promotion_notices, true)) send_last_promotion(peer);
     if (handlers_.on_promotion_notice) handlers_.on_promotion_notice(*promotion);
   } else if (const auto* notice = std::get_if<CommitNotice>(&envelope)) {
     peer.sent_commit.emplace();
-    if (handlers_.on_commit_notice && !handlers_.on_commit_notice(*notice)) {
-      log_rejection("the log lacks a commit that a client or a node has seen");
-      remove_peer(peer);
-    }
+    if (!check_commit_notice(*notice)) remove_peer(peer);
   }
+}
+
+bool ClientServer::check_commit_notice(const CommitNotice& notice) {
+  if (!handlers_.on_commit_notice || handlers_.on_commit_notice(notice)) return true;
+  log_rejection("the log lacks a commit that a client or a node has seen");
+  return false;
+}
+
+void ClientServer::transfer_connection(Peer& peer, WorkerHello hello) {
+  std::unique_ptr<Connection> connection = std::move(peer.connection);
+  remove_peer(peer);
+  if (!check_commit_notice(hello.last_commit) || !peers_by_client_id_.contains(hello.client_id) ||
+      !on_worker_connection_) {
+    return;
+  }
+  connection->leave_loop();
+  on_worker_connection_(hello, std::move(connection));
 }
 
 void ClientServer::identify_peer(Peer& peer, const ClientHello& hello) {

@@ -62,8 +62,17 @@ class ClientServer {
   void set_status(NodeStatus status);
   [[nodiscard]] NodeStatus get_status() const { return status_; }
 
+  // `handler` gets each connection of a connected client whose WorkerHello on_commit_notice has
+  // accepted. The connection has left its loop. Without a handler, such connections are closed.
+  using WorkerConnectionHandler =
+      std::function<void(const WorkerHello&, std::unique_ptr<Connection>)>;
+  void set_worker_connection_handler(WorkerConnectionHandler handler) {
+    on_worker_connection_ = std::move(handler);
+  }
+
   // Call before sending any message that may depend on the commit.
   void set_last_commit(const CommitNotice& commit) { last_commit_ = commit; }
+  [[nodiscard]] const CommitNotice& get_last_commit() const { return last_commit_; }
 
   // Tells the clients if `promotion` differs from the last one.
   void set_last_promotion(const PromotionNotice& promotion);
@@ -93,6 +102,7 @@ class ClientServer {
     std::unique_ptr<Connection> connection;
     std::optional<FragmentChannel> fragments;
     std::optional<ClientHello> hello;
+    std::optional<Timer> transfer_timer;      // Present after a WorkerHello.
     std::optional<CommitNotice> sent_commit;  // Absent until the client has sent a CommitNotice.
     bool accepts_promotion_notices = false;
     bool accepts_fragments = false;
@@ -106,6 +116,8 @@ class ClientServer {
   void accept_connection(std::unique_ptr<Connection> transport);
   void handle_envelope(Peer& peer, std::string_view bytes);
   void identify_peer(Peer& peer, const ClientHello& hello);
+  [[nodiscard]] bool check_commit_notice(const CommitNotice& notice);
+  void transfer_connection(Peer& peer, WorkerHello hello);
   void remove_peer(Peer& peer);
   void announce_to_next_slow_group();
   void send_status(const PeerList& peers);
@@ -122,6 +134,7 @@ class ClientServer {
   ClientServerOptions options_;
   HandshakeOptions handshake_options_;
   ClientServerHandlers handlers_;
+  WorkerConnectionHandler on_worker_connection_;
   NodeStatus status_;
   CommitNotice last_commit_;
   std::optional<PromotionNotice> last_promotion_;

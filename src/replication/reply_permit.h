@@ -1,30 +1,10 @@
 #pragma once
 
-// The reply rule (journal/commit-protocol.md), as a value.
-
-#include "common/event_loop.h"
-#include "common/ids.h"
+#include "engine/reply_permit.h"
 
 namespace holdfast {
 
 struct Acknowledgement;
-
-// Says which replies may leave the primary. The default value permits none.
-//
-// An outdated copy stays safe, so any thread may keep one: a permit covers only frames that every
-// possible successor of this primary has.
-struct ReplyPermit {
-  Epoch epoch{};
-  Lsn max_lsn{};
-  TimePoint expiry_time = TimePoint::min();
-
-  // `now` must be read after the reply was produced.
-  [[nodiscard]] bool allows_reply(Lsn required_lsn, TimePoint now) const {
-    return required_lsn <= max_lsn && now < expiry_time;
-  }
-
-  friend bool operator==(const ReplyPermit&, const ReplyPermit&) = default;
-};
 
 // For a primary with a standby, or with a candidate that is being admitted. The permit expires,
 // because after a pause an acknowledgement that was waiting in a socket may predate a takeover.

@@ -117,6 +117,7 @@ void Session::drop_primary_state() {
   latest_text.clear();
   attempt.discard_attempt();
   queued_request.reset();
+  has_direct_request = false;
   request_age = {};
   is_regenerating_reply = false;
   is_terminated = false;

@@ -137,6 +137,7 @@ struct Session : SessionState {
   std::optional<Request> queued_request;
   bool is_queued_request_throttled = false;
   bool is_queued_request_refused = false;
+  bool has_direct_request = false;     // The latest one is answered on a worker connection.
   bool has_ended = false;              // The write thread will remove the session.
   Duration request_age{};              // Of the latest request, when it arrived at this node.
   bool is_regenerating_reply = false;  // The task will answer a repeated request.

@@ -326,8 +326,7 @@ class SimulatedConnection final : public Connection {
 
   void set_handlers(ConnectionHandlers handlers) override {
     handlers_ = std::make_shared<const ConnectionHandlers>(std::move(handlers));
-    socket_.read_timer = &read_timer_;
-    if (!socket_.inbound.empty()) read_timer_.start_soon();
+    join_loop(loop_);
   }
 
   void set_max_message_size(std::size_t size) override { max_message_size_ = size; }
@@ -344,6 +343,13 @@ class SimulatedConnection final : public Connection {
 
   [[nodiscard]] std::uint32_t count_lost_packets() const override {
     return channel_->lost_packet_count;
+  }
+
+  // The threads of a simulated process share its loop.
+  void leave_loop() override { socket_.read_timer = nullptr; }
+  void join_loop(EventLoop& /*loop*/) override {
+    socket_.read_timer = &read_timer_;
+    if (!socket_.inbound.empty()) read_timer_.start_soon();
   }
 
  private:

@@ -30,6 +30,22 @@ class ClientServerTest : public ::testing::Test {
   std::array<RecordedConnection, 3> clients;
 };
 
+TEST_F(ClientServerTest, PassesOnOnlyTheWorkerConnectionsThatItMayServe) {
+  std::vector<SessionId> session_ids;
+  pair.promote_node(0);
+  pair.nodes[0]->set_worker_connection_handler(
+      [&](const WorkerHello& hello, auto) { session_ids.push_back(hello.session_id); });
+  connect_and_send(clients[0], {ClientHello{ClientId{7}, 1}});
+  const CommitNotice missing_commit{.position = {Epoch{1}, FakePair::kMissingCommitLsn}};
+  for (const WorkerHello& hello :
+       {WorkerHello{ClientId{7}, SessionId{1}, missing_commit},
+        WorkerHello{ClientId{8}, SessionId{2}}, WorkerHello{ClientId{7}, SessionId{3}}}) {
+    RecordedConnection client;
+    connect_and_send(client, {hello});
+  }
+  EXPECT_THAT(session_ids, ElementsAre(SessionId{3}));
+}
+
 TEST_F(ClientServerTest, NewestConnectionOfAClientWinsInAnyArrivalOrder) {
   connect_and_send(clients[0], {ClientHello{ClientId{7}, 1}});
   connect_and_send(clients[1], {ClientHello{ClientId{7}, 3}});

@@ -22,6 +22,8 @@ namespace holdfast::testing {
 // chunks.
 class FakePair {
  public:
+  static constexpr Lsn kMissingCommitLsn{99};
+
   static constexpr int kLargeChunkCount = 20;
   static constexpr std::uint32_t kSecretKey = 77;
   static constexpr std::string_view kPassword = "password";
@@ -60,9 +62,10 @@ class FakePair {
     nodes.at(index) = std::make_unique<ClientServer>(
         loop_, *networks_.at(index), random_,
         ClientServerOptions{get_host(index) + ":1", "secret", "main"},
-        ClientServerHandlers{on_message, [this](ClientId, bool is_connected) {
-                               connection_events.push_back(is_connected);
-                             }});
+        ClientServerHandlers{
+            on_message,
+            [this](ClientId, bool is_connected) { connection_events.push_back(is_connected); },
+            [](const CommitNotice& notice) { return notice.position.lsn != kMissingCommitLsn; }});
   }
 
   void crash_node(int index) {

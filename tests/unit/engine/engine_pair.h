@@ -76,6 +76,7 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
 
   RecordWriter& get_record_writer() override { return writer_; }
   void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) override;
+  [[nodiscard]] ReplyPermit get_reply_permit() const override { return {}; }
   void wait_for_stream_capacity() override {}
   [[nodiscard]] bool has_stream_capacity() const override { return true; }
   [[nodiscard]] bool has_crashed_peer(const TaskLabel&) const override {

@@ -3,8 +3,9 @@
 #include <string>
 #include <vector>
 
+#include "engine/reply_queue.h"
 #include "replication/peer_messages.h"
-#include "replication/reply_queue.h"
+#include "replication/reply_permit.h"
 
 namespace holdfast {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <utility>
 
-#include "replication/reply_permit.h"
+#include "engine/reply_permit.h"
 
 namespace holdfast {
 

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/network.h"
+#include "engine/reply_permit.h"
+#include "protocol/session_envelopes.h"
+
+namespace holdfast {
+
+// A worker's end of its connections to clients, at most one for each. It holds their messages in
+// numbered batches, and sends a batch only with a permit from the write thread.
+//
+// Dropping a connection or its messages is always safe: the client then repeats its requests on its
+// main connection. Thread safety: the worker owns the object, and must call close_connections()
+// before another thread destroys it.
+class WorkerEndpoint {
+ public:
+  using BatchNumber = std::uint64_t;
+  using RequestHandler = std::function<void(ClientId client_id, Request&& request)>;
+
+  WorkerEndpoint(EventLoop& loop, RequestHandler on_request)
+      : loop_(loop), on_request_(std::move(on_request)) {}
+
+  // Precondition: `connection` has left its loop after its WorkerHello.
+  void adopt_connection(ClientId client_id, std::unique_ptr<Connection> connection,
+                        const WorkerAssignment& assignment);
+  void close_connection(ClientId client_id) { clients_.erase(client_id); }
+  void close_connections() { clients_.clear(); }
+
+  // Adds `message` to the open batch.
+  void hold_message(ClientId client_id, const EngineMessageView& message);
+  // Closes the open batch and returns its number, or returns nothing if no permit is needed.
+  [[nodiscard]] std::optional<BatchNumber> close_batch();
+  // Sends the batches up to `number`. If `permit` has expired, it keeps them and returns false; the
+  // next batch, even if empty, then needs a permit.
+  // Precondition: `permit` covers the records that preceded those batches.
+  [[nodiscard]] bool send_batches(BatchNumber number, const ReplyPermit& permit);
+
+ private:
+  struct Client {
+    std::unique_ptr<Connection> connection;
+    CommitNotice sent_commit;
+  };
+
+  struct Batch {
+    struct Message {
+      ClientId client_id;
+      std::size_t size;
+    };
+    std::vector<Message> messages;
+    std::string bytes;  // The encoded EngineMessages.
+  };
+
+  void handle_bytes(ClientId client_id, std::string_view bytes);
+  void send_batch(const Batch& batch, const ReplyPermit& permit);
+
+  EventLoop& loop_;
+  RequestHandler on_request_;
+  absl::btree_map<ClientId, Client> clients_;
+  Batch open_batch_;
+  std::deque<Batch> closed_batches_;
+  std::vector<Batch> spare_batches_;
+  BatchNumber sent_batch_count_ = 0;
+  bool needs_new_permit_ = false;
+  std::string encode_buffer_;
+};
+
+}  // namespace holdfast
