@@ -19,6 +19,7 @@ ListRecording::ListRecording(DataAccess& access)
 
 ListRecording::~ListRecording() {
   handle_.set_write_list(nullptr);
+  for (const auto slot : list_->get_claims()) access_.get_claimed_keys().erase_key(slot);
   access_.resolver_.set_write_id_limit(write_id_limit_);
 }
 

@@ -15,8 +15,10 @@ class ListRecording {
   ListRecording& operator=(const ListRecording&) = delete;
   ~ListRecording();
 
-  // Returns whether the write thread has applied the list. May suspend. Must be the last call.
+  // Returns whether the write thread has applied the list. May suspend. Ends the recording.
   [[nodiscard]] bool submit_list();
+  // Returns whether another list would probably choose other rows than this refused one.
+  [[nodiscard]] bool has_claims() const { return !list_->get_claims().empty(); }
 
  private:
   DataAccess& access_;

@@ -5,11 +5,16 @@
 namespace holdfast {
 
 template <typename Function>
-bool LockClient::request_lock(const LockRequest& request, WriterWait writer_wait,
+bool LockClient::request_lock(const LockRequest& request, WaitPolicy policy, WriterWait writer_wait,
                               const Function& take_lock) {
+  if (policy == WaitPolicy::kNoWait && request.target.kind == LockTarget::Kind::kKey &&
+      can_use_held_keys(request.space, request.mode) &&
+      is_held_by_other(request.space, request.target.begin))
+    return false;
   TransactionHandle* handle = task_.find_worker_handle();
   if (handle == nullptr) return task_.run_on_write_thread(take_lock);
-  if (handle->is_lock_remembered(request) || try_lock_by_list(*handle, request, writer_wait))
+  if (handle->is_lock_remembered(request) ||
+      try_lock_by_list(*handle, request, policy, writer_wait))
     return true;
   if (!task_.run_on_write_thread(take_lock)) return false;
   handle->remember_lock(request);
@@ -17,15 +22,15 @@ bool LockClient::request_lock(const LockRequest& request, WriterWait writer_wait
 }
 
 bool LockClient::try_lock_by_list(TransactionHandle& handle, const LockRequest& request,
-                                  WriterWait writer_wait) {
+                                  WaitPolicy policy, WriterWait writer_wait) {
   if (request.scope != LockScope::kTransaction) return false;
   if (WriteList* list = handle.find_write_list()) {
-    list->add_lock(request);
+    list->add_lock(request, policy);
     return true;
   }
   const WorkerLink::PooledList list =
       handle.get_link().take_list(handle.get_session_id(), request.savepoint_number);
-  list->add_lock(request);
+  list->add_lock(request, policy);
   if (writer_wait == WriterWait::kBeforeGrant)
     list->add_read(request.space, request.target, ReadMode::kLocking, 0);
   return handle.submit_list(*list);
@@ -35,7 +40,7 @@ bool LockClient::lock_key(TreeId space, std::string_view key, LockMode mode, Wai
                           LockScope scope) {
   const LockRequest request{space, mode, scope, LockTarget::make_key(truncate_bound(key)),
                             scope == LockScope::kSession ? SavepointNumber{} : savepoint_number_};
-  return request_lock(request, WriterWait::kNone,
+  return request_lock(request, policy, WriterWait::kNone,
                       [&]() HOLDFAST_ON_WRITE_THREAD { return take_key_lock(request, policy); });
 }
 
@@ -43,7 +48,7 @@ bool LockClient::lock_entry(TreeId tree_id, std::string_view key, LockMode mode,
                             WaitPolicy policy) {
   const LockRequest request{tree_id, mode, LockScope::kTransaction,
                             LockTarget::make_key(truncate_bound(key)), savepoint_number_};
-  return request_lock(request, WriterWait::kBeforeGrant, [&]() HOLDFAST_ON_WRITE_THREAD {
+  return request_lock(request, policy, WriterWait::kBeforeGrant, [&]() HOLDFAST_ON_WRITE_THREAD {
     if (key.size() <= kMaxKeySize && can_meet_implicit_locks(request, policy)) {
       TreeCursor cursor(task_.get_manager().versions.get_pages(), tree_id);
       std::set<SessionId> writer_ids;
@@ -57,7 +62,7 @@ bool LockClient::lock_range(TreeId space, const KeyRange& range, LockMode mode, 
   const LockTarget target = make_lock_target(range);
   if (!target.extends_to(target.begin)) return true;
   const LockRequest request{space, mode, LockScope::kTransaction, target, savepoint_number_};
-  return request_lock(request, WriterWait::kBeforeGrant,
+  return request_lock(request, policy, WriterWait::kBeforeGrant,
                       [&]() HOLDFAST_ON_WRITE_THREAD { return take_range_lock(request, policy); });
 }
 
@@ -131,6 +136,11 @@ bool LockClient::acquire_lock(const LockRequest& request, WaitPolicy policy,
                               std::optional<Ticket> earlier_ticket) {
   const LockResult result = task_.get_manager().locks.acquire_lock(
       task_.get_session_id(), request, policy, task_.get_interrupts().get_signal(), earlier_ticket);
+  if (policy == WaitPolicy::kNoWait) {
+    LockState& locks = task_.get_manager().locks.get_state();
+    result == LockResult::kGranted ? locks.expose_lock(task_.get_session_id(), request)
+                                   : locks.expose_holder(request);
+  }
   if (result == LockResult::kQueued) ++lock_wait_count_;
   if (result == LockResult::kQueued &&
       !wait_for_grant(lock_timeout_ == Duration::zero() ? std::nullopt

@@ -69,6 +69,22 @@ class LockClient {
                   WaitPolicy policy = WaitPolicy::kWait);
   bool lock_range(TreeId space, const KeyRange& range, LockMode mode,
                   WaitPolicy policy = WaitPolicy::kWait);
+
+  // For SKIP LOCKED. Defined in lock_client_candidates.cpp; only the first suspends.
+
+  // Like lock_key() with kNoWait, but also fails for a row that a concurrent list is about to lock.
+  bool try_lock_candidate(TreeId tree_id, std::string_view key, LockMode mode);
+  // Returns true only if that call would fail.
+  [[nodiscard]] bool is_candidate_taken(TreeId tree_id, std::string_view key, LockMode mode);
+  // A faster test that finds fewer of those rows. It is valid only while the second holds.
+  [[nodiscard]] bool is_held_by_other(TreeId tree_id, std::string_view key) const;
+  [[nodiscard]] bool can_use_held_keys(TreeId tree_id, LockMode mode) const;
+  // Called when no candidate is left. Only the write thread can tell if one that a concurrent list
+  // had chosen is still free.
+  void finish_candidates() {
+    if (std::exchange(has_skipped_claim_, false)) task_.abandon_write_list();
+  }
+
   // Counts the lock requests of the statement that had to wait.
   [[nodiscard]] std::uint64_t get_lock_wait_count() const { return lock_wait_count_; }
   // Like lock_key(), but stays in the queue only briefly at a time, so that later requests pass.
@@ -130,10 +146,11 @@ class LockClient {
 
   // Runs `take_lock` on the write thread, unless a worker gets the lock without a call.
   template <typename Function>
-  bool request_lock(const LockRequest& request, WriterWait writer_wait, const Function& take_lock);
+  bool request_lock(const LockRequest& request, WaitPolicy policy, WriterWait writer_wait,
+                    const Function& take_lock);
   // Adds `request` to the list being recorded, or else submits it as a list of its own.
   static bool try_lock_by_list(TransactionHandle& handle, const LockRequest& request,
-                               WriterWait writer_wait);
+                               WaitPolicy policy, WriterWait writer_wait);
   bool take_key_lock(const LockRequest& request, WaitPolicy policy) HOLDFAST_ON_WRITE_THREAD;
   bool take_range_lock(const LockRequest& request, WaitPolicy policy) HOLDFAST_ON_WRITE_THREAD;
   [[nodiscard]] bool can_meet_implicit_locks(const LockRequest& request,
@@ -162,6 +179,7 @@ class LockClient {
   Duration lock_timeout_;
   SavepointNumber savepoint_number_;
   std::uint64_t lock_wait_count_ = 0;
+  bool has_skipped_claim_ = false;
   std::unique_ptr<UnqueuedWait> unqueued_wait_;
 };
 

@@ -42,7 +42,6 @@ bool LockIndex::PointLock::operator<(const PointLock& other) const {
 LockIndex::ModeLocks& LockIndex::add_entry(const LockRequest& request) {
   std::unique_ptr<Space>& space = spaces_[request.space];
   if (!space) space = std::make_unique<Space>();
-  ++change_count_;
   ++space->entry_count;
   space->used_mode_mask |= 1U << to_integer(request.mode);
   return space->modes[to_integer(request.mode)];
@@ -52,7 +51,6 @@ template <typename Eraser>
 void LockIndex::remove_entry(const LockRequest& request, Eraser erase) {
   const auto entry = spaces_.find(request.space);
   Space& space = *entry->second;
-  ++change_count_;
   erase(space.modes[to_integer(request.mode)]);
   if (--space.entry_count == 0 && spaces_.size() > kMaxRetainedSpaceCount) spaces_.erase(entry);
 }
@@ -121,32 +119,6 @@ bool LockIndex::find_conflicting_holders(const LockRequest& request, HolderVisit
     return locks.ranges.find_overlapping(
         target, [&](const IntervalTree::Interval& interval) { return visit(interval.owner); });
   });
-}
-
-bool LockIndex::find_key_holders(PointCursor& cursor, std::string_view key,
-                                 HolderVisitor visit) const {
-  constexpr int kMaxStepCount = 4;  // A search of the set is faster than more steps.
-  const PointLock first_lock = PointLock::make_lock(key, {});
-  if (std::exchange(cursor.change_count_, change_count_) != change_count_) {
-    cursor.positions_.clear();
-    visit_modes(cursor.space_, get_conflict_mask(cursor.mode_), [&](const ModeLocks& locks) {
-      if (!locks.points.empty())
-        cursor.positions_.push_back({&locks.points, locks.points.lower_bound(first_lock)});
-      return false;
-    });
-  }
-  // A mode after the one that finds a holder falls behind, and catches up when it is needed.
-  for (auto& [points, next] : std::views::reverse(cursor.positions_)) {
-    const auto end = points->end();
-    for (int step_count = 0; next != end && *next < first_lock; ++step_count)
-      next = step_count < kMaxStepCount ? std::next(next) : points->lower_bound(first_lock);
-    for (auto lock = next; lock != end && lock->key_head == first_lock.key_head &&
-                           (key.size() <= kHeadByteCount || lock->get_key() == key);
-         ++lock) {
-      if (visit(lock->owner)) return true;
-    }
-  }
-  return false;
 }
 
 }  // namespace holdfast

@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <array>
@@ -35,12 +34,6 @@ class LockIndex {
   // Visits what overlaps `request` in a conflicting mode, and returns whether `visit` stopped.
   bool find_conflicting_holders(const LockRequest& request, HolderVisitor visit) const;
 
-  class PointCursor;
-  // Likewise, for the locks on the single `key` that conflict with the mode of `cursor`. It takes
-  // constant time if `key` closely follows the cursor's last one, and no lock has changed since. It
-  // may miss the locks of a key that precedes that one.
-  bool find_key_holders(PointCursor& cursor, std::string_view key, HolderVisitor visit) const;
-
  private:
   // 24 bytes. Most comparisons are decided without reading the key.
   struct PointLock {
@@ -72,26 +65,6 @@ class LockIndex {
   bool visit_modes(TreeId space_id, unsigned mode_mask, Visitor visit) const;
 
   absl::btree_map<TreeId, std::unique_ptr<Space>> spaces_;
-  std::uint64_t change_count_ = 1;
-};
-
-// Stays usable while the index changes.
-class LockIndex::PointCursor {
- public:
-  PointCursor(TreeId space, LockMode mode) : space_(space), mode_(mode) {}
-
- private:
-  friend class LockIndex;
-
-  struct ModePosition {
-    const absl::btree_set<PointLock>* points = nullptr;
-    absl::btree_set<PointLock>::const_iterator next;  // The first lock at or after the last key.
-  };
-
-  TreeId space_;
-  LockMode mode_;
-  std::uint64_t change_count_ = 0;  // That of the index for which `positions_` is valid.
-  absl::InlinedVector<ModePosition, 4> positions_;
 };
 
 }  // namespace holdfast

@@ -10,6 +10,11 @@
 
 namespace holdfast {
 
+// For the 64-bit masks that summarize a set of trees or lock spaces.
+constexpr std::uint64_t get_tree_bit(TreeId tree_id) {
+  return std::uint64_t{1} << (to_integer(tree_id) % 64);
+}
+
 // One key, or the keys in [begin, end).
 struct LockTarget {
   enum class Kind : std::uint8_t { kKey, kBoundedRange, kUnboundedRange };

@@ -23,6 +23,7 @@ constexpr std::size_t kMinSkippedRangeCount = 16;
 constexpr Duration kCleanupPollInterval = std::chrono::milliseconds(1);
 constexpr std::size_t kMaxRequestOverhead = 24;
 constexpr std::size_t kIndexBytesPerLock = 36;
+constexpr std::size_t kMaxExposedKeyCount = 4096;  // Of one group, whose release visits them.
 
 constexpr std::array<unsigned, kLockModeCount> kCoveringModeMasks = [] {
   std::array<unsigned, kLockModeCount> masks{};
@@ -39,15 +40,16 @@ TreeId get_table_id(const LockRequest& request) {
   return parse_table_lock_key(request.target.begin);
 }
 
+bool is_row_lock(const LockRequest& request) {
+  return request.space >= kFirstUserTree && request.scope == LockScope::kTransaction &&
+         request.target.kind == LockTarget::Kind::kKey;
+}
+
 // Returns the bit of SessionLocks::key_filter for the first key of `request`.
 std::uint64_t get_key_bit(const LockRequest& request) {
   return std::uint64_t{1} << (std::hash<std::string_view>()(request.target.begin) +
                               to_integer(request.space)) %
                                  64;
-}
-
-std::uint64_t get_space_bit(const LockRequest& request) {
-  return std::uint64_t{1} << to_integer(request.space) % 64;
 }
 
 std::size_t get_memory_size(const LockGroup& group) {
@@ -171,10 +173,11 @@ void LockState::insert_group_lock(SessionId session_id, SessionLocks& locks, Loc
                                  table_index_.insert_holder(table_id, request.mode, session_id)});
     return;
   }
+  locks.space_filter |= get_tree_bit(request.space);
   if (request.target.kind == LockTarget::Kind::kKey) {
     locks.key_filter |= get_key_bit(request);
   } else {
-    locks.range_space_filter |= get_space_bit(request);
+    locks.range_space_filter |= get_tree_bit(request.space);
   }
   LockIndex& index = group.private_index ? *group.private_index : index_;
   index.insert_lock(group.owner, decode_value<LockRequest>(bytes), ordinal);
@@ -218,6 +221,9 @@ void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber f
     locks.transaction_memory_size -= entry.memory_size;
     total_memory_size_ -= entry.memory_size;
     released_count += entry.lock_count;
+    if (entry.has_exposed_keys) {
+      for (const auto slot : entry.group->exposed_slots) held_keys_.erase_key(slot);
+    }
     if (released_count <= kMaxImmediateReleaseCount) {
       group_keys_.erase(entry.group->owner.generation);
       erase_from_index(*entry.group, [] {});
@@ -320,6 +326,7 @@ void LockState::clear_locks() {
   // Another thread must not unlink a waiter from a list of the LockTable.
   if (waiter_count_ > 0) drop_primary_state();
   table_index_ = {};
+  held_keys_.clear_keys();
   large_groups_.clear();
   group_keys_.clear();
   holders_by_transaction_number_.clear();
@@ -379,7 +386,7 @@ bool LockState::is_held(SessionId session_id, const LockRequest& request) const 
 bool LockState::find_covering_locks(SessionId session_id, const SessionLocks& locks,
                                     const LockRequest& request, unsigned mode_mask,
                                     LockIndex::HolderVisitor visit) const {
-  if ((locks.range_space_filter & get_space_bit(request)) == 0 &&
+  if ((locks.range_space_filter & get_tree_bit(request.space)) == 0 &&
       (locks.key_filter & get_key_bit(request)) == 0) {
     return false;
   }
@@ -422,12 +429,28 @@ bool LockState::find_conflicting_holders(SessionId session_id, const LockRequest
   });
 }
 
-bool LockState::has_running_key_holder(SessionId session_id, LockIndex::PointCursor& cursor,
-                                       std::string_view key) const {
-  return index_.find_key_holders(cursor, key, [&](LockOwner owner) {
+void LockState::expose_lock(SessionId holder_id, const LockRequest& request) {
+  if (!is_row_lock(request) || request.mode < LockMode::kForNoKeyUpdate) return;
+  // If an earlier group has the lock, this one is released no later than that.
+  LockGroups& groups = find_session(holder_id)->transaction_locks;
+  const auto entry = groups.find(request.savepoint_number);
+  if (entry == groups.end()) return;
+  std::vector<KeyOwnerTable::SlotIndex>& slots = entry->second.group->exposed_slots;
+  const KeyOwnerTable::KeyHash key(request.space, request.target.begin);
+  if (slots.size() == kMaxExposedKeyCount || held_keys_.find_owner(key)) return;
+  if (const auto slot = held_keys_.insert_key(key, holder_id)) slots.push_back(*slot);
+  entry->second.has_exposed_keys = true;
+}
+
+void LockState::expose_holder(const LockRequest& request) {
+  if (!is_row_lock(request)) return;
+  const LockRequest share{request.space, LockMode::kForShare, request.scope, request.target};
+  index_.find_conflicting_holders(share, [&](LockOwner owner) {
     const std::optional<Holding> holding = find_holding(owner);
-    return holding && holding->session_id != session_id &&
-           (waiter_count_ == 0 || find_waiter(holding->session_id) == nullptr);
+    if (!holding || owner.generation == 0) return false;
+    expose_lock(holding->session_id, {request.space, LockMode::kForNoKeyUpdate, request.scope,
+                                      request.target, holding->savepoint_number});
+    return true;
   });
 }
 

@@ -12,8 +12,10 @@
 #include <string>
 #include <vector>
 
+#include "common/latch.h"
 #include "common/record_log.h"
 #include "common/scheduler.h"
+#include "txn/key_owner_table.h"
 #include "txn/lock_index.h"
 #include "txn/lock_records.h"
 #include "txn/session_map.h"
@@ -29,6 +31,7 @@ struct LockGroup {
   // This many of the first requests are in the shared index, and the rest in `private_index`.
   std::uint32_t shared_lock_count = 0;
   std::unique_ptr<LockIndex> private_index;
+  std::vector<KeyOwnerTable::SlotIndex> exposed_slots;  // In LockState::get_held_keys().
 };
 
 // Repeats what a release needs of `group`, so that releasing millions of groups reads one array.
@@ -36,6 +39,7 @@ struct LockGroupEntry {
   std::unique_ptr<LockGroup> group;
   std::size_t memory_size = 0;
   std::size_t lock_count = 0;
+  bool has_exposed_keys = false;
 };
 using LockGroups = boost::container::small_flat_map<SavepointNumber, LockGroupEntry, 1>;
 
@@ -56,6 +60,7 @@ struct SessionLocks {
   // most new requests the search for a lock that covers them.
   std::uint64_t key_filter = 0;
   std::uint64_t range_space_filter = 0;
+  std::uint64_t space_filter = 0;           // Of its keys and ranges.
   std::set<std::string> session_requests;   // Encoded LockRequests.
   std::optional<std::string> turn_request;  // The one of those that is a turn; see LockTable.
   std::unique_ptr<Waiter> waiter;
@@ -113,10 +118,6 @@ class LockState {
   // These visit other sessions than `session_id`, and return whether `visit` stopped the search.
   bool find_conflicting_holders(SessionId session_id, const LockRequest& request,
                                 absl::FunctionRef<bool(SessionId)> visit) const;
-  // For HeldKeyProbe. Ignores a holder that waits, because it may wait for an insert of `key` by
-  // this session, which then needs no lock.
-  [[nodiscard]] bool has_running_key_holder(SessionId session_id, LockIndex::PointCursor& cursor,
-                                            std::string_view key) const;
   bool find_conflicting_waiters(SessionId session_id, const LockRequest& request,
                                 const WaiterFilter& filter, WaiterIndex::Visitor visit) const;
   [[nodiscard]] bool has_conflicting_waiter(SessionId session_id, const LockRequest& request,
@@ -134,6 +135,14 @@ class LockState {
   // Returns the session's next lock, which may point into `cursor`. It may omit locks that were
   // granted after the first call for `cursor`.
   std::optional<LockRequest> read_next_lock(SessionId session_id, HeldLockCursor& cursor) const;
+
+  // Some of the keys on which a transaction holds kForNoKeyUpdate or kForUpdate. A key leaves in
+  // the step that releases it. Thread-safe, and not mirrored.
+  [[nodiscard]] const KeyOwnerTable& get_held_keys() const { return held_keys_; }
+  // These two add the key of `request` to that table, if it is such a key and there is room. The
+  // first is for a lock that `holder_id` has just got, and the second searches for the holder.
+  void expose_lock(SessionId holder_id, const LockRequest& request);
+  void expose_holder(const LockRequest& request);
 
   // Returns whether a search for the holders of `request` would pass so many released locks that it
   // should wait for their cleanup.
@@ -202,7 +211,8 @@ class LockState {
   Scheduler& scheduler_;
   LockIndex index_;  // Has no table locks.
   TableLockIndex table_index_;
-  WaiterIndex waiter_index_;
+  alignas(kFalseSharingSize) KeyOwnerTable held_keys_;
+  alignas(kFalseSharingSize) WaiterIndex waiter_index_;
   std::vector<const LockGroup*> large_groups_;  // Held, and with a private index.
   SessionMap<SessionLocks> sessions_;
   // By generation, of the groups that are held or in `released_locks_`.

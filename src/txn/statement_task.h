@@ -79,6 +79,10 @@ class StatementTask {
   [[nodiscard]] CommitSequence get_published_sequence() const;
   // Above the ids of the transaction's write sets, and at most those of its later ones.
   [[nodiscard]] WriteId get_next_write_id() const;
+  [[nodiscard]] const KeyOwnerTable& get_held_keys() const {
+    return manager_.locks.get_state().get_held_keys();
+  }
+  [[nodiscard]] KeyOwnerTable& get_claimed_keys() const { return manager_.claimed_keys; }
   template <typename Visitor>
   auto visit_latched_write_set(WriteId write_id, const Visitor& visit) const {
     return manager_.versions.get_table().visit_latched_write_set(write_id, visit);

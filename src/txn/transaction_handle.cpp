@@ -21,8 +21,13 @@ TransactionHandle::TransactionHandle(WorkerLink& link, SessionId session_id, boo
     : link_(link),
       session_id_(session_id),
       interrupts_(link.get_scheduler()),
-      summary_{link.get_view().next_write_id, is_inherited, is_inherited, is_inherited,
-               is_inherited} {}
+      summary_{.next_write_id = link.get_view().next_write_id,
+               .has_writes = is_inherited,
+               .has_locks = is_inherited,
+               .has_step_state = is_inherited,
+               .has_deferred_checks = is_inherited,
+               .locked_space_mask = is_inherited ? ~std::uint64_t{0} : 0,
+               .key_change_mask = is_inherited ? ~std::uint64_t{0} : 0} {}
 
 void TransactionHandle::call_write_thread(absl::FunctionRef<void(Interrupts&)> function) {
   if (!link_.has_thread()) return function(interrupts_);
@@ -76,7 +81,7 @@ void TransactionHandle::roll_back_transaction() {
   if (const TransactionSummary summary = get_summary(); !summary.has_writes && !summary.has_locks)
     return;
   post_effect(&TransactionManager::roll_back_transaction);
-  summary_.has_writes = summary_.has_locks = summary_.has_deferred_checks = false;
+  summary_ = {.next_write_id = summary_.next_write_id, .has_step_state = summary_.has_step_state};
 }
 
 void TransactionHandle::roll_back_to_savepoint(WriteId first_write_id, SavepointNumber number) {

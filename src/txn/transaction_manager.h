@@ -83,7 +83,9 @@ struct TransactionManager {
   VersionStore versions;
   LockTable locks;
   AttemptTable attempts;
-  WriteListStatistics list_statistics;
+  // The rows that SKIP LOCKED has chosen in lists that are not yet applied. Only workers use it.
+  alignas(kFalseSharingSize) KeyOwnerTable claimed_keys;
+  alignas(kFalseSharingSize) WriteListStatistics list_statistics;
   // Bytes of undo and locks that one transaction may hold; beyond it, 53200.
   std::size_t transaction_memory_limit = std::size_t{4} << 30;
   // Suspends a statement that produces records faster than the stream accepts them.

@@ -26,10 +26,6 @@ int get_skip_level(WriteId write_id) {
   return std::countl_zero((hash ^ (hash >> 32)) * kMultiplier) / kBitCountPerSkipLevel;
 }
 
-std::uint64_t get_tree_bit(TreeId tree_id) {
-  return std::uint64_t{1} << (to_integer(tree_id) % 64);
-}
-
 }  // namespace
 
 Transaction& TransactionTable::get_transaction(SessionId session_id) {

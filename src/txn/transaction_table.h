@@ -182,6 +182,11 @@ class TransactionTable {
 
   // Notes that the open `write_set` has inserted or erased a key, which it locks only implicitly.
   void mark_key_change(WriteSet& write_set, TreeId tree_id);
+  [[nodiscard]] std::uint64_t get_key_change_mask(SessionId session_id) const {
+    if (has_reserved_writes(session_id)) return ~std::uint64_t{0};
+    const Transaction* transaction = find_transaction(session_id);
+    return transaction == nullptr ? 0 : transaction->key_change_mask;
+  }
   // Returns false only if no other session than `session_id` has such a lock in the tree.
   [[nodiscard]] bool may_have_implicit_locks(TreeId tree_id, SessionId session_id) const;
 

@@ -27,7 +27,9 @@ void WriteList::reset(SessionId session_id, SavepointNumber savepoint_number) {
   predecessors_.clear();
   last_range_lock_ = command_number_ = next_command_number_ = 0;
   written_tree_mask_ = cost_ = 0;
-  has_key_locks_ = has_changes_ = validates_snapshot_reads_ = false;
+  key_lock_count_ = claimed_lock_count_ = 0;
+  claims_.clear();
+  has_changes_ = validates_snapshot_reads_ = false;
 }
 
 std::size_t WriteList::get_bucket_index(TreeId tree_id, std::string_view key) {
@@ -73,11 +75,18 @@ const WriteList::Operation* WriteList::find_operation(TreeId tree_id, std::strin
   return nullptr;
 }
 
-void WriteList::add_lock(const LockRequest& request) {
+void WriteList::add_claim(TreeId tree_id, std::optional<KeyOwnerTable::SlotIndex> slot) {
+  claimed_tree_id_ = tree_id;
+  claimed_lock_count_ = key_lock_count_;
+  if (slot) claims_.push_back(*slot);
+}
+
+void WriteList::add_lock(const LockRequest& request, WaitPolicy policy) {
+  header_.exposes_locks |= policy == WaitPolicy::kNoWait;
   if (has_lock(request)) return;
   add_operation(Kind::kLock, to_integer(request.mode), request.space, request.target, kChangeCost);
   has_changes_ = true;
-  has_key_locks_ |= request.space != kTableLockSpace;
+  if (request.space != kTableLockSpace) ++key_lock_count_;
   if (request.target.kind == LockTarget::Kind::kKey) {
     index_last_operation();
   } else {
@@ -114,7 +123,7 @@ void WriteList::add_write(WriteKind kind, TreeId tree_id, std::string_view key,
       .is_locked = is_locked;
   index_last_operation();
   has_changes_ = true;
-  written_tree_mask_ |= get_tree_bit(tree_id);
+  written_tree_mask_ |= get_written_tree_bit(tree_id);
   next_command_number_ = command_number_ + 1;
 }
 

@@ -65,6 +65,7 @@ class WriteList {
     std::optional<std::uint64_t> strong_table_release_count;
     std::optional<CommitSequence> mirrored_snapshot;  // For the AttemptTable.
     ListCommitter* committer = nullptr;               // If set, the transaction then commits.
+    bool exposes_locks = false;  // It has a kNoWait request: see LockState::get_held_keys().
   };
 
   void reset(SessionId session_id, SavepointNumber savepoint_number);
@@ -72,7 +73,7 @@ class WriteList {
 
   // These four throw WriteListAbandoned if the list would take too long to apply in one step.
   // Precondition: `request` has transaction scope and the list's savepoint number.
-  void add_lock(const LockRequest& request);
+  void add_lock(const LockRequest& request, WaitPolicy policy);
   // `entry_count` is the approximate number of entries in `target`.
   void add_read(TreeId tree_id, const LockTarget& target, ReadMode mode, std::size_t entry_count);
   void add_write(WriteKind kind, TreeId tree_id, std::string_view key, std::string_view value,
@@ -80,9 +81,19 @@ class WriteList {
   // Gives the transaction a commit record, even if the list has no write.
   void add_write_set();
 
+  // A *claim* makes other lists skip a row that this one is about to lock. None may follow a
+  // request that could keep the statement from getting to the row.
+  [[nodiscard]] bool can_claim_key(TreeId tree_id) const {
+    return key_lock_count_ == claimed_lock_count_ &&
+           (!has_key_locks() || tree_id == claimed_tree_id_);
+  }
+  // Follows the add_lock() of the row. `slot` is in TransactionManager::claimed_keys.
+  void add_claim(TreeId tree_id, std::optional<KeyOwnerTable::SlotIndex> slot);
+  [[nodiscard]] std::span<const KeyOwnerTable::SlotIndex> get_claims() const { return claims_; }
+
   // Called when the statement takes a snapshot. After a lock or a write, that must include the
   // commits for which those could have waited, so reads of it are validated too.
-  void start_snapshot() { validates_snapshot_reads_ = has_key_locks_ || has_writes(); }
+  void start_snapshot() { validates_snapshot_reads_ = has_key_locks() || has_writes(); }
   [[nodiscard]] bool validates_snapshot_reads() const { return validates_snapshot_reads_; }
   // Ends the current command.
   void advance_command() { command_number_ = next_command_number_; }
@@ -92,13 +103,13 @@ class WriteList {
   // Returns true only if a lock of the list covers `request`.
   [[nodiscard]] bool has_lock(const LockRequest& request) const;
   // Returns whether the list has a lock other than a table lock.
-  [[nodiscard]] bool has_key_locks() const { return has_key_locks_; }
+  [[nodiscard]] bool has_key_locks() const { return key_lock_count_ > 0; }
   [[nodiscard]] bool has_writes() const { return written_tree_mask_ != 0; }
   // Returns whether applying the list would change anything.
   [[nodiscard]] bool has_changes() const { return has_changes_; }
   // Returns false only if the list has no write to `tree_id`.
   [[nodiscard]] bool may_write_tree(TreeId tree_id) const {
-    return (written_tree_mask_ & get_tree_bit(tree_id)) != 0;
+    return (written_tree_mask_ & get_written_tree_bit(tree_id)) != 0;
   }
   // Returns the last write of `key` whose write id is below `end_id`, or null.
   [[nodiscard]] const Operation* find_write(TreeId tree_id, std::string_view key,
@@ -135,7 +146,7 @@ class WriteList {
     return WriteId{to_integer(kFirstWriteId) + command_number};
   }
   // The system trees have bits of their own.
-  static std::uint64_t get_tree_bit(TreeId tree_id) {
+  static std::uint64_t get_written_tree_bit(TreeId tree_id) {
     constexpr unsigned kSystemBitCount = to_integer(kTableLockSpace);
     const unsigned id = to_integer(tree_id);
     return std::uint64_t{1} << (id < kSystemBitCount
@@ -164,7 +175,10 @@ class WriteList {
   std::uint16_t next_command_number_ = 0;
   std::uint64_t written_tree_mask_ = 0;
   std::size_t cost_ = 0;
-  bool has_key_locks_ = false;
+  std::uint16_t key_lock_count_ = 0;
+  std::uint16_t claimed_lock_count_ = 0;
+  TreeId claimed_tree_id_{};
+  std::vector<KeyOwnerTable::SlotIndex> claims_;
   bool has_changes_ = false;
   bool validates_snapshot_reads_ = false;
 };

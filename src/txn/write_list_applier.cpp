@@ -17,12 +17,10 @@ class ListApplier {
 
   bool apply_list() {
     task_.assert_write_thread();
-    const auto is_valid = [this](const Operation& operation) HOLDFAST_ON_WRITE_THREAD {
-      return operation.kind == Operation::Kind::kLock   ? can_grant_lock(list_.get_lock(operation))
-             : operation.kind == Operation::Kind::kRead ? is_read_current(operation)
-                                                        : true;
-    };
-    if (!is_header_valid() || !std::ranges::all_of(list_.get_operations(), is_valid)) return false;
+    if (!is_header_valid() || !can_grant_locks()) return false;
+    for (const Operation& operation : list_.get_operations()) {
+      if (operation.kind == Operation::Kind::kRead && !is_read_current(operation)) return false;
+    }
     // Unlike a lock, a write can be undone. So it is checked as it is made, in one descent.
     if (!try_apply_writes()) {
       manager_.versions.roll_back_writes(header_.session_id, first_write_id_);
@@ -31,8 +29,11 @@ class ListApplier {
     if (header_.mirrored_snapshot)
       manager_.attempts.set_snapshot(header_.session_id, *header_.mirrored_snapshot);
     for (const Operation& operation : list_.get_operations()) {
-      if (operation.kind == Operation::Kind::kLock)
-        manager_.locks.grant_available_lock(header_.session_id, list_.get_lock(operation));
+      if (operation.kind != Operation::Kind::kLock) continue;
+      const LockRequest request = list_.get_lock(operation);
+      manager_.locks.grant_available_lock(header_.session_id, request);
+      if (header_.exposes_locks)
+        manager_.locks.get_state().expose_lock(header_.session_id, request);
     }
     return true;
   }
@@ -55,6 +56,18 @@ class ListApplier {
       return false;
     if (manager_.versions.is_snapshot_expired(header_.read_sequence)) return false;
     return header_.committer == nullptr || header_.committer->can_commit_list(header_.session_id);
+  }
+
+  [[nodiscard]] bool can_grant_locks() const {
+    bool are_available = true;
+    for (const Operation& operation : list_.get_operations()) {
+      if (operation.kind != Operation::Kind::kLock || can_grant_lock(list_.get_lock(operation)))
+        continue;
+      if (!header_.exposes_locks) return false;
+      are_available = false;
+      manager_.locks.get_state().expose_holder(list_.get_lock(operation));
+    }
+    return are_available;
   }
 
   [[nodiscard]] bool can_grant_lock(const LockRequest& request) const {

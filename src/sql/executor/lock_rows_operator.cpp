@@ -31,6 +31,7 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
 
   bool read_next() override {
     for (restore_input_row(); input_.read_next(); restore_input_row()) {
+      if (skips_locked_rows_ && is_first_row_taken()) continue;
       // A row that no longer qualifies is not returned, so SKIP LOCKED must not lock it.
       if (skips_locked_rows_ &&
           runtime_.get_concurrency_mode() != ConcurrencyMode::kTransactionSnapshot) {
@@ -39,6 +40,7 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
       }
       if (load_latest_rows(/*takes_locks=*/true)) return true;
     }
+    if (skips_locked_rows_) runtime_.get_access().get_locks().finish_candidates();
     return false;
   }
 
@@ -71,6 +73,15 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
       if (!is_data_error(exception)) throw;
     }
     collector_->lock_rows();
+  }
+
+  bool is_first_row_taken() {
+    const LockRowsNode::Target& target = node_.targets.front();
+    const Value& key = slots_[*target.slots.key_slot];
+    return target.lock.wait_action == WaitAction::kSkipLocked && !key.is_null() &&
+           runtime_.get_access().get_locks().is_candidate_taken(
+               target.slots.table->tree_id, key.get_string(),
+               get_requested_mode(target.lock, runtime_));
   }
 
   // Returns whether the row of each target still exists, and they pass the recheck.

@@ -80,13 +80,12 @@ std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string& 
                                      const RowLock& lock, StatementRuntime& runtime) {
   DataAccess& access = runtime.get_access();
   const ConcurrencyMode concurrency_mode = runtime.get_concurrency_mode();
-  const LockMode mode = concurrency_mode == ConcurrencyMode::kTwoPhaseLocking
-                            ? get_two_phase_mode(lock.mode)
-                            : lock.mode;
+  const LockMode mode = get_requested_mode(lock, runtime);
   const auto lock_key = [&] {
+    if (lock.wait_action == WaitAction::kSkipLocked)
+      return access.get_locks().try_lock_candidate(table.tree_id, key, mode);
     if (access.get_locks().lock_key(table.tree_id, key, mode, get_wait_policy(lock))) return true;
-    if (lock.wait_action == WaitAction::kNoWait) throw_row_lock_unavailable(table);
-    return false;
+    throw_row_lock_unavailable(table);
   };
   const auto read_row = [&](ReadMode read_mode) {
     return access.get_reader().read_entry(table.tree_id, key, read_mode);

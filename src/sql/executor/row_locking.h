@@ -17,6 +17,12 @@ inline LockMode get_two_phase_mode(LockMode mode) {
   return mode == LockMode::kForKeyShare ? LockMode::kForShare : mode;
 }
 
+inline LockMode get_requested_mode(const RowLock& lock, const StatementRuntime& runtime) {
+  return runtime.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking
+             ? get_two_phase_mode(lock.mode)
+             : lock.mode;
+}
+
 inline WaitPolicy get_wait_policy(const RowLock& lock) {
   return lock.wait_action == WaitAction::kWait ? WaitPolicy::kWait : WaitPolicy::kNoWait;
 }

@@ -10,7 +10,6 @@
 #include "sql/executor/row_filter.h"
 #include "sql/executor/row_locking.h"
 #include "sql/executor/scan_prefetcher.h"
-#include "txn/held_key_probe.h"
 
 namespace holdfast::sql {
 namespace {
@@ -49,7 +48,6 @@ const Value* find_last_key_value(const ScanNode& node, const RowFilter& filter) 
 // Returns whether the scan may pass over a locked row without evaluating its filter.
 bool can_skip_held_keys(const ScanNode& node) {
   return node.lock && node.lock->wait_action == WaitAction::kSkipLocked &&
-         node.direction == ScanDirection::kForward &&
          (!node.filter || (!node.filter->is_volatile() && !node.filter->has_subquery));
 }
 
@@ -177,7 +175,10 @@ class ScanOperator final : public NodeOperator<ScanNode> {
       }
       // Not earlier, because only now do the slots hold the rows that the key conditions read.
       if (is_paused_) start_scan();
-      if (!ranges_.advance_range()) return false;
+      if (!ranges_.advance_range()) {
+        if (skips_locked_rows()) runtime_.get_access().get_locks().finish_candidates();
+        return false;
+      }
       key_prefix_ = {static_cast<std::uint32_t>(node_.equalities.size()),
                      static_cast<std::uint32_t>(ranges_.get_prefix().size())};
       if (!node_.is_unique_lookup) {
@@ -190,7 +191,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
 
   // Precondition: `scanner_` reads the table's own tree.
   [[gnu::always_inline]] const Entry* load_next_row() {
-    if (can_skip_held_keys_ && runtime_.get_access().is_on_write_thread()) [[unlikely]]
+    if (can_skip_held_keys_ && can_use_held_keys()) [[unlikely]]
       return load_next_unheld_row();
     return scanner_->read_next(
         [this](std::string_view key, std::string_view value)
@@ -198,25 +199,22 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   }
 
   [[gnu::noinline]] const Entry* load_next_unheld_row() {
-    DataAccess& access = runtime_.get_access();
-    access.assert_write_thread();
-    const ConcurrencyMode mode = runtime_.get_concurrency_mode();
-    HeldKeyProbe probe(access, tree_id_,
-                       mode == ConcurrencyMode::kTwoPhaseLocking
-                           ? get_two_phase_mode(node_.lock->mode)
-                           : node_.lock->mode);
-    // After a later commit, a statement snapshot may have to follow a row to another key.
-    const VersionStore& versions = access.get_manager().versions;
-    const CommitSequence snapshot_sequence = access.get_reader().get_snapshot_sequence();
+    const LockClient& locks = runtime_.get_access().get_locks();
     return scanner_->read_next(
-        [this](std::string_view key, std::string_view value) {
-          return filter_.load_row(key, value, key_prefix_);
+        [&](std::string_view key, std::string_view value) {
+          return filter_.load_row(key, value, key_prefix_) &&
+                 !locks.is_held_by_other(tree_id_, key);
         },
-        [&](std::string_view key) {
-          return (mode != ConcurrencyMode::kStatementSnapshot ||
-                  versions.get_published_sequence() == snapshot_sequence) &&
-                 probe.is_held_by_other(key);
-        });
+        [&](std::string_view key) { return locks.is_held_by_other(tree_id_, key); });
+  }
+
+  [[nodiscard]] bool skips_locked_rows() const {
+    return node_.lock && node_.lock->wait_action == WaitAction::kSkipLocked;
+  }
+
+  [[nodiscard]] bool can_use_held_keys() const {
+    return runtime_.get_access().get_locks().can_use_held_keys(
+        table_.tree_id, get_requested_mode(*node_.lock, runtime_));
   }
 
   // Returns whether a view hides rows from a role that cannot read them in the table.
@@ -282,8 +280,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     scanner_.emplace(runtime_.get_access().get_reader(), tree_id_, std::move(range),
                      node_.direction, read_mode_);
     scanner_->set_key_suffix_hint(key_suffix_);
-    if (node_.lock && node_.lock->wait_action == WaitAction::kSkipLocked)
-      scanner_->omit_from_write_list();
+    if (skips_locked_rows()) scanner_->omit_from_write_list();
     prefetcher_.start_range();
   }
 
@@ -358,6 +355,9 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     if (read_mode_ == ReadMode::kLatest) index_entry_key_ = entry.key;
     row_key_ = get_indexed_row_key(*node_.index, entry.key, entry.value);
     if (excluded_row_keys_ && excluded_row_keys_->find_key(row_key_)) return false;
+    if (can_skip_held_keys_ && can_use_held_keys() &&
+        runtime_.get_access().get_locks().is_held_by_other(table_.tree_id, row_key_))
+      return false;
     if (collects_rows())
       collector_->add_row(row_key_, tree_id_, node_.is_unique_lookup ? index_entry_key_ : "");
     if (!node_.is_index_only) {
@@ -412,7 +412,11 @@ class ScanOperator final : public NodeOperator<ScanNode> {
 
   bool lock_loaded_row() {
     DataAccess& access = runtime_.get_access();
-    if (node_.lock->wait_action == WaitAction::kSkipLocked &&
+    if (skips_locked_rows() &&
+        access.get_locks().is_candidate_taken(table_.tree_id, row_key_,
+                                              get_requested_mode(*node_.lock, runtime_)))
+      return false;
+    if (skips_locked_rows() &&
         runtime_.get_concurrency_mode() == ConcurrencyMode::kStatementSnapshot) {
       // A row that no longer qualifies is not returned, so it must not be locked.
       std::string key = row_key_;

@@ -42,38 +42,48 @@ class BufferingSink final : public RowSink {
   std::size_t size_ = 0;
 };
 
+enum class Outcome : std::uint8_t { kApplied, kLostCandidates, kFailed };
+
+// `failure` receives an error that is the statement's result if its list is applied.
+Outcome run_with_list(DataAccess& access, absl::FunctionRef<void()> run,
+                      std::exception_ptr& failure) try {
+  ListRecording recording(access);
+  const std::uint32_t interrupt_count = access.get_interrupts().get_thrown_count();
+  try {
+    run();
+  } catch (const SqlException&) {
+    // A cancel or a timeout does not depend on what was read, and would not recur.
+    if (access.get_interrupts().get_thrown_count() != interrupt_count) throw;
+    failure = std::current_exception();
+  }
+  if (recording.submit_list()) return Outcome::kApplied;
+  return recording.has_claims() ? Outcome::kLostCandidates : Outcome::kFailed;
+} catch (const WriteListAbandoned&) {
+  return Outcome::kFailed;
+}
+
 }  // namespace
 
 bool try_run_speculatively(SpeculationBackoff& backoff, ExecutionContext& context, RowSink& sink,
                            absl::FunctionRef<void(RowSink&)> run) {
-  DataAccess& access = context.access;
-  if (access.is_on_write_thread() || !backoff.take_permission()) return false;
-  BufferingSink buffer;
-  std::exception_ptr failure;
-  bool is_applied = false;
-  try {
-    ListRecording recording(access);
-    const std::uint32_t interrupt_count = access.get_interrupts().get_thrown_count();
-    try {
-      run(buffer);
-    } catch (const SqlException&) {
-      // A cancel or a timeout does not depend on what was read, and would not recur.
-      if (access.get_interrupts().get_thrown_count() != interrupt_count) throw;
-      failure = std::current_exception();
+  // In a call, SKIP LOCKED takes rows that other lists have claimed, and so makes those fail too.
+  constexpr int kMaxRunCount = 4;
+  if (context.access.is_on_write_thread() || !backoff.take_permission()) return false;
+  Outcome outcome = Outcome::kLostCandidates;
+  for (int count = 0; count < kMaxRunCount && outcome == Outcome::kLostCandidates; ++count) {
+    BufferingSink buffer;
+    std::exception_ptr failure;
+    outcome = run_with_list(context.access, [&] { run(buffer); }, failure);
+    if (outcome == Outcome::kApplied) {
+      backoff.record_success();
+      buffer.deliver_rows(sink);
+      if (failure) std::rethrow_exception(failure);
+      return true;
     }
-    is_applied = recording.submit_list();
-  } catch (const WriteListAbandoned&) {
-    is_applied = false;
-  }
-  if (!is_applied) {
-    backoff.record_failure();
     context.session.discard_sequence_values();
-    return false;
   }
-  backoff.record_success();
-  buffer.deliver_rows(sink);
-  if (failure) std::rethrow_exception(failure);
-  return true;
+  backoff.record_failure();
+  return false;
 }
 
 }  // namespace holdfast::sql

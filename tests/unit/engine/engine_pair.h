@@ -45,6 +45,9 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   // Runs the loop until `is_done` holds, taking over at random after sealed frames.
   bool run_with_takeovers(const std::function<bool()>& is_done, Duration timeout);
   void set_commits_enabled(bool is_enabled);
+  void delay_worker_output(std::size_t worker_index, Duration delay) {
+    primary_->workers.delay_output(worker_index, delay);
+  }
   // Waits for the standby, and returns whether both nodes have the same digest.
   bool are_digests_equal();
   [[nodiscard]] std::vector<SealedFrame> copy_wal() const { return wal_; }
