@@ -1,0 +1,1 @@
+"""Workloads at every isolation level, each with its own check of the recorded replies."""
