@@ -151,7 +151,7 @@ TEST_F(WriteListTest, ForgetsTheCurrvalOfARefusedRun) {
   run_commands(first_session, "SELECT nextval('numbers')");
   EXPECT_EQ(first_session.run_query("SELECT currval('numbers') AS a, nextval('numbers') AS b, "
                                     "set_config('application_name', 'x', false) AS c"),
-            "T:a,b,c|D:2,3,x|C:SELECT 1|S:application_name=x|Z:I");
+            "T:a,b,c|D:2,3,x|C:SELECT 1|S:application_name,x|Z:I");
 }
 
 TEST_F(WriteListTest, DoesNotOvertakeAWaiter) {
