@@ -8,8 +8,8 @@
 #include "request/string_staging.h"
 #include "request/transaction_block.h"
 #include "session/setting_definitions.h"
-#include "sql/catalog/enums.h"
 #include "sql/catalog/standard_functions.h"
+#include "sql/catalog/user_types.h"
 #include "sql/functions/large_values.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/type_info.h"
@@ -170,9 +170,9 @@ sql::Value StatementBinder::parse_parameter(sql::TypeId type, postgres::FieldVal
   if (is_text) sql::validate_utf8(*bytes);
   if (sql::is_user_type(type)) {
     StatementScope scope(environment_, session_, Purpose::kDescription);
-    return sql::parse_enum_input(type, *bytes,
-                                 is_text ? sql::InputFormat::kText : sql::InputFormat::kBinary,
-                                 scope.get_context());
+    return sql::parse_user_type_input(type, *bytes,
+                                      is_text ? sql::InputFormat::kText : sql::InputFormat::kBinary,
+                                      scope.get_context());
   }
   if (!is_text || !sql::has_object_names(type)) {
     return sql::parse_input_value(

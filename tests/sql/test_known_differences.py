@@ -3,15 +3,7 @@
 import pytest
 from sql_oracle.comparison import EXACT_ORDER
 
-SCRIPTS_BY_CAUSE = {
-    "pg_type has no row types": [
-        "CREATE TABLE vouchers (code text)",
-        "SELECT to_regtype('vouchers') IS NULL",
-    ],
-    "pg_proc has no built-in functions": [
-        "SELECT count(*) > 0 FROM pg_proc WHERE proname = 'lower'",
-    ],
-}
+SCRIPTS_BY_CAUSE = {}
 
 
 @pytest.mark.parametrize(

@@ -125,8 +125,19 @@ ExpressionPtr convert_type(BinderState& state, const ExpressionPtr& value, TypeI
                    {value});
 }
 
-Value get_record_field(Arguments arguments, const CallContext& /*context*/) {
-  return arguments[0].get_elements()[static_cast<std::size_t>(arguments[1].get_integer())];
+// DDL may have changed a row type since the record was built.
+Value get_record_field(Arguments arguments, const CallContext& context) {
+  const auto index = static_cast<std::size_t>(arguments[1].get_integer());
+  const std::span<const TypeId> types = arguments[0].get_field_types();
+  if (index >= types.size() ||
+      (types[index] != context.result_type &&
+       get_type_info(types[index]).family != get_type_info(context.result_type).family)) {
+    throw_sql_error(
+        sqlstate::kDatatypeMismatch,
+        fmt::format("attribute {} of the record has another type than the query expects",
+                    index + 1));
+  }
+  return arguments[0].get_elements()[index];
 }
 
 const Function& get_field_selector() {
@@ -190,13 +201,18 @@ ExpressionPtr build_cast(BinderState& state, const ExpressionPtr& value, Resolve
 }
 
 ExpressionPtr build_record(BinderState& state, ExpressionList values,
-                           std::span<const RecordField> fields) {
-  if (fields.empty()) return build_function_call(state, "row", std::move(values));
+                           std::span<const RecordField> fields, TypeId type) {
+  const auto call_constructor = [&](std::string_view name) {
+    ResolvedCall call = state.context.functions.resolve_function(name, get_types(values));
+    call.result_type = type;
+    return build_overload_call(state, call, std::move(values));
+  };
+  if (fields.empty()) return call_constructor("row");
   std::vector<Value> names;
   for (const RecordField& field : fields) names.push_back(Value::from_string(field.name));
   values.insert(values.begin(),
                 make_constant(Value::from_array(std::move(names)), TypeId::kTextArray));
-  return build_function_call(state, "named_row", std::move(values));
+  return call_constructor("named_row");
 }
 
 ExpressionPtr build_field_selection(const ExpressionPtr& record, std::size_t field_index,

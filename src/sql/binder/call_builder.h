@@ -28,7 +28,7 @@ ExpressionPtr build_cast(BinderState& state, const ExpressionPtr& value, Resolve
 
 // `fields` name the `values`. If there are none, the record's fields are f1, f2 and so on.
 ExpressionPtr build_record(BinderState& state, ExpressionList values,
-                           std::span<const RecordField> fields = {});
+                           std::span<const RecordField> fields = {}, TypeId type = TypeId::kRecord);
 ExpressionPtr build_field_selection(const ExpressionPtr& record, std::size_t field_index,
                                     TypeId field_type);
 

@@ -9,6 +9,7 @@
 #include "sql/binder/expression_lowering.h"
 #include "sql/binder/query_lowering.h"
 #include "sql/binder/subquery_matching.h"
+#include "sql/types/user_type.h"
 
 namespace holdfast::sql {
 namespace {
@@ -103,7 +104,7 @@ ExpressionPtr lower_value_test(Scope& scope, const resolved::ValueTest& node,
     return make_and(tests);
   }
   const ExpressionPtr value = lower_expression(scope, operand);
-  if (value->type_id == TypeId::kRecord) {
+  if (is_record_type(value->type_id)) {
     return build_function_call(scope.state, node.is_negated ? "is_complete_row" : "is_null_row",
                                {value});
   }

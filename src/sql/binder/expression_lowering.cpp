@@ -78,7 +78,19 @@ class NodeLowering {
     return make_array(expression_.type.id, lower_arguments());
   }
   ExpressionPtr operator()(const resolved::RowConstructor& /*node*/) {
-    return build_record(state_, lower_arguments());
+    const ValueType& type = expression_.type;
+    ExpressionList values = lower_arguments();
+    if (!is_row_type(type.id)) return build_record(state_, std::move(values));
+    const std::vector<RecordField> fields =
+        list_row_fields(RowType{get_definition_id(type.id)}, state_.context.catalog);
+    // A column may have been added since the tree was stored.
+    while (values.size() < fields.size())
+      values.push_back(make_constant({}, fields[values.size()].type_id));
+    if (!std::ranges::equal(values, fields, {}, &Expression::type_id, &RecordField::type_id)) {
+      throw_unsupported(fmt::format("a stored constructor of type {} whose fields have changed",
+                                    format_type_name(type.id)));
+    }
+    return build_record(state_, std::move(values), fields, type.id);
   }
 
   ExpressionPtr operator()(const resolved::SharedOperands& /*node*/) {

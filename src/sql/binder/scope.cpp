@@ -63,16 +63,16 @@ ExpressionPtr lower_whole_row(Scope& scope, const ResolvedExpression& expression
       values.push_back(lower_column(scope, column, {node.relation, field.number}));
     }
   }
-  ExpressionPtr record = build_record(state, std::move(values), fields);
+  ExpressionPtr record = build_record(state, std::move(values), fields, expression.type.id);
   Scope& owner = scope.get_ancestor(node.relation.levels_up);
   ScopeRelation& relation = owner.relations[node.relation.index];
   if (!relation.is_nullable) return record;
   if (relation.row_marker == nullptr) {
     relation.row_marker = make_row_marker(state.statement, *relation.relation);
   }
-  return make_expression(ExpressionKind::kCase, TypeId::kRecord,
+  return make_expression(ExpressionKind::kCase, expression.type.id,
                          {make_is_null(import_outer_value(scope, owner, relation.row_marker)),
-                          make_constant({}, TypeId::kRecord), record});
+                          make_constant({}, expression.type.id), record});
 }
 
 ExpressionPtr import_outer_value(Scope& scope, const Scope& owner, const ExpressionPtr& value) {

@@ -6,6 +6,7 @@
 #include "common/sql_error.h"
 #include "sql/catalog/dependency_entries.h"
 #include "sql/catalog/role_defaults.h"
+#include "sql/catalog/routine_definition.h"
 
 // Never change or reuse a number.
 namespace holdfast {
@@ -176,6 +177,37 @@ constexpr std::tuple kNumberedFields<EnumDefinition>{
 };
 
 template <>
+constexpr std::tuple kNumberedFields<RoutineParameter>{
+    Field{1, &RoutineParameter::name},
+    Field{2, &RoutineParameter::type_id},
+    Field{3, &RoutineParameter::mode},
+    Field{4, &RoutineParameter::default_expression},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<RoutineDefinition>{
+    Field{1, &RoutineDefinition::id},
+    Field{2, &RoutineDefinition::schema},
+    Field{3, &RoutineDefinition::name},
+    Field{4, &RoutineDefinition::kind},
+    Field{5, &RoutineDefinition::language},
+    Field{6, &RoutineDefinition::parameters},
+    Field{7, &RoutineDefinition::result_type},
+    Field{8, &RoutineDefinition::returns_set},
+    Field{9, &RoutineDefinition::volatility},
+    Field{10, &RoutineDefinition::is_strict},
+    Field{11, &RoutineDefinition::is_security_definer},
+    Field{12, &RoutineDefinition::settings},
+    Field{13, &RoutineDefinition::body},
+    Field{14, &RoutineDefinition::is_leakproof},
+    Field{15, &RoutineDefinition::parallel_safety},
+    Field{16, &RoutineDefinition::cost},
+    Field{17, &RoutineDefinition::row_estimate},
+    Field{18, &RoutineDefinition::is_executable_by_public},
+    Field{19, &RoutineDefinition::comment},
+};
+
+template <>
 constexpr std::tuple kNumberedFields<RoleDefinition>{
     Field{1, &RoleDefinition::id},         Field{2, &RoleDefinition::name},
     Field{3, &RoleDefinition::can_log_in}, Field{4, &RoleDefinition::is_administrator},
@@ -275,6 +307,10 @@ template std::string encode_catalog_entry(const SchemaDefinition&);
 template SchemaDefinition decode_catalog_entry(std::string_view);
 template std::string encode_catalog_entry(const EnumDefinition&);
 template EnumDefinition decode_catalog_entry(std::string_view);
+template std::string encode_catalog_entry(const RoutineDefinition&);
+template RoutineDefinition decode_catalog_entry(std::string_view);
+template std::string encode_catalog_entry(const std::vector<ObjectId>&);
+template std::vector<ObjectId> decode_catalog_entry(std::string_view);
 template std::string encode_catalog_entry(const RoleDefinition&);
 template RoleDefinition decode_catalog_entry(std::string_view);
 template std::string encode_catalog_entry(const SessionDefaults&);

@@ -24,6 +24,8 @@ enum class CatalogKeyKind : char {
   kSchemaMarker = 'S',       // Present once a schema has been created.
   kTypeName = 't',           // Qualified name: the id of an enum type.
   kEnum = 'e',               // Id: EnumDefinition.
+  kRoutineName = 'U',        // Qualified name: the ids of its overloads.
+  kRoutine = 'u',            // Id: RoutineDefinition.
   kRole = 'r',               // Name: RoleDefinition.
   kSessionDefaults = 'g',    // SessionDefaults (role_defaults.h).
   kDefaultPrivileges = 'p',  // DefaultPrivileges (role_defaults.h).
@@ -52,6 +54,14 @@ inline std::string make_type_name_key(std::string_view schema, std::string_view 
 inline std::string make_enum_key(ObjectId id) {
   return make_catalog_key(CatalogKeyKind::kEnum, encode_value(id));
 }
+inline std::string make_routine_name_key(std::string_view schema, std::string_view name) {
+  return make_catalog_key(CatalogKeyKind::kRoutineName, encode_qualified_name(schema, name));
+}
+
+inline std::string make_routine_key(ObjectId id) {
+  return make_catalog_key(CatalogKeyKind::kRoutine, encode_value(id));
+}
+
 inline std::string make_constraint_key(ObjectId id) {
   return make_catalog_key(CatalogKeyKind::kConstraint, encode_value(id));
 }

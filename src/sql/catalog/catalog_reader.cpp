@@ -215,6 +215,35 @@ std::vector<EnumDefinition> CatalogReader::list_enums() {
   return store_.list_entries<EnumDefinition>(make_catalog_key(CatalogKeyKind::kEnum));
 }
 
+RoutinePtr CatalogReader::find_stored_routine(ObjectId id) {
+  if (const auto known = routines_by_id_.find(id); known != routines_by_id_.end())
+    return known->second;
+  auto routine = decode_entry<RoutineDefinition>(read_value(make_routine_key(id)));
+  return routines_by_id_[id] =
+             routine ? std::make_shared<const RoutineDefinition>(std::move(*routine)) : nullptr;
+}
+
+std::vector<RoutinePtr> CatalogReader::find_stored_routines(std::string_view schema,
+                                                            std::string_view name) {
+  using IdList = std::vector<ObjectId>;
+  std::vector<RoutinePtr> routines;
+  for (const ObjectId id :
+       decode_entry<IdList>(read_value(make_routine_name_key(schema, name))).value_or(IdList())) {
+    // With ReadMode::kLatest, a DROP may have been published since the name was read.
+    if (RoutinePtr routine = find_stored_routine(id)) routines.push_back(std::move(routine));
+  }
+  return routines;
+}
+
+std::vector<RoutinePtr> CatalogReader::list_stored_routines() {
+  std::vector<RoutinePtr> routines;
+  for (RoutineDefinition& routine :
+       store_.list_entries<RoutineDefinition>(make_catalog_key(CatalogKeyKind::kRoutine))) {
+    routines.push_back(std::make_shared<const RoutineDefinition>(std::move(routine)));
+  }
+  return routines;
+}
+
 std::optional<RoleDefinition> CatalogReader::find_role(std::string_view name) {
   return decode_entry<RoleDefinition>(read_value(make_role_key(name)));
 }

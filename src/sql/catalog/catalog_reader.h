@@ -18,6 +18,7 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/definitions.h"
 #include "sql/catalog/dependency_entries.h"
+#include "sql/catalog/routine_definition.h"
 #include "sql/execution_context.h"
 #include "sql/types/format_settings.h"
 
@@ -123,6 +124,11 @@ class CatalogReader {
   // The read set does not cover this.
   std::vector<EnumDefinition> list_enums();
 
+  // routines.h adds the built-in functions to these three. The read set does not cover the list.
+  RoutinePtr find_stored_routine(ObjectId id);
+  std::vector<RoutinePtr> find_stored_routines(std::string_view schema, std::string_view name);
+  std::vector<RoutinePtr> list_stored_routines();
+
   // These two know only stored roles; see Authorizer. The read set does not cover the list.
   std::optional<RoleDefinition> find_role(std::string_view name);
   std::vector<RoleDefinition> list_roles();
@@ -147,6 +153,7 @@ class CatalogReader {
   ObjectId excluded_id_ = kNoObject;
   CatalogReadSet read_set_;
   std::map<ObjectId, TablePtr> tables_by_id_;
+  std::map<ObjectId, RoutinePtr> routines_by_id_;
 };
 
 // Returns `name` with the schema that it has in the stored text of a view.

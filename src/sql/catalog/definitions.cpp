@@ -6,6 +6,9 @@
 #include <array>
 
 #include "common/sql_error.h"
+#include "sql/types/storage_encoding.h"
+#include "sql/types/user_type.h"
+#include "sql/types/wire_format.h"
 
 namespace holdfast::sql {
 
@@ -50,6 +53,24 @@ const IndexDefinition* TableDefinition::find_index(ObjectId index_id) const {
 const ForeignKeyDefinition* TableDefinition::find_foreign_key(ObjectId constraint_id) const {
   const auto key = std::ranges::find(foreign_keys, constraint_id, &ForeignKeyDefinition::id);
   return key == foreign_keys.end() ? nullptr : &*key;
+}
+
+std::string encode_missing_value(TypeId type, const Value& value) {
+  std::string bytes;
+  if (has_row_elements(type)) {
+    append_stored_value(bytes, value);
+  } else {
+    append_binary_value(bytes, get_representation_type(type), value);
+  }
+  return bytes;
+}
+
+Value decode_missing_value(const ColumnDefinition& column) {
+  if (!column.missing_value) return {};
+  std::string_view bytes = *column.missing_value;
+  return has_row_elements(column.type_id)
+             ? read_stored_value(bytes)
+             : parse_binary_value(get_representation_type(column.type_id), bytes);
 }
 
 bool is_system_column_name(std::string_view name) {

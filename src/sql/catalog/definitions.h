@@ -62,8 +62,7 @@ struct ColumnDefinition {
   // Each write computes a generated column, which has no default. It reads no generated column.
   StoredExpression generation_expression;
   IdentityKind identity = IdentityKind::kNone;
-  // The value of rows that were stored before the column was added, in the binary wire format of
-  // get_representation_type().
+  // The value of rows that were stored before the column was added. See encode_missing_value().
   std::optional<std::string> missing_value;
   ObjectId default_id = kNoObject;     // The OID of either expression in pg_attrdef.
   std::optional<Collation> collation;  // Empty: that of the type.
@@ -78,6 +77,12 @@ struct ColumnDefinition {
     collation = value == get_type_collation(type_id) ? std::nullopt : std::optional(value);
   }
 };
+
+// The format is the binary wire format of get_representation_type(), or the storage format for a
+// row type. Precondition: `value` is not NULL.
+std::string encode_missing_value(TypeId type, const Value& value);
+// Returns NULL if the column has none.
+Value decode_missing_value(const ColumnDefinition& column);
 
 struct IndexKey {
   ColumnNumber column_number = 0;  // 0 for an expression.

@@ -43,8 +43,9 @@ std::set<DependencyEntry> list_dependencies(const TableDefinition& table) {
       part.dependent_kind = kColumn;
       part.dependent_column = column.number;
     }
-    if (is_user_type(column.type_id))
-      add_entries({.enum_ids = {get_enum_id(column.type_id)}}, part, entries);
+    TreeDependencies type_dependencies;
+    type_dependencies.add_type(column.type_id);
+    add_entries(type_dependencies, part, entries);
     add_expression(column.generation_expression, part);
     part.dependent_kind = kDefault;
     add_expression(column.default_expression, part);

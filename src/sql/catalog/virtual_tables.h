@@ -15,7 +15,7 @@ namespace holdfast::sql {
 inline constexpr std::int64_t kDatabaseOid = 5;
 inline constexpr std::int64_t kCatalogSchemaOid = 11;
 inline constexpr std::int64_t kPublicSchemaOid = 2200;
-// array_in, the only function that has an OID. Drivers recognize array types by it.
+// array_in, the only function with PostgreSQL's OID. Drivers recognize array types by it.
 inline constexpr std::int64_t kArrayInputFunctionOid = 750;
 
 std::span<const SchemaDefinition> get_builtin_schemas();

@@ -6,9 +6,9 @@
 
 #include "common/encoding.h"
 #include "sql/catalog/authorizer.h"
-#include "sql/catalog/enums.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/catalog/standard_functions.h"
+#include "sql/catalog/user_types.h"
 #include "sql/copy/copy_reader.h"
 #include "sql/copy/input_advice.h"
 #include "sql/ddl/index_rebuild.h"
@@ -210,7 +210,7 @@ class PieceLoader {
     const InputFormat format =
         is_binary_format(options_) ? InputFormat::kBinary : InputFormat::kText;
     if (is_user_type(column.type_id)) {
-      return parse_enum_input(column.type_id, bytes, format, context_);
+      return parse_user_type_input(column.type_id, bytes, format, context_);
     }
     if (format == InputFormat::kText && has_object_names(column.type_id)) {
       return get_function_registry().parse_object_name(column.type_id, bytes, context_);

@@ -77,7 +77,7 @@ void CopyToSink::start_result(const std::shared_ptr<const StatementDescription>&
   has_oid_alias_ = std::ranges::any_of(columns_, [](const ResultColumn& column) {
     const TypeId type =
         is_array_type(column.type_id) ? get_element_type(column.type_id) : column.type_id;
-    return type == TypeId::kRecord || is_oid_alias_type(type);
+    return is_record_type(type) || is_oid_alias_type(type);
   });
   if (!is_resumed_) prepare_header();
 }

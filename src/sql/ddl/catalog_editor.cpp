@@ -4,6 +4,7 @@
 
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/generated_names.h"
+#include "sql/ddl/row_type_uses.h"
 #include "sql/migration/catalog_migration.h"
 
 namespace holdfast::sql {
@@ -267,10 +268,16 @@ void CatalogEditor::update_derived_entries(EditedDefinition& edited, CatalogValu
 void CatalogEditor::flush_changes() {
   for (auto& [id, edited] : definitions_by_id_) {
     if (edited.is_removed) continue;
-    if (auto* table = std::get_if<TableDefinition>(&edited.definition))
-      update_not_null_names(*table);
+    auto* table = std::get_if<TableDefinition>(&edited.definition);
+    if (table != nullptr) update_not_null_names(*table);
     std::string value = encode_catalog_entry(edited.definition);
     if (value == edited.stored_value) continue;
+    if (table != nullptr && !edited.stored_value.empty()) {
+      CatalogReader catalog(get_access(), ReadMode::kLatest);
+      check_row_type_change(
+          std::get<TableDefinition>(decode_catalog_entry<StoredDefinition>(edited.stored_value)),
+          *table, catalog);
+    }
     get_access().get_writer().put_entry(kCatalogTree, make_definition_key(id), value);
     update_derived_entries(edited, derive_entries(edited.definition));
     edited.stored_value = std::move(value);

@@ -7,7 +7,7 @@
 
 #include "common/overloaded.h"
 #include "sql/catalog/authorizer.h"
-#include "sql/catalog/enums.h"
+#include "sql/catalog/user_types.h"
 #include "sql/ddl/alter_table.h"
 #include "sql/ddl/create_table.h"
 #include "sql/ddl/defaults_ddl.h"
@@ -245,7 +245,7 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
       [&](const ast::DoBlock& node) { execute_do_block(node, context); },
       [&](const ast::LockTable& node) { lock_tables(editor, node); },
       [&](const ast::Vacuum& node) { check_vacuum_tables(editor, node); }};
-  call_with_enum_names(context, [&] { std::visit(run_node, statement); });
+  call_with_type_names(context, [&] { std::visit(run_node, statement); });
   grant_on_created_relations(editor);
   editor.flush_changes();
   return result;

@@ -1,6 +1,6 @@
 #include "sql/ddl/enum_ddl.h"
 #include <fmt/format.h>
-#include "sql/catalog/enums.h"
+#include "sql/catalog/user_types.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/role_ddl.h"
 #include "sql/types/type_info.h"
@@ -21,8 +21,9 @@ std::optional<EnumDefinition> lock_enum(CatalogEditor& editor, const ast::Relati
     if (!is_enum_type(type)) {
       throw_sql_error(sqlstate::kWrongObjectType, format_type_name(type) + " is not an enum");
     }
-    if (type == locked_type) return catalog.find_enum(get_enum_id(type));
-    editor.get_access().get_locks().lock_key(kCatalogTree, make_enum_key(get_enum_id(type)), mode);
+    if (type == locked_type) return catalog.find_enum(get_definition_id(type));
+    editor.get_access().get_locks().lock_key(kCatalogTree, make_enum_key(get_definition_id(type)),
+                                             mode);
     locked_type = type;
   }
 }
@@ -81,7 +82,7 @@ void insert_label(CatalogEditor& editor, EnumDefinition& definition,
 void create_enum(CatalogEditor& editor, const ast::CreateEnum& statement) {
   const ast::RelationName name = editor.qualify_new_name(statement.name);
   EnumDefinition definition{editor.get_access().get_writer().allocate_id(), name.schema, name.name};
-  if (definition.id >= kEnumIdLimit) {
+  if (definition.id >= kTypeDefinitionIdLimit) {
     throw_sql_error(sqlstate::kProgramLimitExceeded, "no OID is available for an enum type");
   }
   add_type_name(editor, definition);

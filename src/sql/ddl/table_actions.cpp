@@ -279,8 +279,7 @@ class ActionRunner {
       }
       const Value value = evaluate_standalone_expression(bound, editor_.get_context());
       if (!value.is_null()) {
-        append_binary_value(column.missing_value.emplace(), get_representation_type(column.type_id),
-                            value);
+        column.missing_value = encode_missing_value(column.type_id, value);
         return;
       }
     }

@@ -57,10 +57,7 @@ RowDecoder::RowDecoder(const TableDefinition& table, std::span<const Target> tar
       continue;
     }
     value_steps_.push_back(
-        {std::exchange(skip_count, 0), output_index,
-         column.missing_value
-             ? parse_binary_value(get_representation_type(column.type_id), *column.missing_value)
-             : Value()});
+        {std::exchange(skip_count, 0), output_index, decode_missing_value(column)});
   }
 }
 

@@ -2,9 +2,9 @@
 #include <cmath>
 #include <map>
 
-#include "sql/catalog/enums.h"
 #include "sql/catalog/oid_input.h"
 #include "sql/catalog/standard_functions.h"
+#include "sql/catalog/user_types.h"
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
 #include "sql/functions/function_registry.h"
@@ -202,7 +202,7 @@ Value get_printable_argument(Arguments arguments, std::size_t index, const CallC
   const TypeId type = context.argument_types[index];
   const TypeId element_type = get_element_type(type);
   if (context.execution == nullptr ||
-      (type != kRecord && element_type != kRecord && !is_oid_alias_type(element_type)))
+      (!is_record_type(type) && !is_record_type(element_type) && !is_oid_alias_type(element_type)))
     return arguments[index];
   return get_function_registry().name_object_ids(type, arguments[index], *context.execution).second;
 }

@@ -65,6 +65,7 @@ using AccumulatorFactory = std::unique_ptr<Accumulator> (*)();
 using RowGeneratorFactory = std::unique_ptr<RowGenerator> (*)(Arguments arguments,
                                                               const CallContext& context);
 
+// The order is stored.
 enum class Volatility : std::uint8_t {
   kImmutable,  // Depends only on the arguments, so a cached plan may hold the result.
   kStable,     // Constant within one execution of a statement.

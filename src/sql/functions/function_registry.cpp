@@ -4,11 +4,12 @@
 #include <array>
 
 #include "common/check.h"
-#include "sql/catalog/enums.h"
+#include "sql/catalog/user_types.h"
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/functions/unimplemented_functions.h"
+#include "sql/functions/value_conversion.h"
 #include "sql/types/type_info.h"
 #include "sql/types/type_modifier.h"
 #include "sql/types/value_errors.h"
@@ -22,8 +23,8 @@ using enum TypeId;
 bool is_string_type(TypeId type) { return get_type_info(type).category == TypeCategory::kString; }
 
 Value cast_to_user_type(Arguments arguments, const CallContext& context) {
-  return parse_enum_input(context.result_type, arguments[0].get_string(), InputFormat::kText,
-                          *context.execution);
+  return parse_user_type_input(context.result_type, arguments[0].get_string(), InputFormat::kText,
+                               *context.execution);
 }
 
 Value cast_to_oid_alias_array(Arguments arguments, const CallContext& context) {
@@ -53,6 +54,7 @@ struct GenericCasts {
   GenericCast via_text{"cast via text", cast_via_text};
   GenericCast of_array_elements{"cast of array elements", cast_array_elements};
   GenericCast to_user_type{"cast to user type", cast_to_user_type};
+  GenericCast to_row_type{"cast to row type", cast_record};
   GenericCast to_oid_alias_array{"cast to OID alias array", cast_to_oid_alias_array};
 };
 
@@ -120,7 +122,7 @@ CommonTypeCandidate select_common_type(const FunctionRegistry& registry,
 
 bool may_contain_object_id(TypeId type) {
   if (is_array_type(type)) type = get_element_type(type);
-  return type == kRecord || is_oid_alias_type(type);
+  return is_record_type(type) || is_oid_alias_type(type);
 }
 
 }  // namespace
@@ -140,7 +142,7 @@ FunctionRegistry::FunctionRegistry(const std::vector<FunctionTable>& extensions)
   }
   const GenericCasts& casts = get_generic_casts();
   for (const GenericCast* cast : {&casts.via_text, &casts.of_array_elements, &casts.to_user_type,
-                                  &casts.to_oid_alias_array}) {
+                                  &casts.to_row_type, &casts.to_oid_alias_array}) {
     index_function(cast->immutable_function);
     index_function(cast->stable_function);
   }
@@ -176,6 +178,13 @@ std::vector<const Function*> FunctionRegistry::list_functions() const {
   functions.reserve(functions_by_id_.size());
   for (const auto& [id, function] : functions_by_id_) functions.push_back(function);
   return functions;
+}
+
+std::vector<std::string_view> FunctionRegistry::list_function_names() const {
+  std::vector<std::string_view> names;
+  names.reserve(functions_.size());
+  for (const auto& [name, overloads] : functions_) names.push_back(name);
+  return names;
 }
 
 void FunctionRegistry::add_table(const FunctionTable& table) {
@@ -271,6 +280,9 @@ std::optional<Cast> FunctionRegistry::find_cast(TypeId source_type, TypeId targe
     return Cast{entry->function.evaluate == nullptr ? nullptr : &entry->function};
   }
   if (source_type == kUnknown) return make_text_input_cast(target_type);
+  if (is_row_type(source_type) && target_type == kRecord) return Cast{};
+  if (source_type == kRecord && is_row_type(target_type))
+    return get_generic_casts().to_row_type.make_cast(/*is_stable=*/true);
   if (is_array_type(source_type) && is_array_type(target_type)) {
     const TypeId source_element = get_element_type(source_type);
     const TypeId target_element = get_element_type(target_type);
@@ -355,11 +367,11 @@ std::pair<TypeId, Value> FunctionRegistry::name_object_ids(TypeId type, const Va
   std::vector<TypeId> types(count);
   std::vector<Value> elements(count);
   for (std::size_t index = 0; index < count; ++index) {
-    std::tie(types[index], elements[index]) =
-        name_object_ids(type == kRecord ? value.get_field_types()[index] : get_element_type(type),
-                        value.get_elements()[index], execution);
+    std::tie(types[index], elements[index]) = name_object_ids(
+        is_record_type(type) ? value.get_field_types()[index] : get_element_type(type),
+        value.get_elements()[index], execution);
   }
-  if (type == kRecord)
+  if (is_record_type(type))
     return {type,
             Value::from_record(std::move(elements), std::move(types), value.get_field_names())};
   return {std::ranges::count(types, kText) > 0 ? kTextArray : type,

@@ -58,6 +58,9 @@ class FunctionRegistry {
   // Returns everything that find_function() finds, in no particular order.
   [[nodiscard]] std::vector<const Function*> list_functions() const;
 
+  // Returns the names that find_functions() finds, in order.
+  [[nodiscard]] std::vector<std::string_view> list_function_names() const;
+
   // These throw 42883 if no overload matches and 42725 if several do.
   [[nodiscard]] ResolvedCall resolve_function(std::string_view name,
                                               std::span<const TypeId> argument_types) const;

@@ -18,7 +18,7 @@ void append_as_json(std::string& output, TypeId type, const Value& value,
 
 void append_list_as_json(std::string& output, TypeId type, const Value& list,
                          const FormatSettings& settings) {
-  const bool is_record = type == kRecord;
+  const bool is_record = is_record_type(type);
   JsonWriter writer(output, is_record ? JsonKind::kObject : JsonKind::kArray, ",", ":");
   for (std::size_t index = 0; index < list.get_elements().size(); ++index) {
     if (is_record) {

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "sql/catalog/enums.h"
+#include "sql/catalog/user_types.h"
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
 #include "sql/types/datetime.h"

@@ -145,6 +145,8 @@ std::string convert_entry_value(CatalogKeyKind kind, std::string_view released_v
       return encode_catalog_entry(decode_value<ObjectId>(released_value));
     case kDefinition:
     case kDependency:
+    case kRoutineName:
+    case kRoutine:
       break;
   }
   HOLDFAST_UNREACHABLE();

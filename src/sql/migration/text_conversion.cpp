@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "sql/binder/definition_binder.h"
-#include "sql/catalog/enums.h"
 #include "sql/catalog/standard_functions.h"
+#include "sql/catalog/user_types.h"
 #include "sql/migration/text_upgrader.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
@@ -220,7 +220,7 @@ class TextConverter {
                                         label.remedy)};
     if (error_message) {
       refusal.detail = fmt::format("It is no longer valid: {}.", *error_message);
-      refusal.sql_text = replace_enum_references(text, context_.catalog);
+      refusal.sql_text = replace_type_references(text, context_.catalog);
     } else {
       refusal.detail = *upgrader.get_ambiguity();
     }

@@ -213,7 +213,7 @@ struct Subscript {
   bool is_next_dimension = false;  // It follows the subscript `operand` without parentheses.
 };
 
-// `(operand).name`.
+// `(operand).name`, or with an empty name `(operand).*`.
 struct FieldSelection {
   ExpressionPtr operand;
   std::string name;

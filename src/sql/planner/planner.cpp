@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "sql/binder/query_lowering.h"
-#include "sql/catalog/enums.h"
+#include "sql/catalog/user_types.h"
 #include "sql/planner/cost_model.h"
 #include "sql/planner/implied_bounds.h"
 #include "sql/planner/plan_finalizer.h"
@@ -140,7 +140,7 @@ bool is_immutable(const ExpressionPtr& expression) {
 StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& options,
                                 const BindingContext& context) {
   ResolvedStatement statement;
-  call_with_enum_names(context.execution, [&] {
+  call_with_type_names(context.execution, [&] {
     statement = resolve_query(query, get_declared_types(options), context);
   });
   std::vector<LiteralParameter> literals;

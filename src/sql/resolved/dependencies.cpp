@@ -38,9 +38,10 @@ class DependencyCollector {
       add_constant(expression.type.id, constant->value);
     }
     // The type of any other node follows from those of its columns and arguments.
-    if (!expression.has_node<resolved::Constant, resolved::Cast, resolved::ArrayConstructor>())
+    if (!expression.has_node<resolved::Constant, resolved::Cast, resolved::ArrayConstructor,
+                             resolved::RowConstructor>())
       return;
-    add_type(expression.type.id);
+    dependencies_.add_type(expression.type.id);
     if (expression.type.row_type != nullptr && expression.type.row_type->table_id != kNoObject) {
       dependencies_.relation_ids.insert(expression.type.row_type->table_id);
     }
@@ -59,10 +60,6 @@ class DependencyCollector {
     if (table_id != kNoObject) dependencies_.columns.emplace(table_id, number);
   }
 
-  void add_type(TypeId type) {
-    if (is_user_type(type)) dependencies_.enum_ids.insert(get_enum_id(type));
-  }
-
   // As in PostgreSQL, the elements of an array are no dependencies.
   void add_constant(TypeId type, const Value& value) {
     if (value.is_null()) return;
@@ -71,7 +68,7 @@ class DependencyCollector {
     } else if (type == TypeId::kRegnamespace) {
       dependencies_.schema_ids.insert(static_cast<ObjectId>(value.get_integer()));
     } else if (type == TypeId::kRegtype) {
-      add_type(static_cast<TypeId>(value.get_integer()));
+      dependencies_.add_type(static_cast<TypeId>(value.get_integer()));
     }
   }
 
@@ -93,6 +90,11 @@ TreeDependencies list_unresolved_dependencies(const std::optional<Refusal>& refu
 }
 
 }  // namespace
+
+void TreeDependencies::add_type(TypeId type) {
+  if (!is_user_type(type)) return;
+  (has_row_elements(type) ? relation_ids : enum_ids).insert(get_definition_id(type));
+}
 
 TreeDependencies collect_dependencies(const StoredExpression& expression, ObjectId table_id) {
   if (expression.bytes.empty()) return list_unresolved_dependencies(expression.refusal);

@@ -18,6 +18,9 @@ struct TreeDependencies {
   std::set<ObjectId> schema_ids;  // Of regnamespace constants.
   // Tables whose grouped primary key makes a reference to another of their columns valid.
   std::set<ObjectId> primary_key_table_ids;
+
+  // Adds the definition of `type`, if that is a user type.
+  void add_type(TypeId type);
 };
 
 // `table_id` identifies the table whose columns `expression` reads. An empty tree references

@@ -7,8 +7,8 @@
 
 #include "common/fiber.h"
 #include "common/scoped_assignment.h"
-#include "sql/catalog/enums.h"
 #include "sql/catalog/standard_functions.h"
+#include "sql/catalog/user_types.h"
 #include "sql/functions/function_registry.h"
 #include "sql/parser/sql_text.h"
 #include "sql/resolved/row_types.h"
@@ -185,7 +185,8 @@ class NodePrinter {
 
   void operator()(const resolved::Cast& /*node*/) {
     const auto* constant = arguments_[0]->find_node<resolved::Constant>();
-    if (constant != nullptr && arguments_[0]->type.id == expression_.type.id) {
+    if (constant != nullptr && (arguments_[0]->type.id == expression_.type.id ||
+                                arguments_[0]->type.id == TypeId::kUnknown)) {
       print_literal(constant->value, expression_.type.id);
     } else {
       print_operation([&] { print_operand(expression_, 0); });
@@ -308,6 +309,7 @@ class NodePrinter {
     printer_.print_list(arguments_,
                         [&](const ResolvedPtr& field) { print_list_element(printer_, field); });
     printer_.append_text(")");
+    if (is_row_type(expression_.type.id)) print_type_label();
   }
 
   void operator()(const resolved::Subscript& node) {
@@ -538,15 +540,12 @@ bool has_call_syntax(const ResolvedExpression& expression) {
 
 std::string format_value_type(const ValueType& type, CatalogReader& catalog) {
   const ObjectId table_id = type.row_type != nullptr ? type.row_type->table_id : kNoObject;
-  if (const TablePtr table = table_id != kNoObject ? catalog.find_table(table_id) : nullptr) {
-    return find_type({}, table->name, catalog)
-               ? format_qualified_name(table->schema, table->name)
-               : format_relation_name(make_relation_entry(*table), catalog);
-  }
+  if (table_id != kNoObject && catalog.find_table(table_id))
+    return replace_type_references(format_type_name(make_row_type(table_id)), catalog);
   // `character` would mean character(1).
   if (type.modifier == kNoTypeModifier && type.id == TypeId::kBpchar) return "bpchar";
   if (type.modifier == kNoTypeModifier && type.id == TypeId::kBpcharArray) return "bpchar[]";
-  return replace_enum_references(format_type_name(type.id, type.modifier), catalog);
+  return replace_type_references(format_type_name(type.id, type.modifier), catalog);
 }
 
 }  // namespace holdfast::sql

@@ -31,6 +31,17 @@ std::vector<RecordField> list_row_fields(const RowType& row_type, CatalogReader&
   return list_row_fields(*get_relation_definition(row_type.table_id, catalog));
 }
 
+Value make_record_value(std::span<const RecordField> fields, std::vector<Value> values) {
+  std::vector<TypeId> types;
+  std::vector<Value> names;
+  for (const RecordField& field : fields) {
+    types.push_back(field.type_id);
+    names.push_back(Value::from_string(field.name));
+  }
+  return Value::from_record(std::move(values), std::move(types),
+                            Value::from_array(std::move(names)));
+}
+
 std::size_t get_field_index(const std::vector<RecordField>& fields, ColumnNumber number) {
   const auto field = std::ranges::find(fields, number, &RecordField::number);
   if (field != fields.end()) return static_cast<std::size_t>(field - fields.begin());

@@ -15,6 +15,9 @@ TablePtr get_relation_definition(ObjectId relation_id, CatalogReader& catalog);
 // Returns the columns of `table` that are neither dropped nor system columns.
 std::vector<RecordField> list_row_fields(const TableDefinition& table);
 std::vector<RecordField> list_row_fields(const RowType& row_type, CatalogReader& catalog);
+// Returns a record with the names and types of `fields`, which are parallel to `values`.
+Value make_record_value(std::span<const RecordField> fields, std::vector<Value> values);
+
 // Returns the index of the field with `number`. Throws 42703 if its column has been dropped.
 std::size_t get_field_index(const std::vector<RecordField>& fields, ColumnNumber number);
 

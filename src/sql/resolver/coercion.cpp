@@ -16,6 +16,10 @@ namespace {
 // Precondition: there is a cast from the type of `expression` to `target`.
 ResolvedPtr apply_cast(ResolverState& state, ResolvedPtr expression, ResolvedType target,
                        resolved::Cast cast) {
+  if (expression->type.id == TypeId::kRecord && is_row_type(target.type_id))
+    return cast_to_row_type(state, expression, target.type_id, cast);
+  // A row is a record already, and keeps its type.
+  if (is_row_type(expression->type.id) && target.type_id == TypeId::kRecord) return expression;
   // COLLATE stays outermost, so that it can enclose an untyped literal.
   ResolvedPtr collate = expression->has_node<resolved::Collate>() ? expression : nullptr;
   while (expression->has_node<resolved::Collate>()) expression = expression->arguments[0];

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include "sql/types/user_type.h"
 
 namespace holdfast::sql {
 namespace {
@@ -46,6 +47,9 @@ InputCollation derive_collation(const ResolvedList& operands) {
 
 ValueType make_value_type(ResolvedType type, InputCollation input_collation) {
   ValueType result{type.type_id, type.type_modifier};
+  if (is_row_type(type.type_id)) {
+    result.row_type = std::make_shared<const RowType>(RowType{get_definition_id(type.type_id)});
+  }
   if (!input_collation) {
     result.collation = {get_type_collation(type.type_id)};
   } else if (is_collatable_type(type.type_id)) {

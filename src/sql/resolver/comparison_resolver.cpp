@@ -150,7 +150,7 @@ ResolvedPtr extract_in_list_array(ResolverState& state, TypeId operand_type,
   std::vector<TypeId> types = get_types(values);
   types.insert(types.begin(), operand_type);
   const std::optional<TypeId> common_type = state.context.functions.find_common_type(types);
-  if (!common_type || *common_type == TypeId::kRecord) return nullptr;
+  if (!common_type || is_record_type(*common_type)) return nullptr;
   const TypeId array_type = find_array_type(*common_type);
   if (array_type == TypeId::kUnspecified) return nullptr;
 
@@ -269,7 +269,7 @@ ResolvedPtr resolve_distinct_test(NameScope& scope, const ast::DistinctTest& nod
   // A comparison with a bare NULL needs no equality operator. IS NULL of a record tests its fields.
   for (const auto& [value, other] : {std::pair{left[0], right[0]}, std::pair{right[0], left[0]}}) {
     if (compares_rows || !is_null_constant(*other) || other->type.id != TypeId::kUnknown ||
-        value->type.id == TypeId::kRecord) {
+        is_record_type(value->type.id)) {
       continue;
     }
     return make_resolved(resolved::ValueTest{.is_negated = !node.is_negated}, {TypeId::kBool},

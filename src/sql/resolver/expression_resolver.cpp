@@ -130,15 +130,19 @@ class NodeResolver {
   }
 
   ResolvedPtr operator()(const ast::Cast& node) {
-    if (const TablePtr table = find_row_type(node.type, state_.context.catalog)) {
-      return cast_to_row_type(state_, resolve_expression(scope_, *node.operand), *table,
-                              node.type.location);
-    }
     const ResolvedType target = resolve_type_name(node.type, state_.context.catalog);
     check_value_type(target.type_id);
     const auto* array = std::get_if<ast::ArrayConstructor>(&node.operand->node);
     if (array != nullptr && is_array_type(target.type_id))
       return resolve_array_cast(*array, target);
+    if (const auto* row = std::get_if<ast::RowConstructor>(&node.operand->node);
+        row != nullptr && is_row_type(target.type_id)) {
+      // The fields keep their unknown types.
+      return cast_to_row_type(state_,
+                              make_node(resolved::RowConstructor{}, {TypeId::kRecord},
+                                        resolve_row_fields(scope_, row->fields)),
+                              target.type_id, {.is_explicit = true});
+    }
     const ResolvedPtr operand = resolve_expression(scope_, *node.operand);
     // The releases stored a reference to a relation as `16390::regclass`.
     if (state_.is_released_text() && target.type_id == TypeId::kRegclass &&
@@ -177,6 +181,7 @@ class NodeResolver {
   }
 
   ResolvedPtr operator()(const ast::FieldSelection& node) {
+    if (node.name.empty()) throw_unsupported("row expansion via \"*\" in this context");
     return select_record_field(state_, resolve_expression(scope_, *node.operand), node.name,
                                location_);
   }
@@ -354,16 +359,28 @@ ResolvedList resolve_expressions(NameScope& scope, const ast::ExpressionList& ex
   return result;
 }
 
+std::optional<std::vector<resolved::OutputColumn>> try_expand_star(
+    NameScope& scope, const ast::Expression& expression) {
+  if (const ast::ColumnReference* star = find_star(expression))
+    return expand_star(scope, *star, expression.location);
+  const auto* selection = std::get_if<ast::FieldSelection>(&expression.node);
+  if (selection == nullptr || !selection->name.empty()) return std::nullopt;
+  auto columns = expand_record(scope.state, resolve_expression(scope, *selection->operand),
+                               expression.location);
+  scope.state.size.count_expanded_columns(columns.size());
+  return columns;
+}
+
 ResolvedList resolve_row_fields(NameScope& scope, const ast::ExpressionList& fields) {
   ResolvedList result;
   result.reserve(fields.size());
   for (const ast::ExpressionPtr& field : fields) {
-    const ast::ColumnReference* star = find_star(*field);
-    if (star == nullptr) {
+    auto columns = try_expand_star(scope, *field);
+    if (!columns) {
       result.push_back(resolve_expression(scope, *field));
       continue;
     }
-    for (resolved::OutputColumn& column : expand_star(scope, *star, field->location)) {
+    for (resolved::OutputColumn& column : *columns) {
       result.push_back(std::move(column.value));
     }
   }

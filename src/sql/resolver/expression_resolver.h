@@ -24,4 +24,8 @@ ResolvedPtr resolve_condition(NameScope& scope, const ast::ExpressionPtr& expres
 ResolvedPtr resolve_row_count(NameScope& scope, const ast::ExpressionPtr& expression,
                               std::string_view construct);
 
+// Returns the columns of `*`, `t.*` or `(record).*`, or nothing for any other `expression`.
+std::optional<std::vector<resolved::OutputColumn>> try_expand_star(
+    NameScope& scope, const ast::Expression& expression);
+
 }  // namespace holdfast::sql

@@ -5,8 +5,8 @@
 
 #include <utility>
 
-#include "sql/catalog/enums.h"
 #include "sql/catalog/oid_input.h"
+#include "sql/catalog/user_types.h"
 #include "sql/functions/large_values.h"
 #include "sql/resolver/collation_derivation.h"
 #include "sql/resolver/released_text_rules.h"
@@ -56,9 +56,9 @@ void convert_string(const ResolverState& state, resolved::Constant& constant, Re
     constant.value = Value::from_integer(
         to_integer(parse_regclass(text, context.catalog, origin, context.execution.database_name)));
   } else if (is_user_type(type)) {
-    // The plan depends on the definition, because a rollback can remove the label.
-    context.catalog.find_enum(get_enum_id(type));
-    constant.value = parse_enum_input(type, text, InputFormat::kText, context.execution);
+    // The plan depends on the definition, because a rollback can remove a label.
+    find_definition_name(type, context.catalog);
+    constant.value = parse_user_type_input(type, text, InputFormat::kText, context.execution);
   } else if (has_object_names(type) || is_text_format_session_dependent(type)) {
     constexpr TypeId kInputType = TypeId::kUnknown;
     const Function& cast =
@@ -149,6 +149,12 @@ ResolvedPtr assign_type(ResolverState& state, const ResolvedExpression& expressi
       if (state.is_released_text())
         return convert_released_literal(state, constant, target, expression.location);
       convert_string(state, constant, target);
+      // The fields of a row type can change, so a tree keeps the text of its literal.
+      if (has_row_elements(target.type_id)) {
+        const resolved::Constant text{std::get<resolved::Constant>(expression.node).value};
+        return make_resolved(resolved::Cast{.is_explicit = true}, make_value_type(target),
+                             {make_resolved(text, {})}, expression.location);
+      }
     }
     return make_resolved(std::move(constant), make_value_type(target), {}, expression.location);
   });

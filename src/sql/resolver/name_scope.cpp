@@ -11,6 +11,7 @@
 #include "sql/catalog/virtual_tables.h"
 #include "sql/resolver/collation_derivation.h"
 #include "sql/resolver/record_types.h"
+#include "sql/types/user_type.h"
 
 namespace holdfast::sql {
 namespace {
@@ -117,8 +118,14 @@ ResolvedPtr resolve_whole_row(NameScope& scope, RelationMatch match, ast::Locati
       columns.push_back(column.make_reference(levels_up, location));
     }
   }
-  return make_resolved(resolved::WholeRow{{levels_up, entry->relation_index}},
-                       make_record_type(std::move(row_type)), std::move(columns), location);
+  ValueType type = make_record_type(std::move(row_type));
+  // A sequence has no row type, and the releases had none.
+  if (entry->table != nullptr && !scope.state.is_released_text() &&
+      scope.state.context.catalog.find_table(entry->table->id)) {
+    type.id = make_row_type(entry->table->id);
+  }
+  return make_resolved(resolved::WholeRow{{levels_up, entry->relation_index}}, std::move(type),
+                       std::move(columns), location);
 }
 
 }  // namespace

@@ -6,9 +6,10 @@
 #include <span>
 #include <utility>
 
-#include "sql/catalog/enums.h"
+#include "sql/catalog/user_types.h"
 #include "sql/parser/sql_text.h"
 #include "sql/resolved/row_types.h"
+#include "sql/resolver/coercion.h"
 #include "sql/resolver/collation_derivation.h"
 #include "sql/resolver/literals.h"
 #include "sql/types/type_info.h"
@@ -27,6 +28,26 @@ SqlError make_mismatch_error(std::span<const RecordField> left,
           .message =
               fmt::format("cannot compare dissimilar column types {} and {} at record column 1",
                           format_type_name(left[0].type_id), format_type_name(right[0].type_id))};
+}
+
+// ROW(...) makes an untyped literal text, before a cast of the row can give it a type.
+ResolvedPtr restore_untyped_literal(const ResolvedPtr& field) {
+  const auto* constant = field->find_node<resolved::Constant>();
+  const bool is_literal = constant != nullptr && field->type.id == TypeId::kText &&
+                          (constant->is_literal || constant->value.is_null());
+  return is_literal ? make_resolved(*constant, {}, {}, field->location) : field;
+}
+
+std::vector<RecordField> list_known_fields(const ResolverState& state, const ValueType& type) {
+  if (type.row_type == nullptr) throw_unsupported("field selection from this kind of record");
+  return list_row_fields(*type.row_type, state.context.catalog);
+}
+
+ResolvedPtr make_field_selection(const ResolvedPtr& record, const RecordField& field,
+                                 ast::Location location) {
+  return make_resolved(resolved::FieldSelection{field.number},
+                       make_value_type({field.type_id}, DerivedCollation{field.collation}),
+                       {record}, location);
 }
 
 }  // namespace
@@ -81,51 +102,68 @@ void check_record_key(const ResolverState& state, const ValueType& type) {
   }
 }
 
-TablePtr find_row_type(const ast::TypeName& name, CatalogReader& catalog) {
-  if (name.is_array || !name.modifiers.empty() || find_type(name.schema, name.name, catalog))
-    return nullptr;
-  const std::optional<RelationEntry> relation = catalog.find_relation(name.schema, name.name);
-  return relation ? catalog.find_table(relation->id) : nullptr;
+ResolvedPtr cast_to_row_type(ResolverState& state, const ResolvedPtr& record, TypeId row_type,
+                             resolved::Cast cast) {
+  const ValueType type = make_value_type({row_type});
+  const std::vector<RecordField> fields = list_known_fields(state, type);
+  if (!record->has_node<resolved::RowConstructor>())
+    return make_resolved(cast, type, {record}, record->location);
+  const auto throw_cannot_cast = [&](std::string detail) {
+    throw SqlException({.sqlstate = sqlstate::kCannotCoerce,
+                        .message = "cannot cast type record to " + format_type_name(row_type),
+                        .detail = std::move(detail),
+                        .position = record->location + 1});
+  };
+  if (const std::size_t count = record->arguments.size(); count != fields.size()) {
+    throw_cannot_cast(
+        fmt::format("Input has too {} columns.", count < fields.size() ? "few" : "many"));
+  }
+  ResolvedList values;
+  for (const RecordField& field : fields) {
+    const ResolvedPtr input = restore_untyped_literal(record->arguments[values.size()]);
+    values.push_back(
+        try_coerce(state, input, {field.type_id, field.type_modifier},
+                   cast.is_explicit ? CastContext::kExplicit : CastContext::kAssignment));
+    if (values.back() != nullptr) continue;
+    throw_cannot_cast(fmt::format("Cannot cast type {} to {} in column {}.",
+                                  format_type_name(input->type.id), format_type_name(field.type_id),
+                                  values.size()));
+  }
+  return make_resolved(resolved::RowConstructor{}, type, std::move(values), record->location);
 }
 
-ResolvedPtr cast_to_row_type(const ResolverState& state, const ResolvedPtr& value,
-                             const TableDefinition& table, ast::Location location) {
-  if (is_null_constant(*value) && value->type.id == TypeId::kUnknown) {
-    return make_null_constant(make_record_type({.table_id = table.id}));
+std::vector<resolved::OutputColumn> expand_record(const ResolverState& state,
+                                                  const ResolvedPtr& record,
+                                                  ast::Location location) {
+  if (!is_record_type(record->type.id)) {
+    throw_error_at(location, sqlstate::kWrongObjectType,
+                   fmt::format("type {} is not composite", format_type_name(record->type.id)));
   }
-  const auto is_same_field = [](const RecordField& left, const RecordField& right) {
-    return left.name == right.name && left.type_id == right.type_id;
-  };
-  if (value->type.row_type != nullptr &&
-      std::ranges::equal(list_row_fields(*value->type.row_type, state.context.catalog),
-                         list_row_fields(table), is_same_field)) {
-    return value;
+  std::vector<resolved::OutputColumn> columns;
+  for (const RecordField& field : list_known_fields(state, record->type)) {
+    columns.push_back({field.name, make_field_selection(record, field, location)});
   }
-  throw_error_at(location, sqlstate::kFeatureNotSupported,
-                 fmt::format("a cast of another value than its row to type {} is not supported",
-                             format_identifier(table.name)));
+  return columns;
 }
 
 ResolvedPtr select_record_field(const ResolverState& state, const ResolvedPtr& record,
                                 std::string_view name, ast::Location location) {
-  if (record->type.id != TypeId::kRecord) {
+  if (!is_record_type(record->type.id)) {
     throw_error_at(location, sqlstate::kWrongObjectType,
                    fmt::format("column notation .{} applied to type {}, which is not a composite "
                                "type",
                                name, format_type_name(record->type.id)));
   }
-  if (record->type.row_type == nullptr)
-    throw_unsupported("field selection from this kind of record");
-  const std::vector<RecordField> fields =
-      list_row_fields(*record->type.row_type, state.context.catalog);
+  const std::vector<RecordField> fields = list_known_fields(state, record->type);
   const auto field = std::ranges::find(fields, name, &RecordField::name);
   if (field == fields.end()) {
     throw_error_at(location, sqlstate::kUndefinedColumn,
-                   fmt::format("could not identify column \"{}\" in record data type", name));
+                   is_row_type(record->type.id)
+                       ? fmt::format("column \"{}\" not found in data type {}", name,
+                                     format_type_name(record->type.id))
+                       : fmt::format("could not identify column \"{}\" in record data type", name));
   }
-  return make_resolved(resolved::FieldSelection{field->number},
-                       make_value_type({field->type_id}, DerivedCollation{field->collation}),
-                       {record}, location);
+  return make_field_selection(record, *field, location);
 }
 
 }  // namespace holdfast::sql

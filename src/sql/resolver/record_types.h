@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/resolved/resolved_query.h"
 #include "sql/resolver/resolver_state.h"
 
 namespace holdfast::sql {
@@ -27,12 +28,14 @@ std::shared_ptr<const RowType> unify_row_types(ResolverState& state, ResolvedLis
 // field types.
 void check_record_key(const ResolverState& state, const ValueType& type);
 
-// Returns the table or view that `name` stands for if no type has that name, or null.
-TablePtr find_row_type(const ast::TypeName& name, CatalogReader& catalog);
-// Throws 0A000 unless `value` is NULL, or is a record with the columns of `table`. `location` is
-// that of the type's name.
-ResolvedPtr cast_to_row_type(const ResolverState& state, const ResolvedPtr& value,
-                             const TableDefinition& table, ast::Location location);
+// Converts `record`, whose type is `record`, field by field. Throws 42846.
+ResolvedPtr cast_to_row_type(ResolverState& state, const ResolvedPtr& record, TypeId row_type,
+                             resolved::Cast cast);
+
+// Returns the columns of `(record).*`.
+std::vector<resolved::OutputColumn> expand_record(const ResolverState& state,
+                                                  const ResolvedPtr& record,
+                                                  ast::Location location);
 
 // Returns `(record).name`. Throws 42809, 42703, or 0A000 if the fields are not known.
 ResolvedPtr select_record_field(const ResolverState& state, const ResolvedPtr& record,

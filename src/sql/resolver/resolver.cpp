@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "sql/catalog/enums.h"
+#include "sql/catalog/user_types.h"
 #include "sql/resolver/coercion.h"
 #include "sql/resolver/expression_resolver.h"
 #include "sql/resolver/query_resolver.h"

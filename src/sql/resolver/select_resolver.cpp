@@ -134,12 +134,13 @@ std::uint32_t resolve_locked_relation(const NameScope& scope, const ast::Relatio
 
 void resolve_outputs(NameScope& scope, const std::vector<ast::SelectItem>& items, Clause clause) {
   std::vector<resolved::OutputColumn>& outputs = scope.query->outputs;
+  const ScopedAssignment guard(scope.clause, clause);
   for (const ast::SelectItem& item : items) {
     const ast::Expression& node = *item.expression;
-    if (const ast::ColumnReference* star = find_star(node)) {
-      std::ranges::move(expand_star(scope, *star, node.location), std::back_inserter(outputs));
+    if (auto columns = try_expand_star(scope, node)) {
+      std::ranges::move(*columns, std::back_inserter(outputs));
     } else {
-      ResolvedPtr value = resolve_in_clause(scope, node, clause);
+      ResolvedPtr value = resolve_expression(scope, node);
       outputs.push_back(
           {item.alias.empty() ? derive_column_name(node, scope.state.subquery_names) : item.alias,
            std::move(value)});

@@ -4,10 +4,11 @@
 #include <optional>
 #include <set>
 #include <utility>
-#include "sql/catalog/enums.h"
+#include "sql/catalog/user_types.h"
 #include "sql/system_catalog/comments.h"
 #include "sql/system_catalog/definition_text.h"
 #include "sql/system_catalog/virtual_scan.h"
+#include "sql/types/type_info.h"
 
 namespace holdfast::sql {
 namespace {
@@ -73,9 +74,8 @@ void emit_table_dependencies(VirtualScan& scan, const TableDefinition& table) {
   }
 }
 
-ObjectAddress make_enum_address(ObjectId id) {
-  return {"pg_type", ObjectId{to_integer(make_enum_type(id))}};
-}
+ObjectAddress make_type_address(TypeId type) { return {"pg_type", ObjectId{to_integer(type)}}; }
+ObjectAddress make_enum_address(ObjectId id) { return make_type_address(make_enum_type(id)); }
 
 ObjectAddress make_dependent_address(const TableDefinition& table, const DependencyEntry& entry) {
   switch (entry.dependent_kind) {
@@ -138,6 +138,10 @@ void generate_pg_depend(VirtualScan& scan) {
   for (const TablePtr& table : scan.catalog.list_tables()) {
     emit_schema_dependency(scan, {"pg_class", table->id}, table->schema);
     emit_stored_dependencies(scan, *table);
+    const TypeId row_type = make_row_type(table->id);
+    emit_dependency(scan, make_type_address(row_type), {"pg_class", table->id}, "i");
+    emit_dependency(scan, make_type_address(get_array_type(row_type)), make_type_address(row_type),
+                    "i");
     if (table->kind == RelationKind::kView) {
       emit_dependency(scan, {"pg_rewrite", get_rule_id(table->id)}, {"pg_class", table->id}, "i");
     } else {

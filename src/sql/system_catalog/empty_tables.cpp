@@ -27,9 +27,6 @@ VirtualTableSources get_empty_sources() {
        "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
       {3394, "pg_init_privs", nullptr,
        "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:_aclitem"},
-      {2612, "pg_language", nullptr,
-       "oid:oid lanname:name lanowner:oid lanispl:bool lanpltrusted:bool lanplcallfoid:oid "
-       "laninline:oid lanvalidator:oid lanacl:_aclitem?"},
       {2995, "pg_largeobject_metadata", nullptr, "oid:oid lomowner:oid lomacl:_aclitem?"},
       {12100, "pg_matviews", nullptr,
        "schemaname:name matviewname:name matviewowner:name tablespace:name? hasindexes:bool "
@@ -47,10 +44,6 @@ VirtualTableSources get_empty_sources() {
       {3256, "pg_policy", nullptr,
        "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
        "polqual:pg_node_tree? polwithcheck:pg_node_tree?"},
-      {1255, "pg_proc", nullptr,
-       "oid:oid proname:name pronamespace:oid proowner:oid prokind:char prolang:oid pronargs:int2 "
-       "proargtypes:oidvector prorettype:oid proacl:_aclitem? proallargtypes:_oid? "
-       "proargmodes:_char? proargnames:_text?"},
       {6104, "pg_publication", nullptr,
        "oid:oid pubname:name pubowner:oid puballtables:bool pubinsert:bool pubupdate:bool "
        "pubdelete:bool pubtruncate:bool pubviaroot:bool"},

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/user_types.h"
 #include "sql/system_catalog/definition_text.h"
 #include "sql/system_catalog/information_schema.h"
 #include "sql/types/ascii.h"
@@ -79,16 +80,16 @@ TypeDescriptor describe_type(TypeId type, TypeModifier modifier) {
 }
 
 std::string format_data_type(TypeId type) {
-  if (is_enum_type(type)) return "USER-DEFINED";
-  return is_array_type(type) ? "ARRAY" : format_type_name(type);
+  if (is_array_type(type)) return "ARRAY";
+  return is_user_type(type) ? "USER-DEFINED" : format_type_name(type);
 }
 
 // Returns the schema and the name that `type` has in pg_type.
 ast::RelationName get_catalog_type_name(TypeId type, CatalogReader& catalog) {
   if (!is_user_type(type))
     return {std::string(kCatalogSchema), std::string(get_type_info(type).name)};
-  const std::optional<EnumDefinition> definition = catalog.find_enum(get_enum_id(type));
-  if (!definition) throw_concurrent_change("an enum type");
+  const std::optional<ast::RelationName> definition = find_definition_name(type, catalog);
+  if (!definition) throw_concurrent_change("a type");
   return {definition->schema, (is_array_type(type) ? "_" : "") + definition->name};
 }
 

@@ -65,38 +65,6 @@ Value format_regnamespace(Arguments arguments, const CallContext& context) {
   return format_unnamed_oid(arguments[0]);
 }
 
-Value parse_regproc(Arguments arguments, const CallContext& /*context*/) {
-  if (auto oid = parse_oid_text(arguments[0].get_string())) return *oid;
-  if (parse_relation_name(arguments[0].get_string()).name != "array_in") {
-    throw_unsupported("regproc input of a function other than array_in");
-  }
-  return Value::from_integer(kArrayInputFunctionOid);
-}
-
-Value format_regproc(Arguments arguments, const CallContext& /*context*/) {
-  return arguments[0].get_integer() == kArrayInputFunctionOid ? Value::from_string("array_in")
-                                                              : format_unnamed_oid(arguments[0]);
-}
-
-constexpr std::string_view kArrayInputSignature = "array_in(cstring,oid,integer)";
-
-Value parse_regprocedure(Arguments arguments, const CallContext& /*context*/) {
-  if (auto oid = parse_oid_text(arguments[0].get_string())) return *oid;
-  std::string signature = ascii::convert_to_lower(arguments[0].get_string());
-  std::erase(signature, ' ');
-  if (signature.starts_with("pg_catalog.")) signature.erase(0, signature.find('.') + 1);
-  if (signature != kArrayInputSignature) {
-    throw_unsupported("regprocedure input other than " + std::string(kArrayInputSignature));
-  }
-  return Value::from_integer(kArrayInputFunctionOid);
-}
-
-Value format_regprocedure(Arguments arguments, const CallContext& /*context*/) {
-  return arguments[0].get_integer() == kArrayInputFunctionOid
-             ? Value::from_string(kArrayInputSignature)
-             : format_unnamed_oid(arguments[0]);
-}
-
 // Every collation is in pg_catalog.
 Value is_collation_visible(Arguments arguments, const CallContext& /*context*/) {
   const std::int64_t oid = arguments[0].get_integer();
@@ -137,10 +105,7 @@ FunctionTable make_name_functions() {
               {kRegclass, kText, CastContext::kAssignment, format_regclass, kStable},
               {kText, kRegnamespace, CastContext::kExplicit, parse_regnamespace, kStable},
               {kRegnamespace, kText, CastContext::kAssignment, format_regnamespace, kStable},
-              {kText, kRegproc, CastContext::kExplicit, parse_regproc, kStable},
-              {kRegproc, kText, CastContext::kAssignment, format_regproc, kStable},
-              {kText, kRegprocedure, CastContext::kExplicit, parse_regprocedure, kStable},
-              {kRegprocedure, kText, CastContext::kAssignment, format_regprocedure, kStable},
+
           }};
 }
 

@@ -76,6 +76,7 @@ void emit_class(VirtualScan& scan, const RelationEntry& entry, const TableDefini
       {{"oid", entry.id},
        {"relname", entry.name},
        {"relnamespace", scan.get_schema_id(entry.schema)},
+       {"reltype", table != nullptr ? make_row_type(entry.id) : TypeId::kUnspecified},
        {"relowner", is_virtual ? kInitialRoleId : scan.get_owner().id},
        {"relam", is_table                             ? kHeapAccessMethodOid
                  : entry.kind == RelationKind::kIndex ? index_method_oid

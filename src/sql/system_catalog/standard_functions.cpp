@@ -1,21 +1,22 @@
 #include "sql/catalog/standard_functions.h"
 
 #include "sql/binder/call_builder.h"
-#include "sql/catalog/enums.h"
+#include "sql/catalog/user_types.h"
 #include "sql/executor/index_check.h"
 #include "sql/planner/planner.h"
 #include "sql/system_catalog/catalog_functions.h"
 #include "sql/system_catalog/name_functions.h"
 #include "sql/system_catalog/role_functions.h"
+#include "sql/system_catalog/routine_functions.h"
 #include "sql/system_catalog/size_functions.h"
 
 namespace holdfast::sql {
 
 const FunctionRegistry& get_function_registry() {
-  static const FunctionRegistry kRegistry({make_binder_functions(), make_catalog_functions(),
-                                           make_enum_functions(), make_name_functions(),
-                                           make_role_functions(), make_size_functions(),
-                                           make_index_check_functions(), make_planner_functions()});
+  static const FunctionRegistry kRegistry(
+      {make_binder_functions(), make_catalog_functions(), make_user_type_functions(),
+       make_name_functions(), make_role_functions(), make_routine_functions(),
+       make_size_functions(), make_index_check_functions(), make_planner_functions()});
   return kRegistry;
 }
 

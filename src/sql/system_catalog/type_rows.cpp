@@ -23,7 +23,9 @@ void generate_pg_collation(VirtualScan& scan) {
 }
 
 void emit_type(VirtualScan& scan, const TypeInfo& type, ObjectId schema_id, RoleId owner_id) {
-  const std::string_view concrete_code = is_enum_type(type.id) ? "e" : "b";
+  std::string_view concrete_code = "b";
+  if (is_enum_type(type.id)) concrete_code = "e";
+  if (is_row_type(type.id)) concrete_code = "c";
   const bool is_pseudo =
       type.category == TypeCategory::kPseudo || type.category == TypeCategory::kUnknown;
   scan.emit_row(
@@ -37,6 +39,7 @@ void emit_type(VirtualScan& scan, const TypeInfo& type, ObjectId schema_id, Role
        {"typispreferred", type.is_preferred},
        {"typisdefined", true},
        {"typdelim", ","},
+       {"typrelid", is_row_type(type.id) ? get_definition_id(type.id) : kNoObject},
        {"typelem", type.element_type},
        {"typarray", type.array_type},
        {"typinput",
@@ -47,16 +50,19 @@ void emit_type(VirtualScan& scan, const TypeInfo& type, ObjectId schema_id, Role
        {"typcollation", is_pseudo ? 0 : get_collation_oid(type.id, get_type_collation(type.id))}});
 }
 
-void emit_enum_types(VirtualScan& scan, const EnumDefinition& definition) {
-  const TypeId enum_type = make_enum_type(definition.id);
-  for (const TypeId id : {enum_type, get_array_type(enum_type)}) {
-    const std::string name = (id == enum_type ? "" : "_") + definition.name;
+// Also emits the array type.
+void emit_user_type(VirtualScan& scan, TypeId user_type, std::string_view schema,
+                    const std::string& type_name) {
+  const RoleId owner_id =
+      get_definition_id(user_type) < kFirstUserTree ? kInitialRoleId : scan.get_owner().id;
+  for (const TypeId id : {user_type, get_array_type(user_type)}) {
+    const std::string name = (id == user_type ? "" : "_") + type_name;
     TypeInfo type = get_type_info(id);
     type.id = id;
     type.name = name;
     type.array_type = find_array_type(id);
     type.element_type = get_element_type(id);
-    emit_type(scan, type, scan.get_schema_id(definition.schema), scan.get_owner().id);
+    emit_type(scan, type, scan.get_schema_id(schema), owner_id);
   }
 }
 
@@ -64,7 +70,13 @@ void generate_pg_type(VirtualScan& scan) {
   for (const TypeInfo& type : get_all_types()) {
     emit_type(scan, type, ObjectId{kCatalogSchemaOid}, kInitialRoleId);
   }
-  for (const EnumDefinition& type : scan.catalog.list_enums()) emit_enum_types(scan, type);
+  for (const EnumDefinition& type : scan.catalog.list_enums()) {
+    emit_user_type(scan, make_enum_type(type.id), type.schema, type.name);
+  }
+  for (const TablePtr& table : scan.list_all_tables()) {
+    if (table->id < kTypeDefinitionIdLimit)
+      emit_user_type(scan, make_row_type(table->id), table->schema, table->name);
+  }
 }
 
 void generate_pg_enum(VirtualScan& scan) {

@@ -58,6 +58,7 @@ const VirtualCatalog& get_virtual_catalog() {
              get_information_schema_relation_sources(),
              get_refusal_sources(),
              get_relation_sources(),
+             get_routine_sources(),
              get_statistics_sources(),
              get_type_sources(),
          }) {

@@ -175,8 +175,8 @@ void append_list_item(std::string& output, TypeId item_type, std::string_view it
   const auto needs_escape = [](char character) { return character == '"' || character == '\\'; };
   const std::size_t size =
       item.size() + static_cast<std::size_t>(std::ranges::count_if(item, needs_escape)) + 2;
-  // The escapes double at each level of a nested record, which no stored value contains.
-  if (item_type == kRecord) check_value_size(size);
+  // The escapes double at each level of a nested record.
+  if (is_record_type(item_type)) check_value_size(size);
   output.append(size, '"');
   char* cursor = output.data() + output.size() - size + 1;
   for (const char character : item) {
@@ -187,7 +187,7 @@ void append_list_item(std::string& output, TypeId item_type, std::string_view it
 
 void append_list(std::string& output, TypeId type, const Value& list,
                  const FormatSettings& settings) {
-  const bool is_record = type == kRecord;
+  const bool is_record = is_record_type(type);
   const bool is_vector = is_vector_type(type);
   const std::span<const Value> elements = list.get_elements();
   const std::size_t offset = output.size();

@@ -57,6 +57,7 @@ constexpr auto kTypes = std::to_array<TypeInfo>({
   {kInterval, "interval", "interval", 16, Category::kTimespan, Family::kInterval, true,
    kIntervalArray},
   {kNumeric, "numeric", "numeric", -1, Category::kNumeric, Family::kNumeric, false, kNumericArray},
+  {kRefcursor, "refcursor", "refcursor", -1, Category::kUserDefined, Family::kString},
   {kRegprocedure, "regprocedure", "regprocedure", 4, Category::kNumeric, Family::kInteger},
   {kRegclass, "regclass", "regclass", 4, Category::kNumeric, Family::kInteger, false,
    kRegclassArray},
@@ -70,6 +71,8 @@ constexpr auto kTypes = std::to_array<TypeInfo>({
   make_pseudo_info(kAny, "any", "\"any\""),
   make_pseudo_info(kAnyArray, "anyarray", "anyarray"),
   make_pseudo_info(kVoid, "void", "void"),
+  make_pseudo_info(kTrigger, "trigger", "trigger"),
+  make_pseudo_info(kCstring, "cstring", "cstring"),
   make_pseudo_info(kAnyElement, "anyelement", "anyelement"),
   make_pseudo_info(kAnyEnum, "anyenum", "anyenum"),
     make_pseudo_info(kAnyNonArray, "anynonarray", "anynonarray"),
@@ -111,6 +114,8 @@ constexpr auto kTypes = std::to_array<TypeInfo>({
 
 constexpr TypeInfo kEnumInfo{kAnyEnum, "anyenum", "anyenum", 4, Category::kEnum, Family::kString};
 constexpr TypeInfo kEnumArrayInfo = make_array_info(kAnyArray, "_anyenum", "anyenum[]", kAnyEnum);
+constexpr TypeInfo kRowInfo{kRecord, "record", "record", -1, Category::kComposite, Family::kRecord};
+constexpr TypeInfo kRowArrayInfo = make_array_info(kRecordArray, "_record", "record[]", kRecord);
 
 // Maps an OID to its index in kTypes plus 1, or to 0.
 constexpr auto kTypeIndexes = [] {
@@ -154,6 +159,8 @@ const TypeInfo* find_type_info(TypeId type) {
   const auto oid = static_cast<std::size_t>(type);
   if (oid < kTypeIndexes.size() && kTypeIndexes[oid] != 0) return &kTypes[kTypeIndexes[oid] - 1];
   if (!is_user_type(type)) return nullptr;
+  if (get_user_type_kind(type) == UserTypeKind::kRow)
+    return is_row_type(type) ? &kRowInfo : &kRowArrayInfo;
   return is_enum_type(type) ? &kEnumInfo : &kEnumArrayInfo;
 }
 
@@ -186,7 +193,8 @@ TypeId get_type_by_name(std::string_view name) {
 }
 
 TypeId find_array_type(TypeId element_type) {
-  if (is_enum_type(element_type)) return static_cast<TypeId>(to_integer(element_type) + 1);
+  if (is_user_array_type(element_type)) return kUnspecified;
+  if (is_user_type(element_type)) return static_cast<TypeId>(to_integer(element_type) + 1);
   return get_type_info(element_type).array_type;
 }
 
@@ -197,7 +205,7 @@ TypeId get_array_type(TypeId element_type) {
 }
 
 TypeId get_element_type(TypeId type) {
-  if (is_user_type(type) && !is_enum_type(type)) return make_enum_type(get_enum_id(type));
+  if (is_user_array_type(type)) return static_cast<TypeId>(to_integer(type) - 1);
   const TypeInfo* info = find_type_info(type);
   return info == nullptr ? kUnspecified : info->element_type;
 }
@@ -227,8 +235,8 @@ bool is_comparable_type(TypeId type) {
 
 std::string format_type_name(TypeId type, TypeModifier modifier) {
   if (is_user_type(type)) {
-    return fmt::format("{}{}.enum{}", kEnumReferencePrefix, to_integer(get_enum_id(type)),
-                       is_enum_type(type) ? "" : "[]");
+    return fmt::format("{}{}.enum{}", kTypeReferencePrefix, get_reference_number(type),
+                       is_user_array_type(type) ? "[]" : "");
   }
   const TypeInfo* info = find_type_info(type);
   if (info == nullptr) return type == kUnspecified ? "-" : "???";

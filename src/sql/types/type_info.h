@@ -8,6 +8,7 @@
 
 #include "sql/types/enum_type.h"
 #include "sql/types/type_id.h"
+#include "sql/types/user_type.h"
 #include "sql/types/value.h"
 
 namespace holdfast::sql {
@@ -16,6 +17,7 @@ namespace holdfast::sql {
 enum class TypeCategory : char {
   kArray = 'A',
   kBoolean = 'B',
+  kComposite = 'C',
   kDateTime = 'D',
   kEnum = 'E',
   kNumeric = 'N',
@@ -54,8 +56,8 @@ struct TypeInfo {
 
 // Returns the built-in types.
 std::span<const TypeInfo> get_all_types();
-// Returns nullptr for an unsupported OID. All enum types share one TypeInfo, and their array types
-// another, in which kAnyEnum stands for the enum type.
+// Returns nullptr for an unsupported OID. The user types of a kind share one TypeInfo, and their
+// array types another, in which kAnyEnum or kRecord stands for the user type.
 const TypeInfo* find_type_info(TypeId type);
 // Throws 0A000 for an unsupported OID.
 const TypeInfo& get_type_info(TypeId type);
@@ -86,8 +88,8 @@ bool has_object_names(TypeId type);
 // Returns whether ORDER BY, GROUP BY, DISTINCT and indexes accept `type`. They do not accept json.
 bool is_comparable_type(TypeId type);
 
-// Returns the SQL name, such as "character varying(20)" or "numeric(10,2)[]". For an enum type it
-// is a reference for replace_enum_references().
+// Returns the SQL name, such as "character varying(20)" or "numeric(10,2)[]". For a user type it
+// is a reference for replace_type_references().
 std::string format_type_name(TypeId type, TypeModifier modifier = kNoTypeModifier);
 
 // Packs the modifiers that the grammar emits for `type` (or for the elements of an array type).

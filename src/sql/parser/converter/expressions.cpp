@@ -435,10 +435,9 @@ ast::ExpressionPtr Converter::convert_indirection(const A_Indirection& indirecti
   }
   ast::ExpressionPtr result = convert_expression(indirection.arg);
   for (const Node* step : steps) {
-    reject_feature_if(step->type == T_A_Star, "expanding a composite value with .*");
-    if (step->type == T_String) {
-      result = ast::make_expression(ast::FieldSelection{result, cast_node<String>(step).sval},
-                                    result->location);
+    if (step->type != T_A_Indices) {
+      const char* name = step->type == T_A_Star ? "" : cast_node<String>(step).sval;
+      result = ast::make_expression(ast::FieldSelection{result, name}, result->location);
       continue;
     }
     const auto& indices = cast_node<A_Indices>(step);

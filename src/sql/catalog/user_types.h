@@ -6,9 +6,9 @@
 
 namespace holdfast::sql {
 
-// The parts of enum types that need the catalog. See also types/enum_type.h.
+// The parts of user types that need the catalog. See also types/user_type.h.
 
-// Looks up a built-in type, an enum type or its array type, or a stored reference.
+// Looks up a built-in type, a user type or its array type, or a reference.
 std::optional<TypeId> find_type(std::string_view schema, std::string_view name,
                                 CatalogReader& catalog);
 // Like find_type, but throws 42704, 3F000 or 0A000.
@@ -18,21 +18,25 @@ std::optional<TypeId> parse_user_type_name(std::string_view text, CatalogReader&
 
 // The inverse. Returns nothing if the user type does not exist.
 std::optional<std::string> find_user_type_name(TypeId type, const CallContext& context);
+// Returns the schema and the name of the definition of a user type, if it exists.
+std::optional<ast::RelationName> find_definition_name(TypeId type, CatalogReader& catalog);
 
 // Replaces each reference with the type's name, which is qualified unless the search path finds it.
-std::string replace_enum_references(std::string text, CatalogReader& catalog);
-
-// Calls `function`, and applies replace_enum_references() to its error.
-void call_with_enum_names(const ExecutionContext& context, const std::function<void()>& function);
+std::string replace_type_references(std::string text, CatalogReader& catalog);
+// Applies that to the texts of `error`.
+void name_error_types(SqlError& error, const ExecutionContext& context);
+// Calls `function`, and applies name_error_types() to its error.
+void call_with_type_names(const ExecutionContext& context, const std::function<void()>& function);
 
 // Returns definition.labels.end() if there is no such label.
 std::vector<EnumLabel>::const_iterator find_enum_label(const EnumDefinition& definition,
                                                        std::string_view label);
-// Reads a value of a user type. As in PostgreSQL, the latest labels apply under any snapshot.
-// Throws 22P02 for an unknown label.
-Value parse_enum_input(TypeId type, std::string_view bytes, InputFormat format,
-                       const ExecutionContext& context);
 
-FunctionTable make_enum_functions();
+// Reads a value of a user type. As in PostgreSQL, the latest labels of an enum type apply under any
+// snapshot. Throws 22P02 for an unknown label.
+Value parse_user_type_input(TypeId type, std::string_view bytes, InputFormat format,
+                            const ExecutionContext& context);
+
+FunctionTable make_user_type_functions();
 
 }  // namespace holdfast::sql

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "sql/catalog/definitions.h"
+#include "sql/functions/function.h"
+#include "sql/routine_kinds.h"
+
+namespace holdfast::sql {
+
+struct RoutineParameter {
+  std::string name;  // May be empty.
+  TypeId type_id{};
+  ParameterMode mode = ParameterMode::kIn;
+  StoredExpression default_expression;  // May be empty.
+};
+
+// A function or a procedure. routines.h also presents the built-in functions in this form.
+struct RoutineDefinition {
+  ObjectId id{};  // Also its FunctionId.
+  std::string schema;
+  std::string name;
+  RoutineKind kind = RoutineKind::kFunction;
+  RoutineLanguage language = RoutineLanguage::kInternal;
+  std::vector<RoutineParameter> parameters;
+  // With several output parameters, or any of a procedure, it is `record`.
+  TypeId result_type{};
+  bool returns_set = false;
+  Volatility volatility = Volatility::kVolatile;
+  bool is_strict = false;
+  bool is_security_definer = false;
+  std::vector<std::pair<std::string, std::string>> settings;  // The SET clauses: name and value.
+  std::string body;
+  // These four have no effect, and are kept for dumps. An empty number stands for the default.
+  bool is_leakproof = false;
+  ParallelSafety parallel_safety = ParallelSafety::kUnsafe;
+  std::string cost;
+  std::string row_estimate;
+  // Without it, only a role with a grant in RoleDefinition::privileges may call the routine.
+  bool is_executable_by_public = true;
+  std::string comment;
+
+  // Returns the types that identify the routine among those of its name.
+  [[nodiscard]] std::vector<TypeId> list_input_types() const {
+    std::vector<TypeId> types;
+    for (const RoutineParameter& parameter : parameters) {
+      if (is_input_mode(parameter.mode)) types.push_back(parameter.type_id);
+    }
+    return types;
+  }
+};
+using RoutinePtr = std::shared_ptr<const RoutineDefinition>;
+
+}  // namespace holdfast::sql

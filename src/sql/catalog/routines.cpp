@@ -1,0 +1,143 @@
+#include "sql/catalog/routines.h"
+
+#include <algorithm>
+
+#include "sql/catalog/standard_functions.h"
+#include "sql/catalog/user_types.h"
+#include "sql/catalog/virtual_tables.h"
+#include "sql/functions/window_functions.h"
+#include "sql/parser/sql_text.h"
+#include "sql/types/type_info.h"
+
+namespace holdfast::sql {
+namespace {
+
+// These implement syntax, and PostgreSQL has no functions with their names.
+constexpr auto kUnlistedNames = std::to_array<std::string_view>(
+    {"array_slice", "array_subscript", "current_date", "is_complete_row", "is_null_row",
+     "localtime", "localtimestamp", "name_subscript", "named_row", "row"});
+
+RoutinePtr describe_function(const Function& function, RoutineKind kind) {
+  RoutineDefinition routine{.id = ObjectId{to_integer(function.id)},
+                            .schema = std::string(kCatalogSchema),
+                            .name = std::string(function.name),
+                            .kind = kind,
+                            .result_type = function.result_type,
+                            .returns_set = function.is_set_returning(),
+                            .volatility = function.volatility,
+                            .is_strict = function.is_strict && kind == RoutineKind::kFunction,
+                            .body = std::string(function.name),
+                            .parallel_safety = ParallelSafety::kSafe};
+  for (const TypeId type : function.parameter_types)
+    routine.parameters.push_back({.type_id = type});
+  if (function.is_variadic) {
+    RoutineParameter& last = routine.parameters.back();
+    last.mode = ParameterMode::kVariadic;
+    if (const TypeId type = find_array_type(last.type_id); type != TypeId::kUnspecified)
+      last.type_id = type;
+  }
+  for (const FunctionColumn& column : function.output_columns) {
+    routine.parameters.push_back({std::string(column.name), column.type, ParameterMode::kOut});
+  }
+  return std::make_shared<const RoutineDefinition>(std::move(routine));
+}
+
+void append_window_functions(std::vector<RoutinePtr>& routines) {
+  for (const WindowFunction& window : kWindowFunctions) {
+    for (std::size_t count = window.min_argument_count; count <= window.max_argument_count;
+         ++count) {
+      std::vector<TypeId> types = {window.result_type, TypeId::kInt4, window.result_type};
+      types.resize(count);
+      const std::string signature =
+          "window " + std::string(window.name) + " " + std::to_string(count);
+      routines.push_back(describe_function(
+          make_internal_function(signature, {window.name, types, window.result_type}),
+          RoutineKind::kWindow));
+    }
+  }
+}
+
+// In name order.
+const std::vector<RoutinePtr>& get_builtin_routines() {
+  static const std::vector<RoutinePtr> kRoutines = [] {
+    const FunctionRegistry& registry = get_function_registry();
+    std::vector<RoutinePtr> routines = {
+        describe_function({.name = "array_in",
+                           .parameter_types = {TypeId::kCstring, TypeId::kOid, TypeId::kInt4},
+                           .result_type = TypeId::kAnyArray,
+                           .id = FunctionId{kArrayInputFunctionOid}},
+                          RoutineKind::kFunction)};
+    for (const std::string_view name : registry.list_function_names()) {
+      if (std::ranges::count(kUnlistedNames, name) > 0) continue;
+      for (const Function& function : registry.find_functions(name)) {
+        routines.push_back(describe_function(
+            function, function.is_aggregate() ? RoutineKind::kAggregate : RoutineKind::kFunction));
+      }
+    }
+    append_window_functions(routines);
+    std::ranges::stable_sort(routines, {}, &RoutineDefinition::name);
+    return routines;
+  }();
+  return kRoutines;
+}
+
+std::vector<RoutinePtr> find_schema_routines(std::string_view schema, std::string_view name,
+                                             CatalogReader& catalog) {
+  if (schema != kCatalogSchema) return catalog.find_stored_routines(schema, name);
+  const auto matches =
+      std::ranges::equal_range(get_builtin_routines(), name, {}, &RoutineDefinition::name);
+  return {matches.begin(), matches.end()};
+}
+
+}  // namespace
+
+RoutinePtr find_routine(ObjectId id, CatalogReader& catalog) {
+  static const auto kBuiltinsById = [] {
+    std::map<ObjectId, RoutinePtr> routines;
+    for (const RoutinePtr& routine : get_builtin_routines()) routines[routine->id] = routine;
+    return routines;
+  }();
+  const auto builtin = kBuiltinsById.find(id);
+  return builtin != kBuiltinsById.end() ? builtin->second : catalog.find_stored_routine(id);
+}
+
+std::vector<RoutinePtr> find_routines(std::string_view schema, std::string_view name,
+                                      CatalogReader& catalog) {
+  if (!schema.empty()) return find_schema_routines(schema, name, catalog);
+  std::vector<RoutinePtr> routines;
+  for (const std::string& searched_schema : catalog.list_searched_schemas()) {
+    for (RoutinePtr& routine : find_schema_routines(searched_schema, name, catalog)) {
+      if (std::ranges::count(routines, routine->list_input_types(),
+                             &RoutineDefinition::list_input_types) == 0)
+        routines.push_back(std::move(routine));
+    }
+  }
+  return routines;
+}
+
+std::vector<RoutinePtr> list_all_routines(CatalogReader& catalog) {
+  std::vector<RoutinePtr> routines = get_builtin_routines();
+  std::ranges::move(catalog.list_stored_routines(), std::back_inserter(routines));
+  return routines;
+}
+
+bool is_routine_visible(const RoutineDefinition& routine, CatalogReader& catalog) {
+  return std::ranges::count(find_routines("", routine.name, catalog), routine.id,
+                            &RoutineDefinition::id) > 0;
+}
+
+std::string format_routine_name(const RoutineDefinition& routine, CatalogReader& catalog) {
+  return is_routine_visible(routine, catalog) ? format_identifier(routine.name)
+                                              : format_qualified_name(routine.schema, routine.name);
+}
+
+std::string format_routine_signature(const RoutineDefinition& routine, CatalogReader& catalog) {
+  std::string type_names;
+  for (const TypeId type : routine.list_input_types()) {
+    type_names.append(type_names.empty() ? "" : ",").append(format_type_name(type));
+  }
+  return format_routine_name(routine, catalog) + "(" +
+         replace_type_references(type_names, catalog) + ")";
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,124 @@
+// The virtual tables about functions and procedures.
+
+#include <absl/strings/str_join.h>
+
+#include "sql/catalog/routines.h"
+#include "sql/system_catalog/routine_text.h"
+#include "sql/system_catalog/virtual_scan.h"
+#include "sql/types/format_settings.h"
+#include "sql/types/wire_format.h"
+
+namespace holdfast::sql {
+namespace {
+
+template <typename Code>
+Value make_code(Code code) {
+  return Value::from_string(std::string(1, static_cast<char>(code)));
+}
+
+Value parse_estimate(std::string_view text, double default_value) {
+  return text.empty() ? Value::from_float(default_value)
+                      : parse_text_value(TypeId::kFloat4, text, {});
+}
+
+// The columns of pg_proc that describe the parameters.
+struct ParameterColumns {
+  std::vector<Value> input_types;
+  std::vector<Value> types;
+  std::vector<Value> modes;
+  std::vector<Value> names;
+  std::vector<std::string> defaults;
+  TypeId variadic_type = TypeId::kUnspecified;
+  bool has_modes = false;
+  bool has_names = false;
+};
+
+ParameterColumns describe_parameters(VirtualScan& scan, const RoutineDefinition& routine) {
+  ParameterColumns columns;
+  for (const RoutineParameter& parameter : routine.parameters) {
+    const TypeId type = parameter.type_id;
+    columns.types.push_back(Value::from_integer(to_integer(type)));
+    if (is_input_mode(parameter.mode)) columns.input_types.push_back(columns.types.back());
+    columns.modes.push_back(make_code(parameter.mode));
+    columns.names.push_back(Value::from_string(parameter.name));
+    columns.has_modes |= parameter.mode != ParameterMode::kIn;
+    columns.has_names |= !parameter.name.empty();
+    if (parameter.mode == ParameterMode::kVariadic)
+      columns.variadic_type = is_array_type(type) ? get_element_type(type) : type;
+    if (parameter.default_expression.is_empty()) continue;
+    columns.defaults.push_back(
+        format_resolved_expression(parameter.default_expression, {}, {scan.catalog, scan.context}));
+  }
+  return columns;
+}
+
+void emit_routine(VirtualScan& scan, const RoutineDefinition& routine) {
+  constexpr std::array kVolatilityCodes = {"i", "s", "v"};
+  const bool is_builtin = routine.language == RoutineLanguage::kInternal;
+  const ParameterColumns columns = describe_parameters(scan, routine);
+  std::vector<Value> settings;
+  settings.reserve(routine.settings.size());
+  for (const auto& [name, value] : routine.settings)
+    settings.push_back(Value::from_string(absl::StrCat(name, "=", value)));
+  scan.emit_row({{"oid", routine.id},
+                 {"proname", routine.name},
+                 {"pronamespace", scan.get_schema_id(routine.schema)},
+                 {"proowner", is_builtin ? kInitialRoleId : scan.get_owner().id},
+                 {"prolang", routine.language},
+                 {"procost", parse_estimate(routine.cost, is_builtin ? 1 : 100)},
+                 {"prorows", parse_estimate(routine.row_estimate, routine.returns_set ? 1000 : 0)},
+                 {"provariadic", columns.variadic_type},
+                 {"prokind", make_code(routine.kind)},
+                 {"prosecdef", routine.is_security_definer},
+                 {"proleakproof", routine.is_leakproof},
+                 {"proisstrict", routine.is_strict},
+                 {"proretset", routine.returns_set},
+                 {"provolatile", kVolatilityCodes.at(to_integer(routine.volatility))},
+                 {"proparallel", make_code(routine.parallel_safety)},
+                 {"pronargs", columns.input_types.size()},
+                 {"pronargdefaults", columns.defaults.size()},
+                 {"prorettype", routine.result_type},
+                 {"proargtypes", Value::from_array(columns.input_types)},
+                 {"proallargtypes", columns.has_modes ? Value::from_array(columns.types) : Value()},
+                 {"proargmodes", columns.has_modes ? Value::from_array(columns.modes) : Value()},
+                 {"proargnames", columns.has_names ? Value::from_array(columns.names) : Value()},
+                 {"proargdefaults", make_nullable_text(absl::StrJoin(columns.defaults, ", "))},
+                 {"prosrc", routine.body},
+                 {"proconfig", settings.empty() ? Value() : Value::from_array(settings)}});
+}
+
+void generate_pg_proc(VirtualScan& scan) {
+  for (const RoutinePtr& routine : list_all_routines(scan.catalog)) emit_routine(scan, *routine);
+}
+
+void generate_pg_language(VirtualScan& scan) {
+  using enum RoutineLanguage;
+  for (const RoutineLanguage language : {kInternal, kSql, kPlpgsql}) {
+    scan.emit_row({{"oid", language},
+                   {"lanname", get_language_name(language)},
+                   {"lanowner", kInitialRoleId},
+                   {"lanispl", language == kPlpgsql},
+                   {"lanpltrusted", language != kInternal}});
+  }
+}
+
+}  // namespace
+
+VirtualTableSources get_routine_sources() {
+  static constexpr auto kSources = std::to_array<VirtualTableSource>({
+      {2612, "pg_language", generate_pg_language,
+       "oid:oid lanname:name lanowner:oid lanispl:bool lanpltrusted:bool lanplcallfoid:oid "
+       "laninline:oid lanvalidator:oid lanacl:_aclitem?"},
+      {1255, "pg_proc", generate_pg_proc,
+       "oid:oid proname:name pronamespace:oid proowner:oid prolang:oid procost:float4 "
+       "prorows:float4 provariadic:oid prosupport:regproc prokind:char prosecdef:bool "
+       "proleakproof:bool proisstrict:bool proretset:bool provolatile:char proparallel:char "
+       "pronargs:int2 pronargdefaults:int2 prorettype:oid proargtypes:oidvector "
+       "proallargtypes:_oid? proargmodes:_char? proargnames:_text? proargdefaults:pg_node_tree? "
+       "protrftypes:_oid? prosrc:text probin:text? prosqlbody:pg_node_tree? proconfig:_text? "
+       "proacl:_aclitem?"},
+  });
+  return kSources;
+}
+
+}  // namespace holdfast::sql
