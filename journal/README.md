@@ -24,6 +24,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Fencing](fencing.md)
 - [Roles without clocks or etcd](voters.md)
 - [Detecting a lost member in 60 ms](heartbeats.md)
+- [Relays instead of handovers toward clients](relays.md)
 - [Slow members](slow-members.md)
 - [One pair on separate machines](separate-machines.md)
 - [Switchover](switchover.md)

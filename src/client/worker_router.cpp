@@ -38,7 +38,7 @@ WorkerRouter::~WorkerRouter() = default;
 
 std::optional<WorkerRouter::WorkerIndex> WorkerRouter::try_send_request(
     SessionId session_id, const RequestView& request) {
-  if (workers_.empty() || !router_.has_primary()) return std::nullopt;
+  if (workers_.empty() || !router_.has_direct_route()) return std::nullopt;
   Worker& worker = *workers_[assignment_ ? assignment_->get_worker_index(session_id) : 0];
   if (!worker.connection) count_request(worker, session_id);
   if (!worker.is_ready || worker.connection->get_unsent_size() > kMaxUnsentSize)

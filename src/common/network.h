@@ -51,8 +51,6 @@ class Connection {
   [[nodiscard]] virtual std::size_t get_unsent_size() const = 0;
   // Returns when bytes last arrived, including part of a large message.
   [[nodiscard]] virtual TimePoint get_last_receive_time() const = 0;
-  // Returns a number that rises when packets are lost in either direction. One system call.
-  [[nodiscard]] virtual std::uint32_t count_lost_packets() const = 0;
   // Lets the process insert the notices of process_notice.h between outgoing messages. A simulated
   // process has none to send.
   virtual void enable_notices() {}

@@ -71,7 +71,7 @@ std::optional<MemberReplacement> select_replacement(const PeerStatus& primary,
                                                     const PeerStatus& spare,
                                                     Duration slow_latency) {
   if (auto replacement = examine_member(standby, primary, spare, slow_latency)) return replacement;
-  // A standby that hears fewer clients would hand the role back.
+  // A standby that hears fewer clients would serve some of them only through a relay.
   if (!standby.is_cache_warm || standby.reachable_client_count < primary.reachable_client_count) {
     return std::nullopt;
   }

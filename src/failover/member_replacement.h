@@ -13,7 +13,7 @@ struct MemberReplacement {
   Member member;
   Member successor;
   std::string cause;
-  bool is_member_slow = false;  // Or out of the clients' reach.
+  bool is_member_slow = false;
 };
 
 // A member is replaced if it resigns to `spare`, unless that would make the pair slow, or if the

@@ -43,9 +43,6 @@ struct PeerStatus {
   bool is_promotion_overdue = false;  // The record of that promotion should have arrived.
   bool is_primary = false;
   std::uint32_t reachable_client_count = 0;  // Within failure_timeout.
-  std::vector<ClientId> lossy_client_ids;    // See ClientServer::list_lossy_clients().
-  std::uint32_t reliable_client_count = 0;   // The heard clients that are not among those.
-  bool has_handed_over_for_loss = false;     // See SwitchoverPolicy.
   LatencyRange sync_latency;
   std::vector<PeerLatency> peer_latencies;
   std::vector<AdmissionBackoff> backoffs;

@@ -12,6 +12,7 @@
 #include "failover/restart_tracker.h"
 #include "failover/role_controller.h"
 #include "failover/witnesses.h"
+#include "replication/client_relay.h"
 #include "replication/notice_signature.h"
 
 namespace holdfast {
@@ -69,7 +70,6 @@ class Replica::Implementation {
   [[nodiscard]] bool does_standby_lack_clients() const;
   void wait_for_standby_clients();
   [[nodiscard]] bool must_wait_for_successor() const;
-  [[nodiscard]] std::uint32_t count_heard_clients(const std::vector<ClientId>& excluded_ids) const;
   void handle_tick();
   void share_commits_and_promotions();
   void extend_timeout_for_stalled_step();
@@ -84,19 +84,16 @@ class Replica::Implementation {
   ReplicaOptions options_;
   std::function<void(const std::string&)> on_fatal_error_;
   NodeContext context_;
-  // These three are from the last tick. See PeerStatus.
-  std::uint32_t reachable_client_count_ = 0;
-  std::vector<ClientId> lossy_client_ids_;
-  std::uint32_t reliable_client_count_ = 0;
+  std::uint32_t reachable_client_count_ = 0;  // From the last tick. See PeerStatus.
   bool is_source_silent_ = false;
   TimePoint next_large_probe_time_;
   RoleLog role_log_{context_};
-  SwitchoverPolicy switchover_{
-      context_, [this](const auto& excluded_ids) { return count_heard_clients(excluded_ids); }};
+  SwitchoverPolicy switchover_{context_};
   AdmissionPolicy admission_{context_};
   LatencyWindow sync_latencies_;
   Timer tick_timer_;
   ClientServer clients_;
+  ClientRelay relay_{context_, clients_};
   ReplicaResources resources_;
   VoterHost& voter_host_;
   PairRegister& register_;
@@ -124,7 +121,6 @@ Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaO
                 .cluster_secret = options_.cluster_secret,
                 .pair_name = options_.pair_name,
                 .pair_id = options_.pair_id,
-                // A client cannot notice that only its own packets are lost, so this is its stall.
                 .silence_timeout = 4 * context_.timeouts.failure},
                make_client_handlers()),
       resources_(context_, clients_, std::move(environment.create_state)),
@@ -172,7 +168,12 @@ ClientServerHandlers Replica::Implementation::make_client_handlers() {
           .on_connection_change = handle_connection_change,
           .on_commit_notice = [this](const auto& notice) { return handle_commit_notice(notice); },
           .on_promotion_notice =
-              [this](const PromotionNotice& notice) { witnesses_.add_notice(notice); }};
+              [this](const PromotionNotice& notice) { witnesses_.add_notice(notice); },
+          .on_tunnel =
+              [this](std::unique_ptr<Connection> tunnel) {
+                relay_.set_primary(register_.get_record().primary.node_name);
+                relay_.relay_tunnel(std::move(tunnel));
+              }};
 }
 
 // If this node's link drops a large reply, the client reconnects at once and so is still heard. The
@@ -191,9 +192,6 @@ PeerStatus Replica::Implementation::make_peer_status() const {
       .forced_epoch = witnesses_.get_forced_epoch(),
       .is_primary = resources_.get_primary() != nullptr,
       .reachable_client_count = reachable_client_count_,
-      .lossy_client_ids = lossy_client_ids_,
-      .reliable_client_count = reliable_client_count_,
-      .has_handed_over_for_loss = switchover_.has_handed_over_for_loss(),
       .sync_latency = sync_latencies_.get_range(),
       .peer_latencies = peers_ ? peers_->list_latencies() : std::vector<PeerLatency>{},
       .backoffs = admission_.list_backoffs(),
@@ -259,6 +257,7 @@ void Replica::Implementation::handle_peer_request(const PeerRequest& request,
                             return handle_admin_request(admin);
                           });
                         },
+                        [&](const RelayRequest&) { relay_.accept_trunk(std::move(channel)); },
                         [](const VoterSubscription&) { HOLDFAST_UNREACHABLE(); }},
              request.body);
 }
@@ -440,24 +439,17 @@ bool Replica::Implementation::must_wait_for_successor() const {
          !std::ranges::all_of(peers_->get_live_statuses(), &PeerStatus::is_stopping);
 }
 
-std::uint32_t Replica::Implementation::count_heard_clients(
-    const std::vector<ClientId>& excluded_ids) const {
-  const auto is_recent = [&](TimePoint receive_time) {
-    return context_.clock.get_time_since(receive_time) < context_.timeouts.failure;
-  };
-  return clients_.count_heard_clients(is_recent, excluded_ids);
-}
-
 void Replica::Implementation::handle_tick() {
   tick_timer_.start_after(context_.timeouts.tick);
   context_.clock.record_tick();
   sample_sync_latency();
   release_frames_of_dead_peers();
   extend_timeout_for_stalled_step();
-  reachable_client_count_ = count_heard_clients({});
-  lossy_client_ids_ = clients_.list_lossy_clients();
-  reliable_client_count_ =
-      lossy_client_ids_.empty() ? reachable_client_count_ : count_heard_clients(lossy_client_ids_);
+  reachable_client_count_ = clients_.count_heard_clients([&](TimePoint receive_time) {
+    return context_.clock.get_time_since(receive_time) < context_.timeouts.failure;
+  });
+  relay_.set_primary(register_.get_record().primary.node_name);
+  relay_.handle_tick();
   restarts_.forget_former_nodes(register_.get_record());
   share_commits_and_promotions();
   resources_.handle_tick(peers_->get_needed_lsn(), register_.get_record().archive.has_value());

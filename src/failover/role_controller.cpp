@@ -52,7 +52,6 @@ bool RoleController::is_seeking_candidate() const {
 
 bool RoleController::requests_takeover() const {
   return configuration_.primary == context_.self && quorum_wait_epoch_ == register_.get_epoch() &&
-         context_.loop.get_time() < quorum_wait_end_time_ &&
          context_.clock.get_time_since(quorum_wait_start_time_) >=
              context_.timeouts.quorum_wait + 2 * register_.get_ballot_duration();
 }
@@ -140,14 +139,6 @@ std::optional<MemberReplacement> RoleController::find_replacement(
     const auto is_spare = [&](const Member& follower) { return follower == spare.member; };
     if (&spare == standby || spare.is_stopping || primary->find_candidate(is_spare) == nullptr)
       continue;
-    // The spare's backoff does not apply, because it can outlast the sessions of those clients.
-    if (switchover_.is_closer_to_clients(spare.member)) {
-      if (member != standby->member) return std::nullopt;
-      // The backoff keeps a spare host from resigning to the former standby before its handover.
-      return MemberReplacement{standby->member, spare.member,
-                               fmt::format("node {} hears more clients", spare.member.node_name),
-                               true};
-    }
     if (!admission_.is_suitable(spare)) continue;
     if (auto replacement =
             select_replacement(make_status_(), *standby, spare, context_.timeouts.slow_latency)) {
@@ -383,13 +374,10 @@ bool RoleController::propose_roles(Configuration next) {
   return register_.get_epoch() == next.epoch && register_.get_record().primary == context_.self;
 }
 
-// The wait counts until `end_time`, or until the epoch changes.
-void RoleController::record_quorum_wait(TimePoint end_time) {
-  const TimePoint now = context_.loop.get_time();
-  if (quorum_wait_epoch_ != configuration_.epoch || now >= quorum_wait_end_time_)
-    quorum_wait_start_time_ = now;
-  quorum_wait_epoch_ = configuration_.epoch;
-  quorum_wait_end_time_ = end_time;
+// The wait counts until the epoch changes.
+void RoleController::record_quorum_wait() {
+  if (std::exchange(quorum_wait_epoch_, configuration_.epoch) != configuration_.epoch)
+    quorum_wait_start_time_ = context_.loop.get_time();
 }
 
 void RoleController::start_silence_backoff(const Member& partner) {

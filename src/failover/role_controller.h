@@ -79,7 +79,7 @@ class RoleController {
   bool wait_for_barrier(Position barrier);
   bool offer_handover(const HandoverOffer& offer);
   bool reclaim_role();
-  void record_quorum_wait(TimePoint end_time = TimePoint::max());
+  void record_quorum_wait();
   std::optional<MemberReplacement> begin_replacement(const Member& member);
   void start_silence_backoff(const Member& partner);
   void load_state_if_requested();
@@ -113,7 +113,6 @@ class RoleController {
   // The last wait for a quorum during which clients were not served.
   Epoch quorum_wait_epoch_{};
   TimePoint quorum_wait_start_time_;
-  TimePoint quorum_wait_end_time_;
   FailureDetector detector_{context_, resources_, peers_, register_};
   CandidateSearch search_{context_, resources_};
   Task task_;

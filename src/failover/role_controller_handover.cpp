@@ -9,11 +9,6 @@ namespace holdfast {
 // The standby's takeover is the same as after a crash, so it needs no safety argument of its own.
 // If it does not happen, this node takes the role back with a proposal of its own.
 void RoleController::execute_transition(const transition::HandOver& hand_over) {
-  // While the handover stays due, a check of the quorum that fails is repeated.
-  if (switchover_.is_due_for_clients()) {
-    record_quorum_wait(context_.loop.get_time() + context_.timeouts.failure +
-                       context_.timeouts.quorum_wait);
-  }
   // An operator's request ends with its first failure, so it gets a second check.
   bool is_confirmed = confirm_transition(hand_over);
   if (!is_confirmed && switchover_.is_requested()) is_confirmed = confirm_transition(hand_over);

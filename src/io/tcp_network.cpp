@@ -74,10 +74,6 @@ class TcpConnection final : public Connection {
 
   [[nodiscard]] TimePoint get_last_receive_time() const override { return last_receive_time_; }
 
-  [[nodiscard]] std::uint32_t count_lost_packets() const override {
-    return socket_ ? socket_->count_lost_packets() : 0;
-  }
-
   void enable_notices() override {
     if (socket_) notice_socket_.emplace(*loop_, std::move(socket_), make_socket_handlers());
   }

@@ -144,13 +144,6 @@ std::optional<Duration> TcpSocket::measure_unanswered_time() const {
   return std::chrono::milliseconds(is_unanswered ? info.tcpi_last_ack_recv : 0);
 }
 
-std::uint32_t TcpSocket::count_lost_packets() const {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_total_retrans + info.tcpi_rcv_ooopack;
-}
-
 void TcpSocket::start_tls(const TlsContext& context, std::string_view input) {
   if (!is_open()) return;
   tls_ = std::make_unique<TlsStream>(context, [this](auto bytes) { append_output(bytes); });

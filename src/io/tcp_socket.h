@@ -65,8 +65,6 @@ class TcpSocket final : private PolledDescriptor {
   // zero if it merely reads slowly. Returns nothing if it has acknowledged all output. One system
   // call.
   [[nodiscard]] std::optional<Duration> measure_unanswered_time() const;
-  // Returns the number of segments that were sent again or arrived out of order. One system call.
-  [[nodiscard]] std::uint32_t count_lost_packets() const;
 
   // Encrypts everything from here on; bytes that are already queued stay plaintext. `input` is what
   // on_data has already delivered of the peer's handshake. A failure is logged, and reported

@@ -144,10 +144,6 @@ class AuthenticatedConnection final : public Connection {
     return transport_ ? transport_->get_last_receive_time() : final_receive_time_;
   }
 
-  [[nodiscard]] std::uint32_t count_lost_packets() const override {
-    return transport_ ? transport_->count_lost_packets() : 0;
-  }
-
  private:
   // Exists until the handshake succeeds or fails.
   struct Handshake {

@@ -112,6 +112,23 @@ struct WorkerAssignment {
 // Answers a ClientHeartbeat on a worker connection.
 struct WorkerHeartbeat {};
 
+// Asks a node to show that the connection works. It may precede ClientHello.
+struct ReceiptRequest {};
+
+struct Receipt {
+  NodeStatus status;
+};
+
+enum class TunnelEvent : std::uint8_t { kOpen, kMessage, kClose };
+
+// Part of a tunnel: a connection of a client to the primary, which another node relays. It carries
+// envelopes like any other, but has no handshake.
+struct TunnelFrame {
+  std::uint64_t tunnel_id = 0;
+  TunnelEvent event{};
+  std::string_view message;
+};
+
 // Request and Reply with the same encoding, but without a copy of the payload.
 struct RequestView {
   SessionToken token;
@@ -137,12 +154,12 @@ struct StampedMessage {
   EngineMessageView message;
 };
 
-using ClientEnvelope =
-    std::variant<ClientMessage, ClientHello, ClientHeartbeat, CommitNotice, PromotionNotice,
-                 PayloadFragment, FragmentAcknowledgement, WorkerHello>;
-using NodeEnvelope =
-    std::variant<StampedMessage, NodeStatus, HeartbeatInterval, CommitNotice, PromotionNotice,
-                 PayloadFragment, FragmentAcknowledgement, WorkerAssignment, WorkerHeartbeat>;
+using ClientEnvelope = std::variant<ClientMessage, ClientHello, ClientHeartbeat, CommitNotice,
+                                    PromotionNotice, PayloadFragment, FragmentAcknowledgement,
+                                    WorkerHello, ReceiptRequest, TunnelFrame>;
+using NodeEnvelope = std::variant<StampedMessage, NodeStatus, HeartbeatInterval, CommitNotice,
+                                  PromotionNotice, PayloadFragment, FragmentAcknowledgement,
+                                  WorkerAssignment, WorkerHeartbeat, Receipt, TunnelFrame>;
 
 // Appends the encoding of the ClientEnvelope that would hold `message`.
 void append_client_envelope(std::string& output, const ClientMessageView& message);

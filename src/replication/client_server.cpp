@@ -12,10 +12,7 @@ namespace {
 constexpr Duration kMinWarningInterval = std::chrono::seconds(10);
 // No request goes to a follower, and a new primary announces itself at once.
 constexpr std::uint64_t kFollowerHeartbeatFactor = 3;
-// Each check that finds a loss counts against the client for this much longer, up to the maximum.
-// So lasting loss is remembered without gaps, and a single one for less than the bound on stalls.
-constexpr Duration kLossMemoryTime = std::chrono::milliseconds(2500);
-constexpr Duration kMaxLossMemoryTime = std::chrono::seconds(15);
+constexpr std::size_t kMaxTunnelCountPerClient = 4;
 
 }  // namespace
 
@@ -97,29 +94,27 @@ std::vector<ClientId> ClientServer::get_connected_clients() const {
   return client_ids;
 }
 
-std::size_t ClientServer::count_heard_clients(absl::FunctionRef<bool(TimePoint)> is_recent,
-                                              const std::vector<ClientId>& excluded_ids) const {
+std::size_t ClientServer::count_heard_clients(absl::FunctionRef<bool(TimePoint)> is_recent) const {
   return peers_by_client_id_.size() - std::ranges::count_if(fast_peers_, [&](const Peer& peer) {
-           return !is_recent(peer.connection->get_last_receive_time()) ||
-                  std::ranges::binary_search(excluded_ids, peer.hello->client_id);
+           return peer.is_tunnel || !is_recent(peer.connection->get_last_receive_time());
          });
 }
 
-std::vector<ClientId> ClientServer::list_lossy_clients() const {
-  std::vector<ClientId> client_ids;
-  client_ids.reserve(lossy_end_times_by_client_id_.size());
-  for (const auto& [client_id, end_time] : lossy_end_times_by_client_id_)
-    client_ids.push_back(client_id);
-  return client_ids;
+void ClientServer::accept_connection(std::unique_ptr<Connection> transport) {
+  add_peer(authenticate_connection(
+      std::move(transport), HandshakeRole::kAcceptor, handshake_options_, loop_, random_,
+      {.on_failed = [this](const HandshakeFailure& failure) { log_rejection(failure.message); }}));
 }
 
-void ClientServer::accept_connection(std::unique_ptr<Connection> transport) {
+void ClientServer::accept_tunnel(std::unique_ptr<Connection> tunnel) {
+  add_peer(std::move(tunnel)).is_tunnel = true;
+}
+
+ClientServer::Peer& ClientServer::add_peer(std::unique_ptr<Connection> connection) {
   auto owned_peer = std::make_unique<Peer>();
   Peer& peer = *owned_peer;
   peer.accept_number = ++accept_count_;
-  peer.connection = authenticate_connection(
-      std::move(transport), HandshakeRole::kAcceptor, handshake_options_, loop_, random_,
-      {.on_failed = [this](const HandshakeFailure& failure) { log_rejection(failure.message); }});
+  peer.connection = std::move(connection);
   peer.fragments.emplace(*peer.connection);
   peer.connection->set_max_message_size(kMaxEnvelopeSize);
   peer.connection->set_handlers({
@@ -128,6 +123,26 @@ void ClientServer::accept_connection(std::unique_ptr<Connection> transport) {
   });
   unidentified_peers_.push_back(peer);
   peers_by_accept_number_.emplace(peer.accept_number, std::move(owned_peer));
+  return peer;
+}
+
+void ClientServer::handle_tunnel_frame(Peer& peer, const TunnelFrame& frame) {
+  if (!peer.tunnels) {
+    Connection& connection = *peer.connection;
+    const auto relay_tunnel = [this, &peer](std::unique_ptr<Connection> tunnel) {
+      if (handlers_.on_tunnel && peer.tunnels->get_tunnel_count() <= kMaxTunnelCountPerClient)
+        handlers_.on_tunnel(std::move(tunnel));
+    };
+    peer.tunnels = std::make_unique<TunnelMultiplexer>(
+        loop_, TunnelMultiplexer::Carrier{
+                   .send_frame =
+                       [&connection](const TunnelFrame& reply) {
+                         connection.send_message(encode_value(NodeEnvelope{reply}));
+                       },
+                   .get_unsent_size = [&connection] { return connection.get_unsent_size(); },
+                   .on_accept = relay_tunnel});
+  }
+  peer.tunnels->handle_frame(frame);
 }
 
 void ClientServer::handle_envelope(Peer& peer, std::string_view bytes) {
@@ -137,6 +152,11 @@ void ClientServer::handle_envelope(Peer& peer, std::string_view bytes) {
     const bool is_hello = std::holds_alternative<ClientHello>(envelope) ||
                           std::holds_alternative<WorkerHello>(envelope);
     if (peer.transfer_timer) throw DecodeError("no message may precede the answer to WorkerHello");
+    if (std::holds_alternative<ReceiptRequest>(envelope))
+      return peer.connection->send_message(encode_value(NodeEnvelope{Receipt{status_}}));
+    if (peer.is_tunnel && (std::holds_alternative<WorkerHello>(envelope) ||
+                           std::holds_alternative<TunnelFrame>(envelope)))
+      throw DecodeError("a tunnel cannot carry WorkerHello or TunnelFrame");
     if (is_hello == peer.hello.has_value()) {
       throw DecodeError("ClientHello must be the first message, and be sent once");
     }
@@ -159,6 +179,8 @@ void ClientServer::handle_envelope(Peer& peer, std::string_view bytes) {
   } else if (std::holds_alternative<FragmentAcknowledgement>(envelope)) {
     peer.accepts_fragments = true;
     peer.fragments->handle_acknowledgement();
+  } else if (const auto* frame = std::get_if<TunnelFrame>(&envelope)) {
+    handle_tunnel_frame(peer, *frame);
   } else if (const auto* hello = std::get_if<ClientHello>(&envelope)) {
     identify_peer(peer, *hello);
   } else if (const auto* worker_hello = std::get_if<WorkerHello>(&envelope)) {
@@ -243,7 +265,6 @@ void ClientServer::handle_heartbeat_timer() {
       status_.state != ServingState::kNotPrimary || interval_count_ % kFollowerHeartbeatFactor == 0;
   exchange_heartbeats(fast_peers_, options_.heartbeat_interval, options_.silence_timeout,
                       is_status_due);
-  if (interval_count_ % kFollowerHeartbeatFactor == 0) detect_packet_loss();
   PeerList& slow_peers = slow_peer_groups_.at(interval_count_ % kSlowGroupCount);
   const Duration slow_interval = int{kSlowGroupCount} * options_.heartbeat_interval;
   exchange_heartbeats(slow_peers, slow_interval, kMaxSilentIntervalCount * slow_interval, true);
@@ -262,20 +283,6 @@ void ClientServer::exchange_heartbeats(PeerList& peers, Duration interval, Durat
       peer.connection->send_message(envelope);
       if (status_.state == ServingState::kServing) send_last_commit(peer);
     }
-  }
-}
-
-void ClientServer::detect_packet_loss() {
-  const TimePoint now = loop_.get_time();
-  absl::erase_if(lossy_end_times_by_client_id_,
-                 [&](const auto& entry) { return entry.second <= now; });
-  for (Peer& peer : fast_peers_) {
-    // A connection that is cut retransmits too.
-    if (now - peer.connection->get_last_receive_time() > 2 * options_.heartbeat_interval) continue;
-    const std::uint32_t count = peer.connection->count_lost_packets();
-    if (std::exchange(peer.lost_packet_count, count) == count) continue;
-    TimePoint& end_time = lossy_end_times_by_client_id_[peer.hello->client_id];
-    end_time = std::min(std::max(end_time, now) + kLossMemoryTime, now + kMaxLossMemoryTime);
   }
 }
 

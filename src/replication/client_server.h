@@ -20,6 +20,7 @@
 #include "protocol/handshake.h"
 #include "protocol/session_envelopes.h"
 #include "protocol/silence_detector.h"
+#include "protocol/tunnel_multiplexer.h"
 
 namespace holdfast {
 
@@ -45,6 +46,8 @@ struct ClientServerHandlers {
   std::function<bool(const CommitNotice& notice)> on_commit_notice;
   // Called in every state. Optional.
   std::function<void(const PromotionNotice& notice)> on_promotion_notice;
+  // A client asks this node to relay `tunnel` to the primary. Optional.
+  std::function<void(std::unique_ptr<Connection> tunnel)> on_tunnel;
 };
 
 // The node's end of client connections: authentication, identification, heartbeats and encoding.
@@ -83,14 +86,12 @@ class ClientServer {
 
   // Returns the connected clients in ascending order.
   [[nodiscard]] std::vector<ClientId> get_connected_clients() const;
-  // Counts the connected clients whose last receive time `is_recent`, except `excluded_ids`, which
-  // is in ascending order. A client with slow heartbeats always counts.
-  [[nodiscard]] std::size_t count_heard_clients(
-      absl::FunctionRef<bool(TimePoint)> is_recent,
-      const std::vector<ClientId>& excluded_ids = {}) const;
-  // Returns the clients whose connections have lost packets lately, also those that have closed
-  // since, in ascending order.
-  [[nodiscard]] std::vector<ClientId> list_lossy_clients() const;
+  // Counts the directly connected clients whose last receive time `is_recent`. A client with slow
+  // heartbeats always counts.
+  [[nodiscard]] std::size_t count_heard_clients(absl::FunctionRef<bool(TimePoint)> is_recent) const;
+
+  // Serves a client that another node has authenticated, and whose messages it relays.
+  void accept_tunnel(std::unique_ptr<Connection> tunnel);
 
  private:
   // The ratio of the slow heartbeat interval to the default one.
@@ -107,13 +108,16 @@ class ClientServer {
     bool accepts_promotion_notices = false;
     bool accepts_fragments = false;
     SilenceDetector silence_detector;
-    std::uint32_t lost_packet_count = 0;  // At the last check.
+    bool is_tunnel = false;
+    std::unique_ptr<TunnelMultiplexer> tunnels;  // Null until the client opens one.
   };
   using PeerList = boost::intrusive::list<Peer, boost::intrusive::constant_time_size<false>>;
 
   void send_last_commit(Peer& peer);
   void send_whole_message(Peer& peer, Epoch epoch, const EngineMessage& message);
   void accept_connection(std::unique_ptr<Connection> transport);
+  Peer& add_peer(std::unique_ptr<Connection> connection);
+  void handle_tunnel_frame(Peer& peer, const TunnelFrame& frame);
   void handle_envelope(Peer& peer, std::string_view bytes);
   void identify_peer(Peer& peer, const ClientHello& hello);
   [[nodiscard]] bool check_commit_notice(const CommitNotice& notice);
@@ -125,7 +129,6 @@ class ClientServer {
   void handle_heartbeat_timer();
   void exchange_heartbeats(PeerList& peers, Duration interval, Duration silence_timeout,
                            bool is_status_due);
-  void detect_packet_loss();
   void speed_up_heartbeats(PeerList& slow_peers);
   void log_rejection(std::string_view cause);
 
@@ -142,7 +145,6 @@ class ClientServer {
   std::uint64_t interval_count_ = 0;
   absl::btree_map<std::uint64_t, std::unique_ptr<Peer>> peers_by_accept_number_;
   absl::btree_map<ClientId, Peer*> peers_by_client_id_;
-  absl::btree_map<ClientId, TimePoint> lossy_end_times_by_client_id_;
   // Each peer is in one of these lists. A heartbeat costs two system calls, so 40,000 clients at
   // the default interval would need several cores. The slow groups take turns.
   PeerList unidentified_peers_;

@@ -23,7 +23,6 @@ enum class CoverageMark : std::uint8_t {
   kHandoverStarted,
   kHandoverFinished,
   kHandoverAbandoned,
-  kHandoverDueForClients,
   kMemberStopping,
   kPrimaryDeposed,
   kRecoveryStarted,

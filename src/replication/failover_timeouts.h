@@ -48,6 +48,7 @@ struct FailoverTimeouts {
   Duration delay_memory = 40 * failure;  // For which a delay counts against a link.
   // Too short to include the clients that were lost together with the partner.
   Duration recent_client = failure * 3 / 4;
+  Duration relay_silence = 2 * failure;  // Of the connection that carries the tunnels of clients.
 
   // For how long a member that has lost its partner lets the partner act first.
   Duration suspect_member_delay = 2 * failure;

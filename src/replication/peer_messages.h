@@ -43,9 +43,13 @@ struct VoterSubscription {
   ContinuityId continuity_id{};
 };
 
+// Opens a connection for the tunnels of clients (replication/client_relay.h). Both nodes then send
+// TunnelFrame, and empty messages as heartbeats.
+struct RelayRequest {};
+
 struct PeerRequest {
-  using Body =
-      std::variant<WatchRequest, StreamRequest, CopyRequest, AdminRequest, VoterSubscription>;
+  using Body = std::variant<WatchRequest, StreamRequest, CopyRequest, AdminRequest,
+                            VoterSubscription, RelayRequest>;
 
   PairId pair_id{};
   Body body;

@@ -1,4 +1,4 @@
-"""Combinations of two faults that still cost service or a commit."""
+"""Combinations of two faults."""
 
 import select
 import time
@@ -17,18 +17,7 @@ def expect_reply(connection):
     assert is_readable
 
 
-@pytest.mark.parametrize(
-    "spares",
-    [
-        1,
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(
-                raises=AssertionError, reason="no node relays a gateway's requests to the primary"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("spares", [1, 0])
 def test_gateways_that_each_lose_another_member_are_served(create_networked_cluster, spares):
     cluster = create_networked_cluster(spares=spares)
     primary, standby = (cluster.find_node(role).name for role in ("primary", "standby"))

@@ -1,6 +1,5 @@
 """One machine loses a part of its packets. The outcomes depend on which packets are lost."""
 
-import itertools
 import time
 from contextlib import contextmanager
 
@@ -83,7 +82,7 @@ def test_lossy_machine_with_a_member_and_the_etcd_leader_is_replaced_in_time(net
         assert duration_s <= STALL_BOUND_S
 
 
-def test_lossy_gateway_causes_at_most_one_handover(networked_cluster):
+def test_lossy_gateway_causes_no_handover(networked_cluster):
     cluster = networked_cluster
     connection = cluster.open_connection(GATEWAYS[0])
     connection.execute("CREATE TABLE notes (body text)")
@@ -92,10 +91,10 @@ def test_lossy_gateway_causes_at_most_one_handover(networked_cluster):
         for _ in range(30):
             primaries.append(cluster.find_node("primary").name)
             measure_inserts(connection, duration_s=1)
-    assert len(list(itertools.groupby(primaries))) <= 2
+    assert len(set(primaries)) == 1
 
 
-def test_lossy_gateway_delays_no_handover_for_another_gateway(networked_cluster):
+def test_lossy_gateway_delays_no_relay_for_another_gateway(networked_cluster):
     cluster = networked_cluster
     connection = cluster.open_connection(GATEWAYS[0])
     connection.execute("CREATE TABLE notes (body text)")
@@ -143,7 +142,6 @@ def test_lossy_standby_without_a_spare_does_not_replace_a_healthy_primary(create
     assert count_evictions(cluster, primary) == 1
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a short cut looks like heavy loss")
 def test_lossy_gateway_that_is_cut_off_again_after_a_short_cut_stalls_briefly(networked_cluster):
     cluster = networked_cluster
     connection = cluster.open_connection(GATEWAYS[0])
@@ -162,7 +160,6 @@ def test_lossy_gateway_that_is_cut_off_again_after_a_short_cut_stalls_briefly(ne
     assert max(durations) <= STALL_BOUND_S
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the other lossy gateway is heard")
 def test_one_of_two_lossy_gateways_that_is_cut_off_stalls_briefly(networked_cluster):
     cluster = networked_cluster
     connection = cluster.open_connection(GATEWAYS[0])

@@ -195,27 +195,18 @@ def test_primary_without_etcd_keeps_its_role_and_commits(networked_cluster, dire
 
 
 @pytest.mark.parametrize("direction", DIRECTIONS)
-def test_primary_without_gateways_hands_over(networked_cluster, direction):
+@pytest.mark.parametrize("gateway_count", [1, 2])
+def test_gateways_that_lose_the_primary_are_relayed(networked_cluster, direction, gateway_count):
     cluster = networked_cluster
-    primary, standby = cluster.find_node("primary"), cluster.find_node("standby")
-    with run_recorded_workload(cluster.open_connection):
-        with cut_node(cluster, primary.name, GATEWAYS, direction):
-            time.sleep(FAULT_DURATION_S)
-            assert cluster.find_node("primary").name == standby.name
-        cluster.wait_until_all_nodes_follow()
-
-
-@pytest.mark.parametrize("direction", DIRECTIONS)
-def test_primary_without_one_gateway_hands_over_once(networked_cluster, direction):
-    cluster = networked_cluster
-    primary, standby = cluster.find_node("primary"), cluster.find_node("standby")
+    primary = cluster.find_node("primary")
     epoch, gateways = cluster.fetch_pair().epoch, itertools.cycle(GATEWAYS)
     with run_recorded_workload(lambda: cluster.open_connection(next(gateways))):
-        with cut_node(cluster, primary.name, GATEWAYS[:1], direction):
+        with cut_node(cluster, primary.name, GATEWAYS[:gateway_count], direction):
             time.sleep(FAULT_DURATION_S)
-            assert cluster.find_node("primary").name == standby.name
+            with cluster.open_connection(GATEWAYS[0], connect_timeout=3) as connection:
+                connection.execute("CREATE TABLE sales (sale_id int)")
         cluster.wait_until_all_nodes_follow()
-    assert cluster.fetch_pair().epoch == epoch + 2
+    assert cluster.fetch_pair().epoch == epoch
 
 
 def test_address_that_drops_packets_delays_no_later_connection(networked_cluster):

@@ -35,7 +35,6 @@ inline constexpr auto kCoveragePoints = [] {
       {kHandoverStarted, "handover started", 1},
       {kHandoverFinished, "handover finished", 1},
       {kHandoverAbandoned, "handover abandoned"},
-      {kHandoverDueForClients, "handover due for clients"},
       {kMemberStopping, "member stopping"},
       {kPrimaryDeposed, "primary deposed"},
       {kRecoveryStarted, "recovery started", 1},

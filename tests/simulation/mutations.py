@@ -5,6 +5,8 @@ import re
 STREAM = "replication/primary_stream.cpp"
 PERMIT = "replication/reply_permit.cpp"
 PUBLICATION = "replication/publication_rule.cpp"
+RELAY = "replication/client_relay.cpp"
+ROUTE = "client/route_monitor.cpp"
 CONTROLLER = "failover/role_controller.cpp"
 RESOURCES = "failover/replica_resources.cpp"
 POLICY = "failover/role_policy.cpp"
@@ -146,31 +148,18 @@ MUTATIONS = {
     "a primary that loses a client sends large packets to its peers": [
         ("failover/replica.cpp", "if (!is_connected) probe_with_large_packets();", "")
     ],
-    "a primary that hears no client hands over early": [
-        ("failover/switchover_policy.cpp", "peer.lossy_client_ids.size() > 1", "false")
-    ],
     "a member with fewer clients gives way": [(POLICY, "if (has_fewer_clients)", "if (false)")],
     "a requested switchover checks the quorum twice": [
         ("failover/role_controller_handover.cpp", "switchover_.is_requested()", "false")
     ],
-    "a lossy client that is cut off from the primary gets a handover": [
-        (
-            "failover/switchover_policy.cpp",
-            "if (!is_gap) client_deficit_time_",
-            "client_deficit_time_",
-        )
+    "any node relays": [(RELAY, "if (primary_name_.empty() ||", "if (true ||")],
+    "a relay follows the record": [(RELAY, "node_name; primary_trunk_.reset();", "node_name;")],
+    "a client asks for a receipt": [
+        (ROUTE, "else if (owner_.has_unanswered_messages())", "else if (false)")
     ],
-    "lossy clients that all fall silent get an early handover": [
-        ("failover/switchover_policy.cpp", "return is_cut &&", "return false &&")
-    ],
-    "an early handover for lossy clients is not undone": [
-        ("failover/switchover_policy.cpp", "!peer.has_handed_over_for_loss", "true")
-    ],
-    "loss that one node reports is not the fault of the clients": [
-        ("failover/switchover_policy.cpp", "if (!is_loss_at_clients_)", "if (false)")
-    ],
-    "a lossy client does not count for a handover": [
-        ("replication/client_server.cpp", "== 0) detect_packet_loss();", "== 0) {}")
+    "a receipt may wait behind a transfer": [(ROUTE, "&& extend_probe_for_transfer()", "&& false")],
+    "a direct connection proves itself before it replaces a tunnel": [
+        ("client/node_link.cpp", "if (!router_.is_relayed()) return", "return")
     ],
     "recovery needs the start position": [
         (RECOVERY, "!longer_log.contains_position(configuration.start_position)", "false"),

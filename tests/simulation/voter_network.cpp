@@ -67,9 +67,6 @@ class FaultyConnection final : public Connection {
   [[nodiscard]] TimePoint get_last_receive_time() const override {
     return connection_->get_last_receive_time();
   }
-  [[nodiscard]] std::uint32_t count_lost_packets() const override {
-    return connection_->count_lost_packets();
-  }
 
  private:
   std::unique_ptr<Connection> connection_;

@@ -54,7 +54,6 @@ struct Channel {
 
   std::uint64_t id = 0;
   std::string address;
-  std::uint32_t lost_packet_count = 0;
   std::array<Socket, 2> sockets;  // The initiator, then the acceptor.
 };
 
@@ -226,7 +225,6 @@ class SimulatedNetwork::Fabric : public std::enable_shared_from_this<Fabric> {
                                            : faults.loses_inbound_packets)) {
       const Duration loss_delay = draw_retransmission_delay(packet, faults.loss_probability);
       packet.arrival_time += loss_delay;
-      if (loss_delay > Duration{}) ++channel.lost_packet_count;
     }
     schedule_delivery(channel.id, socket.outbound.back().arrival_time);
   }
@@ -340,10 +338,6 @@ class SimulatedConnection final : public Connection {
   }
 
   [[nodiscard]] TimePoint get_last_receive_time() const override { return last_receive_time_; }
-
-  [[nodiscard]] std::uint32_t count_lost_packets() const override {
-    return channel_->lost_packet_count;
-  }
 
   // The threads of a simulated process share its loop.
   void leave_loop() override { socket_.read_timer = nullptr; }

@@ -72,6 +72,9 @@ TEST(ReplicaTest, PausedPrimarySendsNoReplyAfterTheTakeover) {
     ASSERT_TRUE(cluster.world.clock.run_until(
         [&] { return cluster.pair.find_node(Role::kPrimary) != &primary; }, seconds(1)));
     const int count_at_takeover = reply_count;
+    // Otherwise it would relay the replies of its successor.
+    cluster.world.network.cut_one_way(primary.get_name(),
+                                      cluster.pair.find_node(Role::kPrimary)->get_name());
     primary.set_paused(false);
     cluster.world.clock.run_for(seconds(1));
     ASSERT_GT(count_at_takeover, 0);

@@ -23,7 +23,6 @@ struct ClientEnd {
     void send_message(std::string_view message) override { client_.messages.emplace_back(message); }
     [[nodiscard]] std::size_t get_unsent_size() const override { return 0; }
     [[nodiscard]] TimePoint get_last_receive_time() const override { return {}; }
-    [[nodiscard]] std::uint32_t count_lost_packets() const override { return 0; }
     void join_loop(EventLoop& /*loop*/) override {}
 
    private:

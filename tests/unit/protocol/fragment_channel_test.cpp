@@ -11,7 +11,6 @@ struct CountingConnection final : Connection {
   void send_message(std::string_view /*message*/) override { ++message_count; }
   [[nodiscard]] std::size_t get_unsent_size() const override { return 0; }
   [[nodiscard]] TimePoint get_last_receive_time() const override { return {}; }
-  [[nodiscard]] std::uint32_t count_lost_packets() const override { return 0; }
 
   int message_count = 0;
 };
