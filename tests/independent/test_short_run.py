@@ -33,5 +33,6 @@ def test_promises_hold_under_every_kind_of_fault(tmp_path: Path) -> None:
         "cursors open in a takeover",
         "waiters queued in a takeover",
         "requests sent to an old primary",
+        "requests sent to a worker",
     ):
         assert report.figures.get(figure, 0) > 0, f"the run has no {figure}"

@@ -85,6 +85,7 @@ class Request:
     error_message: str = ""
     replies: list[Reply] = field(default_factory=list)
     reached_old_primary: bool = False
+    reached_worker: bool = False
 
     @property
     def duration(self) -> float:

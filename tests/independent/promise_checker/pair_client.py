@@ -6,6 +6,7 @@ import hashlib
 import hmac
 import itertools
 import secrets
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from promise_checker import wire
@@ -19,6 +20,7 @@ RECONNECT_DELAY = 0.05
 
 REPLY_TAG, SALT_TAG, OPEN_TAG, CLOSE_TAG = 0, 1, 2, 4
 SESSION_END_NOTICE_TAG = 4
+WORKER_HELLO_TAG = 7
 
 
 @dataclass(frozen=True)
@@ -35,10 +37,28 @@ class ClusterAddress:
 class NodeConnection:
     writer: asyncio.StreamWriter
     primary_epoch: int | None = None  # The epoch in which the node claims to be the primary.
+    worker: "WorkerConnection | None" = None  # For that epoch.
 
     def send_message(self, message: bytes) -> None:
         if not self.writer.is_closing():
             self.writer.write(wire.encode_frame(message))
+
+    def close_worker(self) -> None:
+        if self.worker:
+            self.worker.connection.writer.transport.abort()
+            self.worker = None
+
+
+@dataclass
+class WorkerConnection:
+    connection: NodeConnection
+    session_id: int
+    slot_count: int
+    worker_count: int
+
+    def serves_session(self, session_id: int) -> bool:
+        slot_distance = session_id % self.slot_count - self.session_id % self.slot_count
+        return self.worker_count > 0 and slot_distance % self.worker_count == 0
 
 
 @dataclass
@@ -57,9 +77,17 @@ async def read_frame(reader: asyncio.StreamReader, timeout: float) -> bytes:
         return await reader.readexactly(int.from_bytes(await reader.readexactly(4)))
 
 
+async def repeat_connection(run_connection: Callable[[int], Awaitable[None]], node: int) -> None:
+    while True:
+        with contextlib.suppress(OSError, asyncio.IncompleteReadError):
+            await run_connection(node)
+        await asyncio.sleep(RECONNECT_DELAY)
+
+
 class PairClient:
     """Follows the routing rules of docs/session-protocol.md.
 
+    It connects to one worker of each primary, so that both kinds of connection carry requests.
     With `broadcast`, it also sends each request to every other node and accepts the first reply of
     any epoch. Whatever an old primary acknowledges then enters the history as acknowledged.
     """
@@ -72,14 +100,19 @@ class PairClient:
         self._connections: dict[int, NodeConnection] = {}
         self._highest_epoch = 0
         self._primary: NodeConnection | None = None
+        self._session_ids: dict[bytes, int] = {}
         self._records: dict[tuple[bytes, int], Request] = {}
         self._pending_requests: dict[tuple[bytes, int], PendingRequest] = {}
         self._pending_calls: dict[int, tuple[bytes, asyncio.Future[wire.Decoder]]] = {}
 
     async def maintain_connections(self) -> None:
         """Runs until it is cancelled."""
-        node_count = len(self._address.node_addresses)
-        await asyncio.gather(self._send_heartbeats(), *map(self._maintain_node, range(node_count)))
+        nodes = range(len(self._address.node_addresses))
+        await asyncio.gather(
+            self._send_heartbeats(),
+            *(repeat_connection(self._run_connection, node) for node in nodes),
+            *(repeat_connection(self._run_worker_connection, node) for node in nodes),
+        )
 
     async def open_session(self) -> bytes:
         """Returns the session token."""
@@ -103,6 +136,7 @@ class PairClient:
         server_key = compute_hmac(salted_password, b"Server Key")
         if open_reply.read_bytes() != compute_hmac(server_key, auth_message):
             raise ValueError("OpenReply has a wrong server_signature")
+        self._session_ids[token] = wire.find_session_id(open_reply.read_bytes())
         return token
 
     async def close_session(self, token: bytes) -> None:
@@ -113,16 +147,22 @@ class PairClient:
     ) -> tuple[int, bytes]:
         """Returns the status and payload of the first reply, and adds all replies to `record`."""
         key = (token, sequence_number)
+        is_first_transmission = key not in self._records
         self._records[key] = record
         answer = asyncio.get_running_loop().create_future()
         self._pending_requests[key] = PendingRequest(payload, record.start_time, answer)
         message = self._encode_pending_request(key)
         for connection in self._connections.values():
-            if connection is self._primary:
-                connection.send_message(message)
-            elif self._broadcast:
-                connection.send_message(message)
+            if connection is not self._primary:
+                if not self._broadcast:
+                    continue
                 record.reached_old_primary |= connection.primary_epoch is not None
+            worker = connection.worker
+            if is_first_transmission and worker and worker.serves_session(self._session_ids[token]):
+                worker.connection.send_message(message)
+                record.reached_worker = True
+            else:
+                connection.send_message(message)
         try:
             return await self._pending_requests[key].answer
         finally:
@@ -150,25 +190,58 @@ class PairClient:
                 connection.send_message(b"\x02")
             await asyncio.sleep(HEARTBEAT_INTERVAL)
 
-    async def _maintain_node(self, node: int) -> None:
-        while True:
-            with contextlib.suppress(OSError, asyncio.IncompleteReadError):
-                await self._run_connection(node)
-            await asyncio.sleep(RECONNECT_DELAY)
-
-    async def _run_connection(self, node: int) -> None:
+    async def _connect_to_node(self, node: int) -> tuple[asyncio.StreamReader, NodeConnection]:
         host, port = self._address.node_addresses[node].rsplit(":", 1)
         async with asyncio.timeout(SILENCE_TIMEOUT):
             reader, writer = await asyncio.open_connection(host, int(port))
-        connection = NodeConnection(writer)
+        return reader, NodeConnection(writer)
+
+    async def _run_worker_connection(self, node: int) -> None:
+        main_connection = self._connections.get(node)
+        if not main_connection or main_connection.primary_epoch is None or not self._session_ids:
+            return
+        epoch, session_id = main_connection.primary_epoch, max(self._session_ids.values())
+        reader, connection = await self._connect_to_node(node)
+        try:
+            await self._run_handshake(reader, connection)
+            hello = (WORKER_HELLO_TAG, self._client_id, session_id, 0, 0, 0)
+            connection.send_message(b"".join(map(wire.encode_uint, hello)))
+            assignment = wire.Decoder((await read_frame(reader, SILENCE_TIMEOUT))[1:])
+            if self._connections.get(node) is not main_connection:
+                return
+            if main_connection.primary_epoch != epoch:
+                return
+            main_connection.worker = WorkerConnection(
+                connection, session_id, assignment.read_uint(), assignment.read_uint()
+            )
+            while True:
+                message = await read_frame(reader, BROADCAST_SILENCE_TIMEOUT)
+                if message.startswith(b"\x00"):
+                    self._handle_message(node, wire.Decoder(message))
+        finally:
+            connection.writer.transport.abort()
+            worker, main_connection.worker = main_connection.worker, None
+            if worker and main_connection is self._primary:
+                self._resend_requests(main_connection)
+
+    def _resend_requests(self, connection: NodeConnection) -> None:
+        for key in self._pending_requests:
+            connection.send_message(self._encode_pending_request(key))
+
+    async def _run_connection(self, node: int) -> None:
+        reader, connection = await self._connect_to_node(node)
         timeout = BROADCAST_SILENCE_TIMEOUT if self._broadcast else SILENCE_TIMEOUT
         try:
             await self._run_handshake(reader, connection)
+            connection.send_message(
+                b"\x01" + wire.encode_uint(self._client_id) + wire.encode_uint(next(self._counter))
+            )
             self._connections[node] = connection
             while True:
                 self._handle_message(node, wire.Decoder(await read_frame(reader, timeout)))
         finally:
-            writer.transport.abort()
+            connection.writer.transport.abort()
+            connection.close_worker()
             self._connections.pop(node, None)
             if self._primary is connection:
                 self._primary = None
@@ -183,10 +256,6 @@ class PairClient:
         connection.send_message(compute_hmac(secret, b"\x00" + greetings))
         if await read_frame(reader, SILENCE_TIMEOUT) != compute_hmac(secret, b"\x01" + greetings):
             raise ValueError("the node's handshake proof does not match cluster_secret")
-        connection_number = next(self._counter)
-        connection.send_message(
-            b"\x01" + wire.encode_uint(self._client_id) + wire.encode_uint(connection_number)
-        )
 
     def _handle_message(self, node: int, message: wire.Decoder) -> None:
         if message.read_u8() == 1:
@@ -201,6 +270,8 @@ class PairClient:
                 call[1].set_result(message)
 
     def _handle_status(self, connection: NodeConnection, state: int, epoch: int) -> None:
+        if not state or epoch != connection.primary_epoch:
+            connection.close_worker()
         connection.primary_epoch = epoch if state else None
         if not state and self._primary is connection:
             self._primary = None
@@ -208,8 +279,7 @@ class PairClient:
             return
         if self._primary is not connection or epoch > self._highest_epoch:
             self._primary, self._highest_epoch = connection, epoch
-            for key in self._pending_requests:
-                connection.send_message(self._encode_pending_request(key))
+            self._resend_requests(connection)
             for call_message, _ in self._pending_calls.values():
                 connection.send_message(call_message)
 

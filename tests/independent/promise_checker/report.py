@@ -77,6 +77,7 @@ def count_events(analysis: Analysis) -> Counter[str]:
     for effects, request in analysis.requests:
         counts[f"requests {effects.transaction.transport}"] += 1
         counts["requests sent to an old primary"] += request.reached_old_primary
+        counts["requests sent to a worker"] += request.reached_worker
         nodes = [reply.node for reply in request.replies if reply.status == ReplyStatus.COMPLETE]
         counts["requests answered twice"] += len(nodes) > 1
         counts["requests answered by two nodes"] += len(set(nodes)) > 1

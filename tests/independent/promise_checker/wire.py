@@ -61,6 +61,12 @@ def split_backend_messages(payload: bytes) -> Iterator[bytes]:
         offset = end_offset
 
 
+def find_session_id(payload: bytes) -> int:
+    """Returns the process id of the BackendKeyData in `payload`."""
+    [message] = (item for item in split_backend_messages(payload) if item.startswith(b"K"))
+    return int.from_bytes(message[5:9])
+
+
 def remove_last_message(payload: bytes) -> bytes:
     return b"".join(list(split_backend_messages(payload))[:-1])
 
