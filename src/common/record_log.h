@@ -36,8 +36,9 @@ class RecordLog {
     return std::string_view(chunk).substr(offset);
   }
 
-  // Returns the record at `cursor` and advances it, or returns nothing at the end.
-  std::optional<Record> read_record(Cursor& cursor) const {
+  // Returns the record at `cursor` and advances it, or returns nothing at the end. `encoding`,
+  // unless null, receives its stored encoding.
+  std::optional<Record> read_record(Cursor& cursor, std::string_view* encoding = nullptr) const {
     if (chunks_.empty()) return std::nullopt;
     if (cursor.offset == chunks_[cursor.chunk_index].size()) {
       if (cursor.chunk_index + 1 == chunks_.size()) return std::nullopt;
@@ -46,7 +47,9 @@ class RecordLog {
     const std::string_view chunk = chunks_[cursor.chunk_index];
     Decoder decoder(chunk.substr(cursor.offset));
     auto record = decoder.read_value<Record>();
-    cursor.offset = chunk.size() - decoder.get_remaining_bytes().size();
+    const std::size_t end_offset = chunk.size() - decoder.get_remaining_bytes().size();
+    if (encoding != nullptr) *encoding = chunk.substr(cursor.offset, end_offset - cursor.offset);
+    cursor.offset = end_offset;
     return record;
   }
 

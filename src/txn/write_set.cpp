@@ -49,7 +49,7 @@ void WriteSet::add_undo_record(const UndoRecord& record) {
   uncleaned_key_size_ += record.key.size() + kTypicalRecordOverhead;
   uncleaned_entry_size_ += record.previous_entry.size();
   if (is_indexed_) {
-    index_record(decode_value<UndoRecord>(encoding));
+    if (!record.previous_entry.empty()) previous_entries_.insert_record(record, encoding);
   } else if (undo_log_.get_record_count() > kMaxUnindexedRecordCount) {
     build_index();
   }
@@ -58,15 +58,17 @@ void WriteSet::add_undo_record(const UndoRecord& record) {
 void WriteSet::build_index() {
   is_indexed_ = true;
   RecordLog<UndoRecord>::Cursor cursor;
-  while (const auto stored_record = undo_log_.read_record(cursor)) index_record(*stored_record);
+  std::string_view encoding;
+  while (const auto record = undo_log_.read_record(cursor, &encoding)) {
+    if (!record->previous_entry.empty()) previous_entries_.insert_record(*record, encoding);
+  }
 }
 
 void WriteSet::discard_record(TreeId tree_id, std::string_view key, bool may_move) {
   if (!is_indexed_) build_index();
-  const auto entry = previous_entries_.find({tree_id, key});
-  if (entry == previous_entries_.end()) return;
-  const std::size_t size = key.size() + entry->second.size();
-  previous_entries_.erase(entry);
+  const std::string_view entry = previous_entries_.erase_record(tree_id, key);
+  if (entry.empty()) return;
+  const std::size_t size = key.size() + entry.size();
   discarded_size_ += size;
   // Keys are usually overwritten in the order of the log, so that nothing has to move.
   for (std::size_t count = 0, moved_size = 0;
@@ -79,7 +81,7 @@ void WriteSet::discard_record(TreeId tree_id, std::string_view key, bool may_mov
 }
 
 bool WriteSet::can_rebuild_log() const {
-  return discarded_size_ > 0 && previous_entries_.empty() &&
+  return discarded_size_ > 0 && previous_entries_.get_record_count() == 0 &&
          uncleaned_key_size_ + uncleaned_entry_size_ <= 2 * kMaxDiscardedSize;
 }
 
@@ -98,7 +100,7 @@ void WriteSet::free_discarded_records() {
 // The record of an insert is not in the index, and is never discarded.
 bool WriteSet::is_discarded(const UndoRecord& record) const {
   return !record.previous_entry.empty() &&
-         !previous_entries_.contains({record.tree_id, record.key});
+         previous_entries_.find_entry(record.tree_id, record.key).empty();
 }
 
 std::size_t WriteSet::drop_first_record() {
@@ -112,22 +114,13 @@ std::size_t WriteSet::drop_first_record() {
     discarded_size_ -= size;
     return 0;
   }
-  if (!record.previous_entry.empty()) previous_entries_.erase({record.tree_id, record.key});
+  if (!record.previous_entry.empty()) previous_entries_.erase_record(record.tree_id, record.key);
   add_undo_record(record);
   return size;
 }
 
-void WriteSet::index_record(const UndoRecord& stored_record) {
-  if (stored_record.previous_entry.empty()) return;
-  previous_entries_.try_emplace(previous_entries_.end(), {stored_record.tree_id, stored_record.key},
-                                stored_record.previous_entry);
-}
-
 std::string_view WriteSet::find_previous_entry(TreeId tree_id, std::string_view key) const {
-  if (is_indexed_) {
-    const auto entry = previous_entries_.find({tree_id, key});
-    return entry == previous_entries_.end() ? std::string_view() : entry->second;
-  }
+  if (is_indexed_) return previous_entries_.find_entry(tree_id, key);
   RecordLog<UndoRecord>::Cursor cursor;
   while (const auto record = undo_log_.read_record(cursor)) {
     // A key from a checkpoint has no entry, which an image may have added later.
@@ -158,7 +151,7 @@ std::size_t WriteSet::get_memory_size() const {
   // Later discards drop only the discarded records beyond kMaxDiscardedSize.
   const std::size_t droppable_size = discarded_size_ - std::min(discarded_size_, kMaxDiscardedSize);
   return sizeof(WriteSet) + undo_log_.get_memory_size() - dropped_chunk_size_ - droppable_size +
-         previous_entries_.size() * kIndexEntrySize +
+         previous_entries_.get_record_count() * UndoIndex::kTypicalEntrySize +
          (skip_pointers_ ? skip_pointers_->memory_size : 0);
 }
 
@@ -185,7 +178,7 @@ bool WriteSet::release_index_slice() {
     map.erase(std::prev(map.end(), std::min(kIndexSliceSize, std::ssize(map))), map.end());
     return !map.empty();
   };
-  return release_slice(previous_entries_) ||
+  return previous_entries_.release_slice() ||
          (skip_pointers_ && release_slice(skip_pointers_->target_ids));
 }
 

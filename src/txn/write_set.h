@@ -15,6 +15,7 @@
 #include "common/record_log.h"
 #include "txn/commit_sequence.h"
 #include "txn/lock_request.h"
+#include "txn/undo_index.h"
 
 namespace holdfast {
 
@@ -40,12 +41,6 @@ inline Version decode_version(std::string_view entry) {
   const std::uint64_t tag = decoder.read_varint();
   return {WriteId{tag >> 1}, (tag & 1) != 0, decoder.get_remaining_bytes()};
 }
-
-struct UndoRecord {
-  TreeId tree_id;
-  std::string_view key;
-  std::string_view previous_entry;  // Empty if the key was absent.
-};
 
 // Contains every key of a tree that a write set inserted without an undo record.
 struct InsertedRange {
@@ -154,12 +149,11 @@ class WriteSet : public WriteSetHeader {
   [[nodiscard]] std::optional<WriteId> find_skip_pointer(TreeId tree_id,
                                                          std::string_view key) const;
   void build_index();
-  void index_record(const UndoRecord& stored_record);
   void skip_cleaned_record();
 
   RecordLog<UndoRecord> undo_log_;
   // Built only when the log is too long to search linearly, or has discarded records.
-  absl::btree_map<std::pair<TreeId, std::string_view>, std::string_view> previous_entries_;
+  UndoIndex previous_entries_;
   // See TransactionTable::add_skip_pointer(). Usually null. Only the write thread reads them.
   std::unique_ptr<SkipPointers> skip_pointers_;
   // No tree entry needs the records before this cursor. The two sizes are of the others.
