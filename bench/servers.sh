@@ -16,6 +16,11 @@ stop_servers() {
   rm -rf "$directory"
 }
 
+# Usage: set_option 'NAME = VALUE' FILE...
+set_option() {
+  [[ -z $1 ]] || sed --in-place --expression "1i $1" --expression "/^${1%% *} /d" "${@:2}"
+}
+
 # Starts a synchronous pair that runs until the script exits. Sets `directory` and `uri`. The optional
 # arguments are client counts that PostgreSQL must accept.
 start_servers() {
@@ -28,7 +33,13 @@ start_servers() {
   set_default_isolation read-committed
   if [[ $system == holdfast ]]; then
     uri=$(taskset -c "$cores" "$program" cluster start --data-dir "$directory/data" --port "$port" \
-      --gateways 3 --buffer-pool 4GB)
+      --gateways "${GATEWAY_COUNT:-3}" --buffer-pool 4GB)
+    if [[ -n ${NODE_OPTION:-}${GATEWAY_OPTION:-} ]]; then
+      "$program" cluster stop --data-dir "$directory/data" >/dev/null
+      set_option "${NODE_OPTION:-}" "$directory"/data/config/pair*.toml
+      set_option "${GATEWAY_OPTION:-}" "$directory"/data/config/gateway*.toml
+      taskset -c "$cores" "$program" cluster start --data-dir "$directory/data" >/dev/null
+    fi
   else
     PG_BIN=$program "$workload/postgres-pair" start "$directory/data" "$port" "$cores" "$cores" \
       max_connections=$max_connections max_prepared_transactions=$max_connections >/dev/null

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "engine/login.h"
+#include "engine/worker_choice.h"
 #include "engine/worker_pool.h"
 #include "sql/catalog/definitions.h"
 #include "txn/two_phase_commit.h"
@@ -15,7 +16,8 @@ class LoginServer {
  public:
   LoginServer(PrimaryHost& host, const EngineOptions& options, TransactionManager& transactions,
               PreparedLockRestorer& lock_restorer, Random& random, SessionTable& sessions,
-              EndedSessions& ended_sessions, WorkerPool& workers);
+              EndedSessions& ended_sessions, WorkerPool& workers,
+              const ClientIdSet& connected_client_ids);
 
   void queue_call(ClientId client_id, std::variant<SaltRequest, OpenRequest> request);
 
@@ -32,6 +34,7 @@ class LoginServer {
   SessionTable& sessions_;
   EndedSessions& ended_sessions_;
   WorkerPool& workers_;
+  const ClientIdSet& connected_client_ids_;
   // A task answers them, because reading a role may suspend.
   std::deque<std::pair<ClientId, std::variant<SaltRequest, OpenRequest>>> calls_;
   Signal call_queued_;

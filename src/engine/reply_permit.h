@@ -2,8 +2,11 @@
 
 // The reply rule (journal/commit-protocol.md), as a value.
 
+#include <mutex>
+
 #include "common/event_loop.h"
 #include "common/ids.h"
+#include "common/latch.h"
 #include "protocol/session_envelopes.h"
 
 namespace holdfast {
@@ -24,6 +27,23 @@ struct ReplyPermit {
   }
 
   friend bool operator==(const ReplyPermit&, const ReplyPermit&) = default;
+};
+
+// A permit that the write thread stores and workers load.
+class SharedPermit {
+ public:
+  void store_permit(const ReplyPermit& permit) {
+    const std::lock_guard lock(latch_);
+    permit_ = permit;
+  }
+  [[nodiscard]] ReplyPermit load_permit() {
+    const std::lock_guard lock(latch_);
+    return permit_;
+  }
+
+ private:
+  alignas(kFalseSharingSize) Latch latch_;
+  ReplyPermit permit_;
 };
 
 }  // namespace holdfast

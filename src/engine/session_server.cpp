@@ -38,7 +38,7 @@ SessionServer::SessionServer(const Resources& resources)
       ended_sessions_(host_, options_, transactions_, sessions_),
       workers_(sessions_),
       logins_(host_, options_, transactions_, lock_restorer_, resources.random, sessions_,
-              ended_sessions_, workers_),
+              ended_sessions_, workers_, connected_client_ids_),
       purge_blocker_(transactions_.versions.restore_snapshot(CommitSequence{})),
       client_disconnected_(scheduler_),
       abandonment_task_(scheduler_.start_task([this] { close_abandoned_sessions(); })),
@@ -59,6 +59,7 @@ SessionServer::SessionServer(const Resources& resources)
          .route_request = [this](ClientId client_id,
                                  Request request) { route_request(client_id, std::move(request)); },
          .shared_view = shared_view_,
+         .commit_permit = commit_permit_,
          .options = options_,
          .random = resources.random});
   }

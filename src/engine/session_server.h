@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <optional>
 #include <span>
@@ -41,6 +40,8 @@ class SessionServer {
   void start_image_round(std::function<void(std::size_t)> pause_round);
   [[nodiscard]] bool is_image_round_active() const { return image_task_.is_active(); }
   void stop_serving();
+  // Must precede each publication. `permit` covers it, or permits nothing.
+  void set_commit_permit(const ReplyPermit& permit) { commit_permit_.store_permit(permit); }
   // Called at a takeover or an eviction, which has delayed requests and replies.
   void postpone_idle_timeouts();
 
@@ -65,12 +66,13 @@ class SessionServer {
   Scheduler& scheduler_;
   EndedSessions ended_sessions_;
   SharedView shared_view_;
+  SharedPermit commit_permit_;
   WorkerPool workers_;
+  ClientIdSet connected_client_ids_;
   LoginServer logins_;
 
   // Keeps all versions until each inherited session has pinned its snapshot.
   std::optional<Snapshot> purge_blocker_;
-  absl::flat_hash_set<ClientId> connected_client_ids_;
   absl::btree_map<ClientId, TimePoint> disconnect_times_;
   Signal client_disconnected_;
   Task abandonment_task_;

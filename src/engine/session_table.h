@@ -30,6 +30,8 @@ SessionRoute make_route(Session& session);
 // match.
 class SessionTable {
  public:
+  explicit SessionTable(std::size_t worker_count) : counts_by_worker_(worker_count) {}
+
   // Precondition: the session has its identity.
   Session& insert_session(std::unique_ptr<Session> session);
   std::unique_ptr<Session> erase_session(SessionId session_id);
@@ -51,14 +53,20 @@ class SessionTable {
   [[nodiscard]] std::vector<Session*> list_sessions() const;
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.get_size(); }
 
-  // Returns an id with an unused slot, positive as a 32-bit process id. An id returns only after a
-  // million other sessions.
-  [[nodiscard]] SessionId allocate_id() const;
+  [[nodiscard]] const std::vector<std::size_t>& get_counts_by_worker() const {
+    return counts_by_worker_;
+  }
+
+  // Returns an id with an unused slot of that worker, positive as a 32-bit process id. An id
+  // returns only after a million others, divided by the worker count. Precondition: `worker_index`
+  // is a result of choose_worker().
+  [[nodiscard]] SessionId allocate_id(std::size_t worker_index) const;
 
  private:
   SessionMap<std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<SessionToken, SessionRoute> sessions_by_token_;
   absl::flat_hash_map<std::pair<ClientId, CallId>, Session*> sessions_by_open_call_;
+  std::vector<std::size_t> counts_by_worker_;
   SessionId last_id_{};
 };
 

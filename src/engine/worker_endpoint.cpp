@@ -55,8 +55,7 @@ std::optional<WorkerEndpoint::BatchNumber> WorkerEndpoint::close_batch() {
 }
 
 bool WorkerEndpoint::send_batches(BatchNumber number, const ReplyPermit& permit) {
-  // The process may have paused since the write thread checked the permit.
-  if (loop_.get_time() >= permit.expiry_time) {
+  if (has_expired(permit)) {
     needs_new_permit_ = true;
     return false;
   }
@@ -72,23 +71,42 @@ bool WorkerEndpoint::send_batches(BatchNumber number, const ReplyPermit& permit)
   return true;
 }
 
+bool WorkerEndpoint::try_send_message(ClientId client_id, const EngineMessageView& message,
+                                      const ReplyPermit& permit) {
+  if (has_expired(permit)) return false;
+  append_encoded(message_buffer_, message);
+  send_encoded_message(client_id, message_buffer_, permit);
+  clear_encode_buffer(message_buffer_);
+  return true;
+}
+
+// The process may have paused since the write thread checked the permit.
+bool WorkerEndpoint::has_expired(const ReplyPermit& permit) const {
+  return loop_.get_time() >= permit.expiry_time;
+}
+
 void WorkerEndpoint::send_batch(const Batch& batch, const ReplyPermit& permit) {
-  std::string stamp;
-  append_message_stamp(stamp, permit.epoch);
   std::string_view remaining_bytes = batch.bytes;
   for (const auto& [client_id, size] : batch.messages) {
-    const std::string_view bytes = remaining_bytes.substr(0, size);
+    send_encoded_message(client_id, remaining_bytes.substr(0, size), permit);
     remaining_bytes.remove_prefix(size);
-    const auto entry = clients_.find(client_id);
-    if (entry == clients_.end()) continue;
-    Client& client = entry->second;
-    if (std::exchange(client.sent_commit, permit.last_commit) != permit.last_commit) {
-      append_encoded(encode_buffer_, NodeEnvelope{permit.last_commit});
-      client.connection->send_message(encode_buffer_);
-      encode_buffer_.clear();
-    }
-    client.connection->send_message_parts(std::array<std::string_view, 2>{stamp, bytes});
   }
+}
+
+void WorkerEndpoint::send_encoded_message(ClientId client_id, std::string_view bytes,
+                                          const ReplyPermit& permit) {
+  const auto entry = clients_.find(client_id);
+  if (entry == clients_.end()) return;
+  Client& client = entry->second;
+  if (client.sent_position < permit.last_commit.position) {
+    client.sent_position = permit.last_commit.position;
+    append_encoded(encode_buffer_, NodeEnvelope{permit.last_commit});
+    client.connection->send_message(encode_buffer_);
+    encode_buffer_.clear();
+  }
+  append_message_stamp(encode_buffer_, permit.epoch);
+  client.connection->send_message_parts(std::array<std::string_view, 2>{encode_buffer_, bytes});
+  encode_buffer_.clear();
 }
 
 }  // namespace holdfast

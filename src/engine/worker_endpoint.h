@@ -42,11 +42,14 @@ class WorkerEndpoint {
   // next batch, even if empty, then needs a permit.
   // Precondition: `permit` covers the records that preceded those batches.
   [[nodiscard]] bool send_batches(BatchNumber number, const ReplyPermit& permit);
+  // Sends `message` at once, unless `permit` has expired. Precondition: `permit` covers it.
+  [[nodiscard]] bool try_send_message(ClientId client_id, const EngineMessageView& message,
+                                      const ReplyPermit& permit);
 
  private:
   struct Client {
     std::unique_ptr<Connection> connection;
-    CommitNotice sent_commit;
+    Position sent_position;  // Of the last CommitNotice.
   };
 
   struct Batch {
@@ -59,7 +62,9 @@ class WorkerEndpoint {
   };
 
   void handle_bytes(ClientId client_id, std::string_view bytes);
+  [[nodiscard]] bool has_expired(const ReplyPermit& permit) const;
   void send_batch(const Batch& batch, const ReplyPermit& permit);
+  void send_encoded_message(ClientId client_id, std::string_view bytes, const ReplyPermit& permit);
 
   EventLoop& loop_;
   RequestHandler on_request_;
@@ -70,6 +75,7 @@ class WorkerEndpoint {
   BatchNumber sent_batch_count_ = 0;
   bool needs_new_permit_ = false;
   std::string encode_buffer_;
+  std::string message_buffer_;
 };
 
 }  // namespace holdfast

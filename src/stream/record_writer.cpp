@@ -5,7 +5,7 @@ namespace holdfast {
 void RecordWriter::start_frame(Lsn lsn) {
   lsn_ = lsn;
   records_.clear();
-  is_pending_ = false;
+  is_pending_ = is_urgent_ = false;
   requires_sync_ = false;
 }
 

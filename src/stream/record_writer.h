@@ -33,28 +33,41 @@ struct Record {
 // Collects the records of the frame that the primary is building.
 class RecordWriter {
  public:
-  // `on_pending` is called when the frame first becomes pending; it must not seal the frame itself.
-  explicit RecordWriter(std::function<void()> on_pending) : on_pending_(std::move(on_pending)) {}
+  // `on_urgent` is called when the frame should first be sealed at once. `on_deferrable` is called
+  // for the first record of a frame for which nothing waits yet; without it, every record is
+  // urgent. Neither may seal the frame itself.
+  explicit RecordWriter(std::function<void()> on_urgent, std::function<void()> on_deferrable = {})
+      : on_urgent_(std::move(on_urgent)), on_deferrable_(std::move(on_deferrable)) {}
 
   template <typename Body>
   void append_record(RecordClass record_class, const Body& body) {
     body_buffer_.clear();
     append_encoded(body_buffer_, body);
     append_encoded(records_, Record{record_class, body_buffer_});
-    mark_pending();
+    mark_deferrable();
   }
 
   // `records` is the content of another writer.
   void append_records(std::string_view records) {
     records_ += records;
-    mark_pending();
+    mark_deferrable();
   }
 
   // Requests that the frame be sealed soon, even if it has no records yet.
   void mark_pending() {
-    if (!std::exchange(is_pending_, true)) on_pending_();
+    is_pending_ = true;
+    if (!std::exchange(is_urgent_, true)) on_urgent_();
   }
-  void require_sync() { requires_sync_ = true; }
+  // The same, but a small frame may wait briefly for a record that is urgent.
+  void mark_deferrable() {
+    if (is_urgent_) return;
+    if (!on_deferrable_ || records_.size() > kMaxDeferredSize) return mark_pending();
+    if (!std::exchange(is_pending_, true)) on_deferrable_();
+  }
+  void require_sync() {
+    requires_sync_ = true;
+    mark_pending();
+  }
 
   // Discards the records and starts the frame `lsn`.
   void start_frame(Lsn lsn);
@@ -65,11 +78,15 @@ class RecordWriter {
   [[nodiscard]] std::string_view get_records() const { return records_; }
 
  private:
-  std::function<void()> on_pending_;
+  static constexpr std::size_t kMaxDeferredSize = std::size_t{16} << 10;
+
+  std::function<void()> on_urgent_;
+  std::function<void()> on_deferrable_;
   Lsn lsn_{1};
   std::string records_;
   std::string body_buffer_;
   bool is_pending_ = false;
+  bool is_urgent_ = false;
   bool requires_sync_ = false;
 };
 

@@ -118,8 +118,7 @@ void TransactionHandle::finish_step(bool keeps_reservations) {
 }
 
 void TransactionHandle::wait_for_effects() {
-  if (last_effect_number_ > link_.get_view().applied_effect_count)
-    call_write_thread([](Interrupts&) {});
+  if (has_pending_effects()) call_write_thread([](Interrupts&) {});
 }
 
 bool TransactionHandle::is_lock_remembered(const LockRequest& request) const {

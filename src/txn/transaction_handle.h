@@ -33,6 +33,9 @@ class TransactionHandle {
   void finish_step(bool keeps_reservations);
   // Suspends until reads on the worker see the session's effects.
   void wait_for_effects();
+  [[nodiscard]] bool has_pending_effects() const {
+    return last_effect_number_ > link_.get_view().applied_effect_count;
+  }
 
   // The list that the running statement is recording, or null.
   [[nodiscard]] WriteList* find_write_list() const { return write_list_; }

@@ -72,8 +72,8 @@ void run_session_records(std::string_view input) {
   static auto* const kFollower = new Follower;
   TransactionManager& transactions = *kFollower->transactions;
   StatementPool statement_pool;
-  SessionTable sessions;
-  SessionMirror mirror(transactions, sessions, {&statement_pool, 1});
+  SessionTable sessions{1};
+  SessionMirror mirror(transactions, sessions, {&statement_pool, 1}, {});
   std::set<SessionToken> tokens;
   const bool is_accepted = run_allowing<DecodeError>([&] {
     for (const std::string_view body : split_parts(input)) {
@@ -82,6 +82,7 @@ void run_session_records(std::string_view input) {
         tokens.insert(session->identity->token);
       }
     }
+    mirror.drain_changes();
   });
   if (is_accepted) {
     for (const Session* session : sessions.list_sessions()) check_image(*session, statement_pool);

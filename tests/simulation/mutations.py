@@ -17,6 +17,8 @@ RECOVERY = "failover/recovery.cpp"
 RECOVERY_STEPS = "failover/role_controller_recovery.cpp"
 WORKER = "engine/session_worker.cpp"
 SERVER = "engine/session_server.cpp"
+ENDPOINT = "engine/worker_endpoint.cpp"
+APPLIER = "engine/session_applier.cpp"
 ROUND = "engine/image_round.cpp"
 LINK = "txn/worker_link.cpp"
 HANDLE = "txn/transaction_handle.cpp"
@@ -340,7 +342,7 @@ MUTATIONS = {
         ("engine/session_encoder.h", "dictionary_.forget_sent_entries();", "")
     ],
     "timeouts continue across a takeover": [
-        ("engine/session_mirror.cpp", "- content.elapsed_time", "+ std::chrono::hours(1)")
+        (APPLIER, "- content.elapsed_time", "+ std::chrono::hours(1)")
     ],
     "a commit's outcome outlives its session": [
         ("engine/ended_sessions.cpp", "reply.payload = std::move(outcome->reply);", "{}")
@@ -355,9 +357,9 @@ MUTATIONS = {
     "threads 2: a call travels with its session's state": [
         (
             WORKER,
-            "encoder_.append_marked_changes(); if (!batch_records_",
+            "encoder_.append_marked_changes(); const std::optional",
             "if (!link_.has_thread() || !outgoing_messages_.empty()) "
-            "encoder_.append_marked_changes(); if (!batch_records_",
+            "encoder_.append_marked_changes(); const std::optional",
         ),
         (WORKER, "finish_batch(); //", "encoder_.append_marked_changes(); finish_batch(); //"),
     ],
@@ -422,9 +424,39 @@ MUTATIONS = {
     "threads 12: every batch carries the latest publication": [
         (
             LINK,
-            "if (has_thread()) { to_worker_.append_message",
-            "if (has_thread() && !horizon_timer_.is_pending()) { to_worker_.append_message",
+            "if (has_thread()) { WriteThreadView view",
+            "if (has_thread() && !horizon_timer_.is_pending()) { WriteThreadView view",
         )
+    ],
+    "a direct request sees the latest publication": [(WORKER, "link_.refresh_view();", "")],
+    "a worker's replies wait for the frame of their batch": [
+        (WORKER, "hold_reply(number, writer.get_lsn())", "hold_reply(number, Lsn{})"),
+        (WORKER, "writer.get_lsn() <= permit.max_lsn", "true"),
+    ],
+    "only the reply to a commit needs no further permit": [
+        (WORKER, "is_implied_by_commit && !session.handle", "!session.handle")
+    ],
+    "a worker checks the expiry of its permit": [
+        (ENDPOINT, "loop_.get_time() >= permit.expiry_time", "false")
+    ],
+    "a worker names the last commit before a reply": [
+        (ENDPOINT, "client.sent_position < permit.last_commit.position", "false")
+    ],
+    "a worker connection starts with the client's last commit": [
+        ("replication/client_server.cpp", "!check_commit_notice(hello.last_commit)", "false")
+    ],
+    "a repeated request is answered on the main connection": [
+        (
+            WORKER,
+            "request.sequence_number != get_successor(entry->second->reply.get_sequence_number())",
+            "false",
+        )
+    ],
+    "a silent worker connection has failed": [
+        ("client/worker_router.cpp", "fail_connection(*worker);", "")
+    ],
+    "a follower applies queued changes before it takes over": [
+        ("engine/engine.cpp", ": mirror_.drain_changes();", ": void();")
     ],
     "threads 13: only forgotten write sets are settled": [
         (LINK, "versions.get_table().get_oldest_write_id()", "versions.get_next_write_id()")

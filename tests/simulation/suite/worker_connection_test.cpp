@@ -62,6 +62,7 @@ TEST_F(WorkerConnectionTest, EveryWorkerSeesAnAcknowledgedCommit) {
 }
 
 TEST_F(WorkerConnectionTest, ReplyWaitsForTheStandby) {
+  client->run_query(1, "UPDATE counters SET value = 1");
   client->cluster.world.network.cut_one_way(find_host(Role::kPrimary), find_host(Role::kStandby));
   EXPECT_EQ(client->run_query(0, "BEGIN", milliseconds(30)).command_tag, "");
 }
