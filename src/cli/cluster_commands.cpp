@@ -24,6 +24,8 @@ std::vector<OptionDefinition> define_start_options(ClusterStartFlags& flags) {
                      flags.port, 1, std::numeric_limits<std::uint16_t>::max()),
       define_integer("pairs", "COUNT", append_default("Number of pairs", defaults.pair_count),
                      flags.pair_count, 1, kMaxPairCount),
+      define_scalar("database", "NAME", "Join the pairs into one database", flags.database_name,
+                    parse_name),
       define_integer("spares", "0|1", append_default("Spares per pair", defaults.spare_count),
                      flags.spare_count, 0, 1),
       define_integer("gateways", "COUNT",

@@ -17,6 +17,8 @@
 #include "cli/backup_assignment.h"
 #include "cli/backup_commands.h"
 #include "cli/cluster_status.h"
+#include "cli/database_commands.h"
+#include "cli/option_values.h"
 #include "cli/process.h"
 #include "coordination/directory_records.h"
 #include "fleet/placement.h"
@@ -379,6 +381,34 @@ ClusterStatus wait_until_ready(const ClusterLayout& layout,
   }
 }
 
+void create_cluster_database(const ClusterLayout& layout, const std::string& name) {
+  DatabaseCreation creation{.name = name,
+                            .password = read_secret_file(layout.get_password_path(), 1).front()};
+  for (const PairLayout& pair : layout.get_pairs()) creation.pair_names.push_back(pair.name);
+  AdminOptions options;
+  apply_options(define_options(options), {}, layout.get_admin_config_path());
+  create_database(options, creation);
+}
+
+// Returns the distributed databases, and then the pairs that are part of none.
+std::vector<std::string> list_database_names(const ClusterLayout& layout,
+                                             const ClusterStatus& status) {
+  FleetClient fleet(layout.build_etcd_options());
+  const FleetDirectory& directory = fleet.fetch_directory();
+  std::vector<std::string> names;
+  std::set<std::string> member_names;
+  for (const auto& [name, pair_ids] : directory.list_databases()) {
+    names.push_back(name);
+    for (const PairId pair_id : pair_ids) {
+      if (const DirectoryPair* pair = directory.find_pair(pair_id)) member_names.insert(pair->name);
+    }
+  }
+  for (const PairStatus& pair : status.pairs) {
+    if (!member_names.contains(pair.name)) names.push_back(pair.name);
+  }
+  return names;
+}
+
 }  // namespace
 
 std::vector<std::string> start_cluster(const std::filesystem::path& directory,
@@ -414,15 +444,14 @@ std::vector<std::string> start_cluster(const std::filesystem::path& directory,
     started_processes.push_back({process, start_process(layout, *process)});
   }
   const ClusterStatus status = wait_until_ready(layout, started_processes);
+  if (!flags.database_name.empty()) create_cluster_database(layout, flags.database_name);
 
   // `holdfast pair` may have changed the pairs with which the cluster was created.
-  std::vector<std::string> pair_names;
+  const std::vector<std::string> names = list_database_names(layout, status);
   std::vector<std::string> uris;
-  for (const PairStatus& pair : status.pairs) {
-    pair_names.push_back(pair.name);
-    uris.push_back(layout.build_uri(pair.name));
-  }
-  layout.write_service_file(pair_names);
+  uris.reserve(names.size());
+  for (const std::string& name : names) uris.push_back(layout.build_uri(name));
+  layout.write_service_file(names);
   std::move(stop_on_failure).Cancel();
   return uris;
 }

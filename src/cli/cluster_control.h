@@ -20,6 +20,7 @@ struct ClusterStartFlags {
   std::optional<std::uint64_t> pool_node_count;
   std::optional<std::uint64_t> buffer_pool_size;
   bool has_tls = false;
+  std::string database_name;         // Not empty: the pairs form one distributed database.
   std::vector<std::string> backups;  // Only for a new cluster; see assign_backups().
   // Likewise; see assign_archived_pairs().
   ArchiveLocation archive_location;
@@ -27,9 +28,9 @@ struct ClusterStartFlags {
   archive::RestoreTarget restore_target;
 };
 
-// Creates the cluster if needed, starts the processes that are down, and returns each pair's URI
-// when all are in sync and the nodes that it started have caught up. On failure, it stops the
-// processes that it started and throws std::runtime_error.
+// Creates the cluster if needed, starts the processes that are down, and returns the URI of each
+// database when all are in sync and the nodes that it started have caught up. On failure, it stops
+// the processes that it started and throws std::runtime_error.
 std::vector<std::string> start_cluster(const std::filesystem::path& directory,
                                        const ClusterStartFlags& flags);
 

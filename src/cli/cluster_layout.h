@@ -89,6 +89,9 @@ class ClusterLayout {
   // How an administrator reaches etcd and the status endpoints.
   [[nodiscard]] EtcdOptions build_etcd_options() const;
   [[nodiscard]] std::optional<TlsContext> load_status_tls_context() const;
+  [[nodiscard]] std::filesystem::path get_password_path() const {
+    return directory_ / kPasswordPath;
+  }
   // The result contains the password.
   [[nodiscard]] std::string build_uri(const std::string& pair_name) const;
 

@@ -18,6 +18,7 @@
 #include "cli/cluster_commands.h"
 #include "cli/cluster_layout.h"
 #include "cli/command.h"
+#include "cli/database_commands.h"
 #include "cli/directory_cache.h"
 #include "cli/fleet_commands.h"
 #include "cli/process.h"
@@ -166,6 +167,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_upgrade_check_command(program);
   add_archive_commands(program);
   add_fleet_commands(program);
+  add_database_commands(program);
   add_bench_command(program);
   try {
     raise_descriptor_limit();

@@ -12,6 +12,7 @@
 
 #include "cli/option_set.h"
 #include "cli/option_values.h"
+#include "common/credential_ring.h"
 #include "io/polling_policy.h"
 
 namespace holdfast::cli {
@@ -107,6 +108,18 @@ OptionDefinition define_choice(const std::string& key, const std::string& descri
 inline OptionDefinition define_boolean(const std::string& key, const std::string& description,
                                        bool& target) {
   return define_choice(key, description, target, {"true", true}, {"false", false});
+}
+
+inline OptionDefinition define_secret(const std::string& key, const std::string& content,
+                                      SecretRing& target, std::size_t minimum_size) {
+  return {.key = key,
+          .value_name = "PATH",
+          .description = "File of mode 0600 with " + content,
+          .kind = OptionKind::kPath,
+          .is_required = true,
+          .apply_value = [&target, minimum_size](const std::string& path) {
+            target.set_values(read_secret_file(path, minimum_size));
+          }};
 }
 
 inline OptionDefinition define_polling(PollingMode& target) {

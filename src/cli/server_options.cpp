@@ -53,18 +53,6 @@ OptionDefinition define_size(const std::string& key, const std::string& descript
                        [](const std::string& text) { return parse_size(text, kMinSize); });
 }
 
-OptionDefinition define_secret(const std::string& key, const std::string& content,
-                               SecretRing& target, std::size_t minimum_size) {
-  return {.key = key,
-          .value_name = "PATH",
-          .description = "File of mode 0600 with " + content,
-          .kind = OptionKind::kPath,
-          .is_required = true,
-          .apply_value = [&target, minimum_size](const std::string& path) {
-            target.set_values(read_secret_file(path, minimum_size));
-          }};
-}
-
 OptionDefinition define_cluster_secret(SecretRing& target) {
   return define_secret("cluster_secret_file", "the secret that all nodes and gateways share",
                        target, kMinClusterSecretSize);

@@ -133,5 +133,13 @@ inline constexpr SqlState kInternalError{"XX000"};
 inline constexpr SqlState kDataCorrupted{"XX001"};
 inline constexpr SqlState kIndexCorrupted{"XX002"};
 
+// No client sees these. They restart a step of a distributed database:
+inline constexpr SqlState kWrongPair{"HF001"};      // on another pair,
+inline constexpr SqlState kLocksRequired{"HF002"};  // under two-phase locking,
+inline constexpr SqlState kRowsRequired{"HF003"};   // or with rows from the other pairs.
+
 }  // namespace sqlstate
+
+inline bool is_routing_signal(SqlState state) { return state.code.starts_with("HF"); }
+
 }  // namespace holdfast

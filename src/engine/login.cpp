@@ -4,7 +4,10 @@
 #include <fmt/core.h>
 
 #include "protocol/client_address.h"
+#include "protocol/digest.h"
+#include "request/branch_messages.h"
 #include "request/commit_outcomes.h"
+#include "request/portable_state.h"
 #include "session/setting_definitions.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/types/utf8.h"
@@ -104,10 +107,33 @@ void initialize_session(Session& session, ClientId client_id, const OpenRequest&
   for (const auto& [name, value] : request.parameters) {
     if (name == "replication") {
       reject_replication_mode(value);
-    } else if (name != "options" && !set_address_part(session.identity.edit(), name, value)) {
+    } else if (name != "options" && name != kDatabaseParameter && name != kTicketParameter &&
+               !set_address_part(session.identity.edit(), name, value)) {
       settings.set_startup_value(name, value);
     }
   }
+}
+
+bool has_valid_ticket(const OpenRequest& request, const sql::DatabaseMember& database,
+                      sql::RoleId role_id) {
+  const auto ticket = request.parameters.find(kTicketParameter);
+  return ticket != request.parameters.end() &&
+         are_digests_equal(ticket->second, make_signer(database, role_id).make_ticket());
+}
+
+void set_session_database(Session& session, const OpenRequest& request,
+                          const sql::DatabaseMember* database) {
+  const auto name = request.parameters.find(kDatabaseParameter);
+  const bool has_name = name != request.parameters.end();
+  if (has_name && (database == nullptr || database->database_name != name->second)) {
+    throw_sql_error(sqlstate::kInvalidCatalogName,
+                    fmt::format("the fleet directory lists this pair for database \"{}\", but its "
+                                "data is no part of it",
+                                name->second));
+  }
+  if (database == nullptr) return;
+  session.identity.edit().database = *database;
+  session.identity.edit().is_routed = has_name || request.parameters.contains(kTicketParameter);
 }
 
 std::string make_login_payload(const Session& session) {
@@ -117,6 +143,7 @@ std::string make_login_payload(const Session& session) {
   postgres::append_backend_key_data(payload,
                                     {to_integer(session.id), session.identity->secret_key});
   postgres::append_ready_for_query(payload, postgres::TransactionStatus::kIdle);
+  if (session.identity->is_routed) append_login_directives(payload, session);
   return payload;
 }
 

@@ -8,6 +8,13 @@
 
 namespace holdfast {
 
+// Returns whether `request` has a ticket that a pair of `database` has given to `role_id`.
+bool has_valid_ticket(const OpenRequest& request, const sql::DatabaseMember& database,
+                      sql::RoleId role_id);
+// Throws 3D000 if `request` names a distributed database other than `database`, which may be null.
+void set_session_database(Session& session, const OpenRequest& request,
+                          const sql::DatabaseMember* database);
+
 struct LoginRole {
   sql::RoleDefinition definition;
   std::vector<scram::Verifier> verifiers;  // The first supplies the salt.

@@ -3,7 +3,9 @@
 #include <deque>
 #include <variant>
 
+#include "engine/branch_resolver.h"
 #include "engine/login.h"
+#include "engine/wait_reporter.h"
 #include "engine/worker_choice.h"
 #include "engine/worker_pool.h"
 #include "sql/catalog/definitions.h"
@@ -23,6 +25,8 @@ class LoginServer {
 
  private:
   void answer_calls();
+  // A pair can join a database at any time, and that has no effect before the next login.
+  void look_up_database();
   void answer_call(ClientId client_id, const SaltRequest& request);
   void answer_call(ClientId client_id, const OpenRequest& request);
   Session& open_session(ClientId client_id, const OpenRequest& request, const LoginRole& role);
@@ -38,6 +42,10 @@ class LoginServer {
   // A task answers them, because reading a role may suspend.
   std::deque<std::pair<ClientId, std::variant<SaltRequest, OpenRequest>>> calls_;
   Signal call_queued_;
+  // These three are present once the pair is known to be part of a distributed database.
+  std::optional<sql::Membership> membership_;
+  std::optional<BranchResolver> branch_resolver_;
+  std::optional<WaitReporter> wait_reporter_;
   Task task_;
 };
 

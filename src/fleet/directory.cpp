@@ -120,6 +120,24 @@ std::vector<DirectoryNode> FleetDirectory::list_arbiters(PairId pair_id) const {
   return list_voters(*this, pair_id, /*is_arbiter=*/true);
 }
 
+DirectoryDatabases FleetDirectory::list_databases() const {
+  const auto is_deleted = [this](PairId id) {
+    return pairs.contains(id) && pairs.at(id).is_deleted;
+  };
+  DirectoryDatabases live_databases = databases;
+  std::erase_if(live_databases,
+                [&](const auto& entry) { return std::ranges::any_of(entry.second, is_deleted); });
+  return live_databases;
+}
+
+std::vector<std::string> FleetDirectory::list_client_addresses(PairId pair_id) const {
+  std::vector<std::string> addresses;
+  for (const DirectoryNode& node : list_data_nodes(pair_id)) {
+    if (!node.client_address.empty()) addresses.push_back(node.client_address);
+  }
+  return addresses;
+}
+
 std::vector<DirectoryNode> FleetDirectory::list_nodes() const {
   const auto values = std::views::values(nodes);
   return {values.begin(), values.end()};
@@ -164,6 +182,10 @@ std::string format_directory(const FleetDirectory& directory) {
             {"nodes", Json::object()}};
   for (const auto& [pair_id, pair] : directory.pairs) json["pairs"][format_pair_id(pair_id)] = pair;
   for (const auto& [name, node] : directory.nodes) json["nodes"][name] = format_node(node);
+  for (const auto& [name, pair_ids] : directory.databases) {
+    for (const PairId pair_id : pair_ids)
+      json["databases"][name].push_back(format_pair_id(pair_id));
+  }
   return json.dump();
 }
 
@@ -179,6 +201,11 @@ FleetDirectory parse_directory(std::string_view text) try {
   }
   for (const auto& [name, node] : json.at("nodes").items()) {
     directory.nodes[name] = parse_node(name, node);
+  }
+  const Json databases = json.value("databases", Json::object());
+  for (const auto& [name, pair_ids] : databases.items()) {
+    for (const Json& pair_id : pair_ids)
+      directory.databases[name].push_back(parse_pair_id(pair_id.get<std::string>()));
   }
   return directory;
 } catch (const Json::exception& error) {

@@ -74,7 +74,12 @@ struct DirectoryPair {
   friend bool operator==(const DirectoryPair&, const DirectoryPair&) = default;
 };
 
+// The pairs of each distributed database, in order. Each entry copies the catalogs of those pairs.
+using DirectoryDatabases = std::map<std::string, std::vector<PairId>>;
+
 struct FleetDirectory {
+  // Omits each database of which a pair is deleted.
+  [[nodiscard]] DirectoryDatabases list_databases() const;
   // Returns the pairs that are not deleted, in the order of their names.
   [[nodiscard]] std::vector<PairId> list_pairs() const;
   // Returns those of them that claim `pair_name`. There can be several after etcd has lost data.
@@ -87,6 +92,7 @@ struct FleetDirectory {
   [[nodiscard]] std::vector<DirectoryNode> list_data_nodes(PairId pair_id) const;
   [[nodiscard]] std::vector<DirectoryNode> list_arbiters(PairId pair_id) const;
   [[nodiscard]] std::vector<DirectoryNode> list_nodes() const;
+  [[nodiscard]] std::vector<std::string> list_client_addresses(PairId pair_id) const;
 
   // Both throw std::runtime_error, with a message for the operator, if the name is unknown. The
   // first also accepts a formatted pair id, and refuses a name that several pairs claim.
@@ -95,6 +101,7 @@ struct FleetDirectory {
 
   std::map<PairId, DirectoryPair> pairs;
   std::map<std::string, DirectoryNode> nodes;  // By name.
+  DirectoryDatabases databases;
 
   friend bool operator==(const FleetDirectory&, const FleetDirectory&) = default;
 };

@@ -96,6 +96,9 @@ void check_no_conflict(const NodeRegistration& node, const std::vector<Directory
 }
 
 void check_name_is_free(const FleetDirectory& directory, const std::string& pair_name) {
+  if (directory.list_databases().contains(pair_name)) {
+    throw std::runtime_error(fmt::format("database \"{}\" already exists", pair_name));
+  }
   if (!directory.list_pairs_named(pair_name).empty()) {
     throw std::runtime_error(fmt::format("pair \"{}\" already exists", pair_name));
   }

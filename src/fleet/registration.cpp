@@ -79,6 +79,7 @@ FleetDirectory merge_directories(const FleetDirectory& known, FleetDirectory fet
   for (const auto& [name, node] : known.nodes) {
     if (is_listed(merged, node.pair_id, name)) merged.nodes.emplace(name, node);
   }
+  merged.databases.merge(known.list_databases());
   return merged;
 }
 

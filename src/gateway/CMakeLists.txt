@@ -1,1 +1,1 @@
-holdfast_add_library(gateway holdfast_client holdfast_coordination)
+holdfast_add_library(gateway holdfast_distributed holdfast_coordination)

@@ -29,6 +29,19 @@ PairRoutes make_routes(const FleetDirectory& directory) {
   return routes;
 }
 
+DatabaseRoutes make_database_routes(const FleetDirectory& directory, const PairRoutes& pairs) {
+  DatabaseRoutes routes;
+  for (const auto& [name, pair_ids] : directory.list_databases()) {
+    std::vector<std::string> pair_names;
+    for (const PairId pair_id : pair_ids) {
+      const DirectoryPair* pair = directory.find_pair(pair_id);
+      if (pair != nullptr && pairs.contains(pair->name)) pair_names.push_back(pair->name);
+    }
+    if (pair_names.size() == pair_ids.size()) routes[name] = std::move(pair_names);
+  }
+  return routes;
+}
+
 }  // namespace
 
 // Each check tries each endpoint once, so that a start without etcd is prompt.
@@ -63,7 +76,9 @@ Duration DirectoryWatcher::check_directory() {
 
 void DirectoryWatcher::announce_routes() {
   DirectoryChange change{make_routes(directory_)};
-  if (change.pairs == routes_) return;
+  change.databases = make_database_routes(directory_, change.pairs);
+  if (change.pairs == routes_ && change.databases == database_routes_) return;
+  database_routes_ = change.databases;
   spdlog::info("the fleet directory has {} pairs", change.pairs.size());
   for (const auto& [name, route] : routes_.value_or(PairRoutes{})) {
     const auto successor = change.pairs.find(name);

@@ -11,6 +11,7 @@ namespace holdfast {
 
 struct DirectoryChange {
   PairRoutes pairs;
+  DatabaseRoutes databases;
   // The pairs that had these names were deleted or renamed. `pairs` may have their successors.
   std::vector<std::string> released_names;
 };
@@ -33,6 +34,7 @@ class DirectoryWatcher {
   FleetDirectory directory_;  // See merge_directories().
   std::optional<FleetDirectory> fetched_directory_;
   std::optional<PairRoutes> routes_;  // As last announced.
+  DatabaseRoutes database_routes_;
   std::string last_warning_;
   PeriodicThread thread_{"directory", [this] { return check_directory(); }};
 };

@@ -51,11 +51,11 @@ void check_options(const GatewayOptions& options) {
 // Destruction shuts the worker down and joins its thread. Callbacks run on that thread.
 class GatewayThread {
  public:
-  GatewayThread(const GatewayOptions& options, BufferBudget& budget,
+  GatewayThread(const GatewayOptions& options, BufferBudget& budget, CancelRegistry& cancels,
                 std::function<void()> on_stopped)
       : loop_(options.polling_mode),
         network_(loop_, options.tls_directory),
-        worker_(loop_, network_, random_, budget, options),
+        worker_(loop_, network_, random_, budget, cancels, options),
         thread_([this, on_stopped = std::move(on_stopped)] {
           pthread_setname_np(pthread_self(), "gateway-worker");
           loop_.run_until_stopped();
@@ -68,6 +68,7 @@ class GatewayThread {
     loop_.post_callback([this, change] {
       for (const std::string& name : change.released_names) worker_.remove_pair(name);
       worker_.update_pairs(change.pairs);
+      worker_.add_databases(change.databases);
     });
   }
 
@@ -160,7 +161,7 @@ class Gateway {
 
   void apply_change(const DirectoryChange& change) {
     while (state_ == State::kStarting && threads_.size() < options_.thread_count) {
-      threads_.emplace_back(options_, budget_, [this] {
+      threads_.emplace_back(options_, budget_, cancels_, [this] {
         loop_.post_callback([this] {
           if (++stopped_count_ == threads_.size()) loop_.request_stop();
         });
@@ -260,6 +261,7 @@ class Gateway {
   TerminationSignals signals_{loop_, [this](StopMode mode) { handle_signal(mode); }};
   Timer successor_timer_{loop_, [this] { poll_successors(); }};
   Timer status_timer_{loop_, [this] { start_status_server(); }};
+  CancelRegistry cancels_;
   BufferBudget budget_{options_.memory_limit};
   std::deque<GatewayThread> threads_;
   std::optional<ListenerSet> listeners_;

@@ -29,6 +29,8 @@ struct PairRoute {
 
 // By the name that applications give as the database.
 using PairRoutes = std::map<std::string, PairRoute>;
+// The pairs of each distributed database, in order. PairRoutes has them all.
+using DatabaseRoutes = std::map<std::string, std::vector<std::string>>;
 
 inline constexpr std::size_t kMaxGatewayThreadCount = 256;
 

@@ -14,7 +14,8 @@ constexpr Duration kDrainPollInterval = std::chrono::milliseconds(20);
 }  // namespace
 
 GatewayWorker::GatewayWorker(SystemEventLoop& loop, Network& network, Random& random,
-                             BufferBudget& budget, const GatewayOptions& options)
+                             BufferBudget& budget, CancelRegistry& cancels,
+                             const GatewayOptions& options)
     : loop_(loop),
       network_(network),
       random_(random),
@@ -23,6 +24,7 @@ GatewayWorker::GatewayWorker(SystemEventLoop& loop, Network& network, Random& ra
                        .tls_context = load_tls_context(options.application_tls_directory,
                                                        TlsPurpose::kAcceptApplications),
                        .is_tls_required = !SocketAddress(options.listen_address).is_loopback()},
+      targets_{loop, cancels},
       connections_(loop, budget) {}
 
 void GatewayWorker::update_pairs(const PairRoutes& pairs) {
@@ -33,26 +35,37 @@ void GatewayWorker::update_pairs(const PairRoutes& pairs) {
         .cluster_secret = cluster_secret_,
         .reassembly_budget = &connections_.get_budget().get_reassembly_budget()};
     PairClient& client =
-        clients_.try_emplace(name, loop_, network_, random_, options).first->second;
+        targets_.pairs.try_emplace(name, loop_, network_, random_, options).first->second;
     client.set_node_addresses(route.addresses);
   }
 }
 
 void GatewayWorker::remove_pair(const std::string& name) {
-  const auto entry = clients_.find(name);
-  if (entry == clients_.end()) return;
+  const auto entry = targets_.pairs.find(name);
+  if (entry == targets_.pairs.end()) return;
   connections_.fail_connections_if(
       {sqlstate::kAdminShutdown,
        fmt::format("terminating connection because pair \"{}\" was deleted or renamed", name)},
       [&](const ApplicationConnection& connection) {
         return connection.uses_client(entry->second);
       });
-  clients_.erase(entry);
+  std::erase_if(targets_.databases,
+                [&](const auto& database) { return database.second.has_pair(entry->second); });
+  targets_.pairs.erase(entry);
+}
+
+void GatewayWorker::add_databases(const DatabaseRoutes& databases) {
+  for (const auto& [name, pair_names] : databases) {
+    std::vector<PairClient*> clients;
+    for (const std::string& pair_name : pair_names)
+      clients.push_back(&targets_.pairs.at(pair_name));
+    targets_.databases.try_emplace(name, loop_, std::move(clients));
+  }
 }
 
 void GatewayWorker::serve_socket(std::unique_ptr<TcpSocket> socket) {
   ++accepted_count_;
-  connections_.add_connection<StartupConnection>(std::move(socket), clients_, random_,
+  connections_.add_connection<StartupConnection>(std::move(socket), targets_, random_,
                                                  startup_options_);
 }
 
@@ -72,7 +85,7 @@ WorkerStatus GatewayWorker::get_status() const {
   WorkerStatus status{.is_accepting = connections_.get_drain_scope() == DrainScope::kNone,
                       .connection_count = get_connection_count(),
                       .accepted_count = accepted_count_};
-  for (const auto& [name, client] : clients_) {
+  for (const auto& [name, client] : targets_.pairs) {
     status.reachable_pairs[name] = client.get_primary_status().state == ServingState::kServing;
   }
   return status;
@@ -95,7 +108,11 @@ void GatewayWorker::poll_drain() {
     shutdown_deadline_ = now + kShutdownTimeout;
   }
   const auto is_idle = [](const auto& entry) { return entry.second.get_pending_call_count() == 0; };
-  if ((get_connection_count() == 0 && std::ranges::all_of(clients_, is_idle)) ||
+  bool has_notifications = false;
+  for (auto& [name, database] : targets_.databases)
+    has_notifications |= !database.close_idle_sessions();
+  if ((get_connection_count() == 0 && !has_notifications &&
+       std::ranges::all_of(targets_.pairs, is_idle)) ||
       (shutdown_deadline_ && now >= *shutdown_deadline_)) {
     drain_timer_.cancel();
     on_stopped_();

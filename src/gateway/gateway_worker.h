@@ -12,15 +12,17 @@
 namespace holdfast {
 
 // The part of a gateway that one thread runs: a client for each pair, and the application
-// connections that use them. Workers share only the BufferBudget.
+// connections that use them. Workers share only the BufferBudget and the CancelRegistry.
 class GatewayWorker {
  public:
   // `network` leads to the nodes.
   GatewayWorker(SystemEventLoop& loop, Network& network, Random& random, BufferBudget& budget,
-                const GatewayOptions& options);
+                CancelRegistry& cancels, const GatewayOptions& options);
 
   // Adds pairs and updates their nodes. A pair that is not listed keeps its sessions and nodes.
   void update_pairs(const PairRoutes& pairs);
+  // Adds those whose pairs are all known. A database ends with any of its pairs.
+  void add_databases(const DatabaseRoutes& databases);
   // Ends the pair's connections, and forgets it, because its name may pass to another pair.
   void remove_pair(const std::string& name);
   void serve_socket(std::unique_ptr<TcpSocket> socket);
@@ -45,7 +47,7 @@ class GatewayWorker {
   Random& random_;
   SecretRing cluster_secret_;
   StartupOptions startup_options_;
-  PairClients clients_;
+  LoginTargets targets_;
   ConnectionSet connections_;
   std::uint64_t accepted_count_ = 0;
   std::function<void()> on_drained_;

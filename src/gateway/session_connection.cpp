@@ -46,13 +46,6 @@ bool starts_with_lost_session_error(std::string_view payload) {
 
 }  // namespace
 
-SessionConnection::SessionConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket,
-                                     PairClient& client, const SessionHandle& handle)
-    : ApplicationConnection(owner, std::move(socket), PollPriority::kNormal),
-      session_(client, *this) {
-  session_.resume_session(handle);
-}
-
 void SessionConnection::process_input(std::string_view& input) {
   if (rollback_report_) return continue_rollback_report(input);
   const bool is_output_blocked = get_unsent_size() > (has_partial_reply_ ? 0 : kChunkSize);

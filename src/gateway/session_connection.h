@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/client_session.h"
 #include "gateway/application_connection.h"
+#include "gateway/gateway_session.h"
 #include "gateway/request_splitter.h"
 #include "gateway/rollback_report.h"
 
@@ -11,11 +11,14 @@ namespace holdfast {
 // that does not read its output stops only its own session.
 class SessionConnection final : public ApplicationConnection, private SessionObserver {
  public:
+  // `login` is a SessionHandle or a DatabaseLogin.
   SessionConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket, PairClient& client,
-                    const SessionHandle& handle);
+                    const auto& login)
+      : ApplicationConnection(owner, std::move(socket), PollPriority::kNormal),
+        session_(client, *this, login) {}
 
   [[nodiscard]] bool uses_client(const PairClient& client) const override {
-    return &session_.get_client() == &client;
+    return session_.uses_client(client);
   }
 
  private:
@@ -24,9 +27,7 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   [[nodiscard]] bool is_idle() const override {
     return !is_in_transaction_ && !has_partial_reply_ && !session_.has_request();
   }
-  [[nodiscard]] bool has_been_used() const override {
-    return session_.get_handle().answered_number > SequenceNumber{};
-  }
+  [[nodiscard]] bool has_been_used() const override { return session_.has_been_used(); }
   [[nodiscard]] std::optional<std::size_t> find_request_size() const override {
     return session_.has_request() ? std::optional(session_.get_request_size()) : std::nullopt;
   }
@@ -44,7 +45,7 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   void start_rollback_report();
   void continue_rollback_report(std::string_view& input);
 
-  ClientSession session_;
+  GatewaySession session_;
   RequestSplitter splitter_;
   std::unique_ptr<Timer> activity_timer_;
   std::optional<RollbackReport> rollback_report_;  // Replaces a lost session.

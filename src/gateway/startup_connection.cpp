@@ -46,10 +46,10 @@ std::string take_parameter(StartupParameters& parameters, const std::string& nam
 }  // namespace
 
 StartupConnection::StartupConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket,
-                                     PairClients& clients, Random& random,
+                                     LoginTargets& targets, Random& random,
                                      const StartupOptions& options)
     : ApplicationConnection(owner, std::move(socket), PollPriority::kBackground),
-      clients_(clients),
+      targets_(targets),
       random_(random),
       options_(options) {
   start_timeout(options.timeout);
@@ -60,10 +60,18 @@ StartupConnection::~StartupConnection() {
 }
 
 bool StartupConnection::uses_client(const PairClient& client) const {
-  return client_ == &client || std::ranges::count(calls_, &client, &PendingCall::client) > 0;
+  return client_ == &client || (database_login_ && database_login_->database.has_pair(client)) ||
+         std::ranges::count(calls_, &client, &PendingCall::client) > 0;
 }
 
 void StartupConnection::process_input(std::string_view& input) {
+  if (step_ == Step::kHandover && database_login_) {
+    database_login_->first_session.handle = session_->detach_session();
+    get_owner()
+        .add_connection<SessionConnection>(release_socket(), *client_, *database_login_)
+        .process_events(input);
+    return;
+  }
   if (step_ == Step::kHandover) {
     get_owner()
         .add_connection<SessionConnection>(release_socket(), *client_, session_->detach_session())
@@ -156,6 +164,8 @@ void StartupConnection::start_login(postgres::StartupMessage message) {
   RemoteEndpoint endpoint = get_socket().find_peer_endpoint().value_or(RemoteEndpoint{"", "-1"});
   parameters_[kClientHostParameter] = std::move(endpoint.host);
   parameters_[kClientPortParameter] = std::move(endpoint.port);
+  parameters_.erase(kDatabaseParameter);
+  parameters_.erase(kTicketParameter);
   user_ = take_parameter(parameters_, "user");
   if (user_.empty()) {
     throw_sql_error(sqlstate::kInvalidAuthorizationSpecification,
@@ -169,12 +179,21 @@ void StartupConnection::start_login(postgres::StartupMessage message) {
 }
 
 void StartupConnection::select_pair() {
-  const auto entry = clients_.find(database_name_);
-  if (entry == clients_.end()) {
-    throw SqlException(
-        {.sqlstate = sqlstate::kInvalidCatalogName,
-         .message = fmt::format("database \"{}\" does not exist", database_name_),
-         .hint = "The database name must be the name of exactly one pair; see `holdfast status`."});
+  if (const auto entry = targets_.databases.find(database_name_);
+      entry != targets_.databases.end()) {
+    DatabaseClient& database = entry->second;
+    database_login_.emplace(
+        DatabaseLogin{database, targets_.cancels, targets_.loop, {database.choose_pair(), user_}});
+    parameters_[kDatabaseParameter] = database_name_;
+    client_ = database.get_pairs()[to_integer(database_login_->first_session.pair)];
+    return;
+  }
+  const auto entry = targets_.pairs.find(database_name_);
+  if (entry == targets_.pairs.end()) {
+    throw SqlException({.sqlstate = sqlstate::kInvalidCatalogName,
+                        .message = fmt::format("database \"{}\" does not exist", database_name_),
+                        .hint = "The database name must be that of a distributed database or of "
+                                "exactly one pair; see `holdfast status`."});
   }
   client_ = &entry->second;
 }
@@ -188,9 +207,11 @@ void StartupConnection::start_cancel(const postgres::BackendKeyData& key) {
     if (++cancel_answer_count_ == calls_.size() || is_delivered) finish_phase();
     process_events();
   };
-  for (auto& [name, client] : clients_) {
-    calls_.push_back(
-        {&client, client.cancel_by_key(SessionId{key.process_id}, key.secret_key, on_answer)});
+  if (!targets_.cancels.cancel_request(key)) {
+    for (auto& [name, client] : targets_.pairs) {
+      calls_.push_back(
+          {&client, client.cancel_by_key(SessionId{key.process_id}, key.secret_key, on_answer)});
+    }
   }
   start_timeout(kCancelTimeout);
   step_ = Step::kPairAnswer;
@@ -228,13 +249,31 @@ void StartupConnection::handle_open_reply(const OpenReply& reply) {
                         scram::ServerExchange::make_server_final_message(reply.server_signature));
     send_authentication(AuthenticationStep::kOk);
   }
-  send_bytes(reply.payload);
+  send_bytes(database_login_ && reply.token ? prepare_database_login(reply.payload)
+                                            : reply.payload);
   if (reply.token) {
     step_ = Step::kHandover;
   } else {
     finish_phase();
   }
   process_events();
+}
+
+std::string StartupConnection::prepare_database_login(const std::string& payload) {
+  database_login_->first_session.key = session_->get_key();
+  database_login_->first_session.login_payload = payload;
+  database_login_->cancel_key = {session_->get_key().process_id,
+                                 random_.generate_value<std::uint32_t>()};
+  std::string output;
+  for (std::string_view rest = payload; !rest.empty();) {
+    const auto [type, body] = postgres::take_backend_message(rest);
+    if (type == postgres::BackendType::kBackendKeyData) {
+      postgres::append_backend_key_data(output, database_login_->cancel_key);
+    } else if (type != kDirectiveType) {
+      postgres::append_message(output, type, body);
+    }
+  }
+  return output;
 }
 
 // The session passes to a SessionConnection as soon as it is open.

@@ -7,11 +7,20 @@
 
 #include "client/pair_client.h"
 #include "gateway/application_connection.h"
+#include "gateway/gateway_session.h"
 #include "protocol/postgres_startup.h"
 
 namespace holdfast {
 
 using PairClients = std::map<std::string, PairClient>;
+
+// What the connections of one thread can log in to.
+struct LoginTargets {
+  SystemEventLoop& loop;
+  CancelRegistry& cancels;
+  PairClients pairs;
+  std::map<std::string, DatabaseClient> databases;  // Those that span pairs.
+};
 
 struct StartupOptions {
   Duration timeout;
@@ -23,7 +32,7 @@ struct StartupOptions {
 // background priority, so that TLS handshakes do not delay sessions and heartbeats.
 class StartupConnection final : public ApplicationConnection, private SessionObserver {
  public:
-  StartupConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket, PairClients& clients,
+  StartupConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket, LoginTargets& targets,
                     Random& random, const StartupOptions& options);
   ~StartupConnection() override;
 
@@ -59,9 +68,11 @@ class StartupConnection final : public ApplicationConnection, private SessionObs
   void start_cancel(const postgres::BackendKeyData& key);
   void start_exchange(std::string_view body);
   void handle_salt(const EngineMessageView* answer);
+  // Returns the messages of `payload` that are for the application, with its own cancel key.
+  std::string prepare_database_login(const std::string& payload);
   void send_authentication(postgres::AuthenticationStep step, std::string_view data = {});
 
-  PairClients& clients_;
+  LoginTargets& targets_;
   Random& random_;
   const StartupOptions& options_;
   Step step_ = Step::kStartupPacket;
@@ -73,6 +84,7 @@ class StartupConnection final : public ApplicationConnection, private SessionObs
   StartupParameters parameters_;
   std::optional<scram::ServerExchange> exchange_;
   std::optional<ClientSession> session_;
+  std::optional<DatabaseLogin> database_login_;
   std::vector<PendingCall> calls_;
   std::size_t cancel_answer_count_ = 0;
 };

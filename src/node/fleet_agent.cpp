@@ -70,7 +70,7 @@ Duration FleetAgent::run_step() {
 // change at once, and only a node that waits for a pair reads often.
 bool FleetAgent::is_refresh_due(const AgentInput& input) const {
   const auto age = Clock::now() - refresh_time_;
-  if (age >= kMaxRefreshInterval) return true;
+  if (age >= kMaxRefreshInterval || input.databases != reported_databases_) return true;
   if (!input.replica) return !options_.registration.is_dedicated_arbiter && age >= step_interval_;
   const ReplicaStatus& status = input.replica->status;
   if (status.role != Role::kPrimary) return false;
@@ -158,6 +158,7 @@ void FleetAgent::update_entries(const AgentInput& input) {
       }
     }
     register_self(directory, input);
+    directory.databases.insert(input.databases.begin(), input.databases.end());
   });
 }
 
@@ -246,6 +247,8 @@ void FleetAgent::follow_directory(const AgentInput& input) {
   for (const auto& [name, node] : fleet_.get_directory().nodes) addresses[name] = node.peer_address;
   if (std::exchange(peer_addresses_, addresses) != addresses)
     handlers_.on_peer_addresses(addresses);
+  reported_databases_ = input.databases;
+  if (!input.databases.empty()) handlers_.on_directory(fleet_.get_directory());
 
   for (const Configuration& record : input.records) update_record(record);
   if (input.replica || input.stored_log.condition == DataCondition::kClosed) return;

@@ -36,7 +36,8 @@ struct AgentInput {
   std::vector<Configuration> records;  // VoterHost::list_records().
   bool is_continuous = false;          // VoterHost::is_continuous().
   std::optional<ReplicaReport> replica;
-  LogDescription stored_log;  // Without a replica: the data directory, once it has been read.
+  LogDescription stored_log;     // Without a replica: the data directory, once it has been read.
+  DirectoryDatabases databases;  // The one that the replica's catalog names, if any.
 };
 
 inline constexpr const char* kVotingActivity = "voting";  // Of a dedicated arbiter.
@@ -59,6 +60,8 @@ struct FleetAgentHandlers {
   std::function<void(IdleState)> on_idle_state;
   // The peer address of every registered node, by name.
   std::function<void(std::map<std::string, std::string>)> on_peer_addresses;
+  // Called after each comparison with the directory, if the node is in a distributed database.
+  std::function<void(FleetDirectory)> on_directory;
   // The first record of a new or upgraded pair, a deletion, or a record of another voter.
   std::function<void(Configuration)> on_record;
   // Called in each step of a node with a replica, even if no witness answers.
@@ -116,6 +119,7 @@ class FleetAgent {
   std::atomic<bool> is_etcd_available_ = true;
   std::map<std::string, std::string> peer_addresses_;  // As last reported.
   bool is_migration_checked_ = false;
+  DirectoryDatabases reported_databases_;  // AgentInput::databases at the last comparison.
   std::optional<Clock::time_point> reservation_time_;  // Since when the node has been reserved.
   Clock::time_point witness_time_;                     // Of the last update.
   RecordId witnessed_record_id_;

@@ -79,6 +79,7 @@ bool PortalRunner::can_run(const sql::Statement& statement) {
 
 PortalRunner::Result PortalRunner::run_portal(const Portal& portal, const PortalPosition* position,
                                               RowConsumer& consumer, Purpose purpose) {
+  if (portal.remote_pair) session_.distribution->require_pair(*portal.remote_pair);
   if (position != nullptr && !position->view && !position->fetched_row_count) {
     return deliver_stored_rows(portal, *position, consumer);
   }
@@ -256,7 +257,9 @@ void PortalRunner::open_portal(const std::string& name, Portal portal) {
   if (statement && statement->get_kind() != sql::StatementKind::kSessionCommand) {
     scope.emplace(environment_, session_, Purpose::kQuery);
     scope->use_literal_analysis(source);
-    select = environment_.sql.open_select(*statement, source.parameter_types, scope->get_context());
+    select =
+        environment_.sql.open_select(*statement, source.parameter_types,
+                                     decode_stored_values(portal.parameters), scope->get_context());
   }
   const DescriptionPointer& description = select.description;
   if (description) {

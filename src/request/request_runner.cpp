@@ -74,6 +74,8 @@ void RequestRunner::start_request(Request request) {
       progress.arrival_time = loop_.get_wall_time();
     }
     if (request.age > Duration::zero()) session_.attempt.account_for_resend(request.age);
+  } else if (session_.distribution && !request.payload.empty()) {
+    session_.call_results.edit() = std::move(request.payload);
   }
   session_.reply.start_reply(request.sequence_number);
   finish_step();
@@ -94,13 +96,16 @@ void RequestRunner::run_request() {
   while (session_.is_request_in_progress() && !session_.attachment->is_closing) {
     std::unique_ptr<SqlError> error;  // GCC would zero-fill a std::optional at every step.
     try {
-      run_step();
+      session_.distribution ? run_routed_step() : run_step();
     } catch (SqlException& exception) {
       error = std::make_unique<SqlError>(std::move(exception.get_error()));
     } catch (const std::exception& exception) {
       handle_unexpected_exception(exception);
     }
-    if (error) handle_error(std::move(*error));
+    if (error) {
+      session_.distribution ? handle_routed_error(std::move(*error))
+                            : handle_error(std::move(*error));
+    }
     finish_step();
     if (timed_statement_) [[unlikely]]
       finish_timing();
@@ -108,6 +113,10 @@ void RequestRunner::run_request() {
 
     const bool needs_input =
         progress.phase == Phase::kNextCommand && (!progress.query || *session_.copy_in);
+    if (session_.distribution && needs_gateway()) {
+      finish_reply(ReplyStatus::kPartial);
+      return;
+    }
     if (needs_input && get_unread_input().empty()) {
       finish_reply(ReplyStatus::kComplete);
     } else if (progress.phase != Phase::kCommit && !has_run_final_commit_ &&
@@ -163,6 +172,7 @@ void RequestRunner::finish_step() {
 }
 
 void RequestRunner::finish_reply(ReplyStatus status) {
+  if (session_.distribution) finish_routed_reply(status);
   session_.reply.finish_reply(status);
   session_.handle->get_interrupts().clear_error();
   if (status == ReplyStatus::kPartial) return;
@@ -230,8 +240,7 @@ void RequestRunner::handle_error(SqlError error) {
 void RequestRunner::fail_running_portal() {
   session_.close_portal(*running_portal_name_);
   if (session_.transaction->block_state != BlockState::kExplicit) return;
-  session_.store_portal(*running_portal_name_,
-                        {.source = environment_.statement_pool.intern_source({.text = "SELECT"})});
+  session_.store_portal(*running_portal_name_, {.source = binder_.intern_placeholder()});
 }
 
 void RequestRunner::record_failure(const SqlError& error) {

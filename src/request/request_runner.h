@@ -99,6 +99,22 @@ class RequestRunner {
   [[nodiscard]] bool is_commit_last_in_request() const;
   void send_ready_for_query();
 
+  // For a distributed database, in request_routing.cpp.
+  void run_routed_step();
+  void run_routing_input(std::string_view body);
+  // Returns whether other pairs have work to do first.
+  bool defer_completion(std::string_view tag, std::optional<std::uint64_t> row_count);
+  void finish_calls();
+  // Returns whether the commit must wait for other pairs.
+  bool request_missing_votes();
+  void handle_routed_error(SqlError error);
+  // Lets the unfinished step start again, on this pair or another.
+  void undo_step();
+  void forget_step_route();
+  // Returns whether the request can continue only after the gateway has had the reply so far.
+  [[nodiscard]] bool needs_gateway() const;
+  void finish_routed_reply(ReplyStatus status);
+
   const std::vector<sql::Statement>& get_script();
   // Returns the messages after the running command.
   [[nodiscard]] std::string_view get_unread_input() const;
@@ -128,6 +144,8 @@ class RequestRunner {
   bool has_run_final_commit_ = false;
   bool is_reply_implied_by_commit_ = false;
   bool is_work_refused_ = false;
+  bool has_run_statement_ = false;  // In this transaction, before the unfinished step.
+  bool is_active_session_ = true;   // See RoutedSession.
 };
 
 SqlError make_cancel_error();

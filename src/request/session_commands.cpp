@@ -143,7 +143,7 @@ class CommandVisitor {
       return {"DEALLOCATE ALL"};
     }
     std::ignore = binder_.get_prepared_statement(command.name);
-    session_.statements.erase(command.name);
+    binder_.erase_statement(command.name);
     return {"DEALLOCATE"};
   }
 
@@ -155,6 +155,12 @@ class CommandVisitor {
     }
     if (command.target == Target::kTemporary) return {"DISCARD TEMP"};
     if (command.target == Target::kAll) reject_in_block("DISCARD ALL");
+    // Only the first pair can release the session's advisory locks.
+    if (const auto& branches = session_.routing->branches; command.target == Target::kAll &&
+                                                           !branches.empty() &&
+                                                           branches.front().pair == kFirstPair) {
+      session_.distribution->require_pair(kFirstPair);
+    }
     session_.sequences.reset();
     if (command.target == Target::kSequences) return {"DISCARD SEQUENCES"};
     close_all_portals();
@@ -198,7 +204,7 @@ class CommandVisitor {
 
   void deallocate_named_statements() {
     for (const std::string& name : session_.statements.get_sorted_keys()) {
-      if (!name.empty()) session_.statements.erase(name);
+      if (!name.empty()) binder_.erase_statement(name);
     }
   }
 

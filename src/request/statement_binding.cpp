@@ -89,8 +89,26 @@ void StatementBinder::store_statement(const std::string& name, StatementSource s
   } else {
     source.parameter_types = describe_source(source)->parameter_types;
   }
+  set_statement(name, std::move(source));
+}
+
+void StatementBinder::set_statement(const std::string& name, StatementSource source) {
   stage_string(environment_, session_, source.text);
   session_.statements.edit(name) = environment_.statement_pool.intern_source(std::move(source));
+  note_statement_change(name);
+}
+
+void StatementBinder::erase_statement(std::string_view name) {
+  session_.statements.erase(name);
+  note_statement_change(name);
+}
+
+void StatementBinder::note_statement_change(std::string_view name) {
+  if (session_.distribution && !name.empty()) session_.routing.edit().is_profile_changed = true;
+}
+
+StatementPointer StatementBinder::intern_placeholder() {
+  return environment_.statement_pool.intern_source({.text = "SELECT"});
 }
 
 DescriptionPointer StatementBinder::analyze_query(const sql::Statement& query,
@@ -112,6 +130,7 @@ DescriptionPointer StatementBinder::analyze_query(const sql::Statement& query,
   }
   source.parameter_types = analysis.description->parameter_types;
   source.literal_analysis = scope.make_literal_analysis(analysis.literal_dependency_hash);
+  source.key_parameter = analysis.key_parameter;
   return std::move(analysis.description);
 }
 
@@ -140,8 +159,7 @@ void StatementBinder::replace_literal_analysis(const std::string& name,
                                                std::optional<LiteralAnalysis> analysis) {
   StatementSource source = *get_prepared_statement(name);
   source.literal_analysis = std::move(analysis);
-  stage_string(environment_, session_, source.text);
-  session_.statements.edit(name) = environment_.statement_pool.intern_source(std::move(source));
+  set_statement(name, std::move(source));
 }
 
 void StatementBinder::discard_literal_analyses() {
@@ -275,7 +293,7 @@ void StatementBinder::handle_close(const postgres::ObjectReference& object) {
     session_.close_portal(object.name);
 
   } else {
-    session_.statements.erase(object.name);
+    erase_statement(object.name);
   }
   postgres::append_message(session_.reply.get_output(), BackendType::kCloseComplete);
 }

@@ -31,6 +31,10 @@ class StatementBinder {
   [[nodiscard]] Portal resolve_execute_command(Portal portal);
   // Closes the unnamed portal, or throws if the session cannot have a new portal `name`.
   void claim_portal_name(std::string_view name, const StatementSource& source);
+  // Has no effect if there is no such prepared statement.
+  void erase_statement(std::string_view name);
+  // Returns a statement that stands for one that the session no longer has.
+  [[nodiscard]] StatementPointer intern_placeholder();
   // Runs DISCARD PLANS.
   void discard_literal_analyses();
 
@@ -58,6 +62,8 @@ class StatementBinder {
   // Returns the prepared statement `name`, analyzed again if the types of its literals may have
   // changed.
   StatementPointer revalidate_statement(std::string_view name);
+  void set_statement(const std::string& name, StatementSource source);
+  void note_statement_change(std::string_view name);
   void replace_literal_analysis(const std::string& name, std::optional<LiteralAnalysis> analysis);
   // Like Session::check_new_object(), for a statement or a portal with `source`.
   void check_new_object(std::string_view name, const StatementSource& source, std::size_t count,

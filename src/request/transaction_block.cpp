@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "request/branch_coordinator.h"
 #include "request/reply_writer.h"
 #include "session/setting_definitions.h"
 
@@ -25,6 +26,7 @@ void TransactionBlock::start_if_idle() {
                                  .isolation_level = settings.default_isolation_level,
                                  .is_read_only = settings.is_read_only_by_default,
                                  .is_deferrable = settings.is_deferrable_by_default,
+                                 .is_distributed = session_.distribution != nullptr,
                                  .start_time = session_.progress->arrival_time,
                                  .first_savepoint_serial = session_.counters->savepoint_count};
   // The step may wait for a lock, and the standby needs the transaction that owns the request.
@@ -105,6 +107,8 @@ void TransactionBlock::roll_back_to_savepoint(const std::string& name) {
 }
 
 void TransactionBlock::undo_since_savepoint(std::uint64_t serial) {
+  if (session_.distribution)
+    BranchCoordinator(environment_, session_).roll_back_to_savepoint(serial);
   const WriteId first_write_id = session_.savepoints.find(serial)->first_write_id;
   if (session_.transaction->keeps_every_lock()) {
     session_.handle->reserve_writes(first_write_id);
@@ -114,7 +118,12 @@ void TransactionBlock::undo_since_savepoint(std::uint64_t serial) {
                                           session_.transaction->get_savepoint_number(serial));
 }
 
+void TransactionBlock::finish_branches(Decision decision) {
+  if (session_.distribution) BranchCoordinator(environment_, session_).finish_branches(decision);
+}
+
 void TransactionBlock::finish_commit(bool is_chained) {
+  finish_branches(Decision::kCommit);
   // Only locks and reserved write sets are left.
   session_.handle->roll_back_transaction();
   if (!session_.settings->assigned.local_values.empty()) {
@@ -125,6 +134,7 @@ void TransactionBlock::finish_commit(bool is_chained) {
 }
 
 void TransactionBlock::roll_back(bool is_chained) {
+  finish_branches(Decision::kRollback);
   session_.handle->roll_back_transaction();
   const TransactionState& transaction = *session_.transaction;
   if (transaction.initial_settings) {
@@ -157,6 +167,7 @@ void TransactionBlock::fail_transaction() {
   // ROLLBACK.
   const auto& savepoints = session_.savepoints.get_slots();
   if (savepoints.empty()) {
+    finish_branches(Decision::kRollback);
     session_.handle->roll_back_transaction();
   } else {
     undo_since_savepoint(savepoints.rbegin()->first);

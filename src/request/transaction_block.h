@@ -59,6 +59,7 @@ class TransactionBlock {
   [[nodiscard]] std::uint64_t find_savepoint(const std::string& name) const;
   void undo_since_savepoint(std::uint64_t serial);
   void end_transaction(bool is_chained);
+  void finish_branches(Decision decision);
 
   SessionEnvironment& environment_;
 

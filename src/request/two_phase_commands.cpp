@@ -36,6 +36,7 @@ bool has_decision_keywords(std::string_view text) {
 
 void request_prepare(SessionEnvironment& environment, Session& session,
                      const sql::PrepareTransactionCommand& command) try {
+  if (session.distribution) sql::throw_not_distributable("PREPARE TRANSACTION");
   reject_new_held_cursors(session);
   const PreparedDescription description{
       .global_id = command.global_id,

@@ -34,6 +34,8 @@ struct Portal {
   std::uint64_t savepoint_serial = 0;
   std::vector<TreeId> read_object_ids;  // Of its StatementDescription.
   sql::OpenQuery query;                 // Its plan is null until the portal gets a ReadView.
+  // The portal has started on this other pair, which has its query and its position.
+  std::optional<PairIndex> remote_pair;
 };
 
 // Numbers the queries of a session that have written a segment, from 1.

@@ -19,6 +19,11 @@ std::optional<Snapshot> pin_view(WorkerLink& link, const PortalPosition* positio
 
 void Session::restore_primary_state(WorkerLink& link) {
   handle.emplace(link, id, transaction->block_state != BlockState::kIdle);
+  if (identity->database) {
+    using Role = sql::DistributionContext::Role;
+    distribution = std::make_unique<sql::DistributionContext>(
+        *identity->database, identity->is_routed ? Role::kOrigin : Role::kInspector);
+  }
   if (transaction->block_state == BlockState::kIdle) return;
   if (transaction->snapshot_sequence)
     snapshot_pin = link.pin_snapshot(*transaction->snapshot_sequence);
@@ -79,7 +84,8 @@ const std::string* Session::find_unmaterialized_cursor(std::string_view first_na
   for (auto entry = transaction_portals.lower_bound(first_name); entry != transaction_portals.end();
        ++entry) {
     const std::string& name = entry->first;
-    if (portals.find(name)->is_held && portal_positions.find(name)->view) return &name;
+    const Portal& portal = *portals.find(name);
+    if (portal.is_held && !portal.remote_pair && portal_positions.find(name)->view) return &name;
   }
   return nullptr;
 }
@@ -102,6 +108,8 @@ void Session::update_measurements() {
   memory_charge.set_size(get_memory_size());
   const bool is_idle = transaction->block_state == BlockState::kIdle;
   store_relaxed(transaction_start_time, is_idle ? WallTime::max() : transaction->start_time);
+  store_relaxed(global_transaction_id, routing->transaction_id);
+  store_relaxed(has_distributed_ddl, routing->has_ddl);
 }
 
 void Session::drop_primary_state() {
@@ -109,6 +117,9 @@ void Session::drop_primary_state() {
   idle_timer.reset();
   snapshot_pin.reset();
   handle.reset();
+  distribution.reset();
+  has_unsent_notification = false;
+  known_context_hash = 0;
   start_hook.unlink();
   idle_hook.unlink();
   transaction_portals.clear();

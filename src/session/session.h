@@ -14,6 +14,7 @@
 #include "session/request_statistics.h"
 #include "session/session_state.h"
 #include "session/statement_attempt.h"
+#include "sql/distribution/distribution_context.h"
 #include "txn/transaction_handle.h"
 
 namespace holdfast {
@@ -112,7 +113,9 @@ struct Session : SessionState {
 
   const SessionId id;
   std::optional<TransactionHandle> handle;  // Present once a worker has adopted the session.
-  std::optional<Snapshot> snapshot_pin;     // Of the transaction.
+  std::unique_ptr<sql::DistributionContext>
+      distribution;                      // Likewise, if its database is distributed.
+  std::optional<Snapshot> snapshot_pin;  // Of the transaction.
   // The portals that the transaction has opened, each with the pin of its snapshot.
   std::map<std::string, std::optional<Snapshot>, std::less<>> transaction_portals;
 
@@ -123,6 +126,8 @@ struct Session : SessionState {
   MemoryCharge memory_charge;  // For the state as it was last mirrored.
   // Likewise. The maximum outside a transaction. The write thread reads it with load_relaxed().
   WallTime transaction_start_time = WallTime::max();
+  GlobalTransactionId global_transaction_id{};  // Likewise these two copies from `routing`.
+  bool has_distributed_ddl = false;
 
   // On this node's clock: the start of the request in progress, or else the end of the last one.
   TimePoint request_start_time;
@@ -142,6 +147,8 @@ struct Session : SessionState {
   Duration request_age{};              // Of the latest request, when it arrived at this node.
   bool is_regenerating_reply = false;  // The task will answer a repeated request.
   bool is_terminated = false;  // By pg_terminate_backend(). It only selects the final error.
+  bool has_unsent_notification = false;  // The unfinished reply has one for another pair.
+  std::uint64_t known_context_hash = 0;  // Of the context that the gateway has, or 0.
   std::unique_ptr<Timer> idle_timer;
   // Linked while `task` has not started.
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>

@@ -15,8 +15,10 @@
 #include "session/mirrored.h"
 #include "session/portal.h"
 #include "session/reply_buffer.h"
+#include "session/routing_state.h"
 #include "session/settings.h"
 #include "session/statement_pool.h"
+#include "sql/distribution/membership.h"
 #include "sql/privilege.h"
 #include "sql/sql_processor.h"
 #include "txn/write_set.h"
@@ -35,6 +37,8 @@ struct SessionIdentity {
   // As in protocol/client_address.h. Empty and absent if the client sent none.
   std::string client_host;
   std::optional<std::int32_t> client_port;
+  std::optional<sql::DatabaseMember> database;  // Present if the pair is part of a distributed one.
+  bool is_routed = false;                       // The client is a RoutedSession.
 };
 
 // The latest statement of a session that has stayed idle; see engine/idle_statement_mirror.h.
@@ -61,6 +65,8 @@ struct TransactionState {
   sql::IsolationLevel isolation_level{};
   bool is_read_only = false;
   bool is_deferrable = false;
+  // In a distributed database, which runs every isolation level as SERIALIZABLE.
+  bool is_distributed = false;
   bool is_pipelined = false;  // It is implicit, and no Sync has followed one of its Executes.
   WallTime start_time;
   // Both are fixed by the first query.
@@ -76,7 +82,7 @@ struct TransactionState {
 
   // The client has seen what each lock protects, even that a key was absent before an insert.
   [[nodiscard]] bool keeps_every_lock() const {
-    return isolation_level == sql::IsolationLevel::kSerializable;
+    return isolation_level == sql::IsolationLevel::kSerializable || is_distributed;
   }
   [[nodiscard]] SavepointNumber get_savepoint_number(std::uint64_t serial) const {
     return SavepointNumber{serial - first_savepoint_serial};
@@ -99,6 +105,8 @@ struct SessionCounters {
 struct SequenceValues {
   std::map<TreeId, std::int64_t> current_values;
   TreeId last_sequence_id{};
+
+  friend bool operator==(const SequenceValues&, const SequenceValues&) = default;
 };
 
 // The step that runs next.
@@ -183,6 +191,7 @@ struct SessionState {
     visit(state.row_chunks), visit(state.savepoints), visit(state.settings), visit(state.copy_in);
     visit(state.advisory_lock_counts), visit(state.attachment), visit(state.identity);
     visit(state.idle_statement), visit(state.copy_loader_state);
+    visit(state.routing), visit(state.call_results);
     visit(state.row_segments), visit(state.unlocked_reads), visit(state.staged_strings);
   }
 
@@ -218,6 +227,8 @@ struct SessionState {
   Mirrored<SequenceValues> sequences;
   MirroredMap<std::pair<std::string, LockMode>, std::uint64_t> advisory_lock_counts;
   Mirrored<IdleStatement> idle_statement;
+  Mirrored<RoutingState> routing;
+  Mirrored<std::string> call_results;  // The ResultsInput for RoutingState::awaited_calls.
 
   Mirrored<std::string> request;     // The payload of the request in progress.
   Mirrored<std::string> query_text;  // Of a simple Query whose COPY spans requests.

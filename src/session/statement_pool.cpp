@@ -10,7 +10,7 @@ namespace {
 
 auto get_content(const StatementSource& source) {
   return std::tie(source.text, source.is_inner, source.parameter_types, source.promised_columns,
-                  source.literal_analysis);
+                  source.literal_analysis, source.key_parameter);
 }
 
 }  // namespace

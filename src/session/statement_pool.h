@@ -33,6 +33,7 @@ struct StatementSource {
   // The result that the client was told of; a plan must not change it.
   std::optional<std::vector<sql::ResultColumn>> promised_columns;
   std::optional<LiteralAnalysis> literal_analysis;  // Absent if no literal depends on it.
+  std::optional<KeyParameter> key_parameter;        // Lets a gateway choose the pair.
   // Never replaced once set, because a suspended task of any session may refer to it.
   Transient<std::optional<sql::Statement>> statement;
 };

@@ -134,6 +134,7 @@ class SessionServices {
 };
 
 class Authorizer;
+class DistributionContext;
 struct FormatSettings;  // Defined in sql/types: the time zone and other output settings.
 
 // Values of kCatalogTree by key. Nothing stands for a key that was absent.
@@ -170,6 +171,9 @@ struct ExecutionContext {
   std::span<const TreeId> cursor_object_ids;
   // For the input of string literals. Null: `format_settings`.
   const FormatSettings* literal_settings = nullptr;
+  DistributionContext* distribution = nullptr;  // Null unless the database is distributed.
+  // The statement writes rows whose defaults and triggers have run on another pair.
+  bool is_applying_rows = false;
 
   [[nodiscard]] std::optional<std::string> get_time_zone_text() const {
     return session.get_setting("timezone");

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/distribution/remote_operation.h"
 #include "sql/execution_context.h"
 #include "sql/session_command.h"
 #include "sql/statement_result.h"
@@ -36,6 +37,7 @@ class Statement {
   [[nodiscard]] bool is_table_lock() const;
   [[nodiscard]] bool is_ddl() const;
   [[nodiscard]] bool is_set_constraints() const;
+  [[nodiscard]] bool is_inner() const { return is_inner_; }
   // Precondition: the kind is kSessionCommand.
   [[nodiscard]] const SessionCommand& get_session_command() const;
   // Precondition: the statement is DECLARE or PREPARE.
@@ -104,7 +106,7 @@ class SqlProcessor {
   // plan. The result has no description for any other statement. Precondition: the kind is not
   // kSessionCommand.
   OpenedSelect open_select(const Statement& statement, std::span<const TypeId> parameter_types,
-                           ExecutionContext& context);
+                           std::span<const Value> parameters, ExecutionContext& context);
 
   // Takes table locks, plans or reuses a plan, and runs it. `parameter_types` are those of the
   // description. Precondition: the kind is kReadOnlyQuery or kOther.
@@ -145,8 +147,23 @@ class SqlProcessor {
   // kDeferredCheckTree. Called before commit if the transaction has written to that tree.
   void check_deferred_constraints(ExecutionContext& context);
 
+  // Runs this pair's part of a statement of another pair.
+  OperationResult run_remote_operations(std::span<const RemoteOperation> operations,
+                                        ExecutionContext& context);
+
  private:
   struct BoundPlan;
+
+  // These two take the arguments of execute_statement(). The first is in
+  // distribution/distributed_execution.cpp.
+  ExecutionResult execute_distributed(const Statement& statement,
+                                      std::span<const TypeId> parameter_types,
+                                      std::span<const Value> parameters, const PauseOptions& pause,
+                                      ExecutionContext& context, RowSink& sink);
+  ExecutionResult execute_on_own_pair(const Statement& statement,
+                                      std::span<const TypeId> parameter_types,
+                                      std::span<const Value> parameters, const PauseOptions& pause,
+                                      ExecutionContext& context, RowSink& sink);
 
   BoundPlan bind_plan(const StatementData& statement, std::span<const TypeId> parameter_types,
                       ExecutionContext& context);

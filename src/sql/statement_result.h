@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "distributed/shard_map.h"
 #include "sql/execution_context.h"
 #include "sql/open_query.h"
 #include "sql/types/value.h"
@@ -47,6 +48,7 @@ struct StatementAnalysis {
   // Present if the value of a literal depends on a setting or the clock. It identifies the catalog
   // entries and the search path that gave the literals their types.
   std::optional<std::uint64_t> literal_dependency_hash;
+  std::optional<KeyParameter> key_parameter;
 };
 
 struct OpenedSelect {

@@ -1,1 +1,1 @@
-holdfast_add_library(txn holdfast_storage holdfast_protocol)
+holdfast_add_library(txn holdfast_storage holdfast_distributed)

@@ -154,6 +154,11 @@ bool LockClient::acquire_lock(const LockRequest& request, WaitPolicy policy,
 bool LockClient::wait_for_grant(std::optional<Duration> timeout) {
   while (const Waiter* waiter =
              task_.get_manager().locks.get_state().find_waiter(task_.get_session_id())) {
+    if (!waiter->deadlock.empty()) {
+      throw SqlException({.sqlstate = sqlstate::kDeadlockDetected,
+                          .message = "deadlock detected",
+                          .detail = "The cycle of waits spans several pairs of the database."});
+    }
     task_.get_interrupts().throw_if_raised();
     task_.check_long_wait();
     if (!timeout) {

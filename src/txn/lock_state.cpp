@@ -355,6 +355,16 @@ void LockState::drop_primary_state() {
   }
 }
 
+std::vector<SessionId> LockState::list_waiting_sessions() const {
+  std::vector<SessionId> session_ids;
+  for (std::uint32_t slot_number = 0; session_ids.size() < waiter_count_;) {
+    const SessionId session_id = sessions_.find_next_id(slot_number).value();
+    if (find_waiter(session_id) != nullptr) session_ids.push_back(session_id);
+    slot_number = get_slot_number(session_id) + 1;
+  }
+  return session_ids;
+}
+
 Waiter* LockState::find_waiter(SessionId session_id) const {
   const SessionLocks* locks = find_session(session_id);
   return locks == nullptr ? nullptr : locks->waiter.get();

@@ -168,6 +168,8 @@ class LockState {
   // Counts the transactions that hold a lock, which includes all that have written.
   [[nodiscard]] std::uint64_t get_transaction_count() const { return transaction_count_; }
   [[nodiscard]] std::uint64_t get_lock_count() const { return lock_count_; }
+  // Visits every session that has a lock, unless there is no waiter.
+  [[nodiscard]] std::vector<SessionId> list_waiting_sessions() const;
   [[nodiscard]] std::uint64_t get_waiter_count() const { return waiter_count_; }
   // Counts the locks and the nodes of the WaiterIndex that searches have visited.
   [[nodiscard]] std::uint64_t get_visit_count() const {

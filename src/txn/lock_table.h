@@ -76,6 +76,10 @@ class LockTable {
   // kTransactionLockSpace.
   void wake_waiters(SessionId session_id, TreeId space);
 
+  // Lets a waiter on `cycle` pass its queue, or if none can, fails the first one, which must be
+  // active. Of a cycle across pairs, `cycle` has one wait.
+  void break_cycle(WaitPath cycle);
+
   // Returns, in ascending order, the sessions that hold or queued earlier for a lock that conflicts
   // with the one that `session_id` awaits.
   [[nodiscard]] std::vector<SessionId> find_blockers(SessionId session_id) const;
@@ -114,8 +118,6 @@ class LockTable {
   void defer_waiters_after_cleanups(Scheduler& scheduler);
   // Breaks the cycles through the session that one step can find. Returns whether none remains.
   bool resolve_cycles(SessionId session_id);
-  // Lets a waiter on `cycle` pass its queue, or if none can, fails the first one.
-  void break_cycle(WaitPath cycle);
 
   LockState state_;
   RecordWriter* writer_ = nullptr;

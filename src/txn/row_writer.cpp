@@ -238,7 +238,12 @@ void RowWriter::advance_command() {
 
 TreeId RowWriter::allocate_id() {
   task_.assert_write_thread();
-  return task_.get_manager().versions.allocate_id(open_write_set());
+  VersionStore& versions = task_.get_manager().versions;
+  const WriteId write_id = open_write_set();
+  TreeId id = versions.get_next_object_id();
+  if (id_source_ != nullptr) id = id_source_->choose_id(id);
+  versions.allocate_id(write_id, id);
+  return id;
 }
 
 void RowWriter::drop_id(TreeId id) {

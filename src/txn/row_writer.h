@@ -20,6 +20,15 @@ enum class InsertResult : std::uint8_t {
   kReusedKeyAfterSnapshot,
 };
 
+// Chooses object ids, where several pairs must agree on them.
+class IdSource {
+ public:
+  virtual ~IdSource() = default;
+
+  // `next_id` exceeds every id that this pair has used.
+  virtual TreeId choose_id(TreeId next_id) = 0;
+};
+
 // Everything that one statement changes in the store. The caller never undoes anything.
 //
 // A write first waits for other writers of the key and for locks that conflict with the stated
@@ -62,6 +71,7 @@ class RowWriter {
 
   // Returns a new id for a tree, a counter or a catalog object. A rollback drops its data.
   TreeId allocate_id();
+  void set_id_source(IdSource* source) { id_source_ = source; }
   // Drops the tree and the counter of `id` once the transaction is published and no snapshot can
   // read them.
   void drop_id(TreeId id);
@@ -117,6 +127,7 @@ class RowWriter {
   VersionResolver& resolver_;
   TransactionQuota& quota_;
   LockClient& locks_;
+  IdSource* id_source_ = nullptr;  // May be null.
   std::optional<WriteId> current_write_id_;
   std::optional<WriteId> second_write_id_;           // Of erase_keeping_version().
   absl::InlinedVector<DrawnValue, 2> drawn_values_;  // By the statement's write list.

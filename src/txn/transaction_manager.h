@@ -6,6 +6,7 @@
 #include "common/memory_budget.h"
 #include "common/scheduler.h"
 #include "common/sql_error.h"
+#include "distributed/wait_graph.h"
 #include "txn/attempt_table.h"
 #include "txn/lock_table.h"
 #include "txn/system_trees.h"
@@ -83,6 +84,7 @@ struct TransactionManager {
   VersionStore versions;
   LockTable locks;
   AttemptTable attempts;
+  WaitGraph global_waits;  // What the pairs of a distributed database have reported. Not mirrored.
   // The rows that SKIP LOCKED has chosen in lists that are not yet applied. Only workers use it.
   alignas(kFalseSharingSize) KeyOwnerTable claimed_keys;
   alignas(kFalseSharingSize) WriteListStatistics list_statistics;

@@ -61,7 +61,7 @@ class VersionResolver {
     if (write_set->state == WriteState::kPublished &&
         write_set->commit_sequence <= published_sequence) {
       const bool is_newer = write_set->commit_sequence > snapshot_sequence_;
-      if (is_newer && mode == ReadMode::kSnapshot) return Visibility::kHidden;
+      if (is_newer && mode == ReadMode::kSnapshot) return hide_version(*write_set);
       entry.is_newer_than_snapshot = is_newer;
     } else if (write_set->session_id == task_.get_session_id()) {
       const bool is_current = write_set->id >= write_id_limit_;
@@ -69,7 +69,7 @@ class VersionResolver {
         return Visibility::kHidden;
       entry.is_from_current_command = is_current;
     } else {
-      return mode == ReadMode::kSnapshot || mode == ReadMode::kLatest ? Visibility::kHidden
+      return mode == ReadMode::kSnapshot || mode == ReadMode::kLatest ? hide_version(*write_set)
                                                                       : Visibility::kBlocked;
     }
     return Visibility::kVisible;
@@ -88,7 +88,15 @@ class VersionResolver {
     }
   }
 
+  // Returns whether a read has passed over a version of a transaction that is or was prepared. In a
+  // distributed database, its commit may already be visible on another pair.
+  [[nodiscard]] bool has_hidden_prepared_version() const { return has_hidden_prepared_version_; }
+
  private:
+  Visibility hide_version(const WriteSet& write_set) const {
+    has_hidden_prepared_version_ |= is_prepared_holder(write_set.session_id);
+    return Visibility::kHidden;
+  }
   [[nodiscard]] std::string_view resume_chain(
       TreeId tree_id, std::string_view stored_entry, ReadMode mode, std::string_view key,
       const ChainPosition& position) const HOLDFAST_ON_WRITE_THREAD;
@@ -96,6 +104,7 @@ class VersionResolver {
   const StatementTask& task_;
   CommitSequence snapshot_sequence_;
   WriteId write_id_limit_;
+  mutable bool has_hidden_prepared_version_ = false;
 };
 
 }  // namespace holdfast

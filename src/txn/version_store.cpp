@@ -59,7 +59,7 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
           },
           [&](const AllocateIdRecord& allocation) {
             edit_write_set(allocation.write_id).allocated_ids.push_back(allocation.id);
-            state_.next_id = get_successor(allocation.id);
+            if (allocation.id >= state_.next_id) state_.next_id = get_successor(allocation.id);
           },
           [&](const DropIdRecord& drop) {
             edit_write_set(drop.write_id).dropped_ids.push_back(drop.id);
@@ -302,15 +302,13 @@ void VersionStore::expire_entry(TreeSlot& slot, const ExpireRecord& record) {
   slot.erase_entry();
 }
 
-TreeId VersionStore::allocate_id(WriteId write_id) {
-  const TreeId id = state_.next_id;
+void VersionStore::allocate_id(WriteId write_id, TreeId id) {
   // After the last id, `next_id` wraps around to the system trees.
   if (id < kFirstUserTree) {
     throw_sql_error(sqlstate::kProgramLimitExceeded,
                     "out of object ids: copy the database to a new pair with pg_dump");
   }
   emit_record(AllocateIdRecord{write_id, id});
-  return id;
 }
 
 void VersionStore::drop_id(WriteId write_id, TreeId id) { emit_record(DropIdRecord{write_id, id}); }

@@ -66,8 +66,8 @@ class VersionStore {
   std::size_t append_entries(TreeSlot& slot, WriteId write_id, TreeId tree_id,
                              std::span<const KeyValue> entries);
   void expire_entry(TreeSlot& slot, const ExpireRecord& record);
-  // Throws SQLSTATE 54000 once all ids have been used.
-  TreeId allocate_id(WriteId write_id);
+  // Precondition: `id` is unused. Throws SQLSTATE 54000 once all ids have been used.
+  void allocate_id(WriteId write_id, TreeId id);
   void drop_id(WriteId write_id, TreeId id);
   // The record is deferred to finish_frame(), so a bulk insert logs each counter once per frame.
   void set_counter(TreeId id, std::optional<std::int64_t> value);
@@ -139,6 +139,7 @@ class VersionStore {
     return timestamp_lsn_ > state_.published_lsn ? std::optional(timestamp_lsn_) : std::nullopt;
   }
   [[nodiscard]] Lsn get_published_lsn() const { return state_.published_lsn; }
+  [[nodiscard]] TreeId get_next_object_id() const { return state_.next_id; }
   // Every later write set has this id or a higher one.
   [[nodiscard]] WriteId get_next_write_id() const { return state_.next_write_id; }
   [[nodiscard]] std::optional<std::int64_t> get_counter(TreeId id) const;

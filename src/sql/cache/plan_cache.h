@@ -8,6 +8,7 @@
 #include "sql/cache/executable_plan.h"
 #include "sql/cache/lru_cache.h"
 #include "sql/cache/statement_cache.h"
+#include "sql/distribution/statement_route.h"
 
 namespace holdfast::sql {
 
@@ -30,6 +31,8 @@ class PreparedPlan : public ExecutablePlan {
   PreparedPlan(const StatementData& statement, const Options& options, ExecutionContext& context);
 
   [[nodiscard]] const CatalogReadSet& get_read_set() const { return read_set_; }
+  // Empty unless the database is distributed.
+  [[nodiscard]] const StatementRoute& get_route() const { return route_; }
   // The tables that the plan may write, and that had an outdated index when it was made.
   [[nodiscard]] std::span<const ObjectId> get_outdated_table_ids() const {
     return outdated_table_ids_;
@@ -64,6 +67,7 @@ class PreparedPlan : public ExecutablePlan {
   std::vector<TypeId> requested_types_;
   std::vector<ObjectId> outdated_table_ids_;
   std::vector<LiteralBinding> literal_bindings_;
+  StatementRoute route_;
   SharedBytes encoded_plan_;  // Null until a query is opened.
 };
 

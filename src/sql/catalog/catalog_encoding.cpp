@@ -140,6 +140,7 @@ constexpr std::tuple kNumberedFields<TableDefinition>{
     Field{12, &TableDefinition::view_query},
     Field{13, &TableDefinition::storage_parameters},
     Field{14, &TableDefinition::comment},
+    Field{30, &TableDefinition::shard_column},
 };
 
 template <>

@@ -30,6 +30,7 @@ enum class CatalogKeyKind : char {
   kSessionDefaults = 'g',    // SessionDefaults (role_defaults.h).
   kDefaultPrivileges = 'p',  // DefaultPrivileges (role_defaults.h).
   kSchemaOwner = 'o',        // The RoleId of the schema's owner. Absent: the initial role.
+  kMembership = 'F',         // Membership (distribution/membership.h).
   kExtension = 'x',          // Name: the id of an extension (extensions.h).
 };
 

@@ -171,6 +171,8 @@ struct TableDefinition {
   StoredQuery view_query;                // `columns` names and types its output.
   StorageParameters storage_parameters;  // They have no effect, and are kept for dumps.
   std::string comment;
+  // In a distributed database: the shard key, or 0 for a table that is copied to every pair.
+  ColumnNumber shard_column = 0;
 
   // Returns the constraints that have ids, by name.
   [[nodiscard]] std::map<std::string_view, ObjectId> list_constraints() const;

@@ -5,6 +5,7 @@
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/generated_names.h"
 #include "sql/ddl/row_type_uses.h"
+#include "sql/distribution/distributed_tables.h"
 #include "sql/migration/catalog_migration.h"
 
 namespace holdfast::sql {
@@ -263,6 +264,14 @@ void CatalogEditor::update_derived_entries(EditedDefinition& edited, CatalogValu
   }
   for (const auto& [key, value] : old_entries)
     get_access().get_writer().erase_entry(kCatalogTree, key);
+}
+
+void CatalogEditor::check_edited_tables() {
+  CatalogReader& catalog = open_reader();
+  for (const auto& [id, edited] : definitions_by_id_) {
+    const auto* table = std::get_if<TableDefinition>(&edited.definition);
+    if (table != nullptr && !edited.is_removed) check_distribution_rules(*table, catalog);
+  }
 }
 
 void CatalogEditor::flush_changes() {

@@ -78,6 +78,8 @@ class CatalogEditor {
   // Stores the edited definitions and their dependencies, and makes all writes so far visible to
   // the statement. Locks each object that a definition newly references.
   void flush_changes();
+  // Flushes the changes, and applies check_distribution_rules() to each edited table.
+  void check_edited_tables();
 
   void send_notice(std::string message, SqlState sqlstate = sqlstate::kSuccessfulCompletion) const;
 

@@ -248,6 +248,7 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
   call_with_type_names(context, [&] { std::visit(run_node, statement); });
   grant_on_created_relations(editor);
   editor.flush_changes();
+  if (context.distribution != nullptr) editor.check_edited_tables();
   return result;
 }
 

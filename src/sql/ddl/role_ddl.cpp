@@ -6,9 +6,15 @@
 #include "protocol/scram.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/ddl/defaults_ddl.h"
+#include "sql/distribution/distribution_context.h"
 
 namespace holdfast::sql {
 namespace {
+
+std::string choose_salt(const ExecutionContext& context) {
+  const std::string salt = scram::generate_salt(context.random);
+  return context.distribution != nullptr ? context.distribution->choose_salt(salt) : salt;
+}
 
 using Target = ast::Grant::Target;
 
@@ -49,12 +55,11 @@ std::string make_stored_verifier(const std::string& password, const ExecutionCon
       password.find_first_not_of("0123456789abcdef", 3) == std::string::npos) {
     throw_unsupported("an MD5 password hash");
   }
-  return compute_in_background(
-      context.access.get_scheduler(),
-      [password, salt = scram::generate_salt(context.random)](const std::atomic<bool>&) {
-        return scram::format_verifier(
-            scram::make_verifier(password, salt, scram::kDefaultIterationCount));
-      });
+  return compute_in_background(context.access.get_scheduler(),
+                               [password, salt = choose_salt(context)](const std::atomic<bool>&) {
+                                 return scram::format_verifier(scram::make_verifier(
+                                     password, salt, scram::kDefaultIterationCount));
+                               });
 }
 
 void apply_attributes(RoleDefinition& role, const ast::RoleAttributes& attributes,

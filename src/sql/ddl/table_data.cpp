@@ -8,6 +8,7 @@
 #include "sql/catalog/index_versions.h"
 #include "sql/ddl/index_rebuild.h"
 #include "sql/ddl/writer_throttle.h"
+#include "sql/distribution/distribution_context.h"
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/run_plan.h"
@@ -281,6 +282,15 @@ void build_index_concurrently(CatalogEditor& editor, const TableDefinition& tabl
 
 void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, TableDefinition& table,
                    std::span<const ColumnConversion> conversions) {
+  const auto is_volatile = [](const ColumnConversion& conversion) {
+    return conversion.value.expression->is_volatile();
+  };
+  if (editor.get_context().distribution != nullptr && table.shard_column == 0 &&
+      std::ranges::any_of(conversions, is_volatile) &&
+      TableScanner(old_table, editor.get_access(), ReadMode::kLatest).read_next()) {
+    throw_not_distributable("filling a column of a copied table with volatile values",
+                            "Add the column without a default, and fill it with UPDATE.");
+  }
   replace_trees(editor.get_access(), table);
   std::vector<Slot> slots;
   for (ColumnDefinition& column : table.columns) {

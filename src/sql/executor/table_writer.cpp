@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/distribution/row_forwarding.h"
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/row_locking.h"
@@ -49,6 +50,23 @@ Value TableWriter::evaluate_default(ColumnNumber column_number) {
 void TableWriter::insert_row(std::span<Value> row) {
   complete_row(row);
   encode_new_entries(row);
+  if (ExecutionContext& context = runtime_.get_context();
+      context.distribution == nullptr ||
+      route_insertion(get_table(), row, describe_change(std::nullopt), context)) {
+    insert_new_entries(row);
+  }
+}
+
+void TableWriter::insert_completed_row(std::string_view key, std::span<const Value> row) {
+  encode_new_entries(row, key);
+  insert_new_entries(row);
+}
+
+RowChange TableWriter::describe_change(std::optional<std::string_view> old_key) const {
+  return {get_table().id, old_key, new_entries_[0].key, new_entries_[0].value};
+}
+
+void TableWriter::insert_new_entries(std::span<const Value> row) {
   for (std::size_t tree_index = 0; tree_index < tree_ids_.size(); ++tree_index) {
     insert_new_entry(tree_index, row);
   }
@@ -59,10 +77,14 @@ std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
     std::span<Value> row, std::span<const std::size_t> arbiter_indexes, ConflictUse use) {
   complete_row(row);
   encode_new_entries(row);
+  ExecutionContext& context = runtime_.get_context();
+  if (context.distribution != nullptr) require_row_owner(get_table(), row, context);
   // The insertion is the atomic test. The read before it waits for no lock on an existing row.
   do {
     if (std::optional<Conflict> conflict = find_conflict(arbiter_indexes, use)) return conflict;
   } while (!insert_arbiter_entries(arbiter_indexes));
+  if (context.distribution != nullptr)
+    forward_change(get_table(), row, describe_change(std::nullopt), context);
 
   for (const std::size_t index : arbiter_indexes) {
     IndexEntry& entry = new_entries_[get_tree_index(index)];
@@ -120,6 +142,8 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
   DataAccess& access = runtime_.get_access();
   complete_update(old_row, new_row, assigned_columns);
   encode_new_entries(new_row, key, old_row);
+  if (ExecutionContext& context = runtime_.get_context(); context.distribution != nullptr)
+    forward_change(get_table(), new_row, describe_change(key), context);
   const IndexEntry& row_entry = new_entries_[0];
   // Foreign key checks rely on kForUpdate for the removal of a key that they can reference.
   const auto lock_for_key_change = [&] {
@@ -162,6 +186,8 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
 
 void TableWriter::delete_row(std::string_view key, std::span<const Value> old_row) {
   DataAccess& access = runtime_.get_access();
+  if (ExecutionContext& context = runtime_.get_context(); context.distribution != nullptr)
+    forward_change(get_table(), {}, {.table_id = get_table().id, .old_key = key}, context);
   access.get_writer().erase_entry(tree_ids_[0], key);
   load_row_if_needed(old_row);
   for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {

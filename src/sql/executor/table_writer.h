@@ -7,6 +7,7 @@
 
 #include "sql/binder/expression_analysis.h"
 #include "sql/binder/table_expressions.h"
+#include "sql/distribution/remote_operation.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/row_format.h"
 
@@ -58,6 +59,8 @@ class TableWriter {
                        std::span<const ColumnNumber> assigned_columns);
 
   void insert_row(std::span<Value> row);
+  // Inserts a row that insert_row() has completed and given `key` on another pair.
+  void insert_completed_row(std::string_view key, std::span<const Value> row);
   // Like insert_row, but if the row conflicts in one of `arbiter_indexes`, which are indexes of
   // TableDefinition::indexes, it leaves no entry and returns the other row, which it does not lock.
   std::optional<Conflict> insert_row_unless_conflict(std::span<Value> row,
@@ -82,6 +85,9 @@ class TableWriter {
 
  private:
   void complete_row(std::span<Value> row);
+  void insert_new_entries(std::span<const Value> row);
+  // Returns the change that leads from the row `old_key` to that of `new_entries_`.
+  [[nodiscard]] RowChange describe_change(std::optional<std::string_view> old_key) const;
   void check_constraints(std::span<const Value> row);
   // Fills `new_entries_`. `key` is the row's current key, or empty for a new row.
   void encode_new_entries(std::span<const Value> row, std::string_view key = {},

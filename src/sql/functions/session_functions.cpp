@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "sql/catalog/user_types.h"
+#include "sql/distribution/distribution_context.h"
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
 #include "sql/types/datetime.h"
@@ -100,10 +101,17 @@ std::string encode_advisory_key(Arguments arguments) {
   return key;
 }
 
+// Returns the context of a call that uses advisory locks, which one pair keeps for its database.
+ExecutionContext& enter_advisory_call(const CallContext& context) {
+  if (DistributionContext* distribution = context.execution->distribution)
+    distribution->require_pair(kFirstPair);
+  return *context.execution;
+}
+
 template <LockScope kScope, LockMode kMode, WaitPolicy kPolicy>
 Value acquire_advisory_lock(Arguments arguments, const CallContext& context) {
   const std::string key = encode_advisory_key(arguments);
-  ExecutionContext& execution = *context.execution;
+  ExecutionContext& execution = enter_advisory_call(context);
   const bool is_acquired =
       kScope == LockScope::kSession
           ? execution.session.acquire_advisory_lock(key, kMode, kPolicy)
@@ -113,7 +121,7 @@ Value acquire_advisory_lock(Arguments arguments, const CallContext& context) {
 
 template <LockMode kMode>
 Value release_advisory_lock(Arguments arguments, const CallContext& context) {
-  SessionServices& session = context.execution->session;
+  SessionServices& session = enter_advisory_call(context).session;
   const bool is_released = session.release_advisory_lock(encode_advisory_key(arguments), kMode);
   if (!is_released) {
     session.send_notice(
@@ -152,7 +160,7 @@ void add_advisory_lock_functions(FunctionBuilder& builder) {
   add_overloads("pg_advisory_unlock", kBool, release_advisory_lock<kExclusive>);
   add_overloads("pg_advisory_unlock_shared", kBool, release_advisory_lock<kShare>);
   const auto release_all = [](const CallContext& context) {
-    context.execution->session.release_all_advisory_locks();
+    enter_advisory_call(context).session.release_all_advisory_locks();
     return make_void();
   };
   builder.add_function("pg_advisory_unlock_all", {}, kVoid, release_all, kVolatile);

@@ -13,6 +13,8 @@
 
 namespace holdfast::sql {
 
+struct StatementRoute;
+
 struct PlanOptions {
   int parameter_count = 0;  // ast::Statement::parameter_count.
   // May be shorter or longer than `parameter_count`. kUnspecified and kUnknown are inferred.
@@ -22,6 +24,7 @@ struct PlanOptions {
   // an integer that fits int4, one that fits only int8, or any other number.
   std::span<const ast::Location> literal_locations;
   // Prefers a plan that returns its first rows early.
+  StatementRoute* route = nullptr;  // If not null, it receives the route of the statement.
   bool is_for_cursor = false;
   bool is_for_explain = false;
 };

@@ -2,6 +2,7 @@
 
 #include "sql/binder/call_builder.h"
 #include "sql/catalog/user_types.h"
+#include "sql/distribution/distributed_tables.h"
 #include "sql/executor/index_check.h"
 #include "sql/planner/planner.h"
 #include "sql/system_catalog/catalog_functions.h"
@@ -16,7 +17,8 @@ const FunctionRegistry& get_function_registry() {
   static const FunctionRegistry kRegistry(
       {make_binder_functions(), make_catalog_functions(), make_user_type_functions(),
        make_name_functions(), make_role_functions(), make_routine_functions(),
-       make_size_functions(), make_index_check_functions(), make_planner_functions()});
+       make_size_functions(), make_index_check_functions(), make_distribution_functions(),
+       make_planner_functions()});
   return kRegistry;
 }
 

@@ -53,7 +53,8 @@ class GatewayTest : public ::testing::Test {
   FakePair pair{loop, fabric};
   std::unique_ptr<Network> network = fabric.attach_process("gateway", loop);
   BufferBudget budget{kMemoryLimit};
-  GatewayWorker worker{loop, *network, random, budget, make_options()};
+  CancelRegistry cancels;
+  GatewayWorker worker{loop, *network, random, budget, cancels, make_options()};
   TestApplication application{loop, worker};
 };
 
@@ -81,7 +82,7 @@ TEST_F(GatewayTest, LoginAndEarlyInputSurviveATakeover) {
 TEST_F(GatewayTest, UnixSocketNeedsNoTlsBesideAPublicAddress) {
   GatewayOptions options = make_options();
   options.listen_address = "0.0.0.0:5432";  // A worker binds no address.
-  GatewayWorker public_worker(loop, *network, random, budget, options);
+  GatewayWorker public_worker(loop, *network, random, budget, cancels, options);
   public_worker.update_pairs(make_pairs());
   EXPECT_EQ(TestApplication(loop, public_worker).log_in().secret_key, FakePair::kSecretKey);
 }
@@ -114,7 +115,7 @@ TEST_F(GatewayTest, RefusesInvalidStartupPackets) {
 }
 
 TEST_F(GatewayTest, ClosesAConnectionThatDoesNotLogIn) {
-  GatewayWorker strict_worker(loop, *network, random, budget, make_options(1ms));
+  GatewayWorker strict_worker(loop, *network, random, budget, cancels, make_options(1ms));
   strict_worker.update_pairs(make_pairs());
   EXPECT_TRUE(TestApplication(loop, strict_worker).read_end_of_stream());
 }
@@ -131,7 +132,7 @@ TEST_F(GatewayTest, CancelsThroughAnotherWorkerDuringATakeover) {
   const postgres::BackendKeyData key = application.log_in();
   pair.crash_node(0);
   application.send_bytes(make_query("wait"));
-  GatewayWorker other_worker(loop, *network, random, budget, make_options());
+  GatewayWorker other_worker(loop, *network, random, budget, cancels, make_options());
   other_worker.update_pairs(make_pairs());
   TestApplication canceller(loop, other_worker);
   canceller.send_packet(key);

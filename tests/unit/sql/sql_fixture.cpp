@@ -212,7 +212,7 @@ void TestSession::execute_session_command(const Statement& statement) {
   const auto declare_cursor = [&](const DeclareCursorCommand& command) {
     run_as_statement(false, [&](ExecutionContext& context) {
       OpenQuery query =
-          database_.processor->open_select(statement.get_inner_statement(), {}, context).query;
+          database_.processor->open_select(statement.get_inner_statement(), {}, {}, context).query;
       block_.value().cursors.emplace(
           command.name,
           Cursor{std::string(statement.get_text()),

@@ -110,8 +110,10 @@ TEST_F(DataAccessTest, RefusesAnIdAfterTheLastOne) {
     constexpr TreeId kLastId{std::numeric_limits<std::uint32_t>::max()};
     const WriteId write_id = get_versions().open_write_set(kFirst, {}).id;
     get_versions().apply_record(AllocateIdRecord{write_id, TreeId{to_integer(kLastId) - 1}}, {});
-    EXPECT_EQ(get_versions().allocate_id(write_id), kLastId);
-    EXPECT_THROW(get_versions().allocate_id(write_id), SqlException);
+    EXPECT_EQ(get_versions().get_next_object_id(), kLastId);
+    get_versions().allocate_id(write_id, kLastId);
+    EXPECT_THROW(get_versions().allocate_id(write_id, get_versions().get_next_object_id()),
+                 SqlException);
   });
 }
 

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <string>
+#include <vector>
+
+#include "cli/server_options.h"
+
+namespace holdfast::cli {
+
+struct DatabaseCreation {
+  std::string name;
+  std::vector<std::string> pair_names;  // Their order decides which shards each owns.
+  std::string user = "holdfast";        // An administrator of every pair.
+  SecretRing password;
+};
+
+// Joins new pairs into one distributed database, and returns once the gateways serve it. A call
+// that was interrupted can be repeated. Throws std::runtime_error.
+void create_database(const AdminOptions& options, const DatabaseCreation& creation);
+
+void add_database_commands(CLI::App& parent);
+
+}  // namespace holdfast::cli

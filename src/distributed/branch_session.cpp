@@ -1,0 +1,101 @@
+#include "distributed/branch_session.h"
+
+#include <utility>
+
+namespace holdfast {
+namespace {
+
+// Such a request has had no lasting effect.
+bool is_rollback_report(std::string_view payload) {
+  const postgres::BackendMessage message = postgres::take_backend_message(payload);
+  return message.type == postgres::BackendType::kErrorResponse &&
+         postgres::decode_error(message.body).sqlstate == sqlstate::kSessionLost.code;
+}
+
+}  // namespace
+
+void BranchSession::resume_session(const SessionHandle& handle,
+                                   const postgres::BackendKeyData& key) {
+  session_.resume_session(handle);
+  session_.set_key(key);
+}
+
+void BranchSession::send_request(const ProfilePointer& profile, std::string_view context,
+                                 std::string_view messages, ReplyUse use) {
+  if (context.empty() && use == ReplyUse::kReported && session_.is_open() && queue_.empty()) {
+    return session_.send_request(messages);
+  }
+  queue_.push_back({profile, std::string(context), std::string(messages), use});
+  if (queue_.size() == 1) send_first_request();
+}
+
+void BranchSession::send_first_request() {
+  if (has_ended()) {
+    end_timer_ = std::make_unique<Timer>(loop_, [this] { report_end(end_payload_); });
+    return end_timer_->start_soon();
+  }
+  if (!session_.is_open()) {
+    is_replaceable_ = false;
+    profile_ = nullptr;
+    return session_.open_with_proof(login_.user, {}, {{kTicketParameter, login_.ticket}});
+  }
+  const QueuedRequest& request = queue_.front();
+  std::string payload;
+  if (!request.context.empty()) {
+    AttachInput attach{.context = request.context};
+    if (std::exchange(profile_, request.profile) != request.profile)
+      attach.profile = profile_->bytes;
+    payload.reserve(attach.profile.size() + attach.context.size() + request.messages.size() + 16);
+    append_routing_input(payload, attach);
+  }
+  try {
+    session_.send_request(payload += request.messages);
+  } catch (const SqlException& exception) {
+    return abandon_session(exception.get_error());
+  }
+  if (request.is_cancelled) session_.cancel_request();
+}
+
+void BranchSession::abandon_session(const SqlError& error) {
+  session_.close_session();
+  postgres::append_error(end_payload_, error, postgres::Severity::kFatal);
+  send_first_request();
+}
+
+void BranchSession::cancel_request() {
+  if (!queue_.empty() && queue_.back().use == ReplyUse::kReported)
+    queue_.back().is_cancelled = true;
+  if (queue_.empty() || queue_.front().is_cancelled) session_.cancel_request();
+}
+
+void BranchSession::handle_open_reply(const OpenReply& reply) {
+  if (!reply.token) return report_end(reply.payload);
+  send_first_request();
+}
+
+void BranchSession::handle_reply(ReplyStatus status, std::string_view payload) {
+  if (status == ReplyStatus::kSessionEnded || status == ReplyStatus::kRejected) {
+    session_.close_session();
+    if (is_replaceable_ && !queue_.empty() && is_rollback_report(payload)) {
+      return send_first_request();
+    }
+    return report_end(std::string(payload));
+  }
+  is_replaceable_ = false;
+  ReplyUse use = ReplyUse::kReported;
+  if (!queue_.empty()) {
+    use = queue_.front().use;
+    queue_.erase(queue_.begin());
+    if (!queue_.empty()) send_first_request();
+  }
+  if (use == ReplyUse::kReported) observer_->handle_branch_reply(*this, status, payload);
+}
+
+// The observer may destroy this session, so it gets a copy of the payload.
+void BranchSession::report_end(std::string payload) {  // NOLINT(*-unnecessary-value-param)
+  end_payload_ = payload;
+  queue_.clear();
+  observer_->handle_branch_reply(*this, ReplyStatus::kSessionEnded, payload);
+}
+
+}  // namespace holdfast

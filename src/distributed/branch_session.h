@@ -1,0 +1,102 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/pair_client.h"
+#include "distributed/routing_messages.h"
+
+namespace holdfast {
+
+class BranchSession;
+
+using ProfilePointer = std::shared_ptr<const SessionProfile>;
+
+// What opens a session of a distributed database without a password.
+struct BranchLogin {
+  std::string user;
+  std::string ticket;
+
+  friend auto operator<=>(const BranchLogin&, const BranchLogin&) = default;
+};
+
+class BranchObserver {
+ public:
+  virtual ~BranchObserver() = default;
+
+  // Like SessionObserver::handle_reply().
+  virtual void handle_branch_reply(BranchSession& branch, ReplyStatus status,
+                                   std::string_view payload) = 0;
+};
+
+// A session on one pair of a distributed database, which serves one connection at a time. It opens
+// at its first request, and sends its requests in order.
+class BranchSession final : private SessionObserver {
+ public:
+  enum class ReplyUse : std::uint8_t { kReported, kDropped };
+
+  // `login` must outlive the session.
+  BranchSession(EventLoop& loop, PairClient& client, PairIndex pair, const BranchLogin& login)
+      : loop_(loop), session_(client, *this), pair_(pair), login_(login) {}
+
+  // Takes over the session that a password has opened.
+  void resume_session(const SessionHandle& handle, const postgres::BackendKeyData& key);
+  void set_observer(BranchObserver& observer) { observer_ = &observer; }
+  // The session has no state of its new user, so another one replaces it if it turns out to be
+  // lost.
+  void mark_replaceable() { is_replaceable_ = true; }
+  // The session has reported this profile.
+  void set_profile(ProfilePointer profile) { profile_ = std::move(profile); }
+
+  // Sends `messages`, after an AttachInput unless `context` is empty. A session that has ended
+  // reports that again.
+  void send_request(const ProfilePointer& profile, std::string_view context,
+                    std::string_view messages, ReplyUse use = ReplyUse::kReported);
+  void send_request(std::string_view messages) { send_request(nullptr, {}, messages); }
+  // Cancels the request whose reply will be reported, if any.
+  void cancel_request();
+  // Closes the session, which then reports `error` as its end.
+  void abandon_session(const SqlError& error);
+  // Makes the reply to the last request reach the observer.
+  void report_last_reply() { queue_.back().use = ReplyUse::kReported; }
+
+  [[nodiscard]] PairIndex get_pair() const { return pair_; }
+  [[nodiscard]] const BranchLogin& get_login() const { return login_; }
+  [[nodiscard]] const ProfilePointer& get_profile() const { return profile_; }
+  [[nodiscard]] bool has_ended() const { return !end_payload_.empty(); }
+  [[nodiscard]] bool has_request() const { return session_.has_request() || !queue_.empty(); }
+  // Returns whether there are requests, and nobody awaits their replies.
+  [[nodiscard]] bool has_only_notifications() const {
+    return !queue_.empty() && queue_.back().use == ReplyUse::kDropped;
+  }
+
+ private:
+  struct QueuedRequest {
+    ProfilePointer profile;
+    std::string context;
+    std::string messages;
+    ReplyUse use;
+    bool is_cancelled = false;
+  };
+
+  void handle_open_reply(const OpenReply& reply) override;
+  void handle_reply(ReplyStatus status, std::string_view payload) override;
+  void send_first_request();
+  void report_end(std::string payload);
+
+  EventLoop& loop_;
+  ClientSession session_;
+  PairIndex pair_;
+  bool is_replaceable_ = false;
+  const BranchLogin& login_;
+  BranchObserver* observer_ = nullptr;
+  ProfilePointer profile_;
+  // The first one is in progress. A plain request to an open, idle session bypasses the queue.
+  std::vector<QueuedRequest> queue_;
+  std::string end_payload_;
+  std::unique_ptr<Timer> end_timer_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,263 @@
+#include "distributed/routed_session.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+#include "common/overloaded.h"
+
+namespace holdfast {
+namespace {
+
+using ReplyUse = BranchSession::ReplyUse;
+
+// A driver may send BEGIN and a SET in the request of the first statement.
+constexpr int kMaxInspectedMessageCount = 12;
+
+bool has_error(std::string_view output) {
+  while (!output.empty()) {
+    if (postgres::take_backend_message(output).type == postgres::BackendType::kErrorResponse) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+RoutedSession::RoutedSession(DatabaseClient& database, SessionObserver& observer,
+                             const FirstSession& first)
+    : database_(database), observer_(observer) {
+  std::vector<Directive> directives;
+  std::string buffer;
+  split_directives(first.login_payload, directives, buffer);
+  login_ = &database.intern_login(
+      {first.user, std::string(std::get<LoginTicket>(directives.at(0)).ticket)});
+  active_ = branches_.emplace_back(database.create_session(first.pair, *login_)).get();
+  active_->resume_session(first.handle, first.key);
+  active_->set_observer(*this);
+  for (Directive& directive : directives) apply_directive(directive);
+}
+
+void RoutedSession::close_session() {
+  for (auto& branch : std::exchange(branches_, {})) database_.close_session(std::move(branch));
+  active_ = nullptr;
+  has_request_ = false;
+  call_.reset();
+}
+
+void RoutedSession::send_request(std::string_view payload) {
+  HOLDFAST_CHECK(is_open() && !has_request_);
+  has_request_ = true;
+  is_cancelled_ = false;
+  request_size_ = payload.size();
+  // A session that ended during the previous request reports that now.
+  if (const auto ended = std::ranges::find_if(branches_, &BranchSession::has_ended);
+      ended != branches_.end()) {
+    active_ = ended->get();
+    is_movable_ = false;
+  }
+  if (!std::exchange(is_movable_, false)) return active_->send_request(payload);
+
+  std::optional<PairIndex> pair = find_key_owner(payload);
+  if (!pair && !database_.is_pair_serving(active_->get_pair())) pair = database_.choose_pair();
+  if (!pair || pair == active_->get_pair()) return active_->send_request(payload);
+  database_.release_session(remove_branch(active_->get_pair()));
+  active_ = &get_branch(*pair);
+  active_->send_request(profile_, context_, payload);
+}
+
+// The pair checks the key again, so a wrong result costs only a redirect.
+std::optional<PairIndex> RoutedSession::find_key_owner(std::string_view payload) const try {
+  thread_local postgres::Bind bind;
+  if (profile_->key_parameters.empty()) return std::nullopt;
+  for (int count = 0; count < kMaxInspectedMessageCount && !payload.empty(); ++count) {
+    const postgres::FrontendMessage message = postgres::take_frontend_message(payload);
+    if (message.type != postgres::FrontendType::kBind) continue;
+    postgres::decode_bind(message.body, bind);
+    const auto entry = profile_->key_parameters.find(bind.statement_name);
+    if (entry == profile_->key_parameters.end()) continue;
+    const auto [index, kind] = entry->second;
+    if (index >= bind.parameters.size() || !bind.parameters[index]) break;
+    const std::optional<ShardNumber> shard = hash_parameter(
+        kind, *bind.parameters[index], postgres::get_format(bind.parameter_formats, index));
+    if (!shard) break;
+    return get_shard_owner(*shard, database_.get_pairs().size());
+  }
+  return std::nullopt;
+} catch (const SqlException&) {
+  return std::nullopt;  // The pair reports a malformed message.
+}
+
+void RoutedSession::fetch_partial_reply() {
+  HOLDFAST_CHECK(is_open() && !has_request_);
+  has_request_ = true;
+  request_size_ = 0;
+  continue_request();
+}
+
+void RoutedSession::continue_request() {
+  if (call_) {
+    if (!call_->unanswered_pairs.empty()) return;
+    std::string payload;
+    ResultsInput input;
+    for (const auto& [pair, output] : call_->outputs) input.results.push_back({pair, output});
+    append_routing_input(payload, std::move(input));
+    call_.reset();
+    active_->send_request(payload);
+  } else if (const auto redirect = std::exchange(redirect_, nullptr)) {
+    if (!redirect->keeps_session) database_.release_session(remove_branch(active_->get_pair()));
+    active_ = &get_branch(redirect->pair);
+    active_->send_request(profile_, redirect->context, redirect->messages);
+  } else {
+    active_->send_request({});
+  }
+  if (is_cancelled_) active_->cancel_request();
+}
+
+void RoutedSession::cancel_request() {
+  if (!is_open()) return;
+  is_cancelled_ = true;
+  if (!call_) return active_->cancel_request();
+  if (call_->mode == CallMode::kNotificationBeforeReply) return;
+  for (const PairIndex pair : call_->unanswered_pairs) get_branch(pair).cancel_request();
+}
+
+void RoutedSession::handle_branch_reply(BranchSession& branch, ReplyStatus status,
+                                        std::string_view payload) {
+  if (call_ && std::ranges::count(call_->unanswered_pairs, branch.get_pair()) > 0) {
+    handle_call_reply(branch, status, payload);
+  } else if (status != ReplyStatus::kSessionEnded) {
+    handle_active_reply(status, payload);
+  } else if (!call_ && !redirect_ && (&branch == active_ || !has_request_)) {
+    // Otherwise the request may still commit. The session reports its end again at its next use.
+    report_end(payload);
+  }
+}
+
+void RoutedSession::handle_active_reply(ReplyStatus status, std::string_view payload) {
+  thread_local std::vector<Directive> directives;
+  directives.clear();
+  std::string buffer;
+  const std::string_view output = split_directives(payload, directives, buffer);
+  if (is_cancelled_ && has_error(output)) is_cancelled_ = false;
+  for (Directive& directive : directives) apply_directive(directive);
+  if (redirect_) status = ReplyStatus::kPartial;
+  if (call_ && call_->mode == CallMode::kNotificationBeforeReply) {
+    call_->held_status = status;
+    call_->held_output = output;
+    return;
+  }
+  deliver_reply(status, output);
+}
+
+void RoutedSession::deliver_reply(ReplyStatus status, std::string_view output) {
+  if (status == ReplyStatus::kPartial && output.empty()) return continue_request();
+  has_request_ = false;
+  observer_.handle_reply(status, output);
+}
+
+void RoutedSession::report_end(std::string_view payload) {
+  std::vector<Directive> directives;
+  std::string buffer;
+  const std::string output(split_directives(payload, directives, buffer));
+  close_session();
+  observer_.handle_reply(ReplyStatus::kSessionEnded, output);
+}
+
+void RoutedSession::apply_directive(Directive& directive) {
+  const Overloaded apply{[this](SessionProfile& profile) {
+                           profile_ = database_.intern_profile(std::move(profile));
+                           active_->set_profile(profile_);
+                         },
+                         [this](MovableNotice& notice) {
+                           is_movable_ = true;
+                           if (!notice.context.empty()) context_ = notice.context;
+                         },
+                         [this](Redirect& redirect) {
+                           redirect_ = std::make_unique<PendingRedirect>(PendingRedirect{
+                               redirect.pair, redirect.keeps_session, std::string(redirect.context),
+                               std::string(redirect.messages)});
+                         },
+                         [this](BranchCall& call) { start_call(call); }, [](auto&) {}};
+  std::visit(apply, directive);
+}
+
+void RoutedSession::start_call(const BranchCall& call) {
+  std::string messages;
+  append_routing_input(messages, WorkInput{call.work});
+  const bool is_awaited = call.mode != CallMode::kNotification;
+  if (is_awaited && !call_) call_ = std::make_unique<PendingCall>(*this, call.mode);
+  if (call.mode == CallMode::kVote) call_->vote_timer.start_after(kVoteTimeout);
+  for (const auto& [pair, keeps_session] : call.targets) {
+    // Any session can end a prepared branch.
+    if (!keeps_session && get_branch(pair).has_ended()) remove_branch(pair);
+    get_branch(pair).send_request(profile_, call.context, messages,
+                                  is_awaited ? ReplyUse::kReported : ReplyUse::kDropped);
+    if (is_awaited) {
+      call_->unanswered_pairs.push_back(pair);
+      if (keeps_session) call_->outputs.try_emplace(pair);
+    } else if (!keeps_session) {
+      database_.release_session(remove_branch(pair));
+    }
+  }
+  if (is_awaited && is_cancelled_) cancel_request();
+}
+
+void RoutedSession::handle_call_reply(BranchSession& branch, ReplyStatus status,
+                                      std::string_view payload) {
+  const PairIndex pair = branch.get_pair();
+  const auto output = call_->outputs.find(pair);
+  if (output != call_->outputs.end()) {
+    if ((call_->output_size += payload.size()) <= kMaxTransferSize) {
+      output->second += payload;
+    } else {
+      postgres::append_error(output->second, make_transfer_size_error());
+    }
+  }
+  if (status == ReplyStatus::kPartial) return branch.send_request({});
+  if (output == call_->outputs.end()) database_.release_session(remove_branch(pair));
+  std::erase(call_->unanswered_pairs, pair);
+  if (call_->unanswered_pairs.empty()) finish_call();
+}
+
+// A pair with a primary refuses the vote itself, unless it is still checking constraints.
+void RoutedSession::expire_votes() {
+  call_->vote_timer.start_after(kVoteTimeout / 50);
+  for (const PairIndex pair : call_->unanswered_pairs) {
+    if (database_.is_pair_serving(pair)) continue;
+    get_branch(pair).abandon_session(
+        {sqlstate::kSessionLost,
+         fmt::format("no primary answered within {} ms",
+                     std::chrono::ceil<std::chrono::milliseconds>(kVoteTimeout).count())});
+  }
+}
+
+void RoutedSession::finish_call() {
+  if (call_->mode == CallMode::kNotificationBeforeReply) {
+    const std::unique_ptr<PendingCall> call = std::move(call_);
+    deliver_reply(call->held_status, call->held_output);
+  } else if (has_request_) {
+    continue_request();
+  }
+}
+
+BranchSession& RoutedSession::get_branch(PairIndex pair) {
+  const auto entry = std::ranges::find(branches_, pair, &BranchSession::get_pair);
+  if (entry != branches_.end()) return **entry;
+  BranchSession& branch =
+      *branches_.emplace_back(database_.acquire_session(pair, *login_, profile_));
+  branch.set_observer(*this);
+  return branch;
+}
+
+std::unique_ptr<BranchSession> RoutedSession::remove_branch(PairIndex pair) {
+  const auto entry = std::ranges::find(branches_, pair, &BranchSession::get_pair);
+  std::unique_ptr<BranchSession> branch = std::move(*entry);
+  branches_.erase(entry);
+  return branch;
+}
+
+}  // namespace holdfast

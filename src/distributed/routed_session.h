@@ -1,0 +1,100 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "distributed/database_client.h"
+
+namespace holdfast {
+
+// The session that a password has opened on one pair, with kDatabaseParameter.
+struct FirstSession {
+  PairIndex pair;
+  std::string user;
+  SessionHandle handle;
+  postgres::BackendKeyData key;
+  std::string login_payload;  // Of its OpenReply.
+};
+
+// One connection to a distributed database. It behaves like a ClientSession, but has a session on
+// each pair that holds state of the connection. One of them is *active*, and runs the request.
+//
+// It only carries messages between the pairs, which make every decision. So its loss at any moment
+// leaves no outcome open.
+class RoutedSession final : private BranchObserver {
+ public:
+  RoutedSession(DatabaseClient& database, SessionObserver& observer, const FirstSession& first);
+  RoutedSession(const RoutedSession&) = delete;
+  RoutedSession& operator=(const RoutedSession&) = delete;
+  ~RoutedSession() override { close_session(); }
+
+  // See ClientSession for all of these.
+  void send_request(std::string_view payload);
+  void fetch_partial_reply();
+  void cancel_request();
+  void close_session();
+  [[nodiscard]] bool is_open() const { return active_ != nullptr; }
+  [[nodiscard]] bool has_request() const { return has_request_; }
+  [[nodiscard]] std::size_t get_request_size() const { return request_size_; }
+
+  [[nodiscard]] const DatabaseClient& get_database() const { return database_; }
+
+ private:
+  struct PendingRedirect {
+    PairIndex pair;
+    bool keeps_session;
+    std::string context;
+    std::string messages;
+  };
+
+  struct PendingCall {
+    PendingCall(RoutedSession& owner, CallMode call_mode)
+        : mode(call_mode),
+          vote_timer(owner.database_.get_loop(), [&owner] { owner.expire_votes(); }) {}
+
+    CallMode mode;
+    std::map<PairIndex, std::string> outputs;  // Of the sessions that the connection keeps.
+    std::size_t output_size = 0;
+    std::vector<PairIndex> unanswered_pairs;
+    Timer vote_timer;
+    // The reply that waits for a kNotificationBeforeReply.
+    ReplyStatus held_status{};
+    std::string held_output;
+  };
+
+  void handle_branch_reply(BranchSession& branch, ReplyStatus status,
+                           std::string_view payload) override;
+  void handle_active_reply(ReplyStatus status, std::string_view payload);
+  void apply_directive(Directive& directive);
+  void start_call(const BranchCall& call);
+  void handle_call_reply(BranchSession& branch, ReplyStatus status, std::string_view payload);
+  void expire_votes();
+  void finish_call();
+  void continue_request();
+  void deliver_reply(ReplyStatus status, std::string_view output);
+  void report_end(std::string_view payload);
+
+  [[nodiscard]] std::optional<PairIndex> find_key_owner(std::string_view payload) const;
+  BranchSession& get_branch(PairIndex pair);
+  std::unique_ptr<BranchSession> remove_branch(PairIndex pair);
+
+  DatabaseClient& database_;
+  SessionObserver& observer_;
+  const BranchLogin* login_ = nullptr;
+  BranchSession* active_ = nullptr;
+  bool has_request_ = false;
+  bool is_movable_ = false;    // See MovableNotice.
+  bool is_cancelled_ = false;  // Each pair that continues the request gets the cancel.
+  std::size_t request_size_ = 0;
+  ProfilePointer profile_;
+  std::string context_;  // Of the latest MovableNotice.
+  std::vector<std::unique_ptr<BranchSession>> branches_;
+  std::unique_ptr<PendingRedirect> redirect_;
+  std::unique_ptr<PendingCall> call_;
+};
+
+}  // namespace holdfast

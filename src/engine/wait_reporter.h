@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "engine/peer_sessions.h"
+#include "engine/session_table.h"
+
+namespace holdfast {
+
+// A primary's part in finding deadlocks across pairs; see distributed/wait_graph.h. It reports to
+// the first pair of the database that answers. Reports repeat, so a takeover need keep nothing.
+class WaitReporter {
+ public:
+  // The arguments must outlive the object.
+  WaitReporter(TransactionManager& transactions, const SessionTable& sessions, Random& random,
+               const EngineOptions& options, const sql::Membership& membership);
+
+ private:
+  struct LocalWait {
+    SessionId session_id;
+    Ticket ticket;
+  };
+
+  // Where a GlobalWait can be ended.
+  struct WaitOrigin {
+    LocalWait first_wait;
+    std::optional<LocalWait> queue_wait;
+  };
+
+  void report_periodically();
+  [[nodiscard]] TransactionRank find_rank(SessionId session_id) const;
+  void collect_waits();
+  void follow_waits(const Waiter& start, const TransactionRank& rank);
+  // Returns whether the next report should follow at once.
+  bool send_report();
+
+  TransactionManager& transactions_;
+  const SessionTable& sessions_;
+  Random& random_;
+  std::size_t pair_count_;
+  PeerSessions peers_;
+  WaitReport report_;
+  std::vector<WaitOrigin> origins_;  // Parallel to WaitReport::waits.
+  std::size_t receiver_index_ = 0;
+  TimePoint receiver_reset_time_;  // From then on, the first pair gets another try.
+  Task task_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+
+#include "gateway/cancel_registry.h"
+
+namespace holdfast {
+
+// What a login to a distributed database has produced.
+struct DatabaseLogin {
+  DatabaseClient& database;
+  CancelRegistry& cancels;
+  SystemEventLoop& loop;
+  FirstSession first_session;
+  postgres::BackendKeyData cancel_key;  // The application's, which no session has.
+};
+
+// The session of an application's connection: on one pair, or in a distributed database. See
+// ClientSession for the functions.
+class GatewaySession {
+ public:
+  GatewaySession(PairClient& client, SessionObserver& observer, const SessionHandle& handle)
+      : pair_session_(client, observer) {
+    pair_session_.resume_session(handle);
+  }
+  GatewaySession(PairClient& client, SessionObserver& observer, const DatabaseLogin& login)
+      : pair_session_(client, observer), routed_(std::make_unique<Routed>(observer, login)) {}
+
+  void send_request(std::string_view payload) {
+    has_been_used_ = true;
+    routed_ ? routed_->session.send_request(payload) : pair_session_.send_request(payload);
+  }
+  void send_large_request(std::string payload) {
+    has_been_used_ = true;
+    routed_ ? routed_->session.send_request(payload)
+            : pair_session_.send_large_request(std::move(payload));
+  }
+  void fetch_partial_reply() {
+    routed_ ? routed_->session.fetch_partial_reply() : pair_session_.fetch_partial_reply();
+  }
+
+  [[nodiscard]] bool has_been_used() const { return has_been_used_; }
+  [[nodiscard]] bool is_open() const {
+    return routed_ ? routed_->session.is_open() : pair_session_.is_open();
+  }
+  [[nodiscard]] bool has_request() const {
+    return routed_ ? routed_->session.has_request() : pair_session_.has_request();
+  }
+  [[nodiscard]] std::size_t get_request_size() const {
+    return routed_ ? routed_->session.get_request_size() : pair_session_.get_request_size();
+  }
+  [[nodiscard]] bool uses_client(const PairClient& client) const {
+    return routed_ ? routed_->session.get_database().has_pair(client)
+                   : &pair_session_.get_client() == &client;
+  }
+
+ private:
+  struct Routed {
+    Routed(SessionObserver& observer, const DatabaseLogin& login)
+        : session(login.database, observer, login.first_session),
+          cancels(login.cancels),
+          cancel_key(login.cancel_key) {
+      cancels.add_session(cancel_key, login.loop, session);
+    }
+    ~Routed() { cancels.remove_session(cancel_key); }
+
+    RoutedSession session;
+    CancelRegistry& cancels;
+    postgres::BackendKeyData cancel_key;
+  };
+
+  ClientSession pair_session_;  // Unused if there is `routed_`.
+  std::unique_ptr<Routed> routed_;
+  bool has_been_used_ = false;
+};
+
+}  // namespace holdfast

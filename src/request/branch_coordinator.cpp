@@ -1,0 +1,233 @@
+#include "request/branch_coordinator.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+
+#include "request/portable_state.h"
+#include "request/transaction_block.h"
+
+namespace holdfast {
+namespace {
+
+using AddressedOperation = sql::DistributionContext::AddressedOperation;
+
+[[noreturn]] void throw_branch_error(PairIndex pair, const postgres::ErrorFields& fields) {
+  // The branch may be prepared, but this transaction has not committed, and now never will.
+  if (fields.severity == "FATAL") {
+    throw SqlException(
+        {.sqlstate = sqlstate::kTransactionRollback,
+         .message = fmt::format("transaction lost its session on pair {} of the database",
+                                to_integer(pair) + 1),
+         .detail = fmt::format("The session ended with SQLSTATE {}: {}.", fields.sqlstate,
+                               fields.message),
+         .hint = "Check the status of the pair, then retry the transaction."});
+  }
+  throw SqlException({.sqlstate = {fields.sqlstate},
+                      .message = std::string(fields.message),
+                      .detail = std::string(fields.detail),
+                      .hint = std::string(fields.hint),
+                      .context = std::string(fields.context),
+                      .schema_name = std::string(fields.schema_name),
+                      .table_name = std::string(fields.table_name),
+                      .column_name = std::string(fields.column_name),
+                      .constraint_name = std::string(fields.constraint_name)});
+}
+
+bool changes_catalog(const AddressedOperation& entry) {
+  const auto* statement = std::get_if<sql::RepeatedStatement>(&entry.operation);
+  return statement != nullptr ? statement->kind == sql::RepeatedStatement::Kind::kDdl
+                              : std::holds_alternative<sql::TableDistribution>(entry.operation);
+}
+
+bool may_write(const AddressedOperation& entry) {
+  const auto* statement = std::get_if<sql::RepeatedStatement>(&entry.operation);
+  return statement == nullptr || statement->kind != sql::RepeatedStatement::Kind::kRead;
+}
+
+}  // namespace
+
+std::vector<PairIndex> BranchCoordinator::list_participants() const {
+  std::vector<PairIndex> pairs;
+  for (const RemoteBranch& branch : session_.routing->branches) {
+    if (branch.is_in_transaction) pairs.push_back(branch.pair);
+  }
+  return pairs;
+}
+
+void BranchCoordinator::assign_transaction_id() {
+  while (session_.routing->transaction_id == GlobalTransactionId{}) {
+    session_.routing.edit().transaction_id =
+        environment_.random.generate_value<GlobalTransactionId>();
+  }
+}
+
+RemoteBranch& BranchCoordinator::edit_branch(PairIndex pair) {
+  std::vector<RemoteBranch>& branches = session_.routing.edit().branches;
+  const auto entry = std::ranges::lower_bound(branches, pair, {}, &RemoteBranch::pair);
+  return entry != branches.end() && entry->pair == pair ? *entry
+                                                        : *branches.insert(entry, {.pair = pair});
+}
+
+void BranchCoordinator::append_call(BranchCall call, const BranchWork& work) {
+  const std::string signed_work =
+      make_signer(session_).sign_message(SignedKind::kWork, encode_value(work));
+  call.work = signed_work;
+  append_directive(session_.reply.get_output(), std::move(call));
+}
+
+void BranchCoordinator::redirect_request(PairIndex pair, bool has_run_statement) {
+  ContinueWork work{*session_.progress, *session_.query_text,
+                    static_cast<std::uint8_t>(session_.routing->redirect_count + 1)};
+  const bool has_query_message = work.progress.query && work.query_text.empty();
+  const std::size_t first_offset = has_query_message
+                                       ? std::exchange(work.progress.query->message_offset, 0)
+                                       : work.progress.message_offset;
+  work.progress.message_offset -= first_offset;
+  std::string messages;
+  append_routing_input(messages,
+                       WorkInput{make_signer(session_).sign_message(
+                           SignedKind::kWork, encode_value(BranchWork(std::move(work))))});
+  messages.append(*session_.request, first_offset);
+
+  const TransactionSummary summary = session_.handle->get_summary();
+  const RemoteBranch own_branch{
+      .pair = session_.distribution->get_own_pair(),
+      .is_in_transaction = has_run_statement && (summary.has_locks || summary.has_writes ||
+                                                 !session_.portal_positions.get_slots().empty()),
+      .has_writes = has_run_statement && summary.has_writes,
+      .has_session_state = has_session_state(session_)};
+  const bool keeps_session = own_branch.is_in_transaction || own_branch.has_session_state;
+  if (keeps_session) edit_branch(own_branch.pair) = own_branch;
+  if (own_branch.is_in_transaction) assign_transaction_id();
+  const std::string context = export_context(session_);
+  append_directive(session_.reply.get_output(), Redirect{pair, keeps_session, context, messages});
+
+  session_.routing.edit().branches.clear();
+  if (!own_branch.is_in_transaction) {
+    TransactionBlock(environment_, session_).roll_back(/*is_chained=*/false);
+  }
+  // Without a ReadyForQuery, the branch is not idle, and so has no idle timeout.
+  session_.progress.edit() = {.message_offset = session_.request->size(),
+                              .is_ready_for_query_due = own_branch.is_in_transaction};
+  session_.query_text.reset();
+}
+
+void BranchCoordinator::send_operations(const std::vector<AddressedOperation>& operations) {
+  // The pairs that no operation names get the same work, under the key without a value.
+  std::map<std::optional<PairIndex>, std::vector<CallTarget>> targets_by_address;
+  for (const AddressedOperation& entry : operations) targets_by_address.try_emplace(entry.pair);
+  for (std::size_t index = 0; index < session_.distribution->get_pair_count(); ++index) {
+    const auto pair = static_cast<PairIndex>(index);
+    auto entry = targets_by_address.find(pair);
+    if (entry == targets_by_address.end()) entry = targets_by_address.find(std::nullopt);
+    if (entry != targets_by_address.end() && pair != session_.distribution->get_own_pair()) {
+      entry->second.push_back({pair});
+    }
+  }
+  std::vector<std::string> works;
+  std::size_t total_size = 0;
+  for (const auto& [address, targets] : targets_by_address) {
+    OperationWork work;
+    for (const auto& [pair, operation] : operations) {
+      if (!pair || pair == address) work.operations.push_back(operation);
+    }
+    works.push_back(make_signer(session_).sign_message(SignedKind::kWork,
+                                                       encode_value(BranchWork(std::move(work)))));
+    sql::check_transfer_size(total_size += works.back().size());
+  }
+
+  assign_transaction_id();
+  RoutingState& routing = session_.routing.edit();
+  routing.has_ddl |= std::ranges::any_of(operations, changes_catalog);
+  routing.awaited_calls = AwaitedCalls::kOperations;
+  const std::string context = export_context(session_);
+  const bool has_writes = std::ranges::any_of(operations, may_write);
+  auto work = works.begin();
+  for (const auto& [address, targets] : targets_by_address) {
+    append_directive(session_.reply.get_output(),
+                     BranchCall{CallMode::kAwaited, targets, context, *work++});
+    for (const CallTarget& target : targets) {
+      RemoteBranch& branch = edit_branch(target.pair);
+      branch.is_in_transaction = true;
+      branch.has_writes |= has_writes;
+      branch.rolled_back_serial.reset();
+    }
+  }
+}
+
+void BranchCoordinator::request_votes() {
+  VoteWork work;
+  if (session_.handle->get_summary().has_writes ||
+      std::ranges::any_of(session_.routing->branches, &RemoteBranch::has_writes)) {
+    CommitReference& reference =
+        work.reference.emplace(CommitReference{.coordinator = session_.distribution->get_own_pair(),
+                                               .global_id = session_.routing->transaction_id});
+    // From here on, a branch that asks is told to wait, and not that the transaction has aborted.
+    session_.handle->call_write_thread([&](Interrupts&) {
+      VersionStore& versions = session_.handle->get_link().get_manager().versions;
+      reference.transaction_id = versions.assign_transaction_id(session_.id);
+      reference.history_id = versions.get_transaction_ids().get_state().history_id;
+    });
+    session_.routing.edit().prepared_name = reference.format_name();
+  }
+  session_.routing.edit().awaited_calls = AwaitedCalls::kVotes;
+  const std::string context = export_context(session_);
+  BranchCall call{.mode = CallMode::kVote, .context = context};
+  for (const PairIndex pair : list_participants()) call.targets.push_back({pair});
+  append_call(std::move(call), work);
+}
+
+std::vector<std::string_view> BranchCoordinator::read_answers() const {
+  std::string_view payload = *session_.call_results;
+  const auto input = decode_routing_input(postgres::take_frontend_message(payload).body);
+  const auto* results = std::get_if<ResultsInput>(&input);
+  if (results == nullptr) {
+    throw_sql_error(sqlstate::kProtocolViolation, "expected the results of other pairs");
+  }
+  std::vector<std::string_view> answers;
+  for (auto [pair, output] : results->results) {
+    while (!output.empty()) {
+      const auto [type, body] = postgres::take_backend_message(output);
+      if (type == postgres::BackendType::kErrorResponse) {
+        throw_branch_error(pair, postgres::decode_error(body));
+      }
+      if (const auto answer = type == kDirectiveType ? decode_work_answer(body) : std::nullopt) {
+        answers.push_back(make_signer(session_).verify_message(SignedKind::kAnswer, *answer));
+      }
+    }
+  }
+  return answers;
+}
+
+void BranchCoordinator::roll_back_to_savepoint(std::uint64_t serial) {
+  for (const PairIndex pair : list_participants()) {
+    std::optional<std::uint64_t>& earliest_serial = edit_branch(pair).rolled_back_serial;
+    earliest_serial = std::min(earliest_serial.value_or(serial), serial);
+  }
+}
+
+void BranchCoordinator::finish_branches(Decision decision) {
+  if (session_.routing->transaction_id == GlobalTransactionId{}) return;
+  RoutingState& routing = session_.routing.edit();
+  // A statement reads the catalog without waiting for a prepared branch.
+  BranchCall call{.mode = routing.has_ddl && decision == Decision::kCommit
+                              ? CallMode::kNotificationBeforeReply
+                              : CallMode::kNotification};
+  std::vector<RemoteBranch> kept_branches;
+  for (const RemoteBranch& branch : routing.branches) {
+    if (branch.is_in_transaction) call.targets.push_back({branch.pair, branch.has_session_state});
+    if (branch.has_session_state) {
+      kept_branches.push_back({.pair = branch.pair, .has_session_state = true});
+    }
+  }
+  if (!call.targets.empty()) {
+    append_call(std::move(call), FinishWork{routing.prepared_name, decision});
+    session_.has_unsent_notification = true;
+  }
+  routing = {.branches = std::move(kept_branches),
+             .is_profile_changed = routing.is_profile_changed};
+}
+
+}  // namespace holdfast

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "request/branch_messages.h"
+
+namespace holdfast {
+
+// The active session's dealings with the other pairs of a distributed database. Its functions
+// append directives to the step's output, and none suspends unless stated.
+class BranchCoordinator {
+ public:
+  BranchCoordinator(SessionEnvironment& environment, Session& session)
+      : environment_(environment), session_(session) {}
+
+  // The other pairs of the transaction.
+  [[nodiscard]] std::vector<PairIndex> list_participants() const;
+
+  // Continues the request on `pair`, from the start of the unfinished step, whose writes the caller
+  // has undone. This session stays a branch if `has_run_statement` in the transaction left it
+  // locks.
+  void redirect_request(PairIndex pair, bool has_run_statement);
+
+  // The request then waits for the results, after either of these two.
+  void send_operations(const std::vector<sql::DistributionContext::AddressedOperation>& operations);
+  void request_votes();  // Suspends before it changes the session.
+  // Returns the WorkAnswers among the results. Throws the first error, which refers to
+  // SessionState::call_results.
+  [[nodiscard]] std::vector<std::string_view> read_answers() const;
+
+  void roll_back_to_savepoint(std::uint64_t serial);
+  // Ends the transaction on the other pairs.
+  void finish_branches(Decision decision);
+
+ private:
+  void assign_transaction_id();
+  RemoteBranch& edit_branch(PairIndex pair);
+  void append_call(BranchCall call, const BranchWork& work);
+
+  SessionEnvironment& environment_;
+  Session& session_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,67 @@
+#pragma once
+
+// The content of the signed fields of distributed/routing_messages.h. Only pairs read it.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "distributed/message_signer.h"
+#include "distributed/routing_messages.h"
+#include "distributed/wait_graph.h"
+#include "session/session.h"
+#include "sql/distribution/remote_operation.h"
+#include "txn/commit_decisions.h"
+
+namespace holdfast {
+
+// Resumes a request that another pair has redirected. The offsets count from the next message.
+struct ContinueWork {
+  RequestProgress progress;
+  std::string_view query_text;
+  std::uint8_t redirect_count = 0;
+};
+
+// The answer is a sql::OperationResult.
+struct OperationWork {
+  std::vector<sql::RemoteOperation> operations;
+};
+
+// Ends the branch with PREPARE TRANSACTION or, if no branch has writes, with COMMIT. A reply
+// without an error is a vote to commit.
+struct VoteWork {
+  std::optional<CommitReference> reference;
+};
+
+// Ends the branch, whether it is open, prepared or gone.
+struct FinishWork {
+  std::string_view prepared_name;
+  Decision decision{};
+};
+
+// Primaries send the remaining ones to each other.
+
+// To the coordinator. The answer is a vector of TransactionStatus.
+struct OutcomeQuery {
+  std::vector<CommitReference> references;
+};
+
+// The answer is the result of list_prepared_branches().
+struct PreparedQuery {};
+
+// The answer to a WaitReport is a WaitVerdict.
+using BranchWork = std::variant<ContinueWork, OperationWork, VoteWork, FinishWork, OutcomeQuery,
+                                PreparedQuery, WaitReport>;
+
+inline MessageSigner make_signer(const sql::DatabaseMember& member, sql::RoleId role_id) {
+  return {member.signing_key, to_integer(role_id)};
+}
+// Precondition: the session belongs to a distributed database.
+inline MessageSigner make_signer(const SessionState& session) {
+  return make_signer(*session.identity->database, session.identity->role_id);
+}
+
+}  // namespace holdfast

@@ -1,0 +1,125 @@
+#include "request/branch_work.h"
+
+#include "request/statement_scope.h"
+#include "request/transaction_block.h"
+#include "txn/two_phase_commit.h"
+
+namespace holdfast {
+namespace {
+
+class WorkVisitor {
+ public:
+  WorkVisitor(SessionEnvironment& environment, Session& session, std::size_t next_offset)
+      : environment_(environment),
+        session_(session),
+        block_(environment, session),
+        next_offset_(next_offset) {}
+
+  WorkOutcome operator()(const ContinueWork& work) {
+    RequestProgress& progress = session_.progress.edit();
+    progress.phase = work.progress.phase;
+    progress.execution = work.progress.execution;
+    progress.arrival_time = work.progress.arrival_time;
+    progress.query = work.progress.query;
+    if (progress.query) progress.query->message_offset = next_offset_;
+    // The end of this step adds the size of its own message.
+    progress.message_offset += work.progress.message_offset;
+    if (!work.query_text.empty()) session_.query_text.edit() = work.query_text;
+    session_.routing.edit().redirect_count = work.redirect_count;
+    return WorkOutcome::kFinished;
+  }
+
+  WorkOutcome operator()(const OperationWork& work) {
+    session_.distribution->become_participant();
+    StatementScope scope(environment_, session_, StatementScope::Purpose::kQuery);
+    const sql::OperationResult result =
+        environment_.sql.run_remote_operations(work.operations, scope.get_context());
+    scope.finish_step();
+    return send_answer(result);
+  }
+
+  WorkOutcome operator()(const VoteWork& work) {
+    if (!work.reference) return WorkOutcome::kNeedsCommit;
+    const PreparedDescription description{work.reference->format_name(), session_.identity->role_id,
+                                          environment_.scheduler.get_loop().get_wall_time(),
+                                          encode_value(*work.reference)};
+    return call_write_thread([&](TransactionManager& manager) {
+      start_prepare(manager, session_.id, description);
+      return WorkOutcome::kNeedsCommit;
+    });
+  }
+
+  WorkOutcome operator()(const FinishWork& work) {
+    // Such a branch is not prepared.
+    if (session_.routing->transaction_id != GlobalTransactionId{}) {
+      block_.roll_back(/*is_chained=*/false);
+    }
+    block_.start_if_idle();
+    if (work.prepared_name.empty()) return WorkOutcome::kNeedsCommit;
+    return call_write_thread([&](TransactionManager& manager) {
+      const PreparedTransactionTable& table = manager.versions.get_prepared_transactions();
+      // The gateway and this pair's own resolver may both bring the decision.
+      while (const PreparedTransaction* branch = table.find_by_global_id(work.prepared_name)) {
+        if (branch->state == PreparedState::kPrepared) {
+          manager.versions.append_decision({session_.id, branch->holder_id, work.decision});
+        } else if (branch->session_id == session_.id) {
+          break;
+        } else {
+          manager.scheduler.sleep_for(std::chrono::milliseconds(5));
+        }
+      }
+      return WorkOutcome::kNeedsCommit;
+    });
+  }
+
+  WorkOutcome operator()(const OutcomeQuery& query) {
+    return send_answer(call_write_thread([&](TransactionManager& manager) {
+      std::vector<TransactionStatus> statuses;
+      statuses.reserve(query.references.size());
+      for (const CommitReference& reference : query.references) {
+        statuses.push_back(find_commit_status(manager, reference));
+      }
+      return statuses;
+    }));
+  }
+
+  WorkOutcome operator()(const PreparedQuery& /*query*/) {
+    return send_answer(call_write_thread(list_prepared_branches));
+  }
+
+  WorkOutcome operator()(const WaitReport& report) {
+    return send_answer(call_write_thread([&](TransactionManager& manager) {
+      return manager.global_waits.apply_report(report, manager.scheduler.get_loop().get_time());
+    }));
+  }
+
+ private:
+  template <typename Function>
+  std::invoke_result_t<Function, TransactionManager&> call_write_thread(Function function) {
+    std::invoke_result_t<Function, TransactionManager&> result{};
+    session_.handle->call_write_thread(
+        [&](Interrupts&) { result = function(session_.handle->get_link().get_manager()); });
+    return result;
+  }
+
+  template <typename Answer>
+  WorkOutcome send_answer(const Answer& answer) {
+    append_directive(session_.reply.get_output(), WorkAnswer{make_signer(session_).sign_message(
+                                                      SignedKind::kAnswer, encode_value(answer))});
+    return WorkOutcome::kFinished;
+  }
+
+  SessionEnvironment& environment_;
+  Session& session_;
+  TransactionBlock block_;
+  std::size_t next_offset_;
+};
+
+}  // namespace
+
+WorkOutcome run_branch_work(SessionEnvironment& environment, Session& session,
+                            const BranchWork& work, std::size_t next_offset) {
+  return std::visit(WorkVisitor(environment, session, next_offset), work);
+}
+
+}  // namespace holdfast

@@ -1,0 +1,162 @@
+// The steps of a session of a distributed database, as far as they differ.
+
+#include "request/branch_coordinator.h"
+#include "request/branch_work.h"
+#include "request/portable_state.h"
+#include "request/request_runner.h"
+
+namespace holdfast {
+namespace {
+
+// From the session's pair to the one that the plan prefers, and on to the one that a function
+// needs.
+constexpr std::uint8_t kMaxRedirectCount = 2;
+
+}  // namespace
+
+void RequestRunner::run_routed_step() {
+  const RoutingState& routing = *session_.routing;
+  sql::DistributionContext& distribution = *session_.distribution;
+  distribution.start_step(/*is_redirected=*/routing.redirect_count > 0);
+  has_run_statement_ =
+      session_.transaction->concurrency_mode == sql::ConcurrencyMode::kTwoPhaseLocking ||
+      routing.transaction_id != GlobalTransactionId{};
+  if (routing.awaited_calls == AwaitedCalls::kRows) {
+    distribution.set_gathered_results(BranchCoordinator(environment_, session_).read_answers());
+  } else if (routing.awaited_calls != AwaitedCalls::kNone) {
+    return finish_calls();
+  }
+  run_step();
+  if (command_type_ == kRoutingInputType || routing.awaited_calls == AwaitedCalls::kVotes) return;
+  forget_step_route();
+  if (distribution.has_operations()) {
+    BranchCoordinator(environment_, session_).send_operations(distribution.take_operations());
+  }
+}
+
+void RequestRunner::forget_step_route() {
+  if (session_.routing->redirect_count > 0) session_.routing.edit().redirect_count = 0;
+  if (session_.routing->awaited_calls == AwaitedCalls::kNone) return;
+  session_.routing.edit().awaited_calls = AwaitedCalls::kNone;
+  session_.call_results.reset();
+}
+
+void RequestRunner::run_routing_input(std::string_view body) {
+  command_type_ = kRoutingInputType;
+  RequestProgress& progress = session_.progress.edit();
+  progress.is_skipping_to_sync = false;
+  const RoutingInput input = decode_routing_input(body);
+  if (const auto* attach = std::get_if<AttachInput>(&input)) {
+    return attach_connection(environment_, session_, *attach);
+  }
+  const auto* signed_work = std::get_if<WorkInput>(&input);
+  if (signed_work == nullptr) {
+    throw_sql_error(sqlstate::kProtocolViolation, "unexpected results of other pairs");
+  }
+  const auto work = decode_value<BranchWork>(
+      make_signer(session_).verify_message(SignedKind::kWork, signed_work->work));
+  session_.known_context_hash = 0;  // The gateway has only passed the context on.
+  is_active_session_ = std::holds_alternative<ContinueWork>(work);
+  progress.is_ready_for_query_due = session_.transaction->block_state != BlockState::kIdle;
+  // Only the active session ends the other branches.
+  if (!is_active_session_ && !session_.routing->branches.empty()) {
+    session_.routing.edit().branches.clear();
+  }
+  if (std::holds_alternative<OperationWork>(work)) admit_work();
+  if (run_branch_work(environment_, session_, work, progress.message_offset + command_size_) ==
+      WorkOutcome::kNeedsCommit) {
+    start_commit({.is_implicit = true});
+  }
+}
+
+bool RequestRunner::defer_completion(std::string_view tag, std::optional<std::uint64_t> row_count) {
+  if (!session_.distribution->has_operations()) return false;
+  session_.routing.edit().completion = {std::string(tag), row_count};
+  return true;
+}
+
+void RequestRunner::finish_calls() {
+  std::uint64_t row_count = 0;
+  for (const std::string_view answer : BranchCoordinator(environment_, session_).read_answers()) {
+    row_count += decode_value<sql::OperationResult>(answer).row_count;
+  }
+  RoutingState& routing = session_.routing.edit();
+  routing.has_votes = routing.awaited_calls == AwaitedCalls::kVotes;
+  forget_step_route();
+  if (std::optional<StatementCompletion> completion = std::exchange(routing.completion, {})) {
+    if (completion->row_count) *completion->row_count += row_count;
+    // A new primary lacks it.
+    if (!session_.latest_statement) session_.latest_statement = binder_.intern_placeholder();
+    complete_statement(completion->command_tag, completion->row_count);
+  }
+}
+
+bool RequestRunner::request_missing_votes() {
+  BranchCoordinator coordinator(environment_, session_);
+  if (session_.routing->has_votes || coordinator.list_participants().empty()) return false;
+  coordinator.request_votes();
+  return true;
+}
+
+void RequestRunner::handle_routed_error(SqlError error) {
+  if (error.sqlstate == sqlstate::kWrongPair &&
+      session_.routing->redirect_count == kMaxRedirectCount) {
+    error = {.sqlstate = sqlstate::kFeatureNotSupported,
+             .message = "statement needs several pairs of the database",
+             .detail =
+                 "Its shard keys, its functions and its ON CONFLICT rows must agree on one "
+                 "pair. DDL and advisory locks need the first pair.",
+             .hint = "Run one statement for each key, in one transaction."};
+  } else if (error.sqlstate == sqlstate::kWrongPair &&
+             (session_.progress->phase == Phase::kCommit || *session_.copy_in)) {
+    error.sqlstate = sqlstate::kFeatureNotSupported;
+  }
+  if (!is_routing_signal(error.sqlstate)) {
+    handle_error(std::move(error));
+    if (session_.routing->completion) session_.routing.edit().completion.reset();
+    forget_step_route();
+    session_.call_results.reset();
+    return;
+  }
+
+  undo_step();
+  BranchCoordinator coordinator(environment_, session_);
+  TransactionState& transaction = session_.transaction.edit();
+  transaction.concurrency_mode = sql::ConcurrencyMode::kTwoPhaseLocking;
+  if (error.sqlstate == sqlstate::kRowsRequired) {
+    coordinator.send_operations(session_.distribution->take_operations());
+    session_.routing.edit().awaited_calls = AwaitedCalls::kRows;
+  } else if (error.sqlstate == sqlstate::kWrongPair) {
+    if (!has_run_statement_) transaction.concurrency_mode.reset();
+    coordinator.redirect_request(session_.distribution->get_required_pair(), has_run_statement_);
+    forget_step_route();
+    is_active_session_ = false;
+  }
+}
+
+void RequestRunner::undo_step() {
+  command_size_ = 0;
+  regenerable_rows_.reset();
+  session_.reply.discard_output();
+  session_.discard_unfinished_chunks();
+  if (session_.handle->get_summary().has_writes) {
+    session_.handle->reserve_writes(session_.progress->first_write_id);
+  }
+  session_.transaction.edit().snapshot_sequence.reset();
+  session_.snapshot_pin.reset();
+}
+
+bool RequestRunner::needs_gateway() const {
+  return session_.routing->awaited_calls != AwaitedCalls::kNone ||
+         (session_.has_unsent_notification && !has_run_final_commit_ &&
+          (session_.progress->query || !get_unread_input().empty()));
+}
+
+void RequestRunner::finish_routed_reply(ReplyStatus status) {
+  session_.has_unsent_notification = false;
+  if (status == ReplyStatus::kComplete && is_active_session_ && session_.identity->is_routed) {
+    report_if_movable(session_);
+  }
+}
+
+}  // namespace holdfast

@@ -1,0 +1,53 @@
+#pragma once
+
+// What a session of a distributed database knows of its connection's sessions on the other pairs.
+// Field order is part of the stream format.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "distributed/shard_map.h"
+#include "distributed/wait_graph.h"
+
+namespace holdfast {
+
+struct RemoteBranch {
+  PairIndex pair{};
+  bool is_in_transaction = false;  // It may have locks, writes or cursors of the transaction.
+  bool has_writes = false;
+  bool has_session_state = false;  // A cursor WITH HOLD, or a session-level advisory lock.
+  // The earliest savepoint that has been rolled back to since the branch last ran. Two-phase
+  // locking keeps every lock, so nobody can tell that it undoes its writes only when it runs again.
+  std::optional<std::uint64_t> rolled_back_serial;
+};
+
+enum class AwaitedCalls : std::uint8_t {
+  kNone,
+  kOperations,  // They complete the previous step.
+  kRows,        // The unfinished step starts again with them.
+  kVotes,
+};
+
+// The CommandComplete of a statement whose operations other pairs are still running.
+struct StatementCompletion {
+  std::string command_tag;
+  std::optional<std::uint64_t> row_count;
+};
+
+struct RoutingState {
+  std::vector<RemoteBranch> branches;  // Empty unless this is the connection's active session.
+  // Assigned when the transaction reaches its second pair.
+  GlobalTransactionId transaction_id{};
+  bool has_ddl = false;
+  AwaitedCalls awaited_calls = AwaitedCalls::kNone;
+  std::optional<StatementCompletion> completion;
+  // In a commit: the name under which the branches are prepared. Empty if none has writes.
+  std::string prepared_name;
+  bool has_votes = false;
+  std::uint8_t redirect_count = 0;  // Of the unfinished step.
+  bool is_profile_changed = false;  // The gateway has an older SessionProfile.
+};
+
+}  // namespace holdfast

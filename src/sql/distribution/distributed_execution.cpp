@@ -1,0 +1,150 @@
+#include "sql/distribution/distributed_execution.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/overloaded.h"
+#include "common/scoped_assignment.h"
+#include "sql/catalog/sequences.h"
+#include "sql/distribution/distributed_tables.h"
+#include "sql/distribution/row_forwarding.h"
+#include "sql/types/storage_encoding.h"
+
+namespace holdfast::sql {
+namespace {
+
+using Kind = RepeatedStatement::Kind;
+
+RepeatedStatement make_repetition(const StatementCall& call, Kind kind, ExecutionContext& context) {
+  RepeatedStatement repetition{
+      .kind = kind,
+      .text = std::string(call.statement.get_text()),
+      .is_inner = call.statement.is_inner(),
+      .search_path = std::string(context.search_path),
+      .parameter_types = {call.parameter_types.begin(), call.parameter_types.end()},
+      .is_sole_ddl = context.is_sole_ddl};
+  for (const Value& value : call.parameters) append_stored_value(repetition.parameters, value);
+  return repetition;
+}
+
+// Returns nothing for a statement that has a plan.
+std::optional<Kind> classify_utility(const ast::Statement& syntax) {
+  if (std::holds_alternative<ast::SetConstraints>(syntax.node)) return Kind::kWrite;
+  const auto* ddl = std::get_if<ast::DdlStatement>(&syntax.node);
+  if (ddl == nullptr) return std::nullopt;
+  if (std::holds_alternative<ast::CreateTableAs>(*ddl)) {
+    throw_not_distributable("CREATE TABLE AS", "Use CREATE TABLE and INSERT.");
+  }
+  return std::holds_alternative<ast::LockTable>(*ddl) ? Kind::kRead : Kind::kDdl;
+}
+
+// The snapshot lacks a commit that another pair may already have acknowledged.
+void check_snapshot(const ExecutionContext& context) {
+  if (context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking &&
+      context.access.has_hidden_prepared_version()) {
+    DistributionContext::require_locks();
+  }
+}
+
+}  // namespace
+
+void route_statement(const StatementCall& call, const PreparedPlan& plan,
+                     std::span<const Value> literals, ExecutionContext& context) {
+  DistributionContext& distribution = *context.distribution;
+  const StatementRoute& route = plan.get_route();
+  // A second run under locks would repeat the effects of its functions.
+  if (context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking && route.is_volatile) {
+    DistributionContext::require_locks();
+  }
+  const bool is_nested = distribution.statement_depth > 1;
+  if (distribution.get_role() == DistributionContext::Role::kInspector ||
+      (!distribution.is_origin() && !is_nested) ||
+      require_key_owner(route, plan.get_plan(), call.parameters, literals, context)) {
+    return;
+  }
+  if (!route.is_partitionable_write || is_nested) throw_missing_key(route);
+  distribution.require_pair(kFirstPair);  // Two such statements then queue there.
+  distribution.add_operation(make_repetition(call, Kind::kWrite, context));
+}
+
+ExecutionResult SqlProcessor::execute_distributed(const Statement& statement,
+                                                  std::span<const TypeId> parameter_types,
+                                                  std::span<const Value> parameters,
+                                                  const PauseOptions& pause,
+                                                  ExecutionContext& context, RowSink& sink) {
+  DistributionContext& distribution = *context.distribution;
+  const ScopedAssignment depth(distribution.statement_depth, distribution.statement_depth + 1);
+  const auto execute = [&] {
+    return execute_on_own_pair(statement, parameter_types, parameters, pause, context, sink);
+  };
+  distribution.end_row_batches();
+  const absl::Cleanup end_batches = [&] { distribution.end_row_batches(); };
+
+  const std::optional<Kind> kind = classify_utility(statement.data_->shape->syntax);
+  if (kind && distribution.is_origin()) {
+    distribution.require_pair(kFirstPair);
+    RepeatedStatement repetition =
+        make_repetition({statement, parameter_types, parameters}, *kind, context);
+    const ScopedAssignment choices(distribution.ddl_choices, &repetition.choices);
+    ExecutionResult result = execute();
+    distribution.add_operation(std::move(repetition));
+    return result;
+  }
+
+  ExecutionResult result;
+  try {
+    result = execute();
+  } catch (const SqlException& exception) {
+    const SqlState state = exception.get_error().sqlstate;
+    if (!is_routing_signal(state) && !state.code.starts_with("57")) check_snapshot(context);
+    throw;
+  }
+  check_snapshot(context);
+  // Once rows have been sent, the query could no longer start again.
+  if (result.state && context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking) {
+    DistributionContext::require_locks();
+  }
+  return result;
+}
+
+OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperation> operations,
+                                                    ExecutionContext& context) {
+  OperationResult result;
+  DataAccess& access = context.access;
+  const auto repeat_statement = [&](const RepeatedStatement& repetition) {
+    Statement statement = parse_script(repetition.text).at(0);
+    if (repetition.is_inner) statement = statement.get_inner_statement();
+    std::vector<Value> parameters;
+    for (std::string_view bytes = repetition.parameters; !bytes.empty();) {
+      read_stored_value(bytes, parameters.emplace_back());
+    }
+    DdlChoices choices = repetition.choices;
+    const ScopedAssignment ddl_choices(context.distribution->ddl_choices,
+                                       statement.is_ddl() ? &choices : nullptr);
+    const ScopedAssignment search_path(context.search_path,
+                                       std::string_view(repetition.search_path));
+    context.is_sole_ddl = repetition.is_sole_ddl;
+    DiscardingSink sink;
+    const ExecutionResult execution =
+        execute_statement(statement, repetition.parameter_types, parameters, {}, context, sink);
+    if (repetition.kind == Kind::kWrite) result.row_count += execution.row_count.value_or(0);
+  };
+  const Overloaded run_operation{
+      repeat_statement,
+      [&](const RowBatch& batch) {
+        access.run_on_write_thread([&] { apply_row_batch(batch, context); });
+      },
+      [&](const TableDistribution& change) {
+        access.run_on_write_thread([&] { distribute_table(change, context); });
+      },
+      [&](const SequenceAssignment& assignment) {
+        set_sequence_position(assignment.sequence_id, assignment.position.value,
+                              assignment.position.is_called, context);
+      }};
+  for (const RemoteOperation& operation : operations) {
+    std::visit(run_operation, operation);
+    access.advance_command();
+  }
+  return result;
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,213 @@
+#include "sql/distribution/distributed_tables.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "distributed/message_signer.h"
+#include "sql/catalog/authorizer.h"
+#include "sql/executor/table_scanner.h"
+#include "sql/executor/table_writer.h"
+#include "sql/functions/function_builder.h"
+
+namespace holdfast::sql {
+namespace {
+
+DistributionContext& get_distribution(const ExecutionContext& context) {
+  if (context.distribution != nullptr) return *context.distribution;
+  throw SqlException(
+      {.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
+       .message = fmt::format("database \"{}\" is not distributed", context.database_name),
+       .hint = "Create one with `holdfast database create`."});
+}
+
+TablePtr get_stored_table(std::int64_t oid, CatalogReader& catalog) {
+  const std::optional<RelationEntry> relation = catalog.find_relation(static_cast<ObjectId>(oid));
+  if (!relation) {
+    throw_sql_error(sqlstate::kUndefinedTable,
+                    fmt::format("relation with OID {} does not exist", oid));
+  }
+  if (relation->kind != RelationKind::kTable || relation->id < kFirstUserTree) {
+    throw_wrong_kind(relation->name, RelationKind::kTable);
+  }
+  return catalog.find_table(relation->id);
+}
+
+void check_foreign_key(const TableDefinition& table, const ForeignKeyDefinition& key,
+                       const TableDefinition& referenced_table) {
+  if (referenced_table.shard_column == 0) return;
+  if (table.shard_column == 0) {
+    throw_not_distributable(
+        fmt::format(R"(foreign key "{}" from copied table "{}" to distributed table "{}")",
+                    key.name, table.name, referenced_table.name),
+        fmt::format("Distribute table \"{}\" first.", table.name));
+  }
+  for (std::size_t index = 0; index < key.columns.size(); ++index) {
+    if (key.columns[index] == table.shard_column &&
+        key.referenced_columns[index] == referenced_table.shard_column) {
+      return;
+    }
+  }
+  throw_not_distributable(
+      fmt::format(R"(foreign key "{}", which does not match the shard keys of "{}" and "{}",)",
+                  key.name, table.name, referenced_table.name));
+}
+
+void check_shard_key(const TableDefinition& table) {
+  const ColumnDefinition& column = table.get_column(table.shard_column);
+  if (column.is_dropped) {
+    throw_not_distributable(fmt::format("dropping the shard key of table \"{}\"", table.name));
+  }
+  if (!find_shard_key_kind(column.type_id) || !column.is_not_null) {
+    throw_not_distributable(
+        fmt::format(R"(shard key "{}" of table "{}")", column.name, table.name),
+        "A shard key is NOT NULL, and has type smallint, integer, bigint, text, varchar or uuid.");
+  }
+  for (const IndexDefinition& index : table.indexes) {
+    if (!index.is_unique ||
+        std::ranges::count(index.keys, column.number, &IndexKey::column_number) > 0)
+      continue;
+    throw_not_distributable(
+        fmt::format(R"(unique index "{}", which lacks shard key "{}",)", index.name, column.name),
+        "Add the shard key to each primary key and unique constraint of the table.");
+  }
+}
+
+Value create_distributed_table(std::int64_t oid, std::string_view column_name,
+                               const CallContext& call) {
+  ExecutionContext& context = *call.execution;
+  DistributionContext& distribution = get_distribution(context);
+  if (context.is_read_only) {
+    throw_sql_error(sqlstate::kReadOnlySqlTransaction,
+                    "cannot execute create_distributed_table() in a read-only transaction");
+  }
+  if (!is_owner(context)) {
+    throw_sql_error(sqlstate::kInsufficientPrivilege,
+                    "permission denied for function create_distributed_table");
+  }
+  distribution.require_pair(kFirstPair);
+  context.access.run_on_write_thread([&] {
+    CatalogReader catalog(context);
+    const TablePtr table = get_stored_table(oid, catalog);
+    const TableDistribution change{table->id, table->get_column(column_name).number};
+    distribute_table(change, context);
+    distribution.add_operation(change);
+  });
+  return Value::from_string("");
+}
+
+std::optional<std::string> find_shard_key_name(std::int64_t oid, const CallContext& call) {
+  const TablePtr table = CatalogReader(*call.execution).find_table(static_cast<ObjectId>(oid));
+  if (!table || table->shard_column == 0) return std::nullopt;
+  return table->get_column(table->shard_column).name;
+}
+
+std::int64_t find_key_pair(const Value& key, const CallContext& call) {
+  return to_integer(get_distribution(*call.execution).find_owner(key)) + 1;
+}
+
+[[noreturn]] void throw_cannot_join(std::string detail) {
+  throw SqlException({.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
+                      .message = "the pair cannot join the database: " + std::move(detail)});
+}
+
+// Arguments: the database name, its pair ids, this pair's number from 1, and the signing key, which
+// is empty for the first pair. Returns the key. A repetition has no effect.
+Value join_database(Arguments arguments, const CallContext& call) {
+  ExecutionContext& context = *call.execution;
+  if (!is_administrator(context)) {
+    throw_sql_error(sqlstate::kInsufficientPrivilege,
+                    "permission denied for function holdfast_join_database");
+  }
+  const std::span<const Value> ids = arguments[1].get_elements();
+  const std::int64_t number = arguments[2].get_integer();
+  const std::string_view key = arguments[3].get_string();
+  if (ids.size() > kMaxPairCount || std::ranges::any_of(ids, &Value::is_null) || number < 1 ||
+      number > std::ssize(ids) || key.size() != (number == 1 ? 0 : kSigningKeySize)) {
+    throw_sql_error(sqlstate::kInvalidParameterValue,
+                    "invalid pair ids, pair number or key for holdfast_join_database");
+  }
+  Membership membership{{std::string(arguments[0].get_string()), static_cast<PairIndex>(number - 1),
+                         static_cast<std::uint16_t>(ids.size()), std::string(key)}};
+  for (const Value& id : ids) membership.pair_ids.push_back(static_cast<PairId>(id.get_integer()));
+
+  DataAccess& access = context.access;
+  return access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
+    access.get_locks().lock_key(kCatalogTree, make_catalog_key(CatalogKeyKind::kMembership),
+                                LockMode::kForUpdate);
+    if (const std::optional<Membership> stored = read_membership(access)) {
+      if (stored->member.database_name != membership.member.database_name ||
+          stored->member.own_pair != membership.member.own_pair ||
+          stored->pair_ids != membership.pair_ids) {
+        throw_cannot_join(fmt::format("it is pair {} of {} of another database, named \"{}\"",
+                                      to_integer(stored->member.own_pair) + 1,
+                                      stored->member.pair_count, stored->member.database_name));
+      }
+      return Value::from_string(stored->member.signing_key);
+    }
+    if (access.get_manager().versions.get_next_object_id() != kFirstUserTree) {
+      throw_cannot_join("objects have been created on it");
+    }
+    if (key.empty()) {
+      membership.member.signing_key.resize(kSigningKeySize);
+      context.random.fill_bytes(std::as_writable_bytes(std::span(membership.member.signing_key)));
+    }
+    store_membership(access, membership);
+    return Value::from_string(membership.member.signing_key);
+  });
+}
+
+}  // namespace
+
+void check_distribution_rules(const TableDefinition& table, CatalogReader& catalog) {
+  if (table.shard_column != 0) check_shard_key(table);
+  for (const ForeignKeyDefinition& key : table.foreign_keys) {
+    check_foreign_key(table, key, *catalog.find_table(key.referenced_table_id));
+  }
+  for (const ForeignKeyReference& reference : table.referencing_foreign_keys) {
+    const TablePtr referencing_table = catalog.find_table(reference.table_id);
+    check_foreign_key(*referencing_table,
+                      *referencing_table->find_foreign_key(reference.constraint_id), table);
+  }
+}
+
+void distribute_table(const TableDistribution& distribution, ExecutionContext& context) {
+  CatalogEditor editor(context);
+  TableDefinition& table = editor.edit_table(distribution.table_id);
+  if (table.shard_column != 0) {
+    throw_sql_error(sqlstate::kInvalidTableDefinition,
+                    fmt::format("table \"{}\" is already distributed", table.name));
+  }
+  table.shard_column = distribution.shard_column;
+  editor.check_edited_tables();
+
+  StatementRuntime runtime(context);
+  TableWriter writer(
+      bind_write_plan(std::make_shared<TableDefinition>(table), editor.open_binding_context()),
+      runtime, nullptr);
+  for (TableScanner scanner(table, context.access, ReadMode::kLatest); scanner.read_next();) {
+    const Value& key = scanner.get_row()[get_column_index(table.shard_column)];
+    if (context.distribution->find_owner(key) != context.distribution->get_own_pair()) {
+      writer.delete_row(scanner.get_key(), scanner.get_row());
+    }
+  }
+  context.access.advance_command();
+}
+
+FunctionTable make_distribution_functions() {
+  using enum TypeId;
+  FunctionBuilder builder;
+  builder.add_function("create_distributed_table", {kRegclass, kText}, kVoid,
+                       call_adapted<create_distributed_table>, Volatility::kVolatile);
+  builder.add_function("holdfast_shard_key", {kRegclass}, kText, call_adapted<find_shard_key_name>,
+                       Volatility::kStable);
+  for (const TypeId type : {kInt8, kText, kUuid}) {
+    builder.add_function("holdfast_key_pair", {type}, kInt4, call_adapted<find_key_pair>,
+                         Volatility::kStable);
+  }
+  builder.add_function("holdfast_join_database", {kText, kInt8Array, kInt4, kBytea}, kBytea,
+                       join_database, Volatility::kVolatile);
+  return builder.take_table();
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,20 @@
+#pragma once
+
+// The rules that keep each constraint within one pair, and the SQL functions of distribution.
+
+#include "sql/ddl/catalog_editor.h"
+#include "sql/distribution/distribution_context.h"
+#include "sql/functions/function_registry.h"
+
+namespace holdfast::sql {
+
+// Throws 0A000 if one pair could not enforce a constraint of `table` or one that references it.
+void check_distribution_rules(const TableDefinition& table, CatalogReader& catalog);
+
+// Turns this pair's copy of a table into its share of the rows. For the write thread.
+void distribute_table(const TableDistribution& distribution, ExecutionContext& context);
+
+// create_distributed_table, holdfast_shard_key, holdfast_key_pair and holdfast_join_database.
+FunctionTable make_distribution_functions();
+
+}  // namespace holdfast::sql

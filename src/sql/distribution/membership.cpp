@@ -1,0 +1,31 @@
+#include "sql/distribution/membership.h"
+
+#include "common/numbered_fields.h"
+#include "sql/catalog/catalog_keys.h"
+
+namespace holdfast {
+
+template <>
+constexpr std::tuple kNumberedFields<sql::DatabaseMember>{
+    Field{1, &sql::DatabaseMember::database_name}, Field{2, &sql::DatabaseMember::own_pair},
+    Field{3, &sql::DatabaseMember::pair_count}, Field{4, &sql::DatabaseMember::signing_key}};
+
+template <>
+constexpr std::tuple kNumberedFields<sql::Membership>{Field{1, &sql::Membership::member},
+                                                      Field{2, &sql::Membership::pair_ids}};
+
+namespace sql {
+
+std::optional<Membership> read_membership(DataAccess& access) {
+  const std::optional<Entry> entry = access.get_reader().read_entry(
+      kCatalogTree, make_catalog_key(CatalogKeyKind::kMembership), ReadMode::kLatest);
+  return entry ? std::optional(decode_numbered_fields<Membership>(entry->value)) : std::nullopt;
+}
+
+void store_membership(DataAccess& access, const Membership& membership) {
+  access.get_writer().put_entry(kCatalogTree, make_catalog_key(CatalogKeyKind::kMembership),
+                                encode_numbered_fields(membership));
+}
+
+}  // namespace sql
+}  // namespace holdfast

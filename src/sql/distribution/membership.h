@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/pair_id.h"
+#include "distributed/shard_map.h"
+#include "txn/data_access.h"
+
+namespace holdfast::sql {
+
+// What each session of a pair knows of the pair's distributed database.
+struct DatabaseMember {
+  std::string database_name;
+  PairIndex own_pair{};
+  std::uint16_t pair_count = 0;
+  std::string signing_key;  // See distributed/message_signer.h.
+};
+
+// The catalog entry that makes a pair part of a distributed database. It never changes.
+struct Membership {
+  DatabaseMember member;
+  std::vector<PairId> pair_ids;  // In the order of PairIndex.
+};
+
+// Both may suspend.
+std::optional<Membership> read_membership(DataAccess& access);
+void store_membership(DataAccess& access, const Membership& membership);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,72 @@
+#pragma once
+
+// The parts of a statement that other pairs run, in the same transaction and in the order in which
+// the statement has produced them.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "sql/catalog/definitions.h"
+#include "sql/execution_context.h"
+
+namespace holdfast::sql {
+
+// A row in its stored format, so that no default, function or trigger runs twice.
+struct RowChange {
+  ObjectId table_id{};
+  std::optional<std::string_view> old_key;  // Absent for an insertion.
+  std::optional<std::string_view> new_key;  // Absent for a deletion.
+  std::string_view new_value;
+};
+
+// Its foreign keys are checked after its last change.
+struct RowBatch {
+  std::string changes;  // Encoded RowChanges.
+};
+
+// What the first pair has chosen for a DDL statement, so that all pairs get equal catalogs.
+struct DdlChoices {
+  std::vector<TreeId> object_ids;
+  std::vector<std::string> password_salts;
+};
+
+// A statement that each pair runs for its own catalog or rows.
+struct RepeatedStatement {
+  enum class Kind : std::uint8_t {
+    kDdl,
+    kWrite,  // UPDATE, DELETE or SET CONSTRAINTS.
+    kRead,   // LOCK TABLE, or the part of a query that precedes the merge of its rows.
+  };
+
+  Kind kind{};
+  std::string text;
+  bool is_inner = false;  // See Statement::get_inner_statement().
+  std::string search_path;
+  std::vector<TypeId> parameter_types;
+  std::string parameters;  // types/storage_encoding.h
+  bool is_sole_ddl = false;
+  DdlChoices choices;
+};
+
+struct TableDistribution {
+  ObjectId table_id{};
+  ColumnNumber shard_column = 0;
+};
+
+struct SequenceAssignment {
+  ObjectId sequence_id{};
+  SequencePosition position{};
+};
+
+using RemoteOperation =
+    std::variant<RowBatch, RepeatedStatement, TableDistribution, SequenceAssignment>;
+
+struct OperationResult {
+  std::uint64_t row_count = 0;  // What a RepeatedStatement adds to the count of its command tag.
+  std::string rows;             // Those of a query, in types/storage_encoding.h.
+};
+
+}  // namespace holdfast::sql

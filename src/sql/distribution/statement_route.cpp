@@ -1,0 +1,174 @@
+#include "sql/distribution/statement_route.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "sql/distribution/key_facts.h"
+#include "sql/executor/evaluator.h"
+#include "sql/executor/row_format.h"
+#include "sql/planner/plan.h"
+
+namespace holdfast::sql {
+namespace {
+
+const TableDefinition* find_written_table(const BoundQuery& query) {
+  const auto get_table = [](const auto& node) -> const TableDefinition* {
+    if constexpr (requires { node.write_plan; }) return node.write_plan->table.get();
+    return nullptr;
+  };
+  return std::visit(get_table, query.write);
+}
+
+ExpressionPtr find_inserted_key(const BoundQuery& query, const InsertNode& insert, KeyFacts facts) {
+  const Relation* source = query.from.get();
+  if (const auto* derived = std::get_if<QueryRelation>(&source->node)) {
+    source = derived->query->from.get();
+  }
+  if (const auto* values = std::get_if<ValuesNode>(&source->node)) {
+    for (std::size_t index = 0; index < values->slots.size(); ++index) {
+      if (const auto key = find_key(values->rows[0][index], {})) facts[values->slots[index]] = *key;
+    }
+  }
+  const auto key =
+      find_key(insert.values[get_column_index(insert.write_plan->table->shard_column)], facts);
+  return key && !key->is_array ? key->value : nullptr;
+}
+
+// Returns whether every row that decides about a written row has the key of that row.
+bool is_partitionable_write(BoundStatement& statement, DataAccess& access) {
+  const BoundQuery& query = *statement.query;
+  const auto* update = std::get_if<UpdateNode>(&query.write);
+  const auto* deletion = std::get_if<DeleteNode>(&query.write);
+  const auto has_write = [](const BoundCtePtr& cte) { return cte->query->has_write(); };
+  if ((update == nullptr && deletion == nullptr) || !query.outputs.empty() || query.is_volatile ||
+      find_written_table(query)->shard_column == 0 ||
+      std::ranges::any_of(statement.ctes, has_write)) {
+    return false;
+  }
+  bool has_only_own_keys = true;
+  const auto visit_table = [&](const TableRelation& relation, const KeyFacts& facts) {
+    if (relation.table->shard_column == 0) return;
+    const auto fact = facts.find(relation.get_column_slot(relation.table->shard_column));
+    has_only_own_keys &= fact != facts.end() && fact->second.value == nullptr;
+  };
+  const Slot key_slot = (update != nullptr ? update->old_row_slot : deletion->old_row_slot) +
+                        static_cast<Slot>(find_written_table(query)->shard_column - 1);
+  KeyFactWalker(statement, access, {visit_table}).walk_statement({{key_slot, KeyExpression{}}});
+  return has_only_own_keys;
+}
+
+class KeyEvaluator {
+ public:
+  KeyEvaluator(const StatementPlan& plan, std::span<const Value> parameters,
+               std::span<const Value> literals, ExecutionContext& context)
+      : plan_(plan), parameters_(parameters), literals_(literals), context_(context) {}
+
+  [[nodiscard]] Value evaluate_key(const Expression& key) const {
+    if (key.kind == ExpressionKind::kConstant) return key.constant;
+    if (key.kind == ExpressionKind::kParameter) {
+      return key.index < parameters_.size() ? parameters_[key.index]
+                                            : literals_[key.index - parameters_.size()];
+    }
+    StatementRuntime runtime(context_);
+    Evaluator evaluator(runtime, plan_.slot_count, parameters_.size() + literals_.size());
+    std::ranges::copy(literals_,
+                      std::ranges::copy(parameters_, evaluator.get_parameters().begin()).out);
+    return evaluator.evaluate_expression(key);
+  }
+
+ private:
+  const StatementPlan& plan_;
+  std::span<const Value> parameters_;
+  std::span<const Value> literals_;
+  ExecutionContext& context_;
+};
+
+}  // namespace
+
+StatementRoute analyze_route(BoundStatement& statement, DataAccess& access) {
+  StatementRoute route{.is_volatile = statement.query->is_volatile};
+  const auto visit_table = [&](const TableRelation& relation, const KeyFacts& facts) {
+    const TablePtr& table = relation.table;
+    if (table->shard_column == 0) return;
+    if (!route.first_table) route.first_table = table;
+    const auto fact = facts.find(relation.get_column_slot(table->shard_column));
+    if (fact != facts.end()) {
+      route.keys.push_back(fact->second);
+    } else if (!route.keyless_table) {
+      route.keyless_table = table;
+    }
+  };
+  const auto visit_query = [&](const BoundQuery& query, const KeyFacts& facts) {
+    const TableDefinition* table = find_written_table(query);
+    if (table == nullptr) return;
+    route.writes_copied_table |= table->shard_column == 0;
+    const auto* insert = std::get_if<InsertNode>(&query.write);
+    if (insert != nullptr && table->shard_column != 0 && !route.inserted_key) {
+      route.inserted_key = find_inserted_key(query, *insert, facts);
+    }
+  };
+  KeyFactWalker(statement, access, {visit_table, visit_query}).walk_statement();
+  route.is_partitionable_write = is_partitionable_write(statement, access);
+  return route;
+}
+
+std::optional<KeyParameter> find_key_parameter(const StatementRoute& route,
+                                               const StatementPlan& plan) {
+  const ExpressionPtr& key = route.keys.empty() ? route.inserted_key : route.keys.front().value;
+  if (route.keyless_table || !key || key->kind != ExpressionKind::kParameter ||
+      key->index >= plan.parameter_types.size()) {
+    return std::nullopt;
+  }
+  const auto kind = find_shard_key_kind(plan.parameter_types[key->index]);
+  return kind ? std::optional(KeyParameter{key->index, *kind}) : std::nullopt;
+}
+
+bool require_key_owner(const StatementRoute& route, const StatementPlan& plan,
+                       std::span<const Value> parameters, std::span<const Value> literals,
+                       ExecutionContext& context) {
+  DistributionContext& distribution = *context.distribution;
+  if (distribution.get_pair_count() == 1) return true;
+  if (route.keyless_table) return false;
+  const KeyEvaluator evaluator(plan, parameters, literals, context);
+  std::optional<PairIndex> owner;
+  for (const KeyExpression& key : route.keys) {
+    const Value value = evaluator.evaluate_key(*key.value);
+    if (value.is_null()) continue;
+    for (const Value& element : key.is_array ? value.get_elements() : std::span(&value, 1)) {
+      if (element.is_null()) continue;
+      const PairIndex pair = distribution.find_owner(element);
+      if (std::exchange(owner, pair).value_or(pair) != pair) return false;
+    }
+  }
+  // The remaining choices only save work, so they yield to a function that needs another pair.
+  if (!owner && !distribution.is_redirected() && distribution.statement_depth <= 1) {
+    const Value key = route.inserted_key ? evaluator.evaluate_key(*route.inserted_key) : Value();
+    if (!key.is_null()) {
+      owner = distribution.find_owner(key);
+    } else if (route.writes_copied_table) {
+      owner = kFirstPair;  // Two writers of one row then queue there, and cannot deadlock.
+    }
+  }
+  if (owner) distribution.require_pair(*owner);
+  return true;
+}
+
+void throw_missing_key(const StatementRoute& route) {
+  const TableDefinition& table = *(route.keyless_table ? route.keyless_table : route.first_table);
+  const std::string& column_name = table.get_column(table.shard_column).name;
+  throw SqlException(
+      {.sqlstate = sqlstate::kFeatureNotSupported,
+       .message =
+           route.keyless_table
+               ? fmt::format(R"(statement needs an equality on shard key "{}" of table "{}")",
+                             column_name, table.name)
+               : "the shard keys of the statement belong to different pairs",
+       .detail = "A statement of this form must find all of its rows on one pair.",
+       .hint = "Run one statement for each key, in one transaction.",
+       .schema_name = table.schema,
+       .table_name = table.name,
+       .column_name = column_name});
+}
+
+}  // namespace holdfast::sql

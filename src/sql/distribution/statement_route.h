@@ -1,0 +1,50 @@
+#pragma once
+
+// Finds the pair that has all rows that a statement can read or change.
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "sql/binder/bound_query.h"
+#include "sql/distribution/distribution_context.h"
+
+namespace holdfast::sql {
+
+struct StatementPlan;
+
+// Reads no row, and has one value throughout an execution.
+struct KeyExpression {
+  ExpressionPtr value;
+  bool is_array = false;  // The key is one of its elements.
+};
+
+struct StatementRoute {
+  std::vector<KeyExpression> keys;  // One for each use of a distributed table that has a key.
+  TablePtr keyless_table;           // A distributed table that has none, or else null.
+  TablePtr first_table;             // Null unless it reads a distributed table.
+  // The key of an INSERT's first row. Any pair can send a row to its owner, at a higher cost.
+  ExpressionPtr inserted_key;
+  bool writes_copied_table = false;
+  bool is_volatile = false;
+  // An UPDATE or DELETE that each pair can run for its own rows.
+  bool is_partitionable_write = false;
+};
+
+// Must precede the planning of `statement`.
+StatementRoute analyze_route(BoundStatement& statement, DataAccess& access);
+
+// Returns the parameter that usually selects the pair.
+std::optional<KeyParameter> find_key_parameter(const StatementRoute& route,
+                                               const StatementPlan& plan);
+
+// Calls require_pair() and returns true if one pair suffices. `parameters` and `literals` are those
+// of an execution of `plan`.
+[[nodiscard]] bool require_key_owner(const StatementRoute& route, const StatementPlan& plan,
+                                     std::span<const Value> parameters,
+                                     std::span<const Value> literals, ExecutionContext& context);
+
+// Throws the 0A000 of a statement that needs several pairs and cannot use them.
+[[noreturn]] void throw_missing_key(const StatementRoute& route);
+
+}  // namespace holdfast::sql

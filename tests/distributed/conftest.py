@@ -1,0 +1,31 @@
+import pytest
+from distributed_database import Database, make_cluster_options
+from holdfast_tools.cluster import run_cluster
+
+
+@pytest.fixture(scope="package")
+def shared_cluster(tmp_path_factory):
+    options = make_cluster_options(3, spares=0)
+    with run_cluster(tmp_path_factory.mktemp("distributed"), **options) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def database(shared_cluster):
+    """Three pairs, for a test that stops no process. It must leave no lock behind."""
+    database = Database(shared_cluster)
+    yield database
+    database.wait_until_unlocked()
+
+
+@pytest.fixture(params=[None, 0], ids=["unnamed", "prepared"])
+def connection(request, database):
+    with database.open_connection(prepare_threshold=request.param) as connection:
+        yield connection
+
+
+@pytest.fixture
+def create_database(create_cluster):
+    return lambda pair_count, **options: Database(
+        create_cluster(**make_cluster_options(pair_count, **options))
+    )

@@ -1,0 +1,149 @@
+"""Distributed and copied tables, DDL, and the statements that are refused."""
+
+import psycopg
+import pytest
+from distributed_database import SEAT_COUNT, fetch_owners
+from postgres_tools import query_column, query_value
+from psycopg import errors
+
+CATALOG_DIGEST = """SELECT md5(string_agg(oid || name, ',' ORDER BY oid)) FROM (
+    SELECT oid, relname::text AS name FROM pg_class UNION SELECT oid, typname::text FROM pg_type
+    UNION SELECT oid, rolname::text FROM pg_roles) objects"""
+
+
+def test_each_row_is_on_the_pair_of_its_key(database, connection):
+    with connection.cursor().copy("COPY seats FROM STDIN") as copy:
+        for number in range(20_000):
+            copy.write_row((100 + number // 10, number % 10, "x" * 30))
+    inserted = connection.execute(
+        "INSERT INTO seats VALUES (1, 6), (2, 6), (3, 6), (4, 6) RETURNING service_id"
+    )
+    assert (inserted.rowcount, inserted.fetchall()) == (4, [(1,), (2,), (3,), (4,)])
+    assert sum(database.query_each_pair("SELECT count(*) FROM seats")) == SEAT_COUNT + 20_004
+    statement = "SELECT array_agg(DISTINCT holdfast_key_pair(service_id)) FROM seats"
+    assert database.query_each_pair(statement) == [[1], [2], [3]]
+
+
+def test_failed_copy_leaves_no_row(database, connection):
+    for key in database.keys:
+        with pytest.raises(errors.UniqueViolation), connection.cursor().copy(
+            "COPY seats FROM STDIN"
+        ) as copy:
+            copy.write("".join(f"{number}\t9\t\n" for number in range(20)) + f"{key}\t1\t\n")
+    assert sum(database.query_each_pair("SELECT count(*) FROM seats")) == SEAT_COUNT
+
+
+@pytest.mark.parametrize(
+    ("key_type", "key"),
+    [("smallint", "n"), ("varchar(9)", "'k' || n"), ("uuid", "md5(n::text)::uuid")],
+)
+def test_distributing_a_table_divides_its_rows(database, connection, key_type, key):
+    connection.execute("DROP TABLE seats")
+    connection.execute(f"CREATE TABLE seats (key {key_type} PRIMARY KEY, n int)")
+    rows = connection.execute(
+        f"INSERT INTO seats SELECT {key}, n FROM generate_series(1, 30) n RETURNING *"
+    ).fetchall()
+    connection.execute("SELECT create_distributed_table('seats', 'key')")
+    counts = database.query_each_pair("SELECT count(*) FROM seats")
+    assert sum(counts) == 30 and min(counts) > 0
+    for value, number in rows:
+        assert connection.execute("SELECT n FROM seats WHERE key = %s", [value]).fetchall() == [
+            (number,)
+        ]
+
+
+def test_copied_table_is_equal_on_every_pair_and_cascades_there(database):
+    with database.open_connection() as connection:
+        connection.execute(
+            """DROP TABLE IF EXISTS notes;
+               CREATE TABLE notes (
+                   code text REFERENCES stations ON UPDATE CASCADE ON DELETE CASCADE,
+                   weight float8 DEFAULT random());
+               ALTER TABLE seats ADD FOREIGN KEY (owner) REFERENCES stations ON UPDATE CASCADE;
+               INSERT INTO stations VALUES ('A'), ('B'), ('C');
+               INSERT INTO notes VALUES ('A'), ('B'), ('B'), ('C');
+               INSERT INTO stations VALUES ('A'), ('D')
+               ON CONFLICT (code) DO UPDATE SET opened = NULL"""
+        )
+        assert connection.execute("UPDATE seats SET owner = 'A' WHERE seat = 1").rowcount == 60
+        connection.execute("UPDATE stations SET code = 'Z' WHERE code = 'A'")
+        connection.execute("DELETE FROM stations WHERE code = 'B'")
+        assert fetch_owners(connection, database.keys) == ["Z"] * 3
+        connection.execute(f"UPDATE seats SET owner = 'C' WHERE service_id = {database.keys[2]}")
+        with pytest.raises(errors.ForeignKeyViolation):
+            connection.execute("DELETE FROM stations WHERE code = 'C'")
+        assert query_column(connection, "SELECT code FROM notes ORDER BY 1") == ["C", "Z"]
+    for table in ("stations", "notes"):
+        copies = database.query_each_pair(
+            f"SELECT string_agg(t::text, '' ORDER BY t::text) FROM {table} t"
+        )
+        assert len(set(copies)) == 1
+
+
+def test_pairs_never_return_the_same_sequence_value(database, connection):
+    connection.execute("CREATE SEQUENCE numbers INCREMENT 5 OWNED BY seats.seat")
+    connection.execute("SELECT setval('numbers', 1000)")
+    numbers = [
+        number
+        for key in database.keys * 2
+        for number in query_column(
+            connection, f"SELECT nextval('numbers') FROM seats WHERE service_id = {key}"
+        )
+    ]
+    assert sorted(numbers) == list(range(1005, 1155, 5))
+
+
+def test_ddl_gives_every_pair_the_same_catalog_or_none(database):
+    with database.open_connection() as connection:
+        [initial_digest] = set(database.query_each_pair(CATALOG_DIGEST))
+        connection.execute("BEGIN; CREATE INDEX ON seats (owner)")
+        with pytest.raises(errors.CheckViolation):
+            connection.execute(f"ALTER TABLE seats ADD CHECK (service_id <> {database.keys[2]})")
+        connection.execute("COMMIT")
+        assert set(database.query_each_pair(CATALOG_DIGEST)) == {initial_digest}
+        connection.execute(
+            """CREATE TYPE class AS ENUM ('first', 'second');
+               ALTER TABLE seats ADD class class DEFAULT 'second', ALTER service_id TYPE bigint;
+               CREATE ROLE agent LOGIN PASSWORD 'secret';
+               GRANT SELECT ON seats TO agent"""
+        )
+        connection.execute("CREATE INDEX CONCURRENTLY ON seats (class)")
+        [digest] = set(database.query_each_pair(CATALOG_DIGEST))
+        assert digest != initial_digest
+    for _ in range(6):
+        with database.open_connection(user="agent", password="secret") as connection:
+            assert fetch_owners(connection, database.keys) == [None] * 3
+            with pytest.raises(errors.InsufficientPrivilege):
+                connection.execute("INSERT INTO seats SELECT generate_series(1, 9), 9")
+
+
+def test_unsupported_statements_are_refused(database):
+    first, second, _ = database.keys
+    update = f"UPDATE seats SET service_id = {second}, seat = 9 WHERE service_id = {first}"
+    upsert = f"INSERT INTO seats VALUES ({first}, 9), ({second}, 9) ON CONFLICT DO NOTHING"
+    messages_by_statement = {
+        "SELECT 1 FROM seats a JOIN seats b USING (seat)": 'equality on shard key "service_id"',
+        update: "changing the shard key",
+        upsert: "needs several pairs",
+        "CREATE UNIQUE INDEX ON seats (owner)": "lacks shard key",
+        "ALTER TABLE seats DROP service_id": "dropping the shard key",
+        "ALTER TABLE seats ALTER service_id TYPE numeric": "shard key",
+        "CREATE TABLE t (a int, b int, FOREIGN KEY (a, b) REFERENCES seats)": "from copied table",
+        "CREATE TABLE t AS SELECT random()": "CREATE TABLE AS",
+        "INSERT INTO stations VALUES ('A'); ALTER TABLE stations ADD id serial": "volatile values",
+        "BEGIN; PREPARE TRANSACTION 'sale'": "PREPARE TRANSACTION",
+    }
+    with database.open_connection() as connection:
+        for statement, message in messages_by_statement.items():
+            with pytest.raises(errors.FeatureNotSupported, match=message):
+                connection.execute(statement)
+    assert sum(database.query_each_pair("SELECT count(*) FROM seats")) == SEAT_COUNT
+
+
+def test_connection_to_one_pair_only_reads(database):
+    with database.open_pair_connection(1) as connection:
+        for statement in ("DELETE FROM seats", "BEGIN READ WRITE; CREATE TABLE t ()"):
+            with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+                connection.execute(statement)
+        connection.execute("ROLLBACK")
+        assert query_value(connection, "SELECT holdfast_shard_key('seats')") == "service_id"

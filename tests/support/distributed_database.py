@@ -1,0 +1,65 @@
+"""A local cluster whose pairs form the database `rail`."""
+
+import psycopg
+from holdfast_tools.cluster import wait_until
+from postgres_tools import query_value
+
+SCHEMA = """
+    DROP TABLE IF EXISTS seats, stations CASCADE;
+    CREATE TABLE stations (code text PRIMARY KEY, opened timestamptz DEFAULT clock_timestamp());
+    CREATE TABLE seats (service_id int, seat int, owner text, PRIMARY KEY (service_id, seat));
+    SELECT create_distributed_table('seats', 'service_id');
+    INSERT INTO seats SELECT * FROM generate_series(1, 60) a, generate_series(1, 5) b"""
+SEAT_COUNT = 300
+
+
+def make_cluster_options(pair_count, **options):
+    arguments = ["--database=rail"]
+    return {"pairs": pair_count, "buffer_pool": "64MB", "arguments": arguments} | options
+
+
+def sell_seat(connection, key, owner, seat=1):
+    statement = "UPDATE seats SET owner = %s WHERE service_id = %s AND seat = %s"
+    assert connection.execute(statement, [owner, key, seat]).rowcount == 1
+
+
+def fetch_owners(connection, keys, seat=1):
+    statement = "SELECT owner FROM seats WHERE service_id = %s AND seat = %s"
+    return [connection.execute(statement, [key, seat]).fetchone()[0] for key in keys]
+
+
+class Database:
+    def __init__(self, cluster):
+        """Create the tables anew. `keys` then has one service_id of each pair."""
+        self.cluster = cluster
+        self.pair_uris = [pair["uri"] for pair in cluster.fetch_status()["pairs"]]
+        with self.open_connection() as connection:
+            connection.execute(SCHEMA)
+            rows = connection.execute(
+                """SELECT min(key) FROM generate_series(1, 60) key
+                   GROUP BY holdfast_key_pair(key) ORDER BY holdfast_key_pair(key)"""
+            )
+            self.keys = [key for (key,) in rows]
+        assert len(self.keys) == len(self.pair_uris)
+
+    def open_connection(self, **parameters):
+        return self.cluster.open_connection(**parameters)
+
+    def open_pair_connection(self, pair_index):
+        return psycopg.connect(self.pair_uris[pair_index], autocommit=True)
+
+    def query_pair(self, pair_index, statement):
+        with self.open_pair_connection(pair_index) as connection:
+            return query_value(connection, statement)
+
+    def query_each_pair(self, statement):
+        return [self.query_pair(index, statement) for index in range(len(self.pair_uris))]
+
+    def wait_for_waiters(self, pair_index, waiter_count):
+        statement = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+        wait_until(lambda: self.query_pair(pair_index, statement) == waiter_count)
+
+    def wait_until_unlocked(self):
+        statement = """SELECT count(*) + (SELECT count(*) FROM pg_prepared_xacts)
+                       FROM pg_locks WHERE pid <> pg_backend_pid()"""
+        wait_until(lambda: not any(self.query_each_pair(statement)), timeout_s=20)
