@@ -161,6 +161,9 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
 
   opened_query_ = std::move(execution.query);
   is_repeatable_ = execution.is_repeatable;
+  if (is_repeatable_ && opened_query_.plan && !execution.state)
+    repeatable_read_ =
+        make_sole_read(session_, scope->get_view(), opened_query_, portal.parameters);
   Result result{{.query_number = segments.finish_step(execution.state),
                  .stored_rows = sink.finish_storing(portal.is_held && !execution.state),
                  .command_tag = std::string(execution.command_tag),

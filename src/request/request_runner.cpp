@@ -78,6 +78,7 @@ void RequestRunner::start_request(Request request) {
     session_.call_results.edit() = std::move(request.payload);
   }
   session_.reply.start_reply(request.sequence_number);
+  session_.reply_snapshot_pin.reset();
   finish_step();
 }
 
@@ -178,7 +179,10 @@ void RequestRunner::finish_reply(ReplyStatus status) {
   if (status == ReplyStatus::kPartial) return;
 
   if (auto& rows = regenerable_rows_) {
-    session_.reply.omit_rows(rows->offset, rows->size, std::move(rows->recipe));
+    const auto& pin = rows->snapshot_pin;
+    session_.reply.omit_rows(rows->offset, rows->size, std::move(rows->recipe),
+                             pin ? std::optional(pin->get_sequence()) : std::nullopt);
+    if (session_.reply.find_snapshot_sequence()) session_.reply_snapshot_pin = pin;
   }
   session_.request.reset();
   if (*session_.copy_in) {

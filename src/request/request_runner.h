@@ -43,6 +43,7 @@ class RequestRunner {
     std::size_t offset;
     std::size_t size;
     std::string recipe;
+    std::shared_ptr<Snapshot> snapshot_pin;  // Of a SoleQuery.
   };
 
   void stage_request(Request& request);

@@ -8,12 +8,32 @@
 
 namespace holdfast {
 
+std::optional<RepeatableRead> make_sole_read(Session& session, const ReadView& view,
+                                             const sql::OpenQuery& query,
+                                             const std::string& parameters) {
+  if (session.distribution || view.mode == sql::ConcurrencyMode::kTwoPhaseLocking ||
+      session.transaction->initial_settings || session.handle->get_summary().has_writes)
+    return std::nullopt;
+  auto pin =
+      std::make_shared<Snapshot>(session.handle->get_link().pin_snapshot(view.snapshot_sequence));
+  return RepeatableRead{
+      .view = view,
+      .sole_query = SoleQuery{*query.plan, query.literals, parameters, {std::move(pin)}}};
+}
+
 bool regenerate_rows(SessionEnvironment& environment, Session& session) {
+  if (session.reply.get_row_recipe().empty()) return false;
   const auto recipe = decode_value<RowRecipe>(session.reply.get_row_recipe());
   ReplyBuffer rows;
   try {
     StatementBinder binder(environment, session);
-    const Portal& portal = binder.get_portal(recipe.read.portal_name);
+    Portal sole_portal;
+    if (const std::optional<SoleQuery>& query = recipe.read.sole_query) {
+      sole_portal.query = {std::make_shared<const std::string>(query->plan), query->literals};
+      sole_portal.parameters = query->parameters;
+    }
+    const Portal& portal =
+        recipe.read.sole_query ? sole_portal : binder.get_portal(recipe.read.portal_name);
     StatementScope scope(environment, session, recipe.read.view);
     ReplyWriter writer(environment, session, rows, {.max_row_count = recipe.row_count},
                        recipe.formats);

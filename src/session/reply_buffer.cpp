@@ -32,10 +32,20 @@ std::string_view find_row_description(std::string_view messages) {
 
 }  // namespace
 
-void ReplyBuffer::omit_rows(std::size_t offset, std::size_t size, std::string recipe) {
+void ReplyBuffer::omit_rows(std::size_t offset, std::size_t size, std::string recipe,
+                            std::optional<CommitSequence> snapshot_sequence) {
   if (offset < sent_size_) return;
-  omitted_rows_ = std::make_unique<OmittedRows>(OmittedRows{
-      offset, size, hash_rows(get_accepted_bytes().substr(offset, size)), std::move(recipe)});
+  omitted_rows_ = std::make_unique<OmittedRows>(
+      OmittedRows{offset, size, hash_rows(get_accepted_bytes().substr(offset, size)),
+                  std::move(recipe), snapshot_sequence});
+}
+
+void ReplyBuffer::discard_recipe() {
+  omitted_rows_->recipe.clear();
+  omitted_rows_->snapshot_sequence.reset();
+  if (!lacks_rows_) omitted_rows_.reset();
+  header_.is_replaced = is_changed_ = true;
+  sent_size_ = 0;
 }
 
 bool ReplyBuffer::restore_rows(std::string_view rows) {
@@ -91,7 +101,9 @@ void ReplyBuffer::append_changes(std::string& output, StreamDictionary* dictiona
 void ReplyBuffer::apply_changes(Decoder& decoder, const StreamDictionary& dictionary,
                                 StagedStrings& staged) {
   const auto header = decoder.read_value<Header>();
-  if (header.sequence_number != header_.sequence_number) start_reply(header.sequence_number);
+  if (header.sequence_number != header_.sequence_number ||
+      header.is_replaced != header_.is_replaced)
+    start_reply(header.sequence_number);
   header_ = header;
   if (const auto index = decoder.read_value<std::optional<std::uint32_t>>()) {
     append_unpacked_messages(bytes_, decoder);

@@ -7,6 +7,7 @@
 #include "common/encoding.h"
 #include "protocol/session_messages.h"
 #include "session/staged_strings.h"
+#include "txn/commit_sequence.h"
 
 namespace holdfast {
 
@@ -67,7 +68,14 @@ class ReplyBuffer {
 
   // Mirrors `recipe` instead of the `size` bytes at `offset` of the finished reply, unless
   // followers already have them. See row_regeneration.h.
-  void omit_rows(std::size_t offset, std::size_t size, std::string recipe);
+  void omit_rows(std::size_t offset, std::size_t size, std::string recipe,
+                 std::optional<CommitSequence> snapshot_sequence = std::nullopt);
+  // Returns the snapshot of the recipe, if no transaction keeps it pinned.
+  [[nodiscard]] std::optional<CommitSequence> find_snapshot_sequence() const {
+    return omitted_rows_ ? omitted_rows_->snapshot_sequence : std::nullopt;
+  }
+  // Mirrors the omitted rows in place of their recipe. If this node lacks them, they are lost.
+  void discard_recipe();
   // Returns whether the reply was mirrored to this node without its rows.
   [[nodiscard]] bool lacks_rows() const { return lacks_rows_; }
   // The precondition of these two is lacks_rows().
@@ -91,6 +99,7 @@ class ReplyBuffer {
   struct Header {
     SequenceNumber sequence_number{};
     std::optional<ReplyStatus> status = ReplyStatus::kComplete;
+    bool is_replaced = false;  // By discard_recipe().
   };
 
   struct OmittedRows {
@@ -98,6 +107,7 @@ class ReplyBuffer {
     std::uint64_t size;
     std::uint64_t hash;
     std::string recipe;
+    std::optional<CommitSequence> snapshot_sequence;
   };
 
   void append_from(std::string& output, std::size_t offset, StreamDictionary* dictionary) const;

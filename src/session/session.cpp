@@ -24,6 +24,8 @@ void Session::restore_primary_state(WorkerLink& link) {
     distribution = std::make_unique<sql::DistributionContext>(
         *identity->database, identity->is_routed ? Role::kOrigin : Role::kInspector);
   }
+  if (const auto sequence = reply.find_snapshot_sequence())
+    reply_snapshot_pin = std::make_shared<Snapshot>(link.pin_snapshot(*sequence));
   if (transaction->block_state == BlockState::kIdle) return;
   if (transaction->snapshot_sequence)
     snapshot_pin = link.pin_snapshot(*transaction->snapshot_sequence);
@@ -116,6 +118,7 @@ void Session::drop_primary_state() {
   task = {};
   idle_timer.reset();
   snapshot_pin.reset();
+  reply_snapshot_pin.reset();
   handle.reset();
   distribution.reset();
   has_unsent_notification = false;

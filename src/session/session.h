@@ -114,8 +114,9 @@ struct Session : SessionState {
   const SessionId id;
   std::optional<TransactionHandle> handle;  // Present once a worker has adopted the session.
   std::unique_ptr<sql::DistributionContext>
-      distribution;                      // Likewise, if its database is distributed.
-  std::optional<Snapshot> snapshot_pin;  // Of the transaction.
+      distribution;                              // Likewise, if its database is distributed.
+  std::optional<Snapshot> snapshot_pin;          // Of the transaction.
+  std::shared_ptr<Snapshot> reply_snapshot_pin;  // See ReplyBuffer::find_snapshot_sequence().
   // The portals that the transaction has opened, each with the pin of its snapshot.
   std::map<std::string, std::optional<Snapshot>, std::less<>> transaction_portals;
 

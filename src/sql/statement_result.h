@@ -79,8 +79,10 @@ struct ExecutionResult {
   // Rows returned or affected by this call; present if the tag is followed by a count.
   std::optional<std::uint64_t> row_count;
   std::optional<QueryState> state;  // Present if the query has paused.
-  OpenQuery query;                  // With `state`, unless the query was open already.
-  bool is_repeatable = false;       // SqlProcessor::repeat_query() can produce these rows again.
+  // With `state`, unless the query was open already, and after a repeatable sole query of many
+  // rows.
+  OpenQuery query;
+  bool is_repeatable = false;  // SqlProcessor::repeat_query() can produce these rows again.
 };
 
 }  // namespace holdfast::sql

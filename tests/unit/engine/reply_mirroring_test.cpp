@@ -234,6 +234,40 @@ TEST_F(ReplyMirroringTest, EndsTheSessionIfTheNewPrimaryReadsOtherRows) {
   EXPECT_EQ(pair.get_primary().get_statistics().lock_count, 0U);
 }
 
+constexpr const char* kWideScan = "SELECT id, repeat(owner, 20) FROM seats ORDER BY id";
+
+TEST_F(ReplyMirroringTest, MirrorsALargeAutocommitResultOnlyIfNoRequestFollows) {
+  reader.run_query(kWideScan);
+  const std::string result = reader.run_query(kWideScan);
+  EXPECT_FALSE(is_in_stream("passenger7"));
+  pair.loop.run_for(std::chrono::milliseconds(50));
+  EXPECT_TRUE(is_in_stream("passenger7"));
+  writer.run_query("DROP TABLE seats");
+  expect_repeated_result(result);
+}
+
+TEST_F(ReplyMirroringTest, RepeatsALargeAutocommitResultFromItsSnapshot) {
+  writer.run_query("CREATE TABLE originals AS TABLE seats");
+  for (const bool is_repeated_at_once : {true, false}) {
+    for (const char* change :
+         {"UPDATE seats SET owner = 'other'", "TRUNCATE seats", "DROP TABLE seats",
+          "ALTER TABLE seats ALTER owner TYPE int USING 1"}) {
+      SCOPED_TRACE(change);
+      writer.run_query(
+          "DROP TABLE IF EXISTS seats; CREATE TABLE seats (id int PRIMARY KEY, rank int, owner "
+          "text); INSERT INTO seats TABLE originals");
+      const std::string result = reader.run_query(kWideScan);
+      ASSERT_TRUE(writer.run_query(change).starts_with("C:"));
+      pair.loop.run_for(std::chrono::milliseconds(5));
+      pair.take_over();
+      if (is_repeated_at_once) {
+        EXPECT_EQ(reader.repeat_request(), result);
+      }
+      expect_repeated_result(result);
+    }
+  }
+}
+
 class TransactionLimitMirroringTest : public ReplyMirroringTest {
  protected:
   TransactionLimitMirroringTest() : ReplyMirroringTest({.transaction_memory_limit = 32 << 10}) {}
