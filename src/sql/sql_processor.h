@@ -152,8 +152,6 @@ class SqlProcessor {
                                         ExecutionContext& context);
 
  private:
-  struct BoundPlan;
-
   // These two take the arguments of execute_statement(). The first is in
   // distribution/distributed_execution.cpp.
   ExecutionResult execute_distributed(const Statement& statement,
@@ -164,9 +162,6 @@ class SqlProcessor {
                                       std::span<const TypeId> parameter_types,
                                       std::span<const Value> parameters, const PauseOptions& pause,
                                       ExecutionContext& context, RowSink& sink);
-
-  BoundPlan bind_plan(const StatementData& statement, std::span<const TypeId> parameter_types,
-                      ExecutionContext& context);
 
   CacheStatistics statistics_;
   std::unique_ptr<StatementCache> statements_;

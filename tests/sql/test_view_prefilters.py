@@ -76,8 +76,9 @@ def test_a_serializable_lookup_does_not_lock_an_unrelated_row(connections, sourc
 @pytest.mark.parametrize("order", ["id", "created DESC"])
 def test_a_view_provides_the_order_of_an_index(connections, order):
     reader, _ = connections
-    query = f"SELECT id FROM trip_booking WHERE id % 2499 BETWEEN 2 AND 2 ORDER BY {order} LIMIT 2"
-    assert reader.execute(query).fetchall() == [(2 if order == "id" else 5000,), (2501,)]
+    query = f"SELECT id FROM trip_booking WHERE id % 3 BETWEEN 2 AND 2 ORDER BY {order} LIMIT 2"
+    expected_rows = [(2,), (5,)] if order == "id" else [(5000,), (4997,)]
+    assert reader.execute(query).fetchall() == expected_rows
     assert "Sort" not in str(reader.execute(f"EXPLAIN {query}").fetchall())
 
 

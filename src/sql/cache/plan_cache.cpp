@@ -9,6 +9,7 @@
 #include "sql/planner/plan_encoding.h"
 #include "sql/planner/planner.h"
 #include "sql/resolver/literals.h"
+#include "sql/statistics/statement_statistics.h"
 #include "sql/types/enum_type.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/type_info.h"
@@ -18,7 +19,7 @@
 namespace holdfast::sql {
 namespace {
 
-constexpr std::size_t kMaxPlansPerShape = 8;
+constexpr std::size_t kMaxPlansPerShape = 16;
 
 std::string_view get_shape_key(const StatementData& statement) {
   return {reinterpret_cast<const char*>(&statement.shape->id), sizeof(statement.shape->id)};
@@ -75,7 +76,7 @@ bool wait_for_new_definitions(const CatalogReader& catalog, ExecutionContext& co
 
 PreparedPlan::PreparedPlan(const StatementData& statement, const Options& options,
                            ExecutionContext& context)
-    : requested_types_(options.parameter_types.begin(), options.parameter_types.end()) {
+    : requested_types_(options.parameters.types.begin(), options.parameters.types.end()) {
   const ast::Statement syntax = get_own_syntax(statement);
   while (true) {
     CatalogReader catalog(context);
@@ -117,6 +118,8 @@ void PreparedPlan::plan_query(const StatementData& statement, const ast::Stateme
       syntax.parameter_count > 0 && std::holds_alternative<ast::CopyTo>(syntax.node);
   if (hides_parameters) parameter_types.clear();
 
+  StatementStatistics statistics(context, options.samples,
+                                 options.parameters.values.value_or(std::span<const Value>()));
   set_plan(plan_statement(
       get_query(syntax),
       {.parameter_count = hides_parameters ? 0 : syntax.parameter_count,
@@ -125,8 +128,11 @@ void PreparedPlan::plan_query(const StatementData& statement, const ast::Stateme
        .route = context.distribution != nullptr ? &route_ : nullptr,
        .is_for_cursor = session_statement != nullptr &&
                         std::holds_alternative<DeclareCursorCommand>(session_statement->command),
-       .is_for_explain = std::holds_alternative<ast::Explain>(syntax.node)},
+       .is_for_explain = std::holds_alternative<ast::Explain>(syntax.node),
+       .statistics = &statistics},
       {get_function_registry(), catalog, context}));
+  assumptions_ = statistics.take_assumptions(get_plan());
+  lacks_parameters_ = !options.parameters.values && statistics.lacks_parameters();
   read_set_ = catalog.get_read_set();
   outdated_table_ids_ = find_outdated_tables(list_written_tables(get_plan()), catalog);
   if (options.is_shared) bind_literals(statement);
@@ -206,22 +212,28 @@ bool PreparedPlan::parse_literals(const StatementData& statement, const FormatSe
   return true;
 }
 
-PreparedPlanPtr PlanCache::get_plan(const StatementData& statement,
-                                    std::span<const TypeId> parameter_types,
-                                    ExecutionContext& context) {
-  PreparedPlanPtr cached_plan = find_plan(statement, parameter_types, context);
-  if (cached_plan &&
-      cached_plan->get_read_set().is_current(context.access,
-                                             get_catalog_read_mode(context.concurrency_mode)) &&
-      !is_plan_outdated(cached_plan->get_plan(), context.access)) {
-    return cached_plan;
-  }
+bool PreparedPlan::suits_values(std::span<const Value> parameters, std::span<const Value> literals,
+                                SampleCache& samples, ExecutionContext& context) {
+  return !lacks_parameters_ && (assumptions_ == nullptr ||
+                                assumptions_->test_values(parameters, literals, samples, context));
+}
+
+BoundPlan PlanCache::bind_plan(const StatementData& statement, const PlanParameters& parameters,
+                               ExecutionContext& context) {
+  PlanList outdated_plans;
+  BoundPlan bound = find_plan(statement, parameters, context, outdated_plans);
+  if (bound.plan != nullptr) return bound;
   ++statistics_.plan_count;
-  auto plan = std::make_shared<PreparedPlan>(
-      statement, PreparedPlan::Options{.parameter_types = parameter_types, .is_shared = true},
-      context);
-  if (statement.shape->is_cacheable) add_plan(statement, plan, cached_plan);
-  return plan;
+  bound.plan = std::make_shared<PreparedPlan>(
+      statement, PreparedPlan::Options{parameters, samples_, /*is_shared=*/true}, context);
+  if (bound.plan->parse_literals(statement, context.get_literal_settings(), bound.literals)) {
+    if (statement.shape->is_cacheable) add_plan(statement, bound.plan, outdated_plans);
+    return bound;
+  }
+  // The binder must report an invalid literal.
+  ++statistics_.plan_count;
+  return {std::make_shared<PreparedPlan>(statement, PreparedPlan::Options{parameters, samples_},
+                                         context)};
 }
 
 ExecutablePlanPtr PlanCache::get_plan(const OpenQuery& query, DataAccess& access) {
@@ -235,32 +247,46 @@ ExecutablePlanPtr PlanCache::get_plan(const OpenQuery& query, DataAccess& access
   return plan;
 }
 
-PreparedPlanPtr PlanCache::find_plan(const StatementData& statement,
-                                     std::span<const TypeId> parameter_types,
-                                     const ExecutionContext& context) {
-  const std::vector<PreparedPlanPtr>* plans = plans_.find_value(get_shape_key(statement));
-  if (plans == nullptr) return nullptr;
+BoundPlan PlanCache::find_plan(const StatementData& statement, const PlanParameters& parameters,
+                               ExecutionContext& context, PlanList& outdated_plans) {
+  BoundPlan bound;
+  const std::shared_ptr<const PlanList>* entry = plans_.find_value(get_shape_key(statement));
+  if (entry == nullptr) return bound;
+  // The tests below may suspend.
+  const std::shared_ptr<const PlanList> plans = *entry;
   for (const PreparedPlanPtr& plan : *plans) {
-    if (plan->matches_statement(statement, parameter_types) &&
-        plan->get_read_set().matches_session(context)) {
-      return plan;
+    if (!plan->matches_statement(statement, parameters.types) ||
+        !plan->get_read_set().matches_session(context))
+      continue;
+    if (!plan->get_read_set().is_current(context.access,
+                                         get_catalog_read_mode(context.concurrency_mode)) ||
+        is_plan_outdated(plan->get_plan(), context.access) ||
+        (parameters.values && plan->lacks_parameters())) {
+      outdated_plans.push_back(plan);
+    } else if (plan->parse_literals(statement, context.get_literal_settings(), bound.literals) &&
+               (!parameters.values ||
+                plan->suits_values(*parameters.values, bound.literals, samples_, context))) {
+      bound.plan = plan;
+      break;
     }
   }
-  return nullptr;
+  return bound;
 }
 
 void PlanCache::add_plan(const StatementData& statement, PreparedPlanPtr plan,
-                         const PreparedPlanPtr& replaced_plan) {
-  std::vector<PreparedPlanPtr> plans = {std::move(plan)};
-  if (const std::vector<PreparedPlanPtr>* old_plans = plans_.find_value(get_shape_key(statement))) {
-    std::ranges::remove_copy(*old_plans, std::back_inserter(plans), replaced_plan);
-  }
-  plans.resize(std::min(plans.size(), kMaxPlansPerShape));
+                         const PlanList& outdated_plans) {
+  PlanList plans;
+  if (const std::shared_ptr<const PlanList>* entry = plans_.find_value(get_shape_key(statement)))
+    plans = **entry;
+  for (const PreparedPlanPtr& outdated_plan : outdated_plans) std::erase(plans, outdated_plan);
+  if (plans.size() == kMaxPlansPerShape) plans.erase(plans.begin());
+  plans.push_back(std::move(plan));
   std::size_t size = 0;
   for (const PreparedPlanPtr& kept_plan : plans) {
     size += estimate_plan_size(kept_plan->get_plan(), statement.text.size());
   }
-  plans_.insert_value(get_shape_key(statement), std::move(plans), size);
+  plans_.insert_value(get_shape_key(statement), std::make_shared<const PlanList>(std::move(plans)),
+                      size);
 }
 
 }  // namespace holdfast::sql

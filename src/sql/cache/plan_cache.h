@@ -5,10 +5,11 @@
 #include <string>
 #include <vector>
 
+#include "common/lru_cache.h"
 #include "sql/cache/executable_plan.h"
-#include "sql/cache/lru_cache.h"
 #include "sql/cache/statement_cache.h"
 #include "sql/distribution/statement_route.h"
+#include "sql/statistics/plan_assumptions.h"
 
 namespace holdfast::sql {
 
@@ -17,11 +18,18 @@ inline bool takes_table_locks(const ast::Statement& syntax, const ExecutionConte
   return syntax.has_write_or_lock ? !context.is_read_only : context.locks_read_tables;
 }
 
+struct PlanParameters {
+  std::span<const TypeId> types;
+  // Absent if the statement is only described, so that any plan will do.
+  std::optional<std::span<const Value>> values;
+};
+
 // The plan of a statement, and the conditions under which it may be reused.
 class PreparedPlan : public ExecutablePlan {
  public:
   struct Options {
-    std::span<const TypeId> parameter_types;
+    PlanParameters parameters;
+    SampleCache& samples;
     // Binds the statement's literals as parameters where the planner can.
     bool is_shared = false;
   };
@@ -49,6 +57,12 @@ class PreparedPlan : public ExecutablePlan {
   // Returns false if a literal of `statement` is not valid input for its type.
   [[nodiscard]] bool parse_literals(const StatementData& statement, const FormatSettings& settings,
                                     LiteralValues& values) const;
+  // Returns whether the plan is efficient for these values. May suspend.
+  [[nodiscard]] bool suits_values(std::span<const Value> parameters,
+                                  std::span<const Value> literals, SampleCache& samples,
+                                  ExecutionContext& context);
+  // Returns whether it was made without the values of parameters on which its cost depends.
+  [[nodiscard]] bool lacks_parameters() const { return lacks_parameters_; }
 
  private:
   // How the plan uses one LiteralToken.
@@ -68,21 +82,32 @@ class PreparedPlan : public ExecutablePlan {
   std::vector<ObjectId> outdated_table_ids_;
   std::vector<LiteralBinding> literal_bindings_;
   StatementRoute route_;
+  std::unique_ptr<PlanAssumptions> assumptions_;  // May be null.
+  bool lacks_parameters_ = false;
   SharedBytes encoded_plan_;  // Null until a query is opened.
 };
 
 using PreparedPlanPtr = std::shared_ptr<PreparedPlan>;
 
-// Keeps a few plans for each statement shape. They differ in their parameter types, or in the
-// literals that had to stay constants.
+// The plan of a statement, with the values of its literals.
+struct BoundPlan {
+  PreparedPlanPtr plan;
+  LiteralValues literals;
+};
+
+// Keeps a few plans for each statement shape. They differ in their parameter types, in the literals
+// that had to stay constants, or in the row counts for which they were chosen.
 class PlanCache {
  public:
   PlanCache(std::size_t capacity_bytes, CacheStatistics& statistics)
-      : statistics_(statistics), plans_(capacity_bytes), decoded_plans_(capacity_bytes / 4) {}
+      : statistics_(statistics),
+        plans_(capacity_bytes),
+        decoded_plans_(capacity_bytes / 4),
+        samples_(capacity_bytes / 2) {}
 
   // Returns a plan that is current in the statement's view of the catalog. May suspend.
-  PreparedPlanPtr get_plan(const StatementData& statement, std::span<const TypeId> parameter_types,
-                           ExecutionContext& context);
+  BoundPlan bind_plan(const StatementData& statement, const PlanParameters& parameters,
+                      ExecutionContext& context);
   // Decodes the plan of `query`, unless an equal one is cached. May suspend.
   ExecutablePlanPtr get_plan(const OpenQuery& query, DataAccess& access);
 
@@ -91,14 +116,18 @@ class PlanCache {
   }
 
  private:
-  PreparedPlanPtr find_plan(const StatementData& statement, std::span<const TypeId> parameter_types,
-                            const ExecutionContext& context);
+  using PlanList = std::vector<PreparedPlanPtr>;
+
+  // `outdated_plans` receives the plans that a new one should replace.
+  BoundPlan find_plan(const StatementData& statement, const PlanParameters& parameters,
+                      ExecutionContext& context, PlanList& outdated_plans);
   void add_plan(const StatementData& statement, PreparedPlanPtr plan,
-                const PreparedPlanPtr& replaced_plan);
+                const PlanList& outdated_plans);
 
   CacheStatistics& statistics_;
-  LruCache<std::vector<PreparedPlanPtr>> plans_;  // By shape id. The newest plan is first.
-  LruCache<ExecutablePlanPtr> decoded_plans_;     // By OpenQuery::plan.
+  LruCache<std::shared_ptr<const PlanList>> plans_;  // By shape id. The oldest plan is first.
+  LruCache<ExecutablePlanPtr> decoded_plans_;        // By OpenQuery::plan.
+  SampleCache samples_;
 };
 
 }  // namespace holdfast::sql

@@ -5,9 +5,9 @@
 #include <string_view>
 #include <vector>
 
+#include "common/lru_cache.h"
 #include "sql/cache/large_script.h"
 #include "sql/cache/literal_scanner.h"
-#include "sql/cache/lru_cache.h"
 #include "sql/parser/ast.h"
 #include "sql/sql_processor.h"
 

@@ -15,6 +15,7 @@
 #include "sql/executor/table_scanner.h"
 #include "sql/executor/table_writer.h"
 #include "sql/planner/planner.h"
+#include "sql/statistics/statement_statistics.h"
 #include "txn/change_feed.h"
 #include "txn/table_lock_key.h"
 
@@ -396,7 +397,10 @@ std::uint64_t insert_query_rows(CatalogEditor& editor, const TableDefinition& ta
   const auto bind_and_lock = [&](const BindingContext& context) {
     // The new table must not hide one of the same name in a later schema of the search path.
     context.catalog.exclude_from_search(table.id);
-    plan = plan_statement(insert, {}, context);
+    constexpr std::size_t kSampleCacheSize = std::size_t{16} << 20;
+    SampleCache samples(kSampleCacheSize);
+    StatementStatistics statistics(context.execution, samples, {});
+    plan = plan_statement(insert, {.statistics = &statistics}, context);
     if (!is_rebuilt) {
       outdated_ids = find_outdated_tables(list_written_tables(*plan), context.catalog);
       // The rebuild needs a stronger lock first.

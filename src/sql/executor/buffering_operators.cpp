@@ -1,4 +1,4 @@
-// Sorting, duplicate removal, set operations and catalog scans.
+// Duplicate removal, set operations and catalog scans.
 
 #include "sql/catalog/virtual_tables.h"
 #include "sql/executor/plan_executor.h"
@@ -57,86 +57,6 @@ class VirtualScanOperator final : public NodeOperator<VirtualScanNode> {
   bool is_generated_ = false;
   RowStore rows_;
   RowStore::Position position_;
-};
-
-class SortOperator final : public NodeOperator<SortNode> {
- public:
-  SortOperator(const SortNode& node, PlanExecutor& executor)
-      : NodeOperator(node, executor),
-        input_(executor.build_operator(*node.input)),
-        sorter_(runtime_),
-        remaining_rows_(runtime_) {}
-
-  void start_rows() override { is_sorted_ = false; }
-
-  bool read_next() override {
-    if (!std::exchange(is_sorted_, true)) sort_input();
-    if (is_finished()) return false;
-    runtime_.check_interrupts();
-    restore_slots(
-        remaining_rows_.is_empty() ? sorter_.get_row(row_index_++) : remaining_rows_.pop_row(),
-        slots_, node_.kept_slots);
-    return true;
-  }
-
-  [[nodiscard]] bool is_finished() const override {
-    return row_index_ == sorter_.get_row_count() && remaining_rows_.is_empty();
-  }
-
-  void serialize_state(OperatorState& state) override {
-    for (; row_index_ < sorter_.get_row_count(); ++row_index_) {
-      runtime_.check_interrupts();
-      remaining_rows_.push_row(sorter_.get_row(row_index_), state);
-    }
-    is_sorted_ = true;
-    row_index_ = 0;
-    sorter_.clear();
-    remaining_rows_.serialize_rows(state);
-  }
-
-  void finish_execution() override {
-    sorter_.clear();
-    remaining_rows_.clear();
-    trim_scratch_string(key_);
-    trim_scratch_string(row_);
-  }
-
- private:
-  std::optional<std::uint64_t> evaluate_count(const ExpressionPtr& expression) {
-    const Value count = expression ? evaluator_.evaluate_expression(*expression) : Value();
-    if (count.is_null() || count.get_integer() < 0) return std::nullopt;
-    return count.get_integer();
-  }
-
-  void sort_input() {
-    row_index_ = 0;
-    sorter_.clear();
-    remaining_rows_.clear();
-    if (const std::optional<std::uint64_t> limit = evaluate_count(node_.limit)) {
-      sorter_.set_row_limit(*limit + evaluate_count(node_.offset).value_or(0));
-    }
-    input_.start_rows();
-    while (input_.read_next()) {
-      key_.clear();
-      for (const SortKey& key : node_.keys) {
-        evaluator_.append_key(key_, key.type_id, slots_[key.slot],
-                              {key.is_descending, key.is_nulls_first});
-      }
-      if (sorter_.is_past_limit(key_)) continue;
-      row_.clear();
-      append_slots(row_, slots_, node_.kept_slots);
-      sorter_.add_row(key_, row_);
-    }
-    sorter_.sort_rows();
-  }
-
-  Operator& input_;
-  RowSorter sorter_;
-  RowQueue remaining_rows_;  // Replaces `sorter_` at a pause.
-  bool is_sorted_ = false;
-  std::size_t row_index_ = 0;
-  std::string key_;
-  std::string row_;
 };
 
 class DistinctOperator final : public NodeOperator<DistinctNode> {
@@ -289,10 +209,6 @@ class SetOperationOperator final : public NodeOperator<SetOperationNode> {
 
 OperatorPtr make_operator(const VirtualScanNode& node, PlanExecutor& executor) {
   return std::make_unique<VirtualScanOperator>(node, executor);
-}
-
-OperatorPtr make_operator(const SortNode& node, PlanExecutor& executor) {
-  return std::make_unique<SortOperator>(node, executor);
 }
 
 OperatorPtr make_operator(const DistinctNode& node, PlanExecutor& executor) {

@@ -38,6 +38,8 @@ void KeyRangeIterator::start_ranges(std::string* kept_values, bool is_resumed) {
   unread_kept_values_ = is_resumed ? std::string_view(*kept_values) : std::string_view();
   if (new_kept_values_ != nullptr) new_kept_values_->clear();
   evaluate_conditions();
+  can_match_ = !is_finished_;
+  is_finished_ |= is_skip_scan(scan_);
   if (new_kept_values_ != nullptr && kept_values->size() > kMaxKeptSize)
     std::string().swap(*kept_values);
 }
@@ -80,6 +82,7 @@ void KeyRangeIterator::evaluate_conditions() {
 }
 
 bool KeyRangeIterator::evaluate_equality(const KeyEquality& equality, KeyColumn& column) {
+  if (equality.kind == KeyEquality::Kind::kEach) return true;
   Value temporary;
   const Value& value = equality.kind == KeyEquality::Kind::kIsNull
                            ? temporary
@@ -201,6 +204,15 @@ bool KeyRangeIterator::advance_column(std::size_t column_index) {
     evaluator_.get_runtime().check_interrupts();
   }
   return false;
+}
+
+const std::string& KeyRangeIterator::start_first_value(std::string_view key) {
+  KeyColumn& column = equality_columns_.front();
+  std::string_view suffix = key;
+  skip_key_value(suffix, column.type, column.order);
+  is_before_first_ = true;
+  is_finished_ = !can_match_;
+  return column.single_value = key.substr(0, key.size() - suffix.size());
 }
 
 bool KeyRangeIterator::advance_range() {

@@ -19,6 +19,9 @@ class KeyRangeIterator {
   // Evaluates the conditions, and moves before the first range. The values that depend on settings
   // are stored in `kept_values`, if that is not null, and with `is_resumed` they are taken from it.
   void start_ranges(std::string* kept_values, bool is_resumed);
+  // For KeyEquality::Kind::kEach, whose ranges start only here. Moves before the first range for
+  // the first column of `key`, and returns the encoding of that column.
+  const std::string& start_first_value(std::string_view key);
   // Returns false at the end.
   bool advance_range();
 
@@ -64,6 +67,7 @@ class KeyRangeIterator {
   std::string_view unread_kept_values_;
   bool is_before_first_ = false;
   bool is_finished_ = true;
+  bool can_match_ = false;  // No condition excludes all keys.
   std::string prefix_;
   std::string begin_suffix_;
   std::string end_suffix_;

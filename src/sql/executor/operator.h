@@ -63,11 +63,14 @@ OperatorPtr make_operator(const FilterNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const ProjectNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const LimitNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const AppendNode& node, PlanExecutor& executor);
+// merge_append_operator.cpp
+OperatorPtr make_merge_operator(const AppendNode& node, PlanExecutor& executor);
+// sort_operator.cpp
+OperatorPtr make_operator(const SortNode& node, PlanExecutor& executor);
 // generate_operator.cpp
 OperatorPtr make_operator(const GenerateNode& node, PlanExecutor& executor);
 // buffering_operators.cpp
 OperatorPtr make_operator(const VirtualScanNode& node, PlanExecutor& executor);
-OperatorPtr make_operator(const SortNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const DistinctNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const SetOperationNode& node, PlanExecutor& executor);
 // join_operators.cpp

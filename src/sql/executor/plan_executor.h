@@ -113,6 +113,11 @@ class NodeOperator : public Operator {
   void append_slot_keys(std::string& output, std::span<const TypedSlot> keys) const {
     for (const TypedSlot& key : keys) evaluator_.append_key(output, key.type_id, slots_[key.slot]);
   }
+  void append_sort_keys(std::string& output, std::span<const SortKey> keys) const {
+    for (const SortKey& key : keys)
+      evaluator_.append_key(output, key.type_id, slots_[key.slot],
+                            {key.is_descending, key.is_nulls_first});
+  }
 
   const Node& node_;
   PlanExecutor& executor_;

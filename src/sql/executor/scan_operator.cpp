@@ -153,6 +153,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     choose_locking();
     ranges_.start_ranges(executor_.can_pause() ? &key_values_ : nullptr, resume_key_.has_value());
     filter_.bind_parameters();
+    unvisited_values_.reset();
     key_suffix_.clear();
     // Without a hint the filter alone rejects the rows, so a large value is not worth encoding.
     if (last_key_value_ != nullptr && last_key_value_->get_heap_size() == 0) {
@@ -175,7 +176,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
       }
       // Not earlier, because only now do the slots hold the rows that the key conditions read.
       if (is_paused_) start_scan();
-      if (!ranges_.advance_range()) {
+      while (!ranges_.advance_range()) {
+        if (is_skip_scan(node_) && advance_first_value()) continue;
         if (skips_locked_rows()) runtime_.get_access().get_locks().finish_candidates();
         return false;
       }
@@ -251,6 +253,28 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         range_lock_ = RowLock{get_two_phase_mode(lock.mode), lock.wait_action};
       }
     }
+  }
+
+  // Starts the ranges of a skip scan for the next value of the first key. Returns false at the end.
+  bool advance_first_value() {
+    const bool is_first = !unvisited_values_;
+    if (is_first) {
+      unvisited_values_.emplace();
+      // A new value could appear anywhere.
+      if (range_lock_) lock_range(*unvisited_values_);
+    }
+    Scanner scanner(runtime_.get_access().get_reader(), tree_id_, *unvisited_values_,
+                    node_.direction, read_mode_);
+    const bool is_resumed = is_first && resume_key_;
+    const Entry* entry = is_resumed ? nullptr : scanner.read_next();
+    if (!is_resumed && entry == nullptr) return false;
+    const std::string& value = ranges_.start_first_value(is_resumed ? *resume_key_ : entry->key);
+    if (node_.direction == ScanDirection::kForward) {
+      unvisited_values_->begin = *get_prefix_end(value);
+    } else {
+      unvisited_values_->end = value;
+    }
+    return true;
   }
 
   void open_range() {
@@ -468,7 +492,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   // Of a segmented scan: the rest of the current range, and the entries in the segments so far.
   std::optional<KeyRange> remaining_range_;
   std::size_t segment_entry_count_ = 0;
-  KnownKeyPrefix key_prefix_;  // Of the current range.
+  std::optional<KeyRange> unvisited_values_;  // Of a skip scan that has started.
+  KnownKeyPrefix key_prefix_;                 // Of the current range.
   std::string row_key_;
   std::string index_entry_key_;
 };

@@ -25,6 +25,9 @@ class StatementRuntime {
       get_access().get_reader().release_snapshot();
   }
 
+  // For a runtime that reads no rows.
+  void replace_context(ExecutionContext& context) { context_ = &context; }
+
   [[nodiscard]] ExecutionContext& get_context() const { return *context_; }
   [[nodiscard]] DataAccess& get_access() const { return context_->access; }
   [[nodiscard]] ConcurrencyMode get_concurrency_mode() const { return context_->concurrency_mode; }

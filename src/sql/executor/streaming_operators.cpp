@@ -183,6 +183,7 @@ OperatorPtr make_operator(const LimitNode& node, PlanExecutor& executor) {
 }
 
 OperatorPtr make_operator(const AppendNode& node, PlanExecutor& executor) {
+  if (!node.merge_keys.empty()) return make_merge_operator(node, executor);
   return std::make_unique<AppendOperator>(node, executor);
 }
 

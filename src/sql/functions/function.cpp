@@ -21,7 +21,6 @@ void CallContext::check_interrupts() const {
 }
 
 FunctionId make_function_id(std::string_view signature) {
-  constexpr std::uint32_t kFirstBuiltinId = 1U << 30;
   const std::uint32_t hash = XXH32(signature.data(), signature.size(), /*seed=*/0);
   return FunctionId{kFirstBuiltinId + hash % kFirstBuiltinId};
 }

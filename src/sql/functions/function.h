@@ -120,6 +120,12 @@ struct Function {
   [[nodiscard]] bool is_set_returning() const { return create_generator != nullptr; }
 };
 
+inline constexpr std::uint32_t kFirstBuiltinId = 1U << 30;
+
+inline bool is_builtin_function(const Function& function) {
+  return function.id >= FunctionId{kFirstBuiltinId};
+}
+
 // `signature` is any text that no other built-in function has.
 FunctionId make_function_id(std::string_view signature);
 

@@ -1,34 +1,23 @@
 #pragma once
 
-// Estimates. The only statistic is each table's entry count; the number of distinct values in a
-// column is inferred from the indexes on it.
-
-#include <cstdint>
+// Costs, in units of reading one cached row in a sequential scan.
 
 #include "sql/planner/planner_state.h"
 
 namespace holdfast::sql {
 
 inline constexpr double kIndexSeekCost = 4;
-inline constexpr double kSecondaryIndexRowCost = 3;  // Includes the lookup of the row.
 // Under two-phase locking, a scan for an update excludes other transactions from its whole range.
 inline constexpr double kRowLockCost = 4;
 inline constexpr double kHashProbeCost = 1;
 inline constexpr double kExpressionCost = 0.1;
-inline constexpr double kUnknownRowCount = 100;  // Of a function or a CTE.
 
-// A small table counts as larger than it is, so that a plan made while it was empty still uses its
-// indexes after it has grown.
-double get_assumed_row_count(std::uint64_t entry_count);
-
-// Returns the assumed row count, and records the table's size and its columns' distinct counts.
-double register_table(PlannerState& state, const TableRelation& table);
-
-// Returns the fraction of rows that pass.
-double estimate_selectivity(const PlannerState& state, const Expression& condition);
-double estimate_selectivity(const PlannerState& state, const ExpressionList& conditions);
-double estimate_group_count(const PlannerState& state, const ExpressionList& keys, double rows);
-double estimate_array_length(const Expression& array);
+// Of a descent to an arbitrary key of the table's own tree.
+double get_seek_cost(const TableEstimate& table);
+// Of one row in a scan of that tree.
+double get_sequential_row_cost(const TableEstimate& table);
+// Of an entry of a secondary index and its row. See ValueDistribution::order_correlation.
+double get_indexed_row_cost(const TableEstimate& table, double order_correlation);
 
 double get_hash_build_cost(double rows);
 double get_sort_cost(double rows);

@@ -124,8 +124,10 @@ class PlanDescriber {
     std::vector<std::string> conditions;
     for (const KeyEquality& equality : node.equalities) {
       const std::string column = format_key_column(node, conditions.size());
-      if (equality.kind == KeyEquality::Kind::kIsNull) {
-        conditions.push_back(fmt::format("({} IS NULL)", column));
+      if (equality.value == nullptr) {
+        conditions.push_back(
+            fmt::format("({} {})", column,
+                        equality.kind == KeyEquality::Kind::kEach ? "= each value" : "IS NULL"));
         continue;
       }
       const std::string value = printer_.format_expression(*equality.value);
@@ -222,7 +224,11 @@ class PlanDescriber {
 
   void describe_node(const SortNode& node, NodeText& text) {
     if (node.keys.empty()) return start_node(text, "Materialize", {node.input});
-    start_node(text, node.limit == nullptr ? "Sort" : "Top-N Sort", {node.input});
+    start_node(text,
+               node.presorted_key_count > 0 ? "Incremental Sort"
+               : node.limit == nullptr      ? "Sort"
+                                            : "Top-N Sort",
+               {node.input});
     std::vector<std::string> keys;
     for (const SortKey& key : node.keys) {
       keys.push_back(printer_.format_slot(key.slot) + (key.is_descending ? " DESC" : ""));
@@ -246,7 +252,7 @@ class PlanDescriber {
     std::vector<PlanPtr> inputs;
     inputs.reserve(node.inputs.size());
     for (const RowSource& input : node.inputs) inputs.push_back(input.plan);
-    start_node(text, "Append", inputs);
+    start_node(text, node.merge_keys.empty() ? "Append" : "Merge Append", inputs);
   }
   void describe_node(const SetOperationNode& node, NodeText& text) {
     start_node(text,

@@ -13,6 +13,37 @@
 namespace holdfast::sql {
 namespace {
 
+// Appends `a = b AND (x OR y)` for `a = b AND x OR a = b AND y`, where a and b are columns, so that
+// the equality can join their tables.
+void append_factored_condition(const ExpressionPtr& condition, ExpressionList& conjuncts) {
+  constexpr std::size_t kMaxNodeCount = 1024;
+  if (condition->kind != ExpressionKind::kOr || condition->is_volatile() ||
+      condition->node_count > kMaxNodeCount)
+    return conjuncts.push_back(condition);
+  std::vector<ExpressionList> branches;
+  for (const ExpressionPtr& branch : condition->arguments)
+    append_conjuncts(branch, branches.emplace_back());
+  const std::size_t old_count = conjuncts.size();
+  for (const ExpressionPtr& candidate : ExpressionList(branches.front())) {
+    const auto is_candidate = [&](const ExpressionPtr& other) {
+      return are_expressions_equal(candidate, other);
+    };
+    if (get_hashable_equalities(*candidate).empty() ||
+        std::ranges::count(candidate->arguments, ExpressionKind::kSlot, &Expression::kind) < 2 ||
+        !std::ranges::all_of(branches, [&](const ExpressionList& branch) {
+          return std::ranges::any_of(branch, is_candidate);
+        }))
+      continue;
+    conjuncts.push_back(candidate);
+    for (ExpressionList& branch : branches) std::erase_if(branch, is_candidate);
+  }
+  if (conjuncts.size() == old_count) return conjuncts.push_back(condition);
+  if (std::ranges::any_of(branches, &ExpressionList::empty)) return;
+  ExpressionList operands(branches.size());
+  std::ranges::transform(branches, operands.begin(), make_and);
+  conjuncts.push_back(make_or(operands));
+}
+
 class GraphBuilder {
  public:
   JoinGraph build_graph(const RelationPtr& relation, const ExpressionList& conditions) {
@@ -38,8 +69,10 @@ class GraphBuilder {
   // Those of sibling inputs keep their order, because a lateral input reads the earlier ones.
   static std::size_t insert_conditions(const ExpressionList& conditions, ExpressionList& conjuncts,
                                        std::size_t outer_count) {
+    ExpressionList written;
+    for (const ExpressionPtr& condition : conditions) append_conjuncts(condition, written);
     ExpressionList added;
-    for (const ExpressionPtr& condition : conditions) append_conjuncts(condition, added);
+    for (const ExpressionPtr& conjunct : written) append_factored_condition(conjunct, added);
     conjuncts.insert(conjuncts.end() - static_cast<std::ptrdiff_t>(outer_count), added.begin(),
                      added.end());
     return outer_count + added.size();

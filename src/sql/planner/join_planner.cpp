@@ -12,6 +12,7 @@
 #include "sql/planner/join_graph.h"
 #include "sql/planner/path_builder.h"
 #include "sql/planner/relation_planner.h"
+#include "sql/planner/row_estimates.h"
 #include "sql/planner/scan_planner.h"
 #include "sql/planner/side_effects.h"
 
@@ -77,6 +78,17 @@ class JoinSearch {
     // Counting on an early match could scan a whole input for each row of the enclosing query.
     if (graph.items.size() > 1 && order_.keys.empty() && is_correlated(graph))
       order_.row_goal = kAllRows;
+    if (graph.items.size() > 1) order_.bound = {};
+  }
+
+  // Returns the prefix of `path` in terms of `order`, which includes the fixed keys.
+  [[nodiscard]] OrderedPrefix translate_prefix(const Path& path, const OrderRequest& order) const {
+    OrderedPrefix prefix = path.ordered_prefix;
+    if (prefix.key_count == 0) return prefix;
+    const auto last_key = std::ranges::find(
+        order.keys, order_.keys[prefix.key_count - 1].expression, &SortExpression::expression);
+    prefix.key_count = static_cast<std::size_t>(last_key - order.keys.begin()) + 1;
+    return prefix;
   }
 
   Path find_best_path() {
@@ -112,7 +124,9 @@ class JoinSearch {
 
   void add_candidate(const ItemSet& items, Path path) {
     if (order_.keys.empty()) path.is_ordered = true;
-    const auto [entry, is_new] = candidates_.try_emplace({items, path.is_ordered}, path);
+    const std::size_t key_count =
+        path.is_ordered ? order_.keys.size() : path.ordered_prefix.key_count;
+    const auto [entry, is_new] = candidates_.try_emplace({items, key_count}, path);
     if (!is_new && get_cost(path) < get_cost(entry->second)) entry->second = std::move(path);
   }
 
@@ -158,7 +172,7 @@ class JoinSearch {
     ItemPlans& plans = item_plans_.emplace_back();
     plans.full_path = add_constant_guard(item, std::ranges::min(paths, {}, &Path::total_cost));
     const auto* table = std::get_if<TableRelation>(&item.relation->node);
-    plans.base_rows = table != nullptr ? register_table(state_, *table) : plans.full_path.rows;
+    plans.base_rows = table != nullptr ? register_table(state_, *table).rows : plans.full_path.rows;
 
     const ItemSet items = ItemSet(graph_.items.size()).set(index);
     if (can_be_first) {
@@ -169,7 +183,7 @@ class JoinSearch {
   }
 
   // A semi-join on equalities equals an inner join with the distinct keys, which can come first.
-  void add_deduplicated_item(std::size_t index, const ItemSet& items) {
+  [[gnu::noinline]] void add_deduplicated_item(std::size_t index, const ItemSet& items) {
     ExpressionList conditions;
     for (const JoinCondition& condition : graph_.conditions) {
       if (condition.owner == index) conditions.push_back(condition.expression);
@@ -204,7 +218,7 @@ class JoinSearch {
     return std::min(outer_rows * factor, kMaxRowEstimate);
   }
 
-  void join_item(const PartialJoin& outer, std::size_t index) {
+  [[gnu::noinline]] void join_item(const PartialJoin& outer, std::size_t index) {
     const JoinItem& item = graph_.items[index];
     const ItemSet items = ItemSet(outer.items).set(index);
     std::vector<std::size_t> condition_indexes;
@@ -278,6 +292,7 @@ class JoinSearch {
     std::swap(join.inner_keys, join.outer_keys);
     Path path = make_hash_join(std::move(join), inner, outer, rows);
     path.is_ordered = false;
+    path.ordered_prefix = {};
     if (unmatched_test == nullptr) return path;
     path.total_cost += inner.rows * kExpressionCost;
     return attach_plan(path, FilterNode{path.plan, std::move(unmatched_test)});
@@ -303,7 +318,8 @@ class JoinSearch {
                         .total_cost = outer.total_cost + outer.rows * inner_cost,
                         .is_ordered = outer.is_ordered,
                         .has_at_most_one_row = outer.has_at_most_one_row &&
-                                               (reads_one_match || inner.has_at_most_one_row)},
+                                               (reads_one_match || inner.has_at_most_one_row),
+                        .ordered_prefix = outer.ordered_prefix},
                        NestedLoopNode{.kind = item.kind,
                                       .outer = outer.plan,
                                       .inner = inner.plan,
@@ -321,7 +337,8 @@ class JoinSearch {
                         .startup_cost = outer.startup_cost + build_cost,
                         .total_cost = outer.total_cost + build_cost + outer.rows * kHashProbeCost +
                                       pair_count * kExpressionCost,
-                        .is_ordered = outer.is_ordered},
+                        .is_ordered = outer.is_ordered,
+                        .ordered_prefix = outer.ordered_prefix},
                        std::move(join));
   }
 
@@ -330,7 +347,7 @@ class JoinSearch {
   OrderRequest order_;
   ItemSet locking_items_;
   std::vector<ItemPlans> item_plans_;
-  std::map<std::pair<ItemSet, bool>, Path> candidates_;  // By items and Path::is_ordered.
+  std::map<std::pair<ItemSet, std::size_t>, Path> candidates_;  // By items and ordered keys.
 };
 
 }  // namespace
@@ -339,7 +356,11 @@ JoinPlan plan_join(PlannerState& state, const RelationPtr& relation,
                    const ExpressionList& conditions, const OrderRequest& order) {
   state.access.check_interrupts();
   const JoinGraph graph = build_join_graph(relation, conditions);
-  JoinPlan result{.path = JoinSearch(state, graph, order).find_best_path()};
+  register_joined_tables(state, *relation);
+  JoinSearch search(state, graph, order);
+  JoinPlan result{.path = search.find_best_path()};
+  result.ordered_prefix = search.translate_prefix(result.path, order);
+  result.path.ordered_prefix = {};
   if (!graph.one_time_conditions.empty()) {
     result.path = attach_plan(
         result.path,

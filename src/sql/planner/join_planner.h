@@ -11,6 +11,7 @@ namespace holdfast::sql {
 
 struct JoinPlan {
   Path path;
+  OrderedPrefix ordered_prefix;  // In place of that of `path`.
   // The rows that the caller must lock, in a LockRowsNode or in the only scan.
   std::vector<LockRowsNode::Target> lock_targets;
   Recheck recheck;

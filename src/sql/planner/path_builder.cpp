@@ -10,6 +10,7 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/planner/condition_order.h"
 #include "sql/planner/cost_model.h"
+#include "sql/planner/row_estimates.h"
 
 namespace holdfast::sql {
 namespace {
@@ -26,7 +27,7 @@ bool has_row_subquery(const Expression& expression) {
 
 }  // namespace
 
-Path add_filter(const PlannerState& state, Path input, const ExpressionList& conditions) {
+Path add_filter(PlannerState& state, Path input, const ExpressionList& conditions) {
   if (conditions.empty()) return input;
   input.total_cost += input.rows * kExpressionCost;
   input.rows *= estimate_selectivity(state, conditions);
@@ -48,6 +49,16 @@ ExpressionPtr make_filter_condition(ExpressionList conditions) {
   }
   std::ranges::copy(std::views::values(conditions_by_rank), conditions.begin());
   return make_condition(conditions);
+}
+
+bool is_order_prefix(const std::vector<SortExpression>& prefix,
+                     const std::vector<SortExpression>& keys) {
+  const auto is_same_key = [](const SortExpression& left, const SortExpression& right) {
+    return left.is_descending == right.is_descending &&
+           left.is_nulls_first == right.is_nulls_first &&
+           are_keys_equal(left.expression, right.expression);
+  };
+  return std::ranges::mismatch(prefix, keys, is_same_key).in1 == prefix.end();
 }
 
 TypedSlot assign_to_slot(PlannerState& state, const ExpressionPtr& value,

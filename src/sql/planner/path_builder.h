@@ -9,12 +9,16 @@
 namespace holdfast::sql {
 
 // These return `input` itself if there is nothing to evaluate.
-Path add_filter(const PlannerState& state, Path input, const ExpressionList& conditions);
+Path add_filter(PlannerState& state, Path input, const ExpressionList& conditions);
 Path add_projection(Path input, std::vector<SlotAssignment> assignments);
 
 // Returns the AND of `conditions`, or null. Those that can fail, subqueries and volatile functions
 // come last, and otherwise the order is kept.
 ExpressionPtr make_filter_condition(ExpressionList conditions);
+
+// Returns whether rows that are ordered by `keys` are also ordered by `prefix`.
+bool is_order_prefix(const std::vector<SortExpression>& prefix,
+                     const std::vector<SortExpression>& keys);
 
 // Returns a slot that holds `value`. Unless it is a slot already, appends an assignment.
 TypedSlot assign_to_slot(PlannerState& state, const ExpressionPtr& value,

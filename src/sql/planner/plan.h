@@ -46,6 +46,7 @@ struct KeyEquality {
     kValue,   // Equal to `value`. NULL matches nothing.
     kAnyOf,   // Equal to an element of the array `value`, which may hold NULLs and duplicates.
     kIsNull,  // `value` is null.
+    kEach,    // Each value that the index has, in turn. Only for the first key. `value` is null.
   };
   Kind kind = Kind::kValue;
   ExpressionPtr value;
@@ -100,6 +101,10 @@ struct ScanNode {
 
 inline bool is_secondary_scan(const ScanNode& node) {
   return node.index != nullptr && !node.index->is_primary;
+}
+
+inline bool is_skip_scan(const ScanNode& node) {
+  return !node.equalities.empty() && node.equalities.front().kind == KeyEquality::Kind::kEach;
 }
 
 // Returns the tree whose order `scan` follows.
@@ -200,6 +205,8 @@ struct SortNode {
   // negative, only the first limit + offset rows are read.
   ExpressionPtr limit;
   ExpressionPtr offset;
+  // The input is ordered by this many of the keys, so it is read and sorted in batches.
+  std::size_t presorted_key_count = 0;
 };
 
 // Passes the first row of each distinct key, in input order. NULLs are equal.
@@ -236,6 +243,8 @@ struct AppendNode {
   std::vector<RowSource> inputs;
   std::vector<Slot> slots;
   bool has_fallback = false;  // The second input runs only if a key of the first one fails.
+  // If not empty, each input is ordered by these of `slots`, and the inputs are merged instead.
+  std::vector<SortKey> merge_keys;
 };
 
 // INTERSECT or EXCEPT. NULLs are equal.

@@ -41,7 +41,8 @@ bool is_sole_update_or_delete(const BoundStatement& statement) {
 
 bool is_final_sort(const PlanNode& root) {
   const auto* limit = std::get_if<LimitNode>(&root.operation);
-  return std::holds_alternative<SortNode>((limit != nullptr ? *limit->input : root).operation);
+  const auto* sort = std::get_if<SortNode>(&(limit != nullptr ? *limit->input : root).operation);
+  return sort != nullptr && sort->presorted_key_count == 0;
 }
 
 // Visits consumers before producers, so that a producer knows which of its slots are read.
@@ -454,6 +455,7 @@ class Finalizer {
   }
 
   void finalize_node(AppendNode& node) {
+    for (const SortKey& key : node.merge_keys) record_read(key.slot);
     // The outputs are slots, so the projections below them decide what is still evaluated.
     for (std::size_t index = node.slots.size(); index-- > 0;) {
       if (is_needed(node.slots[index])) continue;

@@ -8,11 +8,11 @@
 #include "sql/binder/query_lowering.h"
 #include "sql/catalog/user_types.h"
 #include "sql/distribution/statement_route.h"
-#include "sql/planner/cost_model.h"
 #include "sql/planner/implied_bounds.h"
 #include "sql/planner/plan_finalizer.h"
 #include "sql/planner/prefilters.h"
 #include "sql/planner/query_planner.h"
+#include "sql/planner/row_estimates.h"
 #include "sql/planner/side_effects.h"
 #include "sql/resolver/resolver.h"
 #include "sql/types/type_info.h"
@@ -94,6 +94,15 @@ bool is_plan_repeatable(const StatementPlan& plan) {
          std::ranges::none_of(plan.root.outputs, reads_catalog);
 }
 
+bool has_large_table(const BindingContext& context) {
+  return std::ranges::any_of(context.catalog.get_found_tables(), [&](const auto& entry) {
+    if (entry.second == nullptr) return false;
+    const std::uint64_t count =
+        context.execution.access.get_reader().estimate_entry_count(entry.second->tree_id);
+    return static_cast<double>(count) >= kMinMeasuredRowCount;
+  });
+}
+
 StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& options) {
   BoundStatement& statement = binder.statement;
   BoundQuery& query = *statement.query;
@@ -102,7 +111,9 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
     throw_unsupported("a data-modifying statement in the WITH clause of DECLARE CURSOR");
   PlannerState state{.statement = statement,
                      .access = binder.context.execution.access,
+                     .statistics = has_large_table(binder.context) ? options.statistics : nullptr,
                      .defers_side_effects = is_select_with_side_effects(statement)};
+  if (state.statistics != nullptr) state.statistics->start_planning();
   auto plan = std::make_shared<StatementPlan>();
   const Path path = plan_query(state, query, options.is_for_cursor ? kCursorRowGoal : kAllRows);
   finalize_plan(state, {path.plan, query.outputs}, *plan);
@@ -178,10 +189,18 @@ std::vector<ObjectId> list_written_tables(const StatementPlan& plan) {
 }
 
 bool is_plan_outdated(const StatementPlan& plan, const DataAccess& access) {
+  // Beside a large table, the size of a small one decides the join order.
+  constexpr double kMinJoinedRowCount = 50;
+  const bool is_measured = std::ranges::any_of(plan.table_sizes, [](const TableSize& table) {
+    return static_cast<double>(table.entry_count) >= kMinMeasuredRowCount;
+  });
+  const auto get_rows = [&](std::uint64_t entry_count) {
+    return std::max(static_cast<double>(entry_count),
+                    is_measured ? kMinJoinedRowCount : kMinMeasuredRowCount);
+  };
   return std::ranges::any_of(plan.table_sizes, [&](const TableSize& table) {
-    const double ratio =
-        get_assumed_row_count(access.get_reader().estimate_entry_count(table.tree_id)) /
-        get_assumed_row_count(table.entry_count);
+    const double ratio = get_rows(access.get_reader().estimate_entry_count(table.tree_id)) /
+                         get_rows(table.entry_count);
     return ratio > kOutdatedSizeRatio || ratio < 1 / kOutdatedSizeRatio;
   });
 }

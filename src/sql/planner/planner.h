@@ -9,6 +9,7 @@
 
 #include "sql/parser/ast.h"
 #include "sql/planner/plan.h"
+#include "sql/planner/statistics_source.h"
 #include "sql/resolved/deparser.h"
 
 namespace holdfast::sql {
@@ -27,6 +28,7 @@ struct PlanOptions {
   StatementRoute* route = nullptr;  // If not null, it receives the route of the statement.
   bool is_for_cursor = false;
   bool is_for_explain = false;
+  StatisticsSource* statistics = nullptr;  // May be null.
 };
 
 // Takes no locks. The plan is valid while the read set of `context.catalog` is current, in any

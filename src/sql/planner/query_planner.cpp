@@ -6,21 +6,29 @@
 
 #include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/planner/condition_order.h"
 #include "sql/planner/constant_operands.h"
 #include "sql/planner/cost_model.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/path_builder.h"
 #include "sql/planner/planner.h"
 #include "sql/planner/query_simplifier.h"
+#include "sql/planner/row_estimates.h"
 
 namespace holdfast::sql {
 namespace {
 
-// Returns the value of a constant LIMIT or OFFSET, or a guess.
-double estimate_row_count(const ExpressionPtr& count, double default_count) {
+constexpr double kMinSelectivity = 1e-9;
+
+// Returns the value of LIMIT or OFFSET in this execution, or a guess.
+double estimate_row_count(const PlannerState& state, const ExpressionPtr& count,
+                          double default_count) {
   constexpr double kParameterRowCount = 20;
   if (count == nullptr) return default_count;
-  if (count->kind != ExpressionKind::kConstant) return kParameterRowCount;
+  if (count->kind != ExpressionKind::kConstant) {
+    const double value = measure_size(state, count).value_or(kParameterRowCount);
+    return value < 0 ? default_count : value;
+  }
   if (count->constant.is_null()) return default_count;
   return std::max(0.0, static_cast<double>(count->constant.get_integer()));
 }
@@ -38,14 +46,37 @@ bool is_single_table(const Relation& relation) {
   return join->inputs.size() == 1 && is_single_table(*join->inputs.front());
 }
 
+std::vector<SortExpression> list_window_keys(const BoundWindow& window) {
+  std::vector<SortExpression> keys = make_ascending_keys(window.partition_by);
+  keys.insert(keys.end(), window.order_by.begin(), window.order_by.end());
+  return keys;
+}
+
+bool is_distinct_after_sort(const BoundQuery& query) {
+  return query.is_distinct_on && !query.order_by.empty();
+}
+
+// Returns how many rows of the query's sort are read. `outer_bound` is that of its consumer.
+RowBound find_sort_bound(const BoundQuery& query, const RowBound& outer_bound) {
+  const auto is_volatile = [](const ExpressionPtr& count) {
+    return count != nullptr && count->is_volatile();
+  };
+  // These steps drop or add rows between the sort and the limit.
+  if (is_distinct_after_sort(query) || !query.generator_levels.empty() ||
+      is_volatile(query.limit) || is_volatile(query.offset))
+    return {};
+  return query.has_limit() ? RowBound{query.limit, query.offset} : outer_bound;
+}
+
 // Adds the clauses after WHERE in their order of evaluation.
 class QueryPlanner {
  public:
-  QueryPlanner(PlannerState& state, const BoundQuery& query, double row_goal)
+  QueryPlanner(PlannerState& state, const BoundQuery& query, double row_goal, const RowBound& bound)
       : state_(state),
         query_(query),
-        row_goal_(estimate_row_count(query.offset, 0) +
-                  std::min(row_goal, estimate_row_count(query.limit, kAllRows))) {}
+        row_goal_(estimate_row_count(state, query.offset, 0) +
+                  std::min(row_goal, estimate_row_count(state, query.limit, kAllRows))),
+        bound_(find_sort_bound(query, bound)) {}
 
   Path plan_clauses() {
     if (query_.is_aggregated) {
@@ -53,6 +84,12 @@ class QueryPlanner {
     } else {
       plan_rows();
     }
+    return add_later_clauses();
+  }
+
+ private:
+  // Not inlined, so that the recursion through FROM does not hold its stack frame.
+  [[gnu::noinline]] Path add_later_clauses() {
     for (const BoundWindow& window : query_.windows) add_window(window);
     const bool are_generators_late = can_generate_after_sort();
     if (!are_generators_late) add_generators();
@@ -70,12 +107,30 @@ class QueryPlanner {
     return path_;
   }
 
- private:
   void plan_rows() {
-    OrderRequest order;
-    if (query_.windows.empty()) order = {.keys = query_.order_by, .row_goal = row_goal_};
-    join_ = plan_join(state_, query_.from, query_.conditions, order);
+    join_ = plan_join(state_, query_.from, query_.conditions, make_row_request());
     path_ = join_.path;
+  }
+
+  // With row locks or side effects, a query must read all the rows that PostgreSQL reads.
+  [[nodiscard]] bool can_skip_rows() const {
+    return state_.statistics != nullptr && !state_.defers_side_effects && !query_.is_volatile &&
+           !has_locked_table(*query_.from);
+  }
+
+  [[nodiscard]] OrderRequest make_row_request() const {
+    if (!query_.windows.empty())
+      return can_skip_rows() ? OrderRequest{.keys = list_window_keys(query_.windows.front())}
+                             : OrderRequest{};
+    OrderRequest order{.keys = query_.order_by, .row_goal = row_goal_};
+    if (!can_skip_rows()) return order;
+    order.accepts_prefix = query_.generator_levels.empty();
+    if (query_.distinct_keys.empty()) {
+      order.bound = bound_;
+    } else if (row_goal_ != kAllRows) {
+      order.group_count = estimate_group_count(state_, query_.distinct_keys, kAllRows);
+    }
+    return order;
   }
 
   // Returns the group keys in the order of ORDER BY, if that consists of group keys only.
@@ -127,7 +182,7 @@ class QueryPlanner {
     return result;
   }
 
-  void plan_groups() {
+  [[gnu::noinline]] void plan_groups() {
     if (std::optional<Path> extrema = plan_index_extrema()) {
       path_ = std::move(*extrema);
     } else {
@@ -146,56 +201,63 @@ class QueryPlanner {
     OrderRequest order{.keys = make_ascending_keys(keys), .is_grouping = true};
     if (std::optional<std::vector<SortExpression>> ordered_keys = find_ordered_group_keys()) {
       order = {.keys = std::move(*ordered_keys)};
+      if (can_skip_rows() && row_goal_ != kAllRows) {
+        order.row_goal =
+            row_goal_ / std::max(guess_selectivity(state_, query_.having), kMinSelectivity);
+        order.group_count = estimate_group_count(state_, keys, kAllRows);
+      }
     }
     path_ = plan_join(state_, query_.from, query_.conditions, order).path;
     const bool is_input_grouped = path_.is_ordered;
     path_.total_cost += path_.rows * (is_input_grouped ? kExpressionCost : kHashProbeCost);
     if (!is_input_grouped || keys.empty()) path_.startup_cost = path_.total_cost;
     path_.rows = estimate_group_count(state_, keys, path_.rows);
+    for (const SlotAssignment& key : query_.group_keys)
+      state_.derived_columns.emplace(key.slot, DerivedColumn{key.value, path_.rows});
     path_.is_ordered = is_input_grouped && !order.is_grouping;
     path_ = attach_plan(path_, AggregateNode{path_.plan, query_.group_keys, query_.dependent_values,
                                              query_.aggregates, is_input_grouped});
   }
 
-  std::vector<SortKey> add_sort(const std::vector<SortExpression>& keys, SortNode node) {
+  std::vector<SortKey> add_key_projection(const std::vector<SortExpression>& keys) {
+    std::vector<SortKey> sort_keys;
     std::vector<SlotAssignment> assignments;
     for (const SortExpression& key : keys) {
       const TypedSlot slot = assign_to_slot(state_, key.expression, assignments);
-      node.keys.push_back({slot.slot, slot.type_id, key.is_descending, key.is_nulls_first});
+      sort_keys.push_back({slot.slot, slot.type_id, key.is_descending, key.is_nulls_first});
     }
     path_ = add_projection(path_, std::move(assignments));
-    node.input = path_.plan;
-    path_.total_cost += get_sort_cost(path_.rows);
-    path_.startup_cost = path_.total_cost;
-    path_ = attach_plan(path_, node);
-    return node.keys;
+    return sort_keys;
   }
 
-  void add_window(const BoundWindow& window) {
-    std::vector<SortExpression> keys = make_ascending_keys(window.partition_by);
-    keys.insert(keys.end(), window.order_by.begin(), window.order_by.end());
-    WindowNode node{.calls = window.calls};
-    if (!keys.empty()) {
-      for (const SortKey& key : add_sort(keys, {})) {
-        const bool is_partition_key = node.partition_keys.size() < window.partition_by.size();
-        (is_partition_key ? node.partition_keys : node.order_keys)
-            .push_back({key.slot, key.type_id});
-      }
-    }
+  void add_sort(SortNode node, OrderedPrefix prefix = {}) {
     node.input = path_.plan;
-    path_.total_cost += path_.rows;
-    path_.is_ordered = false;
+    node.presorted_key_count = prefix.key_count;
+    path_.total_cost += get_sort_cost(path_.rows);
+    path_.startup_cost = std::lerp(path_.startup_cost, path_.total_cost, 1 / prefix.distinct_count);
     path_ = attach_plan(path_, std::move(node));
   }
 
-  [[nodiscard]] bool is_distinct_after_sort() const {
-    return query_.is_distinct_on && !query_.order_by.empty();
+  void add_window(const BoundWindow& window) {
+    const bool is_input_ordered = &window == query_.windows.data() && !query_.is_aggregated &&
+                                  can_skip_rows() && path_.is_ordered;
+    const std::vector<SortKey> keys = add_key_projection(list_window_keys(window));
+    if (!keys.empty() && !is_input_ordered) add_sort({.keys = keys});
+    WindowNode node{.input = path_.plan, .calls = window.calls};
+    for (const SortKey& key : keys) {
+      const bool is_partition_key = node.partition_keys.size() < window.partition_by.size();
+      (is_partition_key ? node.partition_keys : node.order_keys).push_back({key.slot, key.type_id});
+    }
+    path_.total_cost += path_.rows;
+    path_.is_ordered =
+        can_skip_rows() && is_order_prefix(query_.order_by, list_window_keys(window));
+    path_ = attach_plan(path_, std::move(node));
   }
 
   // Then the rows of each call stay in the order in which it generates them, as in PostgreSQL.
   [[nodiscard]] bool can_generate_after_sort() const {
     const SlotSet slots = get_generator_slots(query_);
-    return (query_.distinct_keys.empty() || is_distinct_after_sort()) &&
+    return (query_.distinct_keys.empty() || is_distinct_after_sort(query_)) &&
            std::ranges::none_of(query_.projections,
                                 [&](const SlotAssignment& projection) {
                                   return reads_any_slot(*projection.value, slots);
@@ -216,7 +278,7 @@ class QueryPlanner {
   }
 
   void add_distinct_and_sort() {
-    if (!query_.distinct_keys.empty() && !is_distinct_after_sort()) {
+    if (!query_.distinct_keys.empty() && !is_distinct_after_sort(query_)) {
       path_ = add_distinct(state_, path_, query_.distinct_keys, false);
     }
     // The join cannot provide an order by a projection, which it takes for an invariant.
@@ -225,18 +287,16 @@ class QueryPlanner {
         query_.order_by, [](const SortExpression& key) { return key.expression->is_volatile(); });
     if (has_volatile_key ||
         (!query_.order_by.empty() && !is_sorted && !path_.has_at_most_one_row)) {
-      const auto is_repeatable = [](const ExpressionPtr& count) {
-        return count == nullptr || !count->is_volatile();
-      };
-      // These steps drop or add rows between the sort and the limit.
-      const bool is_top_n = !is_distinct_after_sort() && join_.lock_targets.empty() &&
-                            query_.generator_levels.empty() && is_repeatable(query_.limit) &&
-                            is_repeatable(query_.offset);
+      // Row locks drop rows between the sort and the limit.
+      const RowBound bound = join_.lock_targets.empty() ? bound_ : RowBound{};
       add_stable_outputs();
-      add_sort(query_.order_by,
-               is_top_n ? SortNode{.limit = query_.limit, .offset = query_.offset} : SortNode{});
+      add_sort({.keys = add_key_projection(query_.order_by),
+                .limit = bound.limit,
+                .offset = bound.offset},
+               join_.ordered_prefix);
     }
-    if (is_distinct_after_sort()) path_ = add_distinct(state_, path_, query_.distinct_keys, true);
+    if (is_distinct_after_sort(query_))
+      path_ = add_distinct(state_, path_, query_.distinct_keys, true);
   }
 
   // A query with row locks or a side effect may pause after its sort. As in PostgreSQL, its outputs
@@ -295,10 +355,10 @@ class QueryPlanner {
 
   void add_limit() {
     if (!query_.has_limit()) return;
-    const double limit = estimate_row_count(query_.limit, kAllRows);
+    const double limit = estimate_row_count(state_, query_.limit, kAllRows);
     path_.total_cost = get_request_cost(path_, {.row_goal = row_goal_});
     path_.rows = std::min(path_.rows, limit);
-    path_.has_at_most_one_row |= limit <= 1;
+    path_.has_at_most_one_row |= limit <= 1 && query_.limit->kind == ExpressionKind::kConstant;
     if (const auto* scan = std::get_if<ScanNode>(&path_.plan->operation)) {
       ScanNode limited_scan = *scan;
       limited_scan.is_limited = true;
@@ -322,6 +382,7 @@ class QueryPlanner {
   PlannerState& state_;
   const BoundQuery& query_;
   double row_goal_;
+  RowBound bound_;
   JoinPlan join_;
   std::vector<SlotAssignment> stable_outputs_;
   Path path_;
@@ -329,11 +390,18 @@ class QueryPlanner {
 
 }  // namespace
 
-Path plan_query(PlannerState& state, BoundQuery& query, double row_goal) {
+Path plan_query(PlannerState& state, BoundQuery& query, double row_goal, const RowBound& bound) {
   check_stack_depth();
   state.access.check_interrupts();
   simplify_query(state, query);
-  Path path = QueryPlanner(state, query, row_goal).plan_clauses();
+  if (&query == state.statement.query.get())
+    state.is_single_table = is_single_table(*query.from) && state.statement.subqueries.empty() &&
+                            state.statement.ctes.empty();
+  register_joined_tables(state, *query.from);
+  if (state.statistics != nullptr)
+    visit_expressions(
+        query, [&](ExpressionPtr& expression) { collect_slots(*expression, state.read_slots); });
+  Path path = QueryPlanner(state, query, row_goal, bound).plan_clauses();
   ExpressionPtr check = state.has_view_rows ? make_operand_check(query) : nullptr;
   if (check == nullptr) return path;
   if (&query != state.statement.query.get()) {

@@ -7,6 +7,7 @@
 #include "common/fiber.h"
 #include "common/overloaded.h"
 #include "sql/planner/condition_order.h"
+#include "sql/planner/join_removal.h"
 #include "sql/planner/prefilters.h"
 
 namespace holdfast::sql {
@@ -89,6 +90,7 @@ class Simplifier {
                     [&](const ExpressionPtr& condition) { return convert_to_join(*condition); });
     }
     simplify_relation(*query_.from, false);
+    remove_unused_joins(query_);
   }
 
  private:
@@ -246,6 +248,23 @@ void move_having_to_where(BoundQuery& query) {
   });
 }
 
+// Returns whether `condition` keeps or drops whole window partitions and DISTINCT ON groups.
+bool keeps_partitions_whole(const BoundQuery& query, const Expression& condition) {
+  if (query.windows.empty() && !query.is_distinct_on) return true;
+  if (query.is_aggregated || can_fail_on_row(condition)) return false;
+  SlotSet own_slots = get_assigned_slots(*query.from);
+  own_slots.merge(get_window_slots(query));
+  return std::ranges::any_of(get_key_comparisons(condition), [&](const KeyComparison& comparison) {
+    const auto has_operand = [&](const ExpressionList& keys) {
+      return contains_expression(keys, comparison.operand);
+    };
+    return have_same_family(comparison.operand_type, comparison.operand->type_id) &&
+           !reads_any_slot(*comparison.value, own_slots) &&
+           (!query.is_distinct_on || has_operand(query.distinct_keys)) &&
+           std::ranges::all_of(query.windows, has_operand, &BoundWindow::partition_by);
+  });
+}
+
 void simplify_nested_query(PlannerState& state, BoundQuery& query, bool reads_locked_rows) {
   if (std::exchange(query.is_simplified, true)) return;
   state.has_view_rows |= query.has_view_rows;
@@ -285,9 +304,8 @@ BoundQuery push_down_conditions(const BoundQuery& query, const std::vector<Slot>
                                 const ExpressionList& conditions,
                                 ExpressionList& remaining_conditions) {
   BoundQuery result = query;
-  const bool accepts_conditions = !query.has_limit() && query.windows.empty() &&
-                                  query.generator_levels.empty() && !query.is_distinct_on &&
-                                  !query.is_volatile;
+  const bool accepts_conditions =
+      !query.has_limit() && query.generator_levels.empty() && !query.is_volatile;
   SlotSet unavailable_slots;
   for (std::size_t index = 0; index < slots.size(); ++index) {
     if (!is_substitutable(query.outputs[index])) unavailable_slots.insert(slots[index]);
@@ -301,7 +319,7 @@ BoundQuery push_down_conditions(const BoundQuery& query, const std::vector<Slot>
       inner_condition = substitute_slots(condition, substitution);
     }
     ExpressionList& inner_conditions = query.is_aggregated ? result.having : result.conditions;
-    if (inner_condition == nullptr) {
+    if (inner_condition == nullptr || !keeps_partitions_whole(query, *inner_condition)) {
       remaining_conditions.push_back(condition);
     } else if (is_barrier && can_fail_on_row(*inner_condition)) {
       remaining_conditions.push_back(condition);

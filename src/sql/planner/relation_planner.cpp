@@ -14,6 +14,7 @@
 #include "sql/planner/prefilters.h"
 #include "sql/planner/query_planner.h"
 #include "sql/planner/query_simplifier.h"
+#include "sql/planner/row_estimates.h"
 #include "sql/planner/scan_planner.h"
 
 namespace holdfast::sql {
@@ -72,6 +73,50 @@ std::vector<BoundQuery*> collect_union_inputs(const SetRelation& node) {
   return inputs;
 }
 
+// Returns `order` in terms of the outputs of `query`, which are in `slots`, if all its keys are
+// such slots and the query has that order or can be given it.
+std::optional<OrderRequest> translate_order(const BoundQuery& query, const std::vector<Slot>& slots,
+                                            OrderRequest order) {
+  if (query.is_volatile || query.has_locking_clause || query.has_write() ||
+      !query.generator_levels.empty())
+    return std::nullopt;
+  for (SortExpression& key : order.keys) {
+    const auto slot = std::ranges::find(slots, key.expression->index);
+    if (key.expression->kind != ExpressionKind::kSlot || slot == slots.end()) return std::nullopt;
+    const ExpressionPtr& output = query.outputs[static_cast<std::size_t>(slot - slots.begin())];
+    if (output->type_id != key.expression->type_id || output->has_subquery) return std::nullopt;
+    key.expression = output;
+  }
+  if (query.order_by.empty() && !query.has_limit() && !query.is_distinct_on) return order;
+  return is_order_prefix(order.keys, query.order_by) ? std::optional(order) : std::nullopt;
+}
+
+// The slots that receive the outputs of one input of a set operation, and its conditions on those.
+struct SetInput {
+  SetInput(PlannerState& state, const std::vector<TypedSlot>& operation_slots,
+           const ExpressionList& operation_conditions) {
+    for (const TypedSlot& column : operation_slots) {
+      slots.push_back(state.statement.allocate_slot());
+      outputs.push_back(make_slot(slots.back(), column.type_id));
+      substitution[column.slot] = outputs.back();
+    }
+    for (const ExpressionPtr& condition : operation_conditions)
+      conditions.push_back(substitute_slots(condition, substitution));
+  }
+
+  // Adds the rows and the cost of `path` to `total`.
+  [[nodiscard]] RowSource make_source(const Path& path, Path& total) const {
+    total.rows += path.rows;
+    total.total_cost += path.total_cost;
+    return {path.plan, outputs};
+  }
+
+  std::vector<Slot> slots;
+  ExpressionList outputs;
+  SlotSubstitution substitution;
+  ExpressionList conditions;
+};
+
 // Returns the cheapest plan of a relation that is not a stored table.
 class RelationPlanner {
  public:
@@ -84,6 +129,21 @@ class RelationPlanner {
     return std::visit([this](const auto& node) { return plan_node(node); }, relation_->node);
   }
 
+  // Returns a plan that provides `order` or returns its first rows early, if the relation has one.
+  std::optional<Path> plan_ordered_relation(const OrderRequest& order) {
+    if (std::optional<Path> path = plan_barrier_view(order)) return path;
+    if (state_.statistics == nullptr || state_.defers_side_effects ||
+        state_.remaining_replan_count <= 0 || (order.keys.empty() && order.row_goal == kAllRows))
+      return std::nullopt;
+    if (const auto* node = std::get_if<SetRelation>(&relation_->node))
+      return plan_merged_union(*node, order);
+    const auto* node = std::get_if<QueryRelation>(&relation_->node);
+    if (node == nullptr) return std::nullopt;
+    --state_.remaining_replan_count;
+    return plan_ordered_query(*node->query, node->slots, conditions_, order);
+  }
+
+ private:
   // A view that a fallible condition keeps from being merged can still provide `order`, and stop
   // early. Returns nothing for any other relation.
   std::optional<Path> plan_barrier_view(OrderRequest order) {
@@ -106,14 +166,31 @@ class RelationPlanner {
       key.expression = substitute_slots(key.expression, substitution);
     }
     --state_.remaining_replan_count;
-    return plan_filtered_query(*node->query, node->slots, conditions_, &order);
+    order.accepts_prefix = false;
+    order.bound = {};
+    ExpressionList remaining_conditions;
+    const BoundQuery filtered_query =
+        push_down_conditions(query, node->slots, conditions_, remaining_conditions);
+    return finish_query(
+        query, node->slots,
+        plan_join(state_, filtered_query.from, filtered_query.conditions, order).path,
+        remaining_conditions);
   }
 
- private:
   template <typename Node>
   Path make_filtered_path(Node node, double rows, double cost, bool has_at_most_one_row = false) {
     const Path path{.rows = rows, .total_cost = cost, .has_at_most_one_row = has_at_most_one_row};
     return add_filter(state_, attach_plan(path, std::move(node)), conditions_);
+  }
+
+  double estimate_cte_rows(const CteScanNode& scan) {
+    if (state_.statistics == nullptr) return kUnknownRowCount;
+    BoundQuery& query = *state_.statement.ctes[scan.cte_index]->query;
+    const auto [entry, is_new] = state_.cte_rows.try_emplace(scan.cte_index, kUnknownRowCount);
+    if (is_new) entry->second = plan_query(state_, query).rows;
+    for (std::size_t index = 0; index < scan.slots.size(); ++index)
+      state_.derived_columns[scan.slots[index]] = {query.outputs[index], entry->second};
+    return entry->second;
   }
 
   Path plan_node(const TableRelation& node) {
@@ -122,14 +199,19 @@ class RelationPlanner {
   }
   Path plan_node(const ValuesNode& node) {
     const auto rows = static_cast<double>(node.rows.size());
-    for (const Slot slot : node.slots) state_.distinct_counts[slot] = rows;
+    for (const Slot slot : node.slots) state_.derived_columns[slot] = {.rows = rows};
     return make_filtered_path(node, rows, rows * kExpressionCost, node.rows.size() == 1);
   }
   Path plan_node(const GenerateNode& node) {
-    return make_filtered_path(node, kUnknownRowCount, kUnknownRowCount * kExpressionCost);
+    const double rows = estimate_generated_rows(state_, node.calls);
+    for (const GeneratorCall& call : node.calls) {
+      for (const Slot slot : call.result_slots) state_.derived_columns[slot] = {.rows = rows};
+    }
+    return make_filtered_path(node, rows, rows * kExpressionCost);
   }
   Path plan_node(const CteRelation& node) {
-    const double rows = node.scan.is_work_table ? kAssumedRepetitionCount : kUnknownRowCount;
+    const double rows =
+        node.scan.is_work_table ? kAssumedRepetitionCount : estimate_cte_rows(node.scan);
     return make_filtered_path(node.scan, rows, rows);
   }
   Path plan_node(const InnerJoin& /*node*/) {
@@ -156,24 +238,42 @@ class RelationPlanner {
                                   get_hash_build_cost(inner.rows));
   }
 
-  // Returns a plan that leaves the outputs of `query` in `slots` and applies `conditions` to them.
-  // With an `order`, the query must consist of FROM and WHERE alone.
+  // Leaves the outputs of `query`, which `path` computes, in `slots` and applies `conditions`.
+  [[gnu::noinline]] Path finish_query(const BoundQuery& query, const std::vector<Slot>& slots,
+                                      const Path& path, const ExpressionList& conditions) {
+    std::vector<SlotAssignment> assignments;
+    for (std::size_t index = 0; index < slots.size(); ++index) {
+      assignments.push_back({slots[index], query.outputs[index]});
+      state_.derived_columns.emplace(slots[index], DerivedColumn{query.outputs[index], path.rows});
+    }
+    return add_filter(state_, add_projection(path, std::move(assignments)), conditions);
+  }
+
   Path plan_filtered_query(BoundQuery& query, const std::vector<Slot>& slots,
-                           const ExpressionList& conditions, const OrderRequest* order = nullptr) {
+                           const ExpressionList& conditions) {
     simplify_query(state_, query);
     ExpressionList remaining_conditions;
     BoundQuery filtered_query =
         push_down_conditions(query, slots, conditions, remaining_conditions);
-    Path path = order != nullptr
-                    ? plan_join(state_, filtered_query.from, filtered_query.conditions, *order).path
-                    : plan_query(state_, filtered_query);
-    std::vector<SlotAssignment> assignments;
-    for (std::size_t index = 0; index < slots.size(); ++index) {
-      assignments.push_back({slots[index], query.outputs[index]});
-      state_.distinct_counts.emplace(slots[index], path.rows);
-    }
-    path.is_ordered &= order != nullptr;
-    return add_filter(state_, add_projection(path, std::move(assignments)), remaining_conditions);
+    Path path = plan_query(state_, filtered_query);
+    path.is_ordered = false;
+    return finish_query(query, slots, path, remaining_conditions);
+  }
+
+  // Precondition: `query` is simplified.
+  std::optional<Path> plan_ordered_query(const BoundQuery& query, const std::vector<Slot>& slots,
+                                         const ExpressionList& conditions,
+                                         const OrderRequest& outer_order) {
+    const std::optional<OrderRequest> order = translate_order(query, slots, outer_order);
+    if (!order) return std::nullopt;
+    ExpressionList remaining_conditions;
+    BoundQuery ordered_query = push_down_conditions(query, slots, conditions, remaining_conditions);
+    if (ordered_query.order_by.empty()) ordered_query.order_by = order->keys;
+    const bool passes_all_rows = remaining_conditions.empty() && order->group_count == kAllRows;
+    Path path = passes_all_rows ? plan_query(state_, ordered_query, order->row_goal, order->bound)
+                                : plan_query(state_, ordered_query);
+    path.is_ordered = true;
+    return finish_query(query, slots, path, remaining_conditions);
   }
 
   Path plan_node(const QueryRelation& node) {
@@ -183,38 +283,54 @@ class RelationPlanner {
   // Plans one input of a set operation. `conditions` read the operation's own `slots`.
   RowSource plan_input(BoundQuery& query, const std::vector<TypedSlot>& slots,
                        const ExpressionList& conditions, Path& total) {
-    RowSource source;
-    std::vector<Slot> input_slots;
-    SlotSubstitution substitution;
-    for (const TypedSlot& column : slots) {
-      input_slots.push_back(state_.statement.allocate_slot());
-      source.outputs.push_back(make_slot(input_slots.back(), column.type_id));
-      substitution[column.slot] = source.outputs.back();
-    }
-    ExpressionList input_conditions;
-    for (const ExpressionPtr& condition : conditions) {
-      input_conditions.push_back(substitute_slots(condition, substitution));
-    }
-    const Path path = plan_filtered_query(query, input_slots, input_conditions);
-    total.rows += path.rows;
-    total.total_cost += path.total_cost;
-    source.plan = path.plan;
-    return source;
+    const SetInput input(state_, slots, conditions);
+    return input.make_source(plan_filtered_query(query, input.slots, input.conditions), total);
   }
 
-  Path plan_union(const SetRelation& node, const ExpressionList& conditions) {
+  [[gnu::noinline]] Path plan_union(const SetRelation& node, const ExpressionList& conditions) {
     Path path;
     AppendNode append;
-    for (BoundQuery* input : collect_union_inputs(node)) {
+    for (BoundQuery* input : collect_union_inputs(node))
       append.inputs.push_back(plan_input(*input, node.slots, conditions, path));
-    }
+    return finish_union(node, std::move(append), path);
+  }
+
+  Path finish_union(const SetRelation& node, AppendNode append, Path path) {
     ExpressionList keys;
     for (const TypedSlot& column : node.slots) {
       append.slots.push_back(column.slot);
       keys.push_back(make_slot(column.slot, column.type_id));
+      if (state_.statistics != nullptr)
+        state_.derived_columns.emplace(column.slot, DerivedColumn{.rows = path.rows});
     }
     path = attach_plan(path, std::move(append));
     return node.is_all ? path : add_distinct(state_, path, keys, false);
+  }
+
+  std::optional<Path> plan_merged_union(const SetRelation& node, OrderRequest order) {
+    if (node.kind != ast::SetOperation::Kind::kUnion || node.recursive_cte != nullptr ||
+        order.is_grouping || std::ranges::any_of(conditions_, &Expression::is_volatile))
+      return std::nullopt;
+    --state_.remaining_replan_count;
+    if (!node.is_all) order.bound = {};
+    Path total{.is_ordered = true};
+    AppendNode append;
+    for (const BoundQuery* query : collect_union_inputs(node)) {
+      const SetInput input(state_, node.slots, conditions_);
+      OrderRequest input_order = order;
+      for (SortExpression& key : input_order.keys)
+        key.expression = substitute_slots(key.expression, input.substitution);
+      const std::optional<Path> path =
+          plan_ordered_query(*query, input.slots, input.conditions, input_order);
+      if (!path) return std::nullopt;
+      append.inputs.push_back(input.make_source(*path, total));
+      if (!order.keys.empty()) total.startup_cost += path->startup_cost;
+    }
+    for (const SortExpression& key : order.keys)
+      append.merge_keys.push_back(
+          {key.expression->index, key.expression->type_id, key.is_descending, key.is_nulls_first});
+    if (!order.keys.empty()) total.total_cost += total.rows * kHashProbeCost;
+    return finish_union(node, std::move(append), total);
   }
 
   Path plan_node(const SetRelation& node) {
@@ -300,7 +416,7 @@ std::vector<Path> plan_item(PlannerState& state, const JoinItem& item, const Ord
     RelationPlanner planner(state, item.relation, item.local_conditions);
     paths.push_back(planner.plan_relation());
     paths.back().is_ordered = order.keys.empty();
-    if (std::optional<Path> path = planner.plan_barrier_view(order)) paths.push_back(*path);
+    if (std::optional<Path> path = planner.plan_ordered_relation(order)) paths.push_back(*path);
     const auto* cte = std::get_if<CteRelation>(&item.relation->node);
     is_hash_useful &= std::holds_alternative<TableRelation>(item.relation->node) ||
                       (cte != nullptr && cte->dependency == nullptr);

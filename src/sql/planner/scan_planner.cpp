@@ -1,6 +1,7 @@
 #include "sql/planner/scan_planner.h"
 
 #include <algorithm>
+#include <deque>
 #include <optional>
 #include <span>
 #include <utility>
@@ -13,6 +14,7 @@
 #include "sql/planner/key_conditions.h"
 #include "sql/planner/path_builder.h"
 #include "sql/planner/prefilters.h"
+#include "sql/planner/row_estimates.h"
 #include "sql/types/key_encoding.h"
 
 namespace holdfast::sql {
@@ -50,7 +52,9 @@ struct ScanRequest {
   const OrderRequest& order;
   SlotSet table_slots;
   std::vector<KeyCondition> key_conditions;
-  double table_rows = 0;
+  const TableEstimate& estimate = register_table(state, table);
+  // False if one scan is the best for any data, so that statistics would only cost time.
+  bool is_measured = false;
   double output_rows = 0;
 };
 
@@ -59,19 +63,51 @@ bool is_key_match(const KeyColumn& column, const ExpressionPtr& operand, TypeId 
          have_same_family(column.definition->type_id, operand_type);
 }
 
+enum class FirstKey : std::uint8_t { kMatched, kSkipped };
+
 // Builds the scan of one index, or with a null index, of a table without a primary key.
 class ScanBuilder {
  public:
-  ScanBuilder(const ScanRequest& request, const BoundIndex* index)
+  ScanBuilder(const ScanRequest& request, const BoundIndex* index,
+              FirstKey first_key = FirstKey::kMatched)
       : request_(request), index_(index), is_consumed_(request.conditions.size()) {
     if (index == nullptr) return;
     node_.index = index->definition;
     add_key_columns(*index);
     if (is_secondary() && has_primary_key()) add_key_columns(request.table.indexes.front());
+    match_key_conditions(first_key);
+  }
+
+  [[nodiscard]] bool is_unique_lookup() const { return node_.is_unique_lookup && !has_list_; }
+  [[nodiscard]] bool is_restricted() const { return !used_conditions_.empty(); }
+  [[nodiscard]] bool is_secondary() const {
+    return index_ != nullptr && !index_->definition->is_primary;
+  }
+  [[nodiscard]] const BoundIndex* get_index() const { return index_; }
+
+  // Counts the entries in the scan's ranges, if its key values are known.
+  std::optional<double> measure_ranges() {
+    PlannerState& state = request_.state;
+    if (index_ == nullptr || (!is_restricted() && index_->predicate == nullptr) ||
+        !are_key_values_known_ || node_.is_unique_lookup)
+      return std::nullopt;
+    ScanNode scan = node_;
+    scan.target.table = request_.table.table;
+    scan.hidden_rows = request_.table.hidden_rows;
+    const auto [entry, is_new] =
+        state.range_counts.try_emplace({node_.index, list_used_conditions()});
+    if (is_new) {
+      entry->second = state.statistics->count_range_entries(scan);
+      if (entry->second && index_->predicate == nullptr) {
+        state.measured_conditions.push_back(
+            {list_used_conditions(),
+             std::min(1.0, std::max(*entry->second, 1.0) / request_.estimate.rows)});
+      }
+    }
+    return measured_rows_ = entry->second;
   }
 
   ScanPath build_path() {
-    match_key_conditions();
     ExpressionList filter_conditions;
     for (std::size_t index = 0; index < is_consumed_.size(); ++index) {
       if (!is_consumed_[index]) filter_conditions.push_back(request_.guarded_conditions[index]);
@@ -81,24 +117,29 @@ class ScanBuilder {
     node_.later_lock = request_.table.lock;
     node_.hidden_rows = request_.table.hidden_rows;
 
-    // A guess that a range has one row must not outrank the certainty of a unique lookup.
-    constexpr double kMinRangeRowCount = 4;
-    double scanned_rows = request_.table_rows * selectivity_;
-    if (index_ != nullptr && index_->predicate != nullptr) {
-      scanned_rows *= estimate_selectivity(request_.state, *index_->predicate);
-    }
-    scanned_rows = node_.is_unique_lookup ? seek_count_ : std::max(scanned_rows, kMinRangeRowCount);
-    const double row_cost =
-        (is_secondary() ? kSecondaryIndexRowCost : 1) + (request_.table.lock ? kRowLockCost : 0);
+    const double scanned_rows = estimate_scanned_rows();
+    const double seek_cost = get_seek_cost(request_.estimate);
     Path path{.rows = std::min(request_.output_rows, scanned_rows),
-              .startup_cost = kIndexSeekCost,
-              .total_cost = std::max(seek_count_, 1.0) * kIndexSeekCost + scanned_rows * row_cost,
-              .has_at_most_one_row = node_.is_unique_lookup && !has_list_};
+              .startup_cost = seek_cost,
+              .total_cost = std::max(seek_count_, 1.0) * seek_cost + scanned_rows * get_row_cost(),
+              .has_at_most_one_row = is_unique_lookup()};
     const std::vector<SortExpression>& keys = request_.order.keys;
     path.is_ordered = path.has_at_most_one_row     ? are_keys_row_local(keys)
                       : request_.order.is_grouping ? match_grouping(keys)
                                                    : match_order(keys);
+    if (!path.is_ordered && request_.order.accepts_prefix) path.ordered_prefix = match_prefix(keys);
     return {attach_plan(path, std::move(node_)), std::move(key_input_slots_)};
+  }
+
+  bool may_provide_order() {
+    const std::vector<SortExpression>& keys = request_.order.keys;
+    return !keys.empty() && match_order(std::span(keys).first(1));
+  }
+
+  // For FirstKey::kSkipped. Each value of that key takes one seek to find it and one to use it.
+  void count_skipped_values() {
+    seek_count_ *=
+        2 * estimate_group_count(request_.state, {index_->keys.front()}, request_.estimate.rows);
   }
 
   // The values of the built scan that come from a prefilter and can fail.
@@ -107,9 +148,74 @@ class ScanBuilder {
   [[nodiscard]] bool are_guarded_values_strict() const { return are_guarded_values_strict_; }
 
  private:
-  [[nodiscard]] bool is_secondary() const {
-    return index_ != nullptr && !index_->definition->is_primary;
+  [[nodiscard]] ExpressionList list_used_conditions() const {
+    ExpressionList conditions;
+    for (const std::size_t index : used_conditions_)
+      conditions.push_back(request_.conditions[index]);
+    return conditions;
   }
+
+  [[nodiscard]] double get_selectivity(const ExpressionList& conditions) const {
+    return request_.is_measured ? estimate_selectivity(request_.state, conditions)
+                                : guess_selectivity(request_.state, conditions);
+  }
+
+  [[nodiscard]] double estimate_scanned_rows() const {
+    // An estimate of one row must not outrank the certainty of a unique lookup.
+    constexpr double kMinRangeRowCount = 4;
+    if (node_.is_unique_lookup) return seek_count_;
+    const TableEstimate& table = request_.estimate;
+    if (measured_rows_) return std::max(*measured_rows_, kMinRangeRowCount);
+    double rows = (is_restricted() ? table.rows : table.assumed_rows) *
+                  get_selectivity(list_used_conditions());
+    if (index_ != nullptr && index_->predicate != nullptr) {
+      rows *= get_selectivity({index_->predicate});
+    } else if (request_.is_measured && node_.equalities.size() > 1 &&
+               node_.equalities.size() <= index_->keys.size() && node_.lower_bounds.empty() &&
+               node_.upper_bounds.empty()) {
+      // The columns of one key are seldom independent.
+      const double distinct_count = request_.state.statistics->count_distinct_keys(
+          *request_.table.table, *node_.index, node_.equalities.size());
+      if (distinct_count > 1) rows = std::max(rows, table.rows / distinct_count);
+    }
+    return std::max(rows, kMinRangeRowCount);
+  }
+
+  [[nodiscard]] bool may_be_index_only() const {
+    return !request_.table.lock && std::ranges::all_of(request_.table_slots, [&](Slot slot) {
+      return !request_.state.read_slots.contains(slot) ||
+             std::ranges::any_of(columns_, [&](const KeyColumn& column) {
+               return column.expression->kind == ExpressionKind::kSlot &&
+                      column.expression->index == slot &&
+                      is_key_decoding_exact(column.definition->type_id);
+             });
+    });
+  }
+
+  [[nodiscard]] double get_order_correlation() const {
+    if (!request_.is_measured || node_.is_unique_lookup) return 1;
+    // Rows with equal keys are visited in the table's order, which helps only if they are dense.
+    const TableEstimate& table = request_.estimate;
+    const bool has_equal_keys = node_.equalities.size() >= index_->keys.size();
+    const double density =
+        has_equal_keys ? 1 - table.size.leaf_count * seek_count_ / estimate_scanned_rows() : 0;
+    const std::optional<ValueDistribution> distribution =
+        find_distribution(request_.state, index_->keys.front());
+    // A frequent value makes adjacent rows equal, without keeping the rare ones together.
+    constexpr double kMinCorrelatedDistinctCount = 100;
+    const bool is_informative =
+        distribution && distribution->distinct_count >= kMinCorrelatedDistinctCount;
+    return std::max(density, is_informative ? distribution->order_correlation : 0);
+  }
+
+  [[nodiscard]] double get_row_cost() const {
+    constexpr double kIndexOnlyRowCost = 1.05;
+    const double lock_cost = request_.table.lock ? kRowLockCost : 0;
+    if (!is_secondary()) return get_sequential_row_cost(request_.estimate) + lock_cost;
+    if (request_.is_measured && may_be_index_only()) return kIndexOnlyRowCost;
+    return get_indexed_row_cost(request_.estimate, get_order_correlation()) + lock_cost;
+  }
+
   [[nodiscard]] bool has_primary_key() const {
     return request_.table.table->find_primary_key() != nullptr;
   }
@@ -137,15 +243,14 @@ class ScanBuilder {
 
   void use_condition(const KeyCondition& condition) {
     const std::size_t index = condition.condition_index;
-    if (used_conditions_.insert(index).second) {
-      selectivity_ *= estimate_selectivity(request_.state, *request_.conditions[index]);
-    }
+    used_conditions_.insert(index);
     if (condition.is_exact) is_consumed_[index] = true;
     if (condition.comparison.value != nullptr) use_value(condition.comparison.value, index);
   }
 
   void use_value(const ExpressionPtr& value, std::size_t condition_index) {
     collect_slots(*value, key_input_slots_);
+    are_key_values_known_ &= !value->has_slot && can_evaluate_in_planner(*value);
     const ExpressionPtr& condition = request_.conditions[condition_index];
     if (condition == request_.guarded_conditions[condition_index] || !can_fail_on_row(*value))
       return;
@@ -183,7 +288,7 @@ class ScanBuilder {
     if (comparison.is_any) {
       const bool is_paired = best->tuple_size > 0 && tuple_lists_.contains(best->condition_index);
       const double combination_count =
-          seek_count_ * (is_paired ? 1 : estimate_array_length(*comparison.value));
+          seek_count_ * (is_paired ? 1 : estimate_array_length(request_.state, comparison.value));
       if (has_list_ && !is_paired && combination_count > kMaxKeyCombinationCount) return false;
       seek_count_ = combination_count;
       has_list_ = true;
@@ -228,12 +333,16 @@ class ScanBuilder {
     }
   }
 
-  void match_key_conditions() {
-    if (index_ == nullptr) return;
+  void match_key_conditions(FirstKey first_key) {
+    if (first_key == FirstKey::kSkipped) {
+      node_.equalities.push_back({.kind = KeyEquality::Kind::kEach});
+      are_key_values_known_ = false;
+    }
     const bool is_unique = index_->definition->is_unique;
     // The entries of a unique index do not end with the primary key.
     const std::size_t column_count = is_unique ? index_->keys.size() : columns_.size();
-    for (KeyColumn& column : std::span(columns_).first(column_count)) {
+    for (KeyColumn& column :
+         std::span(columns_).first(column_count).subspan(node_.equalities.size())) {
       const std::vector<KeyCondition> conditions = find_conditions(column);
       if (add_equality(column, conditions)) continue;
       add_bounds(column,
@@ -242,7 +351,7 @@ class ScanBuilder {
       return;
     }
     node_.is_unique_lookup =
-        is_unique &&
+        is_unique && first_key == FirstKey::kMatched &&
         std::ranges::count(node_.equalities, KeyEquality::Kind::kIsNull, &KeyEquality::kind) == 0;
   }
 
@@ -296,6 +405,15 @@ class ScanBuilder {
     return true;
   }
 
+  OrderedPrefix match_prefix(std::span<const SortExpression> keys) {
+    std::size_t count = std::min(keys.size(), columns_.size());
+    while (count > 0 && !match_order(keys.first(count))) --count;
+    ExpressionList values;
+    for (const SortExpression& key : keys.first(count)) values.push_back(key.expression);
+    return {count,
+            estimate_group_count(request_.state, values, std::max(request_.output_rows, 1.0))};
+  }
+
   [[nodiscard]] bool match_grouping(std::vector<SortExpression> keys) const {
     for (const KeyColumn& column : columns_) {
       const std::size_t match_count = std::erase_if(
@@ -315,7 +433,8 @@ class ScanBuilder {
   SlotSet key_input_slots_;
   ExpressionList guarded_values_;
   bool are_guarded_values_strict_ = true;
-  double selectivity_ = 1;
+  bool are_key_values_known_ = true;
+  std::optional<double> measured_rows_;
   double seek_count_ = 1;
   bool has_list_ = false;
 };
@@ -338,6 +457,64 @@ Path add_fallback_scan(const Path& path, const ExpressionList& values, const Pat
                                       .has_fallback = true});
 }
 
+std::deque<ScanBuilder> make_scan_builders(const ScanRequest& request) {
+  const TableRelation& table = request.table;
+  std::deque<ScanBuilder> builders;
+  if (table.table->find_primary_key() == nullptr) builders.emplace_back(request, nullptr);
+  for (const BoundIndex& index : table.indexes) {
+    if (!index.is_outdated &&
+        (index.predicate == nullptr || is_predicate_implied(index.predicate, request.conditions)))
+      builders.emplace_back(request, &index);
+  }
+  return builders;
+}
+
+// For each index that has conditions on its second key, but none on its first.
+void add_skipping_builders(const ScanRequest& request, std::deque<ScanBuilder>& builders) {
+  if (request.table.lock || request.table.hidden_rows != HiddenRows::kNone) return;
+  for (std::size_t position = builders.size(); position-- > 0;) {
+    const BoundIndex* index = builders[position].get_index();
+    if (index == nullptr || index->keys.size() < 2 || builders[position].is_restricted()) continue;
+    if (builders.emplace_back(request, index, FirstKey::kSkipped).is_restricted()) {
+      builders.back().count_skipped_values();
+    } else {
+      builders.pop_back();
+    }
+  }
+}
+
+bool needs_measurement(const ScanRequest& request, const std::deque<ScanBuilder>& builders) {
+  const PlannerState& state = request.state;
+  if (state.statistics == nullptr) return false;
+  const bool is_parameterized =
+      std::ranges::any_of(request.conditions, [&](const ExpressionPtr& condition) {
+        return !std::ranges::includes(request.table_slots, get_slots(*condition));
+      });
+  if (is_parameterized) return true;
+  if (std::ranges::any_of(builders, &ScanBuilder::is_unique_lookup)) return false;
+  const auto competes_with_primary_key = [&](ScanBuilder builder) {
+    return builder.is_secondary() &&
+           (builder.is_restricted() || builder.get_index()->predicate != nullptr ||
+            builder.may_provide_order());
+  };
+  return !state.is_single_table || !builders.front().is_restricted() ||
+         std::ranges::any_of(builders, competes_with_primary_key);
+}
+
+// Sets `request.output_rows`.
+void estimate_output(ScanRequest& request, std::deque<ScanBuilder>& builders) {
+  const double table_rows = request.estimate.rows;
+  if (!request.is_measured) {
+    request.output_rows = table_rows * guess_selectivity(request.state, request.conditions);
+    return;
+  }
+  double rows = table_rows;
+  for (ScanBuilder& builder : builders)
+    rows = std::min(rows, builder.measure_ranges().value_or(rows));
+  request.output_rows =
+      std::min(rows, table_rows * estimate_selectivity(request.state, request.conditions));
+}
+
 enum class GuardedKeys : std::uint8_t { kUsed, kUnused };
 
 std::vector<ScanPath> plan_tree_scans(PlannerState& state, const TableRelation& table,
@@ -352,15 +529,16 @@ std::vector<ScanPath> plan_tree_scans(PlannerState& state, const TableRelation& 
     request.table_slots.insert(slot);
   }
   request.key_conditions = find_key_conditions(conditions, request.table_slots);
-  request.table_rows = register_table(state, table);
-  request.output_rows = request.table_rows * estimate_selectivity(state, conditions);
+  std::deque<ScanBuilder> builders = make_scan_builders(request);
+  request.is_measured = needs_measurement(request, builders);
+  if (request.is_measured) add_skipping_builders(request, builders);
+  estimate_output(request, builders);
 
   std::vector<ScanPath> scans;
   std::optional<Path> fallback;
-  const auto add_scan = [&](const BoundIndex* index) {
-    ScanBuilder builder(request, index);
+  for (ScanBuilder& builder : builders) {
     Path& path = scans.emplace_back(builder.build_path()).path;
-    if (builder.get_guarded_values().empty()) return;
+    if (builder.get_guarded_values().empty()) continue;
     if (!fallback) {
       fallback = std::ranges::min(
                      plan_tree_scans(state, table, guarded_conditions, {}, GuardedKeys::kUnused),
@@ -373,13 +551,7 @@ std::vector<ScanPath> plan_tree_scans(PlannerState& state, const TableRelation& 
     if (!builder.are_guarded_values_strict()) {
       path.is_ordered = order.keys.empty();
       path.has_at_most_one_row = false;
-    }
-  };
-  if (table.table->find_primary_key() == nullptr) add_scan(nullptr);
-  for (const BoundIndex& index : table.indexes) {
-    if (index.is_outdated) continue;
-    if (index.predicate == nullptr || is_predicate_implied(index.predicate, conditions)) {
-      add_scan(&index);
+      path.ordered_prefix = {};
     }
   }
   return scans;

@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-namespace holdfast::sql {
+namespace holdfast {
 
 // A map from strings that evicts the least recently used entries beyond a total size.
 template <typename T>
@@ -65,4 +65,4 @@ class LruCache {
   absl::flat_hash_map<std::string_view, Position, KeyHash> positions_;
 };
 
-}  // namespace holdfast::sql
+}  // namespace holdfast

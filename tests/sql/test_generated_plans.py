@@ -1,0 +1,58 @@
+"""Seeded queries for each plan shape, compared with PostgreSQL."""
+
+import os
+
+import psycopg
+import pytest
+from sql_oracle.comparison import EXACT_ORDER
+from sql_oracle.reports import SCHEMA, ReportGenerator
+
+SEEDS = range(*map(int, os.environ.get("ORACLE_SEEDS", "0:1").split(":")))
+QUERY_COUNT = 40
+# A function of ReportGenerator, and a test of the EXPLAIN text that some of its queries must pass.
+SHAPES = {
+    "make_incremental_sort": lambda plan: "Incremental Sort" in plan,
+    "make_merge_append": lambda plan: "Merge Append" in plan,
+    "make_skip_scan": lambda plan: "= each value" in plan,
+    "make_unused_join": lambda plan: "Join" not in plan,
+    "make_grouping": lambda plan: "HashAggregate" in plan,
+    "make_first_groups": lambda plan: "GroupAggregate" in plan,
+    "make_hash_join": lambda plan: "Hash Cond" in plan,
+    "make_window": lambda plan: "Sort" not in plan.split("WindowAgg")[-1],
+    "make_duplicate_removal": lambda plan: "Unique" in plan,
+}
+
+
+@pytest.fixture(scope="module")
+def holdfast(server_uris):
+    """A connection to Holdfast, after both servers were loaded."""
+    for uri in server_uris:
+        with psycopg.connect(uri, autocommit=True) as connection:
+            connection.execute(SCHEMA)
+    with psycopg.connect(server_uris[1], autocommit=True) as connection:
+        yield connection
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("function_name", SHAPES)
+def test_plan_shape_matches_postgres(holdfast, servers, function_name, seed):
+    generator = ReportGenerator(seed)
+    shape_count = 0
+    for _ in range(QUERY_COUNT):
+        query = getattr(generator, function_name)()
+        plan = "\n".join(line for (line,) in holdfast.execute(f"EXPLAIN {query}"))
+        shape_count += SHAPES[function_name](plan)
+        level = generator.choose_text("READ COMMITTED", "SERIALIZABLE")
+        servers.compare_statement(query, EXACT_ORDER)
+        servers.compare_statement(f"BEGIN ISOLATION LEVEL {level}; DECLARE c CURSOR FOR {query}")
+        servers.compare_cursor(query, generator.make_number(100) + 2, EXACT_ORDER)
+        servers.compare_statement("COMMIT")
+    assert not servers.differences, "\n".join(servers.differences[:3])
+    assert servers.counts["errors"] == 0
+    assert shape_count >= 2
+
+
+def test_prepared_plan_follows_its_parameter(holdfast):
+    query = "EXPLAIN SELECT * FROM events WHERE kind = %s ORDER BY day LIMIT 10"
+    for kind, expected_index in [("most", "events_day_idx"), ("rare", "events_kind")] * 2:
+        assert expected_index in str(holdfast.execute(query, [kind], prepare=True).fetchall())
