@@ -22,5 +22,7 @@ moved the starvation to the arbiters, which got 0.04 cores. Starting in batches 
 
 ## Decision
 
-The heartbeats' intervals are fractions of `failure_timeout`, so a local cluster that is created with over 24 nodes for each core gets a longer one. Its takeovers after a pause or a
-cut are slower by the same amount. A fleet has a few nodes on each machine, and is not affected. Cheaper idle nodes would be the better fix, and were not tried.
+The heartbeats' intervals are fractions of `failure_timeout`, so a local cluster that is created with over 16 nodes for each core gets a longer one. Its takeovers after a pause or a
+cut are slower by the same amount. A fleet has a few nodes on each machine, and is not affected.
+
+Later, at a load average of 42, an idle node used 17 ms a second on its main threads, 12 ms for datagrams and 7 ms on seven watchdog threads. Those are now one.

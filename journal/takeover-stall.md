@@ -106,3 +106,8 @@ largest entry in the primary's profile is waking the read and job threads, on co
 gateways and generators kept full. Every byte also passes through `send` on the engine thread. A
 copy at loopback speed needs its own thread and socket. A link of up to about 500 MB/s should be 70%
 used, but none was tried.
+
+## A kill during a sale opening
+
+`bench/sale-opening --kill-after-s 1` had stalled for 1.1 to 1.3 s. With write lists, worker connections and `SKIP LOCKED` on workers, one run at a load average of 44 stalled
+bookings for 418 ms and buyers for 514 ms. Nothing in the takeover had changed.

@@ -94,6 +94,9 @@ every snapshot, because requests can be repeated; with that, and votes only for 
   states: it decides alone, and the others need not have heard. It now needs the operator's confirmation.
 - I took four passing seeds as proof that a lossy standby no longer replaces its primary without a spare. Of 240 seeds, it still did in 72: a primary that had evicted it
   once counted as suspect for 10 s. That suspicion now ends when a third node blames the partner, which leaves 3, all within 0.8 s of the first lost packet.
+- Those 3 seeds were ties, which the standby won if it noticed first. It now waits 500 ms while an arbiter hears both members. That alone let a primary win that could no longer send to
+  its standby or its clients, so a client now reports a primary whose heartbeat is overdue, and then does not count for it.
+- I ordered records by version. After every voter had returned to a snapshot, a retired node brought a record with a higher version and a lower epoch, which gateways refused. The epoch now comes first.
 - I asserted that `published_lsn` never decreases. A running spare's log can end in frames without a WAL entry, so its promotion aborted on real processes. The simulator had promoted only restarted nodes.
 
 The random policy also found an older bug. After more than 256 epochs without a checkpoint, the history no longer reached the checkpoint, and a node copied the data again and again.
@@ -102,5 +105,3 @@ The history now keeps that epoch.
 ## What it costs
 
 - A forced promotion needs real fencing, and a power failure that also breaks the spare needs the operator.
-- Without a spare, a member whose link had delays within 10 s loses against its partner, even if that partner has since lost its outbound link to a gateway.
-  Before, the links were not compared, and a lossy standby replaced a healthy primary.

@@ -118,7 +118,7 @@ cluster_secret_file = "../{4}"
                           voter.get_client_address(), kUser, kPasswordPath);
   }
   // Heartbeats alone would saturate the cores; see journal/fleet-start.md.
-  constexpr std::size_t kMaxNodesPerCore = 24;
+  constexpr std::size_t kMaxNodesPerCore = 16;
   const std::size_t factor = 1 + (pairs_.size() * pairs_.front().nodes.size() - 1) /
                                      (kMaxNodesPerCore * get_usable_core_count());
   if (factor > 1) {

@@ -175,7 +175,11 @@ void PrimaryRouter::NodeLink::handle_heartbeat_timer() {
     return;
   }
   if (router_.outage_start_) report_last_commit();
-  send_envelope(encode_value(ClientEnvelope{ClientHeartbeat{}}));
+  const bool is_primary_silent =
+      router_.primary_ == this && router_.loop_.get_time() - connection_->get_last_receive_time() >
+                                      get_heartbeat_interval() * 5 / 4;
+  send_envelope(encode_value(is_primary_silent ? ClientEnvelope{SilenceReport{}}
+                                               : ClientEnvelope{ClientHeartbeat{}}));
 }
 
 // All links to one pair share a phase, also between the threads and processes of a machine, so

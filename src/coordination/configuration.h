@@ -16,6 +16,8 @@ namespace holdfast {
 
 // Includes the nodes that are being added or replaced.
 inline constexpr std::size_t kMaxVoterCount = 16;
+// A recovery skips at least this many epochs. A lost history that skipped none ends below that.
+inline constexpr std::uint64_t kMinSkippedEpochCount = 1'000'000;
 
 // A node that stores the pair's record and takes part in choosing the next one.
 struct Voter {
@@ -47,9 +49,11 @@ struct ArchiveSettings {
   friend bool operator==(const ArchiveSettings&, const ArchiveSettings&) = default;
 };
 
-// Orders the records of one pair.
+// Orders the records of one pair. The epoch matters only if many voters have returned to old disks,
+// and so have chosen a second history. It keeps the pair from returning to a lower epoch.
 struct RecordId {
   Epoch forced_epoch{};
+  Epoch epoch{};
   std::uint64_t version = 0;
 
   friend auto operator<=>(const RecordId&, const RecordId&) = default;
@@ -60,7 +64,7 @@ struct RecordId {
 // The first record of a new pair sets only the fields up to `voters`. That of a migrated pair also
 // has the roles of its record in etcd. Neither names a continuity id.
 struct Configuration {
-  [[nodiscard]] RecordId get_id() const { return {forced_epoch, version}; }
+  [[nodiscard]] RecordId get_id() const { return {forced_epoch, epoch, version}; }
 
   [[nodiscard]] bool has_member(std::string_view node_name) const {
     return primary.node_name == node_name || (get_mirror() && get_mirror()->node_name == node_name);

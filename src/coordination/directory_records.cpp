@@ -15,11 +15,19 @@ void publish_record(FleetDirectory& directory, const Configuration& record) {
                      .spare_count = record.spare_count,
                      .data_id = to_integer(record.data_id),
                      .is_deleted = record.is_deleted,
-                     .record_id = {record.forced_epoch, record.version}};
+                     .record_id = get_directory_rank(record)};
   for (const Voter& voter : record.voters) {
     pair.voters.push_back({voter.node_name, voter.peer_address, voter.is_arbiter});
   }
   publish_pair(directory, record.pair_id, std::move(pair));
+  // An entry that etcd has from a snapshot may be right again, but must outrank those of the lost
+  // history in the gateways' caches.
+  if (const auto entry = directory.pairs.find(record.pair_id);
+      entry != directory.pairs.end() && !entry->second.is_deleted &&
+      to_integer(record.epoch) >=
+          to_integer(entry->second.record_id.first) + kMinSkippedEpochCount) {
+    entry->second.record_id = get_directory_rank(record);
+  }
 }
 
 Configuration make_first_record(PairId pair_id, const DirectoryPair& pair) {

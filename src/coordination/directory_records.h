@@ -9,8 +9,9 @@ namespace holdfast {
 
 PairId generate_pair_id();
 
-inline RecordId get_record_id(const DirectoryPair& pair) {
-  return {pair.record_id.first, pair.record_id.second};
+// Returns the DirectoryPair::record_id of `record`.
+inline std::pair<Epoch, std::uint64_t> get_directory_rank(const Configuration& record) {
+  return {record.epoch, record.version};
 }
 
 // Applies publish_pair() to the fields of `record` that the directory copies.

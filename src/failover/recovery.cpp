@@ -10,8 +10,6 @@ namespace {
 
 using namespace transition;
 
-// A lost history that skipped no epochs ends below the minimum.
-constexpr std::uint64_t kMinSkippedEpochCount = 1'000'000;
 constexpr std::uint64_t kSkippedEpochRange = 1'000'000'000;
 
 Remain wait_for(std::string activity) {

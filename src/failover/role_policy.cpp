@@ -198,7 +198,7 @@ bool may_replace_partner(const Observation& observation, const FailoverTimeouts&
   }
   // A node that loses one partner after another is the likely cause. So is one whose link has had
   // delays, because a lossy link passes the probe now and then.
-  const bool is_suspect = loss.link_rating == LinkRating::kWorse ||
+  const bool is_suspect = loss.link_rating == LinkRating::kWorse || loss.is_primary_preferred ||
                           (loss.is_repeated && !has_possible_candidate(observation));
   if (loss.has_reached_third_node &&
       (health.is_known_dead || (loss.has_synced_disk && !is_suspect))) {

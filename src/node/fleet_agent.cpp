@@ -50,9 +50,15 @@ Duration FleetAgent::run_step() {
   // A recovery may be waiting for the witnesses, and an update of the directory can take seconds.
   if (input->replica && (is_refreshing || !input->replica->status.has_volatile_state))
     consult_witnesses(*input->replica);
+  const auto count_retired_nodes = [this] {
+    return std::ranges::count(std::views::values(fleet_.get_directory().nodes), NodeState::kRetired,
+                              &DirectoryNode::state);
+  };
+  const auto retired_count = count_retired_nodes();
   if (is_refreshing && run_action("registration", [&] { update_entries(*input); })) {
     refresh_time_ = Clock::now();
     witnessed_lsn_.reset();
+    if (input->replica && count_retired_nodes() > retired_count) consult_witnesses(*input->replica);
   }
   // Without etcd, the directory that was fetched last still serves.
   if (fleet_.get_directory().nodes.contains(get_name())) {
@@ -136,7 +142,7 @@ void FleetAgent::maintain_pair(const ReplicaReport& report) {
     run_action("witness update", [&] { store_progress(report); });
     // A later entry shows that the report is outdated.
     const DirectoryPair* pair = fleet_.get_directory().find_pair(report.record.pair_id);
-    if (pair == nullptr || get_record_id(*pair) > report.record.get_id()) return;
+    if (pair == nullptr || pair->record_id > get_directory_rank(report.record)) return;
     run_action("data nodes", [&] { maintainer_.repair_data_nodes(report.view); });
     run_action("arbiters", [&] { maintainer_.repair_arbiters(report.view); });
   }
@@ -228,7 +234,7 @@ void FleetAgent::update_record(const Configuration& record) {
     deletion.name = pair.name;
     return handlers_.on_record(std::move(deletion));
   }
-  if (record.find_voter(get_name()) == nullptr || get_record_id(pair) <= record.get_id() ||
+  if (record.find_voter(get_name()) == nullptr || pair.record_id <= get_directory_rank(record) ||
       std::ranges::count(pair.voters, get_name(), &DirectoryVoter::node_name) > 0) {
     return;
   }

@@ -124,6 +124,17 @@ void PairMaintainer::repair_arbiters(const PairView& view) {
   search_interval_ = std::clamp(2 * search_interval_, kMinSearchInterval, kMaxSearchInterval);
 
   const NodeNames live_nodes = list_confirmed_nodes(fleet_, directory.list_nodes());
+  // A voter that has just restarted may be in another zone than the directory shows.
+  const auto is_location_uncertain = [&](const DirectoryVoter& voter) {
+    return !live_nodes.contains(voter.node_name);
+  };
+  const auto is_lost = [&](const DirectoryVoter& voter) {
+    return view.get_silence(voter.node_name) >= replacement_delay_;
+  };
+  if (best_voters.size() == present_voters.size() &&
+      std::ranges::any_of(present_voters, is_location_uncertain) &&
+      std::ranges::none_of(present_voters, is_lost))
+    return;
   VoterChange change = make_voter_change(present_voters, choose_next_voters(live_nodes));
   // The registered address of a silent voter may be older than that in the record.
   std::erase_if(change.added_voters,

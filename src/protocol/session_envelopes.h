@@ -119,6 +119,9 @@ struct Receipt {
   NodeStatus status;
 };
 
+// Replaces ClientHeartbeat while the primary's heartbeat is overdue.
+struct SilenceReport {};
+
 enum class TunnelEvent : std::uint8_t { kOpen, kMessage, kClose };
 
 // Part of a tunnel: a connection of a client to the primary, which another node relays. It carries
@@ -156,7 +159,7 @@ struct StampedMessage {
 
 using ClientEnvelope = std::variant<ClientMessage, ClientHello, ClientHeartbeat, CommitNotice,
                                     PromotionNotice, PayloadFragment, FragmentAcknowledgement,
-                                    WorkerHello, ReceiptRequest, TunnelFrame>;
+                                    WorkerHello, ReceiptRequest, TunnelFrame, SilenceReport>;
 using NodeEnvelope = std::variant<StampedMessage, NodeStatus, HeartbeatInterval, CommitNotice,
                                   PromotionNotice, PayloadFragment, FragmentAcknowledgement,
                                   WorkerAssignment, WorkerHeartbeat, Receipt, TunnelFrame>;

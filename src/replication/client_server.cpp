@@ -96,7 +96,8 @@ std::vector<ClientId> ClientServer::get_connected_clients() const {
 
 std::size_t ClientServer::count_heard_clients(absl::FunctionRef<bool(TimePoint)> is_recent) const {
   return peers_by_client_id_.size() - std::ranges::count_if(fast_peers_, [&](const Peer& peer) {
-           return peer.is_tunnel || !is_recent(peer.connection->get_last_receive_time());
+           return peer.is_tunnel || peer.has_reported_silence ||
+                  !is_recent(peer.connection->get_last_receive_time());
          });
 }
 
@@ -179,6 +180,10 @@ void ClientServer::handle_envelope(Peer& peer, std::string_view bytes) {
   } else if (std::holds_alternative<FragmentAcknowledgement>(envelope)) {
     peer.accepts_fragments = true;
     peer.fragments->handle_acknowledgement();
+  } else if (std::holds_alternative<ClientHeartbeat>(envelope)) {
+    peer.has_reported_silence = false;
+  } else if (std::holds_alternative<SilenceReport>(envelope)) {
+    peer.has_reported_silence = true;
   } else if (const auto* frame = std::get_if<TunnelFrame>(&envelope)) {
     handle_tunnel_frame(peer, *frame);
   } else if (const auto* hello = std::get_if<ClientHello>(&envelope)) {

@@ -86,8 +86,8 @@ class ClientServer {
 
   // Returns the connected clients in ascending order.
   [[nodiscard]] std::vector<ClientId> get_connected_clients() const;
-  // Counts the directly connected clients whose last receive time `is_recent`. A client with slow
-  // heartbeats always counts.
+  // Counts the directly connected clients whose last receive time `is_recent`, and that hear this
+  // node. A client with slow heartbeats always counts.
   [[nodiscard]] std::size_t count_heard_clients(absl::FunctionRef<bool(TimePoint)> is_recent) const;
 
   // Serves a client that another node has authenticated, and whose messages it relays.
@@ -109,6 +109,7 @@ class ClientServer {
     bool accepts_fragments = false;
     SilenceDetector silence_detector;
     bool is_tunnel = false;
+    bool has_reported_silence = false;
     std::unique_ptr<TunnelMultiplexer> tunnels;  // Null until the client opens one.
   };
   using PeerList = boost::intrusive::list<Peer, boost::intrusive::constant_time_size<false>>;

@@ -3,7 +3,6 @@
 import time
 from contextlib import contextmanager
 
-import pytest
 from history_checker import STALL_BOUND_S
 from network_namespaces import list_one_way_links, list_two_way_links
 from networked_cluster import GATEWAYS, OBSERVATION_S
@@ -126,7 +125,6 @@ def test_one_of_two_gateways_that_is_lossy_and_loses_both_members_stalls_briefly
     assert duration_s <= STALL_BOUND_S
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="no third node compares the links")
 def test_lossy_standby_without_a_spare_does_not_replace_a_healthy_primary(create_networked_cluster):
     cluster = create_networked_cluster(spares=0)
     primary, standby = (cluster.find_node(role) for role in ("primary", "standby"))

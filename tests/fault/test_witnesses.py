@@ -91,13 +91,7 @@ def test_retired_node_stops_a_pair_that_resumed_without_its_commits(
     restore_snapshots(cluster)
     for node in new_nodes:
         shutil.move(node.data_directory, tmp_path / node.name)
-    # The gateway would keep its route to the new nodes.
-    (cluster.directory / "run/gateway1.directory.json").unlink()
     cluster.start_processes()
-    # Each recovery skips up to a billion epochs, and that of the late node must stay behind.
-    min_epoch = cluster.fetch_pair().epoch + 10**9 + 10**6
-    while cluster.fetch_pair().epoch < min_epoch:
-        cluster.restart_with_node_options()
     assert list_sales(cluster) == [1]
     if has_committed:
         commit_sale(cluster, 3)
@@ -109,12 +103,12 @@ def test_retired_node_stops_a_pair_that_resumed_without_its_commits(
     shutil.move(tmp_path / late_node.name, late_node.data_directory)
     with run_nodes(cluster, [late_node]):
         for node in old_nodes:
-            wait_for_activity(node, "retired", "cannot recover")
-        wait_until(
-            lambda: any(node.fetch_status()["needs_operator"] for node in [*old_nodes, late_node])
-        )
-        arguments = ["--force", "--node", late_node.name, "--in-doubt=keep"]
-        wait_until(lambda: run_promote(cluster, *arguments).returncode == 0)
+            wait_for_activity(node, "cannot recover")
+        arguments = ["--node", late_node.name] if has_committed else []
+        report = wait_for_promotion(cluster, *arguments).stdout
+        assert (
+            "ARE LOST" if has_committed else f"Node {late_node.name} has the longest log"
+        ) in report
         assert list_sales(cluster) == [1, 2]
 
 

@@ -11,6 +11,10 @@
 
 namespace holdfast::testing {
 
+// Returns a violation if `next` is the successor of `previous`, and must not be.
+std::optional<std::string> check_transition(const Configuration& previous,
+                                            const Configuration& next);
+
 // Every record that any node has adopted.
 class RecordHistory {
  public:
@@ -37,7 +41,8 @@ class RecordHistory {
   [[nodiscard]] std::size_t count_epochs_after(Epoch epoch) const;
 
  private:
-  std::map<RecordId, Configuration> records_;
+  // By lineage and version.
+  std::map<std::pair<Epoch, std::uint64_t>, Configuration> records_;
   RecordId last_ballot_id_;
   std::optional<Epoch> last_damaged_lineage_;
 };

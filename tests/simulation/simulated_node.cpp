@@ -61,6 +61,7 @@ struct SimulatedNode::Process : SimulatedProcess {
     ReplicaOptions options = node.options_;
     options.on_mark = [this](CoverageMark mark) {
       if (mark == CoverageMark::kBallotStarted) world.records.add_ballot(report_record().get_id());
+      if (mark == CoverageMark::kRecordChosen) replaced_record = report_record();
       node.options_.on_mark(mark);
     };
     return options;
@@ -69,6 +70,12 @@ struct SimulatedNode::Process : SimulatedProcess {
   Configuration report_record() {
     Configuration record = voter_host.list_records().at(0);
     if (const auto violation = world.records.add_record(record)) world.report_violation(*violation);
+    // This holds even after the history of records has been forgotten.
+    if (const std::optional<Configuration> previous =
+            std::exchange(replaced_record, std::nullopt)) {
+      if (const auto violation = check_transition(*previous, record))
+        world.report_violation(*violation);
+    }
     return record;
   }
 
@@ -131,6 +138,7 @@ struct SimulatedNode::Process : SimulatedProcess {
   SimulatedWorkerThreads workers;
   VoterHost voter_host;
   NameVersion name_version{};
+  std::optional<Configuration> replaced_record;  // By the last ballot of this node.
   std::optional<Replica> replica;
   Task etcd_task;
 };

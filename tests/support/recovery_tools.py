@@ -83,7 +83,7 @@ def wait_for_promotion(cluster, *options):
     """Force a promotion once every node of the pair has started and has opened its data."""
 
     def is_plan_complete():
-        result = run_promote(cluster)
+        result = run_promote(cluster, *options)
         print(result.stderr, end="")
         return result.returncode == 0 and "no reply" not in result.stdout
 
