@@ -11,7 +11,7 @@ from pathlib import Path
 
 import psycopg
 from check_promises import DEFAULT_BINARY
-from invariant_checker import row_workloads
+from invariant_checker import distributed_workloads, row_workloads
 from invariant_checker.faults import FAULTS, Cluster
 from invariant_checker.runner import run_workload
 from invariant_checker.serial_replay import SerialReplay
@@ -24,6 +24,8 @@ WORKLOADS: dict[str, type[Workload]] = {
     "foreign_keys": row_workloads.ForeignKeys,
     "table_locks": row_workloads.TableLocks,
     "serial_replay": SerialReplay,
+    "journeys": distributed_workloads.Journeys,
+    "distributed_replay": distributed_workloads.DistributedReplay,
 }
 
 # The violations and the figures, by the name of the workload.
@@ -37,7 +39,8 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration", type=float, default=60, help="in seconds")
     parser.add_argument("--faults", choices=FAULTS, nargs="*", default=list(FAULTS))
-    parser.add_argument("--workloads", choices=WORKLOADS, nargs="+", default=list(WORKLOADS))
+    parser.add_argument("--workloads", choices=WORKLOADS, nargs="+", help="default: all that fit")
+    parser.add_argument("--pairs", type=int, default=1, help="several form a distributed database")
     parser.add_argument("output_directory", type=Path, help="holds the cluster and its logs")
     return parser
 
@@ -67,11 +70,16 @@ def run_workloads(cluster: Cluster, uri: str, arguments: argparse.Namespace) -> 
 
 def run_command(command_line: list[str]) -> Results:
     arguments = create_parser().parse_args(command_line)
+    is_distributed = arguments.pairs > 1
+    arguments.workloads = arguments.workloads or [
+        name for name, workload in WORKLOADS.items() if workload.is_distributed == is_distributed
+    ]
     arguments.output_directory.mkdir(parents=True)
     cluster = Cluster(arguments.binary, arguments.output_directory / "cluster", arguments.seed)
     try:
-        options = f"--port {arguments.port} --buffer-pool 32MB".split()
-        uri = cluster.run_command("cluster", "start", *options).strip()
+        options = f"--port {arguments.port} --buffer-pool 32MB --pairs {arguments.pairs}".split()
+        options += ["--database", "rail"] if is_distributed else []
+        uri = cluster.run_command("cluster", "start", *options).split()[0]
         results = run_workloads(cluster, uri, arguments)
     finally:
         cluster.run_command("cluster", "stop")

@@ -15,20 +15,25 @@ def run_check(tmp_path: Path, min_port: int, options: str) -> Results:
     )
 
 
-def test_invariants_hold_through_takeovers(tmp_path: Path) -> None:
-    for name, (violations, figures) in run_check(tmp_path, 24500, "--duration 10").items():
+@pytest.mark.parametrize("pair_count", [1, 2])
+def test_invariants_hold_through_takeovers(tmp_path: Path, pair_count: int) -> None:
+    results = run_check(tmp_path, 24300 + 200 * pair_count, f"--pairs {pair_count} --duration 10")
+    for name, (violations, figures) in results.items():
         assert not violations, name
         assert figures["commits"] > 0, name
 
 
+@pytest.mark.parametrize("pair_count", [1, 2])
 def test_workloads_detect_weaker_statements(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, pair_count: int
 ) -> None:
     replacements = {
         "LEVEL SERIALIZABLE": "LEVEL READ COMMITTED",
         "events IN SHARE MODE": "events IN ROW SHARE MODE",
         "balance + amount": "balance",
         "RETURNING 'children', id": "RETURNING 'children', id / 2",
+        "= ANY (%s)": "= (%s::int[])[1]",
+        "SELECT * FROM fares WHERE id = %s": "SELECT * FROM fares WHERE id = %s AND random() < 0.5",
     }
     run_sql = Session.run_sql
 
@@ -38,5 +43,6 @@ def test_workloads_detect_weaker_statements(
         return await run_sql(session, text, *parameters)
 
     monkeypatch.setattr(Session, "run_sql", run_weaker_sql)
-    for name, (violations, _) in run_check(tmp_path, 24700, "--duration 8 --faults").items():
+    options = f"--pairs {pair_count} --duration 8 --faults"
+    for name, (violations, _) in run_check(tmp_path, 24700 + 200 * pair_count, options).items():
         assert any(", expected " in violation for violation in violations), name

@@ -84,9 +84,12 @@ class SerialReplay(Workload):
             serial_number = next(self.unique_ids)
         self.transactions[serial_number] = results
 
+    async def read_table(self, session: Session, table: str) -> Rows:
+        return await session.run_sql(f"TABLE {table}")
+
     async def check_final_state(self, session: Session) -> None:
         self.is_replaying = True
-        final_rows = {table: await session.run_sql(f"TABLE {table}") for table in self.tables}
+        final_rows = {table: await self.read_table(session, table) for table in self.tables}
         await session.run_sql(f"TRUNCATE {', '.join(self.tables)}")
         for serial_number, results in sorted(self.transactions.items()):
             await session.run_sql("BEGIN")
@@ -101,4 +104,4 @@ class SerialReplay(Workload):
                     return
             await session.run_sql("COMMIT")
         for table, rows in final_rows.items():
-            self.check_same_rows(f"rows of {table}", rows, await session.run_sql(f"TABLE {table}"))
+            self.check_same_rows(f"rows of {table}", rows, await self.read_table(session, table))

@@ -77,6 +77,7 @@ class Workload:
     """All sessions of a workload share one instance and one event loop."""
 
     schema: str
+    is_distributed = False
     session_count = 8
     expected_sqlstates: tuple[str, ...] = ()
 
