@@ -204,7 +204,14 @@ class Decoder {
     return bytes;
   }
 
-  std::uint64_t read_varint() {
+  [[gnu::always_inline]] std::uint64_t read_varint() {
+    if (input_.empty() || static_cast<std::uint8_t>(input_[0]) >= 0x80) return read_long_varint();
+    const auto value = static_cast<std::uint8_t>(input_[0]);
+    input_.remove_prefix(1);
+    return value;
+  }
+
+  [[gnu::noinline]] std::uint64_t read_long_varint() {
     std::uint64_t value = 0;
     for (int shift = 0; shift < 64; shift += 7) {
       const auto byte = static_cast<std::uint8_t>(read_bytes(1)[0]);

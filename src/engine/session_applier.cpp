@@ -19,13 +19,38 @@ constexpr std::size_t kMaxQueuedSize = std::size_t{256} << 10;
 // In changes. What a session points to can be prefetched only once the session is in the cache.
 constexpr std::size_t kSessionPrefetchDistance = 4;
 constexpr std::size_t kContentPrefetchDistance = 2;
+constexpr std::size_t kMaxPrefetchedReplySize = 512;
+
+// The first byte of a change has one bit for each of the most frequently changed parts.
+void prefetch_changed_parts(const Session& session, std::string_view changes) {
+  unsigned mask = changes.empty() ? 0 : changes.front() & 0x7F;
+  SessionState::visit_parts(session, [&](const auto& part) {
+    if ((mask & 1) != 0) prefetch_memory(&part, sizeof(part));
+    mask >>= 1;
+  });
+  prefetch_memory(&session.staged_strings, sizeof(session.staged_strings));
+  prefetch_memory(&session.transaction, 1);
+  prefetch_memory(&session.memory_charge, 1);
+  prefetch_memory(&session.last_record_time, 1);
+}
+
+// Measuring reads the whole session, so the size of a small one may lag by some small changes.
+bool needs_measurement(const Session& session, std::size_t change_size) {
+  constexpr std::size_t kSmallChangeSize = 1024;
+  constexpr std::size_t kSmallSessionSize = std::size_t{16} << 10;
+  constexpr std::uint64_t kRequestsPerMeasurement = 16;
+  return change_size > kSmallChangeSize || session.memory_charge.get_size() == 0 ||
+         session.memory_charge.get_size() > kSmallSessionSize ||
+         to_integer(session.reply.get_sequence_number()) % kRequestsPerMeasurement == 0;
+}
 
 }  // namespace
 
 struct SessionApplier::Batch {
   struct Change {
     Session* session = nullptr;  // Null for a dictionary entry.
-    std::size_t size = 0;        // In `bytes`.
+    std::size_t offset = 0;      // In `bytes`.
+    std::size_t size = 0;
     TimePoint receive_time;
     std::chrono::milliseconds elapsed_time{};
   };
@@ -34,21 +59,23 @@ struct SessionApplier::Batch {
     return bytes.size() + changes.size() * sizeof(Change) + ended_sessions.size() * sizeof(Session);
   }
 
+  [[nodiscard]] std::string_view get_state(const Change& change) const {
+    return std::string_view(bytes).substr(change.offset, change.size);
+  }
+
+  [[nodiscard]] const Change* find_session_change(std::size_t index) const {
+    return index < changes.size() && changes[index].session != nullptr ? &changes[index] : nullptr;
+  }
+
   void apply_changes(StatementPool& statement_pool, StreamDictionary& dictionary) const {
-    const auto find_session = [&](std::size_t index) {
-      return index < changes.size() ? changes[index].session : nullptr;
-    };
-    std::string_view remaining_bytes = bytes;
     for (std::size_t index = 0; index < changes.size(); ++index) {
-      if (const Session* session = find_session(index + kSessionPrefetchDistance))
-        prefetch_memory(session, sizeof(Session));
-      if (const Session* session = find_session(index + kContentPrefetchDistance)) {
-        prefetch_memory(session->reply.get_accepted_bytes().data(), 1);
-        session->portal_positions.prefetch_first_slot();
-      }
+      if (const Change* later = find_session_change(index + kSessionPrefetchDistance))
+        prefetch_changed_parts(*later->session, get_state(*later));
+      if (const Change* later = find_session_change(index + kContentPrefetchDistance))
+        prefetch_memory(later->session->reply.get_accepted_bytes().data(),
+                        std::min(2 * later->size, kMaxPrefetchedReplySize));
       const Change& change = changes[index];
-      const std::string_view state = remaining_bytes.substr(0, change.size);
-      remaining_bytes.remove_prefix(change.size);
+      const std::string_view state = get_state(change);
       if (change.session == nullptr) {
         dictionary.apply_entry(decode_value<StreamDictionary::Entry>(state));
       } else {
@@ -118,8 +145,8 @@ SessionApplier::~SessionApplier() { discard_changes(); }
 void SessionApplier::queue_change(Session& session, const SessionContent& content,
                                   TimePoint receive_time) {
   shared_->throw_if_failed();
-  open_batch_->changes.push_back(
-      {&session, content.state.size(), receive_time, content.elapsed_time});
+  open_batch_->changes.push_back({&session, open_batch_->bytes.size(), content.state.size(),
+                                  receive_time, content.elapsed_time});
   open_batch_->bytes += content.state;
   handle_queued_change();
 }
@@ -127,7 +154,7 @@ void SessionApplier::queue_change(Session& session, const SessionContent& conten
 void SessionApplier::queue_dictionary_entry(const StreamDictionary::Entry& entry) {
   const std::size_t offset = open_batch_->bytes.size();
   append_encoded(open_batch_->bytes, entry);
-  open_batch_->changes.push_back({.size = open_batch_->bytes.size() - offset});
+  open_batch_->changes.push_back({.offset = offset, .size = open_batch_->bytes.size() - offset});
   handle_queued_change();
 }
 
@@ -178,8 +205,13 @@ void SessionApplier::discard_changes() {
 
 void apply_session_content(Session& session, const SessionContent& content, TimePoint receive_time,
                            StatementPool& statement_pool, const StreamDictionary& dictionary) {
+  const auto get_transaction = [&] {
+    return std::pair(session.transaction->block_state, session.transaction->start_time);
+  };
+  const auto previous_transaction = get_transaction();
   session.apply_changes(content.state, statement_pool, dictionary);
-  session.update_measurements();
+  if (get_transaction() != previous_transaction || needs_measurement(session, content.state.size()))
+    session.update_measurements();
   session.last_record_time = receive_time;
   session.request_start_time = receive_time - content.elapsed_time;
 }

@@ -120,6 +120,8 @@ class ConnectionSet {
   template <typename Phase, typename... Arguments>
   Phase& add_connection(std::unique_ptr<TcpSocket> socket, Arguments&&... arguments) {
     auto* connection = new Phase(*this, std::move(socket), std::forward<Arguments>(arguments)...);
+    if (connection->socket_)
+      connection->socket_->set_owner_memory(std::as_bytes(std::span(connection, 1)));
     connections_.push_back(*connection);
     connection_count_ = connections_.size();
     return *connection;

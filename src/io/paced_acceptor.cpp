@@ -2,19 +2,14 @@
 
 #include <poll.h>
 
-#include <algorithm>
 #include <utility>
-
-#include "io/tls_stream.h"
 
 namespace holdfast {
 namespace {
 
 // Lets the loop read the first message of a connection before it starts the next.
 constexpr Duration kStartInterval = std::chrono::microseconds(200);
-constexpr Duration kMaxPauseTime = std::chrono::milliseconds(10);
-
-Duration get_handshake_time() { return std::chrono::floor<Duration>(get_total_handshake_time()); }
+constexpr Duration kMaxPauseTime = std::chrono::milliseconds(20);
 
 bool is_closed_by_peer(const FileDescriptor& descriptor) {
   pollfd request{.fd = descriptor.get_value(), .events = POLLRDHUP};
@@ -35,28 +30,21 @@ void PacedAcceptor::queue_connection(FileDescriptor descriptor) {
   while (!waiting_descriptors_.empty() && is_closed_by_peer(waiting_descriptors_.front()))
     waiting_descriptors_.pop_front();
   waiting_descriptors_.push_back(std::move(descriptor));
-  if (!start_timer_.is_pending()) start_timer({});
-}
-
-void PacedAcceptor::start_timer(Duration delay) {
-  handshake_time_ = get_handshake_time();
-  start_timer_.start_after(delay);
+  if (!start_timer_.is_pending()) start_timer_.start_soon();
 }
 
 void PacedAcceptor::start_next_connection() {
   while (!waiting_descriptors_.empty() && is_closed_by_peer(waiting_descriptors_.back()))
     waiting_descriptors_.pop_back();
   if (waiting_descriptors_.empty()) return;
-  // A task that waits for the disk needs an iteration for each call, so it needs a pause in which
-  // iterations are short. A few handshakes of other connections must not prolong that forever.
-  if (const Duration used_time = get_handshake_time() - handshake_time_;
-      used_time > Duration::zero() && !std::exchange(has_paused_, true)) {
-    return start_timer(std::min(used_time, kMaxPauseTime));
-  }
-  has_paused_ = false;
+  // A stream of other connections' handshakes must not delay this one forever.
+  const TimePoint now = loop_.get_time();
+  if (!loop_.get_handshakes().is_empty() && now - last_start_time_ < kMaxPauseTime)
+    return start_timer_.start_after(kStartInterval);
+  last_start_time_ = now;
   FileDescriptor descriptor = std::move(waiting_descriptors_.back());
   waiting_descriptors_.pop_back();
-  start_timer(kStartInterval);
+  start_timer_.start_after(kStartInterval);
   if (auto socket = adopt_accepted_socket(loop_, std::move(descriptor))) {
     const TcpAcceptor::AcceptHandler on_accept = on_accept_;
     on_accept(std::move(socket));

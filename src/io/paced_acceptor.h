@@ -7,9 +7,9 @@
 
 namespace holdfast {
 
-// For connections that begin with a TLS handshake, which takes milliseconds of the loop's thread.
-// It passes on one connection at a time, with other work in between. The newest goes first, because
-// the client of an older one may give up before its handshake ends.
+// For connections that begin with a TLS handshake, which takes milliseconds. It passes on one
+// connection at a time, when the loop's HandshakeQueue is empty. The newest goes first, because the
+// client of an older one may give up before its handshake ends.
 class PacedAcceptor final : public Listener {
  public:
   // Throws as open_listening_socket does. `on_accept` may destroy the acceptor.
@@ -18,14 +18,12 @@ class PacedAcceptor final : public Listener {
 
  private:
   void queue_connection(FileDescriptor descriptor);
-  void start_timer(Duration delay);
   void start_next_connection();
 
   SystemEventLoop& loop_;
   TcpAcceptor::AcceptHandler on_accept_;
   std::deque<FileDescriptor> waiting_descriptors_;  // Oldest first.
-  Duration handshake_time_{};  // The thread's total, when the timer was last started.
-  bool has_paused_ = false;    // Since the last start.
+  TimePoint last_start_time_;
   Timer start_timer_;
   TcpAcceptor acceptor_;
 };

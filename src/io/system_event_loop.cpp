@@ -6,6 +6,7 @@
 
 #include "common/check.h"
 #include "common/ids.h"
+#include "common/prefetch.h"
 #include "io/cpu_time_ticker.h"
 #include "io/job_pool.h"
 
@@ -245,6 +246,7 @@ void SystemEventLoop::run_iteration() {
   while (!unhandled_events_.empty()) {
     const epoll_event event = unhandled_events_.front();
     unhandled_events_ = unhandled_events_.subspan(1);
+    prefetch_next_descriptors();
     if (auto* descriptor = static_cast<PolledDescriptor*>(event.data.ptr)) {
       descriptor->handle_events(event.events);
     }
@@ -288,6 +290,18 @@ int SystemEventLoop::get_poll_timeout_ms(TimePoint now) const {
   const Duration delay = std::clamp<Duration>(future_timers_.begin()->first.first - now,
                                               Duration::zero(), std::chrono::hours(1));
   return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(delay).count());
+}
+
+// With thousands of connections, no descriptor is still in the CPU cache at its next event.
+void SystemEventLoop::prefetch_next_descriptors() const {
+  constexpr std::size_t kObjectSize = 320;
+  const auto find_descriptor = [this](std::size_t index) {
+    return static_cast<const PolledDescriptor*>(
+        index < unhandled_events_.size() ? unhandled_events_[index].data.ptr : nullptr);
+  };
+  if (const PolledDescriptor* descriptor = find_descriptor(1))
+    prefetch_memory(descriptor, kObjectSize);
+  if (const PolledDescriptor* descriptor = find_descriptor(0)) descriptor->prefetch_state();
 }
 
 void SystemEventLoop::flush_descriptors() {

@@ -18,6 +18,7 @@
 #include "common/event_loop.h"
 #include "common/latch.h"
 #include "io/file_descriptor.h"
+#include "io/handshake_queue.h"
 #include "io/polling_policy.h"
 
 namespace holdfast {
@@ -58,6 +59,8 @@ class PolledDescriptor : public boost::intrusive::list_base_hook<
   // Both may destroy the object.
   virtual void handle_events(std::uint32_t events) = 0;
   virtual void flush_output() {}
+  // Starts to load what handle_events() reads beyond the object itself.
+  virtual void prefetch_state() const {}
 
   [[nodiscard]] bool is_open() const { return descriptor_.is_valid(); }
   [[nodiscard]] int get_descriptor() const { return descriptor_.get_value(); }
@@ -98,6 +101,7 @@ class SystemEventLoop final : public EventLoop {
   // Runs `callback` on the loop's thread.
   void post_callback(absl::AnyInvocable<void()> callback);
   [[nodiscard]] PollingMode get_polling_mode() const { return polling_policy_.get_mode(); }
+  [[nodiscard]] HandshakeQueue& get_handshakes() { return handshakes_; }
   // Returns whether a timer is due, so that the loop will not wait for events.
   [[nodiscard]] bool has_due_work() const { return !due_timers_.empty(); }
   // Increases before each poll.
@@ -133,6 +137,7 @@ class SystemEventLoop final : public EventLoop {
   // Fills events_, and returns the result of epoll_wait.
   int wait_for_events(int timeout_ms);
   [[nodiscard]] int get_poll_timeout_ms(TimePoint now) const;
+  void prefetch_next_descriptors() const;
   void flush_descriptors();
   void run_expired_timers();
   void run_due_timers();
@@ -158,6 +163,7 @@ class SystemEventLoop final : public EventLoop {
 
   bool is_stopping_ = false;
   std::unique_ptr<BackgroundSet> background_set_;
+  HandshakeQueue handshakes_{*this};
   TimePoint wake_time_;
   Duration busy_time_at_wait_{};  // When the loop last had nothing to do.
   std::atomic<Duration> busy_time_{};

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/large_strings.h"
+#include "common/prefetch.h"
 
 namespace holdfast {
 namespace {
@@ -146,13 +147,39 @@ std::optional<Duration> TcpSocket::measure_unanswered_time() const {
 
 void TcpSocket::start_tls(const TlsContext& context, std::string_view input) {
   if (!is_open()) return;
-  tls_ = std::make_unique<TlsStream>(context, [this](auto bytes) { append_output(bytes); });
+  tls_ = std::make_shared<TlsStream>(context, [this](auto bytes) { append_output(bytes); });
   // Deferred while connecting, so that a refused attempt costs no key generation.
-  if (!is_connecting_) decrypt_input(input);
+  if (!is_connecting_ && (!context.is_server() || !input.empty())) start_handshake_step(input);
 }
 
 std::string_view TcpSocket::decrypt_input(std::string_view ciphertext) {
+  if (tls_->get_state() == TlsStream::State::kHandshake) {
+    start_handshake_step(ciphertext);
+    return {};
+  }
   const std::string_view plaintext = tls_->decrypt_input(ciphertext);
+  handle_tls_progress();
+  return plaintext;
+}
+
+void TcpSocket::start_handshake_step(std::string_view ciphertext) {
+  detach_from_loop();
+  handshake_step_ = std::make_shared<HandshakeQueue::Step>(
+      HandshakeQueue::Step{tls_, std::string(ciphertext), [this] { finish_handshake_step(); },
+                           tls_->awaits_client_hello()});
+  get_loop().get_handshakes().queue_step(handshake_step_);
+}
+
+void TcpSocket::finish_handshake_step() {
+  handshake_step_.reset();
+  attach_to_loop(get_loop());
+  const std::string ciphertext = tls_->finish_handshake_step();
+  if (ciphertext.empty()) return handle_tls_progress();
+  if (const std::string_view bytes = decrypt_input(ciphertext); !bytes.empty())
+    std::shared_ptr(handlers_)->on_data(bytes);
+}
+
+void TcpSocket::handle_tls_progress() {
   if (tls_->get_state() == TlsStream::State::kFailed) {
     log_tls_failure(*tls_, get_descriptor());
     pending_closure_ = CloseReason::kFailed;
@@ -160,7 +187,6 @@ std::string_view TcpSocket::decrypt_input(std::string_view ciphertext) {
     pending_closure_ = CloseReason::kClosed;
   }
   if (pending_closure_ || get_unsent_size() > 0) request_flush();
-  return plaintext;
 }
 
 void TcpSocket::append_output(std::string_view bytes) {
@@ -219,6 +245,12 @@ void TcpSocket::handle_events(std::uint32_t events) {
   }
 }
 
+void TcpSocket::prefetch_state() const {
+  prefetch_memory(handlers_.get(), sizeof(SocketHandlers));
+  prefetch_memory(owner_memory_.data(), owner_memory_.size());
+  if (tls_) prefetch_memory(tls_.get(), sizeof(TlsStream));
+}
+
 void TcpSocket::flush_output() {
   if (delegated_write_ != nullptr && !delegated_write_->is_finished()) {
     if (!get_loop().has_due_work() && delegated_write_->is_overdue())
@@ -272,7 +304,7 @@ void TcpSocket::finish_connecting() {
     return;
   }
   is_connecting_ = false;
-  if (tls_) decrypt_input({});
+  if (tls_) start_handshake_step({});
   update_polled_events();
   request_flush();
 }
@@ -352,6 +384,7 @@ void TcpSocket::update_polled_events() {
 void TcpSocket::report_closure(CloseReason reason) {
   finish_delegated_write();
   tls_.reset();
+  handshake_step_.reset();
   pending_closure_.reset();
   close_descriptor();
   deferred_outputs_.clear();

@@ -84,6 +84,8 @@ class TcpSocket final : private PolledDescriptor {
   void resume_reading();
 
   using PolledDescriptor::set_priority;
+  // `memory` is prefetched before the handlers run.
+  void set_owner_memory(std::span<const std::byte> memory) { owner_memory_ = memory; }
   // Passes the socket to another thread, which calls join_loop() before it uses it. Only
   // set_handlers() may be called in between.
   void leave_loop();
@@ -95,12 +97,16 @@ class TcpSocket final : private PolledDescriptor {
  private:
   void handle_events(std::uint32_t events) override;
   void flush_output() override;
+  void prefetch_state() const override;
 
   void adopt_descriptor(FileDescriptor descriptor);
   void start_connecting(const SocketAddress& address, const std::string& source_host);
   void finish_connecting();
   void read_input();
   std::string_view decrypt_input(std::string_view ciphertext);
+  void start_handshake_step(std::string_view ciphertext);
+  void finish_handshake_step();
+  void handle_tls_progress();
   void queue_bytes(std::string_view bytes);
   void queue_deferred_fragment();
   void append_output(std::string_view bytes);
@@ -130,7 +136,9 @@ class TcpSocket final : private PolledDescriptor {
   std::size_t deferred_offset_ = 0;  // In the first.
   std::size_t deferred_size_ = 0;
   std::optional<CloseReason> pending_closure_;  // Reported by the next flush.
-  std::unique_ptr<TlsStream> tls_;
+  std::shared_ptr<TlsStream> tls_;
+  std::shared_ptr<HandshakeQueue::Step> handshake_step_;  // The socket is not polled meanwhile.
+  std::span<const std::byte> owner_memory_;
   SendThread* send_thread_ = nullptr;
   SendThread::Slot* delegated_write_ = nullptr;
   std::string delegated_output_;  // The bytes of `delegated_write_`, which precede `output_`.

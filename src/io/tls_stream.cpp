@@ -17,8 +17,6 @@ namespace {
 // A misconfigured peer reconnects many times a second.
 constexpr std::chrono::seconds kMinWarningInterval{10};
 
-thread_local std::chrono::steady_clock::duration total_handshake_time{};
-
 std::string describe_peer(int descriptor) {
   const std::optional<RemoteEndpoint> endpoint = find_remote_endpoint(descriptor);
   return endpoint ? fmt::format("{} port {}", endpoint->host, endpoint->port)
@@ -54,6 +52,10 @@ bool TlsStream::has_application_protocol() const {
   return size > 0;
 }
 
+bool TlsStream::awaits_client_hello() const {
+  return SSL_is_server(connection_.get()) == 1 && SSL_get_state(connection_.get()) == TLS_ST_BEFORE;
+}
+
 std::string_view TlsStream::decrypt_input(std::string_view ciphertext) {
   if (state_ > State::kOpen) return {};
   // The first record may have begun in an earlier call.
@@ -61,8 +63,6 @@ std::string_view TlsStream::decrypt_input(std::string_view ciphertext) {
   plaintext.resize(std::max(plaintext.size(), ciphertext.size() + kMaxRecordSize));
   unread_ciphertext_ = ciphertext;
   std::size_t size = 0;
-  std::optional<std::chrono::steady_clock::time_point> handshake_start_time;
-  if (state_ == State::kHandshake) handshake_start_time = std::chrono::steady_clock::now();
   ERR_clear_error();
   do {
     std::size_t record_size = 0;
@@ -72,15 +72,30 @@ std::string_view TlsStream::decrypt_input(std::string_view ciphertext) {
       state_ = State::kOpen;
     }
     if (result != 1) {
-      handle_error(result);
+      state_ = handle_error(result);
       break;
     }
     size += record_size;
   } while (!unread_ciphertext_.empty());
   unread_ciphertext_ = {};
-  if (handshake_start_time)
-    total_handshake_time += std::chrono::steady_clock::now() - *handshake_start_time;
   return {plaintext.data(), size};
+}
+
+void TlsStream::compute_handshake_step(std::string ciphertext) {
+  step_ = std::make_unique<HandshakeStep>(HandshakeStep{std::move(ciphertext)});
+  std::string& input = step_->remaining_input;
+  unread_ciphertext_ = input;
+  ERR_clear_error();
+  const int result = SSL_do_handshake(connection_.get());
+  step_->next_state = result == 1 ? State::kOpen : handle_error(result);
+  input.erase(0, input.size() - std::exchange(unread_ciphertext_, {}).size());
+}
+
+std::string TlsStream::finish_handshake_step() {
+  const std::unique_ptr<HandshakeStep> step = std::move(step_);
+  state_ = step->next_state;
+  if (!step->output.empty()) send_ciphertext_(step->output);
+  return std::move(step->remaining_input);
 }
 
 void TlsStream::queue_plaintext(std::string_view plaintext) {
@@ -125,7 +140,11 @@ int TlsStream::write_ciphertext(BIO* bio, const char* bytes, std::size_t size,
                                 std::size_t* written) {
   auto& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
   BIO_clear_retry_flags(bio);
-  stream.send_ciphertext_({bytes, size});
+  if (stream.step_) {
+    stream.step_->output.append(bytes, size);
+  } else {
+    stream.send_ciphertext_({bytes, size});
+  }
   *written = size;
   return 1;
 }
@@ -160,14 +179,12 @@ void TlsStream::encrypt_plaintext(std::string_view plaintext) {
   }
 }
 
-void TlsStream::handle_error(int result) {
+TlsStream::State TlsStream::handle_error(int result) {
   const int error = SSL_get_error(connection_.get(), result);
-  if (error == SSL_ERROR_WANT_READ) return;
-  state_ = error == SSL_ERROR_ZERO_RETURN ? State::kClosedByPeer : State::kFailed;
+  if (error == SSL_ERROR_WANT_READ) return state_;
   failure_ = describe_verification_failure(*connection_).value_or(take_openssl_error());
+  return error == SSL_ERROR_ZERO_RETURN ? State::kClosedByPeer : State::kFailed;
 }
-
-std::chrono::steady_clock::duration get_total_handshake_time() { return total_handshake_time; }
 
 void log_tls_failure(const TlsStream& stream, int descriptor) {
   thread_local std::chrono::steady_clock::time_point next_warning_time;

@@ -2,7 +2,6 @@
 
 #include <openssl/bio.h>
 
-#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -36,10 +35,16 @@ class TlsStream {
   [[nodiscard]] const std::string& get_failure() const { return failure_; }
   // Returns whether the handshake selected a protocol with ALPN.
   [[nodiscard]] bool has_application_protocol() const;
+  [[nodiscard]] bool awaits_client_hello() const;
 
   // Advances the handshake, and returns the plaintext of all records that are now complete. The
   // result is valid until the thread's next call on any stream.
   std::string_view decrypt_input(std::string_view ciphertext);
+
+  // These replace decrypt_input() in the state kHandshake. Any thread may run the first, while the
+  // owner at most queues plaintext and reads the state. The second returns the unconsumed input.
+  void compute_handshake_step(std::string ciphertext);
+  [[nodiscard]] std::string finish_handshake_step();
 
   // Collects `plaintext`, so that consecutive calls share a record. Encrypts only once the
   // collected size reaches kMaxRecordSize.
@@ -51,12 +56,19 @@ class TlsStream {
   void close_stream();
 
  private:
+  struct HandshakeStep {
+    std::string remaining_input;
+    std::string output;
+    State next_state = State::kHandshake;
+  };
+
   static int read_ciphertext(BIO* bio, char* buffer, std::size_t capacity, std::size_t* size);
   static int write_ciphertext(BIO* bio, const char* bytes, std::size_t size, std::size_t* written);
   static const BIO_METHOD* get_bio_method();
 
   void encrypt_plaintext(std::string_view plaintext);
-  void handle_error(int result);
+  // Returns the next state.
+  [[nodiscard]] State handle_error(int result);
 
   std::function<void(std::string_view)> send_ciphertext_;
   std::unique_ptr<SSL, void (*)(SSL*)> connection_;
@@ -65,11 +77,9 @@ class TlsStream {
   State state_ = State::kHandshake;
   std::string failure_;
   std::string queued_plaintext_;
+  std::unique_ptr<HandshakeStep> step_;
   std::string_view unread_ciphertext_;  // During decrypt_input().
 };
-
-// Returns the time that all streams of the calling thread have spent on their handshakes.
-std::chrono::steady_clock::duration get_total_handshake_time();
 
 // Logs a warning about `stream`, at most once in 10 s for the thread.
 void log_tls_failure(const TlsStream& stream, int descriptor);
