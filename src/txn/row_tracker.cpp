@@ -1,5 +1,7 @@
 #include "txn/row_tracker.h"
 
+#include <map>
+
 #include "common/encoding.h"
 #include "protocol/digest.h"
 
@@ -21,25 +23,45 @@ RowTracker::Change RowTracker::follow_markers() {
     list->add_read(tree_id_, LockTarget::make_key(key_), ReadMode::kLatest, 1);
     return Change::kNone;
   }
+  // A row may return to a key many times, and each read of the key's markers visits all later ones.
+  std::map<std::string, MarkerList> unused_markers;
   for (Change result = Change::kNone;; result = Change::kMoved) {
-    const Change change = follow_next_marker();
+    access_.check_interrupts();
+    if (const auto entry = unused_markers.find(key_); entry != unused_markers.end()) {
+      const Change change = follow_next_marker(entry->second);
+      if (change == Change::kDeleted) return change;
+      if (change == Change::kMoved) continue;
+    }
+    MarkerList markers = read_markers();
+    constexpr std::size_t kMarkerCountPerMove = 2;
+    const Change change = follow_next_marker(markers.size() > 2 * kMarkerCountPerMove
+                                                 ? unused_markers[key_] = std::move(markers)
+                                                 : markers);
     if (change != Change::kMoved) return change == Change::kNone ? result : change;
   }
 }
 
 // A move is a version that holds the new key, below a tombstone of the same command. A tombstone
 // without such a version is a reuse of the key.
-RowTracker::Change RowTracker::follow_next_marker() {
+RowTracker::Change RowTracker::follow_next_marker(MarkerList& markers) {
+  while (!markers.empty() && markers.back().position <= position_) markers.pop_back();
+  if (markers.empty()) return Change::kNone;
+  if (!markers.back().new_key) return Change::kDeleted;
+  key_ = *markers.back().new_key;
+  position_ = markers.back().tombstone_position;
+  return Change::kMoved;
+}
+
+RowTracker::MarkerList RowTracker::read_markers() {
   access_.assert_write_thread();
   const VersionStore& versions = access_.get_manager().versions;
   const std::string marker_key = make_marker_key(tree_id_, key_);
-  access_.check_interrupts();
   TreeLookup lookup;
   std::string_view entry =
       lookup.find_value(versions.get_pages(), kMovedRowTree, marker_key).value_or("");
   access_.get_reader().check_snapshot();
 
-  std::optional<Version> oldest_version;
+  MarkerList markers;
   Position tombstone_position;
   while (!entry.empty()) {
     const Version version = decode_version(entry);
@@ -48,16 +70,15 @@ RowTracker::Change RowTracker::follow_next_marker() {
     if (write_set->state == WriteState::kPublished) {
       const Position position(write_set->commit_sequence, write_set->id);
       if (position <= position_) break;
-      oldest_version = version;
       if (version.is_tombstone) tombstone_position = position;
+      markers.push_back(
+          {position,
+           version.is_tombstone ? std::nullopt : std::optional<std::string>(version.payload),
+           tombstone_position});
     }
     entry = write_set->find_previous_entry(kMovedRowTree, marker_key);
   }
-  if (!oldest_version) return Change::kNone;
-  if (oldest_version->is_tombstone) return Change::kDeleted;
-  key_ = oldest_version->payload;
-  position_ = tombstone_position;
-  return Change::kMoved;
+  return markers;
 }
 
 void RowTracker::mark_move(DataAccess& access, TreeId tree_id, std::string_view old_key,

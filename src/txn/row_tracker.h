@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "txn/data_access.h"
 
@@ -42,7 +44,17 @@ class RowTracker {
   // The commit and the write set, which order the markers of the keys that one row has had.
   using Position = std::pair<CommitSequence, WriteId>;
 
-  Change follow_next_marker();
+  struct Marker {
+    Position position;
+    std::optional<std::string> new_key;  // Absent for a tombstone.
+    Position tombstone_position;         // Of this marker, or of the nearest later one.
+  };
+  using MarkerList = std::vector<Marker>;
+
+  // Returns the published markers of `key_` after `position_`, newest first.
+  MarkerList read_markers();
+  // Applies the oldest of `markers` that follows `position_`, and drops the older ones.
+  Change follow_next_marker(MarkerList& markers);
 
   DataAccess& access_;
   TreeId tree_id_;
