@@ -22,6 +22,8 @@ APPLIER = "engine/session_applier.cpp"
 ROUND = "engine/image_round.cpp"
 LINK = "txn/worker_link.cpp"
 HANDLE = "txn/transaction_handle.cpp"
+APPLIER = "txn/write_list_applier.cpp"
+WRITER = "txn/row_writer.cpp"
 COMMITS = "request/commit_coordinator.cpp"
 
 # For each rule: (file, text, replacement). Whitespace in the text matches any whitespace.
@@ -477,6 +479,61 @@ MUTATIONS = {
             "versions.get_table().get_stable_catalog_version()",
             "versions.get_table().get_stable_catalog_version().value_or(0)",
         )
+    ],
+    "lists: a list waits for holders": [
+        (APPLIER, "!locks.is_contended(header_.session_id, request)", "true")
+    ],
+    "lists: a list overtakes no waiter": [
+        (
+            APPLIER,
+            "!locks.is_contended(header_.session_id, request)",
+            "!locks.get_state().find_conflicting_holders({}, request, [](auto) { return true; })",
+        )
+    ],
+    "lists: a write waits for locks": [(WRITER, "!write.is_locked &&", "false &&")],
+    "lists: a duplicate refuses a list": [
+        (WRITER, "if (is_present && is_insert(kind)) return false;", "")
+    ],
+    "lists: a refused list leaves no write": [
+        (APPLIER, "manager_.versions.roll_back_writes(header_.session_id, first_write_id_);", "")
+    ],
+    "lists: the catalog is unchanged": [
+        (APPLIER, "if (header_.catalog_version &&", "if (false &&")
+    ],
+    "lists: a snapshot follows strong table locks": [
+        (APPLIER, "if (header_.strong_table_release_count &&", "if (false &&")
+    ],
+    "lists: a read entry is unchanged": [(APPLIER, "!entry.is_newer_than_snapshot", "true")],
+    "lists: a read range is unchanged": [(APPLIER, "check_entry) && is_current", "check_entry)")],
+    "lists: an absent key is validated": [
+        (
+            "txn/list_recording.cpp",
+            "record_read(handle, tree_id, LockTarget",
+            "if (entry) record_read(handle, tree_id, LockTarget",
+        )
+    ],
+    "lists: an error is validated": [
+        ("sql/executor/speculation.cpp", "!= interrupt_count) throw;", ">= interrupt_count) throw;")
+    ],
+    "lists: a commit needs a standby": [
+        (COMMITS, "return is_enabled_ && versions", "return versions")
+    ],
+    "lists: a voided commit is not acknowledged": [
+        (COMMITS, "completion(is_published)", "completion(true)")
+    ],
+    "lists: a drawn value is logged": [
+        ("txn/version_store.cpp", "changed_counters_.insert(counter->first);", "")
+    ],
+    "lists: a value is drawn after its lock": [(WRITER, "list->has_key_locks() ||", "")],
+    "lists: write ids come with the response": [
+        (
+            HANDLE,
+            "summary_ = submission.summary;",
+            "summary_.next_write_id = std::exchange(summary_, submission.summary).next_write_id;",
+        )
+    ],
+    "lists: a released key is no longer skipped": [
+        ("txn/lock_state.cpp", "if (entry.has_exposed_keys)", "if (false)")
     ],
 }
 
