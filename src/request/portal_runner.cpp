@@ -118,6 +118,8 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
   // As in PostgreSQL, a transaction can lock its tables before it takes its snapshot.
   const bool fixes_snapshot = !statement.is_table_lock();
   if (!fixes_snapshot) TransactionBlock(environment_, session_).require_block("LOCK TABLE", true);
+  const bool is_read_only = statement.get_kind() == sql::StatementKind::kReadOnlyQuery;
+  end_snapshot_phase_if_needed(environment_, session_, is_read_only);
   std::optional<StatementScope> scope;
   if (position != nullptr) {
     scope.emplace(environment_, session_, *position->view);
@@ -126,6 +128,8 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
     scope->use_literal_analysis(source);
     scope->get_context().allows_write_list = !session_.attempt.is_resumed();
   }
+
+  if (is_read_only) scope->declare_read_only();
 
   std::vector<TreeId> cursor_object_ids;
   if (!session_.transaction_portals.empty() && statement.is_ddl()) {
@@ -260,6 +264,7 @@ void PortalRunner::open_portal(const std::string& name, Portal portal) {
   if (statement && statement->get_kind() != sql::StatementKind::kSessionCommand) {
     scope.emplace(environment_, session_, Purpose::kQuery);
     scope->use_literal_analysis(source);
+    if (statement->get_kind() == sql::StatementKind::kReadOnlyQuery) scope->declare_read_only();
     select =
         environment_.sql.open_select(*statement, source.parameter_types,
                                      decode_stored_values(portal.parameters), scope->get_context());

@@ -3,7 +3,9 @@
 #include <memory>
 #include <optional>
 
+#include "request/snapshot_phase.h"
 #include "session/session.h"
+#include "sql/executor/snapshot_reads.h"
 #include "txn/data_access.h"
 
 namespace holdfast {
@@ -33,12 +35,15 @@ class StatementScope final : private sql::SessionServices {
   // Returns the session's present settings, unless `dependency_hash` is absent.
   [[nodiscard]] std::optional<LiteralAnalysis> make_literal_analysis(
       std::optional<std::uint64_t> dependency_hash) const;
+  // For a query that neither writes nor locks rows: lets it start the snapshot phase.
+  void declare_read_only();
   // For kDescription: makes a read-only query lock its tables if its execution will.
   void expect_locking_execution();
   // For kDescription: gives the rest of the transaction this step's snapshot.
   void fix_transaction_snapshot();
 
-  // Fixes the transaction's snapshot and mode, if this is its first query.
+  // Fixes the transaction's snapshot and mode, if this is its first query, and stores what the
+  // step has read in the snapshot phase.
   void fix_transaction_view();
   // These two are called after the step's last suspension. The second does both of the others.
   void apply_settings();  // Throws 40001 if a restart has not repeated the release of a lock.
@@ -78,6 +83,8 @@ class StatementScope final : private sql::SessionServices {
   template <typename Function>
   auto use_effects(const Function& function);
   void check_snapshot_restored() const;
+  void store_snapshot();
+  void store_snapshot_reads();
 
   SessionEnvironment& environment_;
   Session& session_;
@@ -86,6 +93,8 @@ class StatementScope final : private sql::SessionServices {
   sql::FormatSettings literal_settings_;
   std::string search_path_;
   sql::ExecutionContext context_;
+  sql::SnapshotReadSet snapshot_reads_{get_snapshot_phase(session_, /*is_read_only=*/false)};
+  bool is_read_only_query_ = false;
   std::unique_ptr<Settings> changed_settings_;
   std::optional<SequenceValues> changed_sequences_;
 };

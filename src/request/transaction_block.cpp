@@ -124,6 +124,7 @@ void TransactionBlock::finish_branches(Decision decision) {
 
 void TransactionBlock::finish_commit(bool is_chained) {
   finish_branches(Decision::kCommit);
+  if (session_.transaction->needs_read_locks) session_.has_failed_snapshot_phase = false;
   // Only locks and reserved write sets are left.
   session_.handle->roll_back_transaction();
   if (!session_.settings->assigned.local_values.empty()) {

@@ -38,6 +38,8 @@ void request_prepare(SessionEnvironment& environment, Session& session,
                      const sql::PrepareTransactionCommand& command) try {
   if (session.distribution) sql::throw_not_distributable("PREPARE TRANSACTION");
   reject_new_held_cursors(session);
+  // Another branch of the transaction may write.
+  end_snapshot_phase_if_needed(environment, session, /*is_read_only=*/false);
   const PreparedDescription description{
       .global_id = command.global_id,
       .owner_id = session.identity->role_id,

@@ -95,6 +95,7 @@ const std::string* Session::find_unmaterialized_cursor(std::string_view first_na
 void Session::forget_transaction() {
   savepoints.erase_from(0);
   unlocked_reads.erase_from(0);
+  snapshot_reads.erase_from(0);
   transaction.reset();
   snapshot_pin.reset();
   transaction_portals.clear();

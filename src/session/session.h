@@ -117,6 +117,8 @@ struct Session : SessionState {
       distribution;                              // Likewise, if its database is distributed.
   std::optional<Snapshot> snapshot_pin;          // Of the transaction.
   std::shared_ptr<Snapshot> reply_snapshot_pin;  // See ReplyBuffer::find_snapshot_sequence().
+  // Since its last commit of a transaction that needed locks.
+  bool has_failed_snapshot_phase = false;
   // The portals that the transaction has opened, each with the pin of its snapshot.
   std::map<std::string, std::optional<Snapshot>, std::less<>> transaction_portals;
 

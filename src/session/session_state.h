@@ -69,7 +69,11 @@ struct TransactionState {
   bool is_distributed = false;
   bool is_pipelined = false;  // It is implicit, and no Sync has followed one of its Executes.
   WallTime start_time;
-  // Both are fixed by the first query.
+  // Under two-phase locking: it has written or locked rows, and so cannot be serialized at a
+  // snapshot.
+  bool needs_read_locks = false;
+  // Both are fixed by the first query, except that two-phase locking has a snapshot only in its
+  // snapshot phase.
   std::optional<sql::ConcurrencyMode> concurrency_mode;
   std::optional<CommitSequence> snapshot_sequence;
   // The settings before the first SET.
@@ -80,6 +84,9 @@ struct TransactionState {
   // RequestProgress::restarted_write_size of the finished steps, if their reservations are kept.
   std::uint64_t restarted_write_size = 0;
 
+  [[nodiscard]] bool is_in_snapshot_phase() const {
+    return concurrency_mode == sql::ConcurrencyMode::kTwoPhaseLocking && snapshot_sequence;
+  }
   // The client has seen what each lock protects, even that a key was absent before an insert.
   [[nodiscard]] bool keeps_every_lock() const {
     return isolation_level == sql::IsolationLevel::kSerializable || is_distributed;
@@ -192,7 +199,8 @@ struct SessionState {
     visit(state.advisory_lock_counts), visit(state.attachment), visit(state.identity);
     visit(state.idle_statement), visit(state.copy_loader_state);
     visit(state.routing), visit(state.call_results);
-    visit(state.row_segments), visit(state.unlocked_reads), visit(state.staged_strings);
+    visit(state.row_segments), visit(state.unlocked_reads), visit(state.snapshot_reads);
+    visit(state.staged_strings);
   }
 
   // An estimate for the parts that can be large. The maps count as they were last mirrored.
@@ -224,6 +232,8 @@ struct SessionState {
   MirroredMap<std::uint64_t, Savepoint> savepoints;  // By serial, from 1.
   // In order, from 0. See sql/executor/unlocked_reads.h.
   MirroredMap<std::uint64_t, std::string> unlocked_reads;
+  // Likewise. See sql/executor/snapshot_reads.h.
+  MirroredMap<std::uint64_t, std::string> snapshot_reads;
   Mirrored<SequenceValues> sequences;
   MirroredMap<std::pair<std::string, LockMode>, std::uint64_t> advisory_lock_counts;
   Mirrored<IdleStatement> idle_statement;

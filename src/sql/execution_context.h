@@ -135,6 +135,7 @@ class SessionServices {
 
 class Authorizer;
 class DistributionContext;
+class SnapshotReadSet;
 struct FormatSettings;  // Defined in sql/types: the time zone and other output settings.
 
 // Values of kCatalogTree by key. Nothing stands for a key that was absent.
@@ -174,6 +175,7 @@ struct ExecutionContext {
   DistributionContext* distribution = nullptr;  // Null unless the database is distributed.
   // The statement writes rows whose defaults and triggers have run on another pair.
   bool is_applying_rows = false;
+  SnapshotReadSet* snapshot_reads = nullptr;  // Only for a session under two-phase locking.
 
   [[nodiscard]] std::optional<std::string> get_time_zone_text() const {
     return session.get_setting("timezone");

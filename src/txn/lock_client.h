@@ -117,9 +117,9 @@ class LockClient {
   // For SnapshotReader and RowWriter: the waits for the writers of entries, which hold no lock on
   // them. Defined in lock_client_writers.cpp.
 
-  // Takes the lock on which others wait for the end of this transaction.
-  void lock_own_transaction(WriteId transaction_id) HOLDFAST_ON_WRITE_THREAD;
-  void wait_for_transaction(WriteId transaction_id, ReadMode mode) HOLDFAST_ON_WRITE_THREAD;
+  // Both apply to the transaction of `write_set`. See transaction_lock.h.
+  void create_transaction_lock(const WriteSet& write_set) HOLDFAST_ON_WRITE_THREAD;
+  void wait_for_transaction(const WriteSet& write_set, ReadMode mode) HOLDFAST_ON_WRITE_THREAD;
   // `write_set` blocks a read of the tree entry `stored_entry`.
   void wait_for_writer(TreeId tree_id, std::string_view key, std::string_view stored_entry,
                        const WriteSet& write_set, ConflictUse use) HOLDFAST_ON_WRITE_THREAD;
@@ -166,7 +166,7 @@ class LockClient {
   [[nodiscard]] bool has_skipped_queue(TreeId tree_id,
                                        std::string_view key) const HOLDFAST_ON_WRITE_THREAD;
   void wait_outside_queue(TreeId tree_id, std::string_view key,
-                          WriteId transaction_id) HOLDFAST_ON_WRITE_THREAD;
+                          const WriteSet& write_set) HOLDFAST_ON_WRITE_THREAD;
   [[nodiscard]] bool has_awaited_other_writer(TreeId tree_id, std::string_view key,
                                               const WriteSet& write_set) const
       HOLDFAST_ON_WRITE_THREAD;

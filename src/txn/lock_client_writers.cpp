@@ -1,24 +1,10 @@
 // The part of LockClient that waits for the implicit locks of written entries.
 
-#include <boost/endian/conversion.hpp>
-
 #include "txn/lock_client.h"
+#include "txn/transaction_lock.h"
 
 namespace holdfast {
 namespace {
-
-// Big-endian, so that new transactions share the end of the lock index. Seven bytes fit its key
-// head.
-std::string encode_transaction_id(WriteId transaction_id) {
-  std::string key(7, '\0');
-  boost::endian::store_big_u56(reinterpret_cast<unsigned char*>(key.data()),
-                               to_integer(transaction_id));
-  return key;
-}
-
-LockRequest make_transaction_lock(const std::string& encoded_id, LockMode mode) {
-  return {kTransactionLockSpace, mode, LockScope::kTransaction, LockTarget::make_key(encoded_id)};
-}
 
 LockRequest make_turn(TreeId tree_id, std::string_view key) {
   return {tree_id, LockMode::kForNoKeyUpdate, LockScope::kSession, LockTarget::make_key(key)};
@@ -32,17 +18,21 @@ LockRequest make_writer_lock(const WriteSet& write_set, TreeId tree_id, std::str
 
 }  // namespace
 
-void LockClient::lock_own_transaction(WriteId transaction_id) {
-  acquire_lock(make_transaction_lock(encode_transaction_id(transaction_id), LockMode::kExclusive),
-               WaitPolicy::kWait);
+void LockClient::create_transaction_lock(const WriteSet& write_set) {
+  task_.get_manager().locks.grant_available_lock(
+      write_set.session_id,
+      make_transaction_lock(make_transaction_lock_key(write_set.transaction_id),
+                            LockMode::kExclusive));
 }
 
-void LockClient::wait_for_transaction(WriteId transaction_id, ReadMode mode) {
+void LockClient::wait_for_transaction(const WriteSet& write_set, ReadMode mode) {
   if (mode == ReadMode::kLockingNoWait) {
     throw_sql_error(sqlstate::kLockNotAvailable, "could not obtain lock on row");
   }
-  acquire_lock(make_transaction_lock(encode_transaction_id(transaction_id), LockMode::kShare),
-               WaitPolicy::kWait);
+  create_transaction_lock(write_set);
+  acquire_lock(
+      make_transaction_lock(make_transaction_lock_key(write_set.transaction_id), LockMode::kShare),
+      WaitPolicy::kWait);
 }
 
 // Returns whether the session has the turn of `key`, or any lock on it.
@@ -104,14 +94,15 @@ bool LockClient::find_committed_duplicate(TreeId tree_id, std::string_view store
                  .kind == VersionResolution::Kind::kVisible;
 }
 
-void LockClient::wait_outside_queue(TreeId tree_id, std::string_view key, WriteId transaction_id) {
-  if (has_skipped_queue(tree_id, key))
-    return wait_for_transaction(transaction_id, ReadMode::kCurrent);
+void LockClient::wait_outside_queue(TreeId tree_id, std::string_view key,
+                                    const WriteSet& write_set) {
+  if (has_skipped_queue(tree_id, key)) return wait_for_transaction(write_set, ReadMode::kCurrent);
   const LockState& locks = task_.get_manager().locks.get_state();
+  const WriteId transaction_id = write_set.transaction_id;
   const Waiter* inherited_waiter = locks.find_waiter(task_.get_session_id());
   const Ticket ticket =
       inherited_waiter != nullptr ? inherited_waiter->ticket : locks.get_next_ticket();
-  wait_for_transaction(transaction_id, ReadMode::kCurrent);
+  wait_for_transaction(write_set, ReadMode::kCurrent);
   // A request that is granted at once takes no ticket.
   unqueued_wait_ = std::make_unique<UnqueuedWait>(
       tree_id, std::string(key), transaction_id,
@@ -129,8 +120,8 @@ void LockClient::wait_for_writer(TreeId tree_id, std::string_view key,
     if (!task_.get_manager().locks.get_state().is_held(task_.get_session_id(),
                                                        make_turn(tree_id, key)))
       task_.get_manager().locks.release_turn(task_.get_session_id());
-    if (skips_queue) return wait_outside_queue(tree_id, key, write_set.transaction_id);
-    wait_for_transaction(write_set.transaction_id, ReadMode::kCurrent);
+    if (skips_queue) return wait_outside_queue(tree_id, key, write_set);
+    wait_for_transaction(write_set, ReadMode::kCurrent);
     return;
   }
   task_.get_manager().locks.grant_implicit_lock(

@@ -64,6 +64,9 @@ bool LockTable::has_conflicting_holder(SessionId session_id, const LockRequest& 
 }
 
 bool LockTable::is_contended(SessionId session_id, const LockRequest& request) const {
+  if (request.space == kTableLockSpace && request.mode <= LockMode::kRowExclusive &&
+      !state_.has_strong_table_request())
+    return false;
   return has_conflicting_holder(session_id, request) ||
          state_.has_conflicting_waiter(session_id, request);
 }

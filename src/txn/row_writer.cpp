@@ -80,6 +80,7 @@ void RowWriter::erase_entry(TreeId tree_id, std::string_view key) {
 InsertResult RowWriter::write_entry(WriteKind kind, TreeId tree_id, std::string_view key,
                                     std::string_view value, ConflictUse use) {
   check_entry_size(key, value);
+  has_written_entry_ = true;
   if (WriteList* list = task_.find_write_list()) {
     const LockRequest request = make_request(kind, tree_id, key);
     list->add_write(kind, tree_id, key, value,
@@ -208,7 +209,9 @@ WriteId RowWriter::open_write_set() {
   const WriteSet& write_set = task_.get_manager().versions.open_write_set(
       task_.get_session_id(), locks_.get_savepoint_number());
   current_write_id_ = write_set.id;
-  if (write_set.id == write_set.transaction_id) locks_.lock_own_transaction(write_set.id);
+  // pg_locks finds the id that a client knows through this lock.
+  if (task_.get_manager().versions.get_transaction_ids().find_id(task_.get_session_id()))
+    locks_.create_transaction_lock(write_set);
   return *current_write_id_;
 }
 

@@ -93,6 +93,8 @@ class RowWriter {
   [[nodiscard]] WriteId get_first_write_id();
   // Returns whether the transaction has written to the system tree `tree_id`.
   [[nodiscard]] bool has_written_tree(TreeId tree_id) const;
+  // Returns whether the statement has tried to write an entry.
+  [[nodiscard]] bool has_written_entry() const { return has_written_entry_; }
   // Starts a new command, so that reads see the statement's writes so far.
   void advance_command();
 
@@ -132,6 +134,7 @@ class RowWriter {
   std::optional<WriteId> second_write_id_;           // Of erase_keeping_version().
   absl::InlinedVector<DrawnValue, 2> drawn_values_;  // By the statement's write list.
   std::size_t reused_value_count_ = 0;
+  bool has_written_entry_ = false;
 };
 
 }  // namespace holdfast

@@ -65,7 +65,7 @@ bool Scanner::resolve_entry() {
   if (resolution.kind == Kind::kBlocked && stops_at_writer_) {
     is_finished_ = has_stopped_at_writer_ = true;
   } else if (resolution.kind == Kind::kBlocked) {
-    reader_.locks_.wait_for_transaction(resolution.blocking_write_set->transaction_id, mode_);
+    reader_.locks_.wait_for_transaction(*resolution.blocking_write_set, mode_);
   }
   return false;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -21,6 +22,11 @@ class Scanner {
   // Allows, but does not oblige, the scanner to omit entries whose keys do not end with `suffix`,
   // without waiting for their writers. `suffix` must outlive the scanner.
   void set_key_suffix_hint(std::string_view suffix) { key_suffix_hint_ = suffix; }
+  // Allows the scanner to omit an entry, without reading its versions, if `is_skipped(key)`. That
+  // must not suspend or call the reader.
+  void set_skip_hint(std::function<bool(std::string_view)> is_skipped) {
+    is_skipped_ = std::move(is_skipped);
+  }
   // For a scan that only finds candidates, each of which the caller locks and reads again.
   void omit_from_write_list() { needs_validation_ = false; }
   // Returns the next entry, or nullptr at the end.
@@ -28,13 +34,7 @@ class Scanner {
   // Returns the next entry for which `filter(key, value)` holds. Its last call is for that entry.
   // `filter` must not suspend or call the reader, because it runs on the leaf itself.
   template <typename Filter>
-  [[gnu::always_inline]] const Entry* read_next(const Filter& filter) {
-    return read_next(filter, [](std::string_view /*key*/) { return false; });
-  }
-  // Also allows the scanner to omit an entry, without reading its versions, if `is_skipped(key)`.
-  // That function has the restrictions of `filter`.
-  template <typename Filter, typename KeyTest>
-  [[gnu::always_inline]] const Entry* read_next(const Filter& filter, const KeyTest& is_skipped);
+  [[gnu::always_inline]] const Entry* read_next(const Filter& filter);
   // For prefetching. Calls `visit(key, value)` for some of the `count` entries that follow the one
   // just read, and returns how many of them it has considered. Never suspends.
   template <typename Visitor>
@@ -69,6 +69,7 @@ class Scanner {
   ScanDirection direction_;
   ReadMode mode_;
   std::string_view key_suffix_hint_;
+  std::function<bool(std::string_view)> is_skipped_;
   bool needs_validation_ = true;
   bool is_positioned_ = false;
   bool is_finished_ = false;
@@ -83,8 +84,8 @@ class Scanner {
   std::optional<TreeCursor> cursor_;  // Unless `is_buffered_`.
 };
 
-template <typename Filter, typename KeyTest>
-inline const Entry* Scanner::read_next(const Filter& filter, const KeyTest& is_skipped) {
+template <typename Filter>
+inline const Entry* Scanner::read_next(const Filter& filter) {
   while (is_buffered_) {
     task_.check_interrupts();
     if (buffer_.take_entry(entry_)) {
@@ -102,9 +103,9 @@ inline const Entry* Scanner::read_next(const Filter& filter, const KeyTest& is_s
   bool is_accepted = false;
   const auto is_selected = [&](std::string_view key, std::string_view stored_entry)
                                __attribute__((always_inline)) {
-                                 if (is_skipped(key)) return false;
                                  const Version version = decode_version(stored_entry);
-                                 if (!is_settled(table, version)) return true;
+                                 if (!is_settled(table, version))
+                                   return !is_skipped_ || !is_skipped_(key);
                                  if (version.is_tombstone || !filter(key, version.payload))
                                    return false;
                                  entry_.value = {version.payload.data(), version.payload.size()};

@@ -50,7 +50,7 @@ bool SnapshotReader::find_entry(TreeLookup& lookup, TreeId tree_id, ReadMode mod
         return true;
       locks_.wait_for_writer(tree_id, key, *stored_entry, *resolution.blocking_write_set, use);
     } else {
-      locks_.wait_for_transaction(resolution.blocking_write_set->transaction_id, mode);
+      locks_.wait_for_transaction(*resolution.blocking_write_set, mode);
     }
   }
 }
@@ -77,6 +77,36 @@ bool SnapshotReader::has_changed_since_snapshot(TreeId tree_id, std::string_view
   find_entry(lookup, tree_id, ReadMode::kLatest, entry);
   resolver_.check_snapshot(tree_id, ReadMode::kSnapshot);
   return entry.is_newer_than_snapshot;
+}
+
+bool SnapshotReader::has_range_changed(TreeId tree_id, const KeyRange& range) {
+  task_.assert_write_thread();
+  check_snapshot();
+  VersionStore& versions = task_.get_manager().versions;
+  if (!versions.may_have_unsettled_writes(tree_id)) return false;
+  // The transaction's own versions must not hide those that they have replaced.
+  const VersionResolver resolver(task_, resolver_.get_snapshot_sequence(), WriteId{});
+  const LockTarget target = make_lock_target(range);
+  TreeCursor cursor(versions.get_pages(), tree_id);
+  for (bool has_entry = cursor.seek_at_or_after(target.begin);
+       has_entry && target.extends_to(cursor.get_key());) {
+    Entry entry{.key = cursor.get_key()};
+    std::unique_ptr<ChainPosition> position;
+    const WriteSet* writer =
+        resolver.resolve_version(tree_id, cursor.get_value(), ReadMode::kLocking, entry, position)
+            .blocking_write_set;
+    if (entry.is_newer_than_snapshot) return true;
+    if (writer == nullptr) {
+      task_.check_interrupts();
+      has_entry = cursor.move_next();
+    } else {
+      const std::string key(entry.key);
+      locks_.wait_for_transaction(*writer, ReadMode::kLocking);
+      has_entry = cursor.seek_at_or_after(key);
+    }
+  }
+  check_snapshot();
+  return false;
 }
 
 bool SnapshotReader::has_written_key(TreeId tree_id, std::string_view key, WriteId first_write_id) {

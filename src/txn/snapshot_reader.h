@@ -43,6 +43,8 @@ class SnapshotReader {
   // Returns whether another transaction has written or erased `key` and published that after the
   // statement's snapshot.
   bool has_changed_since_snapshot(TreeId tree_id, std::string_view key);
+  // Likewise for any key of `range`, after waiting for the writers in it. For the write thread.
+  bool has_range_changed(TreeId tree_id, const KeyRange& range);
   // Returns whether the transaction has written or erased `key` in the write set `first_write_id`
   // or a later one. Never waits for a lock.
   bool has_written_key(TreeId tree_id, std::string_view key, WriteId first_write_id);
@@ -71,6 +73,11 @@ class SnapshotReader {
   void release_snapshot();
   // Makes Entry::is_newer_than_snapshot report at least the commits from now on.
   void keep_snapshot();
+  // Like keep_snapshot(), and the snapshot never changes afterwards.
+  void fix_snapshot() {
+    keep_snapshot();
+    owns_snapshot_ = false;
+  }
   // Returns the statement's own snapshot to `sequence`, which the caller retains, unless that has
   // expired or `is_usable()` is false there.
   void restore_snapshot(CommitSequence sequence, absl::FunctionRef<bool()> is_usable);

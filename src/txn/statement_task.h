@@ -33,6 +33,8 @@ class StatementTask {
   StatementTask& operator=(const StatementTask&) = delete;
 
   [[nodiscard]] bool is_on_write_thread() const { return thread_.handle == nullptr; }
+  // Returns whether a worker waits in run_on_write_thread().
+  [[nodiscard]] bool is_in_call() const { return thread_.snapshot_pin != &snapshot_pin_; }
   // A statement that records a write list abandons it, and gets here again on the write thread.
   void assert_write_thread() const HOLDFAST_ASSERTS_WRITE_THREAD {
     if (!is_on_write_thread()) [[unlikely]]

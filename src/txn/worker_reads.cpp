@@ -177,6 +177,10 @@ bool Scanner::copy_entries(WorkerLink& link, const storage::TreeNode& leaf,
     if (!suffix.empty() && (key.empty() || key.back() != suffix.back() || !key.ends_with(suffix)))
       continue;
     const storage::NodeEntry stored = leaf.get_entry(index);
+    if (is_skipped_ && !stored.is_overflow &&
+        decode_version(stored.value).write_id >= link.get_view().settled_write_id &&
+        is_skipped_(key)) [[unlikely]]
+      continue;
     is_complete = reader_.copy_visible_version(link, tree_id_, stored, mode_, buffer_);
     if (!is_complete) break;
     // An overflow value ends the batch, which bounds its size and the time under the latch.

@@ -2,7 +2,6 @@
 
 import pytest
 from postgres_tools import start_call
-from psycopg.errors import DeadlockDetected
 
 LOOKUPS = [
     "SELECT fare FROM seats WHERE code = 1",
@@ -29,7 +28,6 @@ def holder(cluster):
     return connection
 
 
-@pytest.mark.xfail(raises=DeadlockDetected, reason="an index entry is locked before its row")
 @pytest.mark.parametrize("lookup", LOOKUPS)
 def test_lookup_does_not_deadlock_with_an_update_of_its_key(cluster, holder, lookup):
     call = start_call(begin_transaction(cluster).execute, lookup)

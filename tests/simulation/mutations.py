@@ -22,7 +22,7 @@ APPLIER = "engine/session_applier.cpp"
 ROUND = "engine/image_round.cpp"
 LINK = "txn/worker_link.cpp"
 HANDLE = "txn/transaction_handle.cpp"
-APPLIER = "txn/write_list_applier.cpp"
+LISTS = "txn/write_list_applier.cpp"
 WRITER = "txn/row_writer.cpp"
 COMMITS = "request/commit_coordinator.cpp"
 
@@ -481,11 +481,11 @@ MUTATIONS = {
         )
     ],
     "lists: a list waits for holders": [
-        (APPLIER, "!locks.is_contended(header_.session_id, request)", "true")
+        (LISTS, "!locks.is_contended(header_.session_id, request)", "true")
     ],
     "lists: a list overtakes no waiter": [
         (
-            APPLIER,
+            LISTS,
             "!locks.is_contended(header_.session_id, request)",
             "!locks.get_state().find_conflicting_holders({}, request, [](auto) { return true; })",
         )
@@ -495,16 +495,14 @@ MUTATIONS = {
         (WRITER, "if (is_present && is_insert(kind)) return false;", "")
     ],
     "lists: a refused list leaves no write": [
-        (APPLIER, "manager_.versions.roll_back_writes(header_.session_id, first_write_id_);", "")
+        (LISTS, "manager_.versions.roll_back_writes(header_.session_id, first_write_id_);", "")
     ],
-    "lists: the catalog is unchanged": [
-        (APPLIER, "if (header_.catalog_version &&", "if (false &&")
-    ],
+    "lists: the catalog is unchanged": [(LISTS, "if (header_.catalog_version &&", "if (false &&")],
     "lists: a snapshot follows strong table locks": [
-        (APPLIER, "if (header_.strong_table_release_count &&", "if (false &&")
+        (LISTS, "if (header_.strong_table_release_count &&", "if (false &&")
     ],
-    "lists: a read entry is unchanged": [(APPLIER, "!entry.is_newer_than_snapshot", "true")],
-    "lists: a read range is unchanged": [(APPLIER, "check_entry) && is_current", "check_entry)")],
+    "lists: a read entry is unchanged": [(LISTS, "!entry.is_newer_than_snapshot", "true")],
+    "lists: a read range is unchanged": [(LISTS, "check_entry) && is_current", "check_entry)")],
     "lists: an absent key is validated": [
         (
             "txn/list_recording.cpp",

@@ -113,6 +113,23 @@ std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string& 
   return entry;
 }
 
+void lock_contended_indexed_rows(const TableDefinition& table, const IndexDefinition& index,
+                                 const KeyRange& entries, ScanDirection direction, LockMode mode,
+                                 DataAccess& access) {
+  constexpr std::size_t kMaxRowCount = 64;
+  std::vector<std::string> row_keys;
+  std::size_t lock_count = 0;
+  Scanner scanner(access.get_reader(), index.tree_id, entries, direction, ReadMode::kLatest);
+  for (const Entry* entry = nullptr;
+       row_keys.size() < kMaxRowCount && (entry = scanner.read_next()) != nullptr;) {
+    row_keys.emplace_back(get_indexed_row_key(index, entry->key, entry->value));
+    if (access.get_locks().is_key_contended(table.tree_id, row_keys.back(), mode))
+      lock_count = row_keys.size();
+  }
+  for (const std::string& key : std::span(row_keys).first(lock_count))
+    access.get_locks().lock_entry(table.tree_id, key, mode);
+}
+
 bool has_later_own_write(const TableDefinition& table, std::string_view key,
                          StatementRuntime& runtime) {
   DataAccess& access = runtime.get_access();

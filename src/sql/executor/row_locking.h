@@ -53,6 +53,12 @@ std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string& 
 std::optional<Entry> lock_tracked_row(DataAccess& snapshot, TreeId tree_id, std::string& key,
                                       absl::FunctionRef<bool()> lock_key);
 
+// Locks the rows of the first few `entries` of the secondary `index`, in order, up to the last one
+// that is contended.
+void lock_contended_indexed_rows(const TableDefinition& table, const IndexDefinition& index,
+                                 const KeyRange& entries, ScanDirection direction, LockMode mode,
+                                 DataAccess& access);
+
 // Returns whether the transaction has updated or deleted the row that a read found under `key`,
 // since the statement or the cursor began. A locking read omits such a row, because it is outdated.
 bool has_later_own_write(const TableDefinition& table, std::string_view key,

@@ -10,6 +10,8 @@
 #include "sql/executor/row_filter.h"
 #include "sql/executor/row_locking.h"
 #include "sql/executor/scan_prefetcher.h"
+#include "sql/executor/snapshot_reads.h"
+#include "txn/tree_statistics.h"
 
 namespace holdfast::sql {
 namespace {
@@ -202,12 +204,9 @@ class ScanOperator final : public NodeOperator<ScanNode> {
 
   [[gnu::noinline]] const Entry* load_next_unheld_row() {
     const LockClient& locks = runtime_.get_access().get_locks();
-    return scanner_->read_next(
-        [&](std::string_view key, std::string_view value) {
-          return filter_.load_row(key, value, key_prefix_) &&
-                 !locks.is_held_by_other(tree_id_, key);
-        },
-        [&](std::string_view key) { return locks.is_held_by_other(tree_id_, key); });
+    return scanner_->read_next([&](std::string_view key, std::string_view value) {
+      return filter_.load_row(key, value, key_prefix_) && !locks.is_held_by_other(tree_id_, key);
+    });
   }
 
   [[nodiscard]] bool skips_locked_rows() const {
@@ -232,6 +231,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   void choose_locking() {
     range_lock_.reset();
     unlocked_reads_ = nullptr;
+    snapshot_reads_ = nullptr;
     read_mode_ = ReadMode::kSnapshot;
     if (is_collected_) collector_->start_ordered_scan();
     if (collector_ != nullptr && collector_->has_ordered_scan_started()) {
@@ -239,6 +239,15 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     } else if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking) {
       const RowLock lock =
           node_.lock.value_or(node_.later_lock.value_or(RowLock{LockMode::kForShare}));
+      SnapshotReadSet* reads = runtime_.get_context().snapshot_reads;
+      if (reads != nullptr && (!executor_.get_plan().only_reads() || has_secret_rows())) {
+        reads->add_latest_read();
+      } else if (reads != nullptr && (reads->is_available() || reads->is_active()) &&
+                 !runtime_.is_repetition()) {
+        snapshot_reads_ = reads;
+        reads->start_if_large(executor_.get_plan().root.plan->estimated_cost, executor_.get_plan(),
+                              runtime_.get_access());
+      }
       if (lock.wait_action == WaitAction::kSkipLocked || runtime_.is_repetition()) {
         // Rows that are locked only above a join or a sort could move ahead and be read twice.
         if (!node_.later_lock) read_mode_ = ReadMode::kLatest;
@@ -257,6 +266,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
 
   // Starts the ranges of a skip scan for the next value of the first key. Returns false at the end.
   bool advance_first_value() {
+    if (follow_snapshot_phase()) snapshot_reads_->add_range(tree_id_, {});
     const bool is_first = !unvisited_values_;
     if (is_first) {
       unvisited_values_.emplace();
@@ -277,12 +287,30 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     return true;
   }
 
+  // Stops taking locks if this scan or another has started the snapshot phase, and returns whether
+  // so.
+  bool follow_snapshot_phase() {
+    if (snapshot_reads_ == nullptr || !snapshot_reads_->is_active()) return false;
+    range_lock_.reset();
+    read_mode_ = ReadMode::kSnapshot;
+    return true;
+  }
+
   void open_range() {
     KeyRange range = ranges_.make_range();
+    if (snapshot_reads_ != nullptr && snapshot_reads_->is_available() && !node_.is_limited) {
+      DataAccess& access = runtime_.get_access();
+      snapshot_reads_->count_locked_rows(estimate_range_count(access, tree_id_, range),
+                                         executor_.get_plan(), access);
+    }
+    if (follow_snapshot_phase()) snapshot_reads_->add_range(tree_id_, range);
     const bool is_forward = node_.direction == ScanDirection::kForward;
     const bool is_segmented = (range_lock_ && node_.is_limited) || unlocked_reads_ != nullptr;
     // A resumed scan requests the same range again, which finds the lock that it already holds.
-    if (range_lock_ && !is_segmented) lock_range(range);
+    if (range_lock_ && !is_segmented) {
+      if (!resume_key_) lock_contended_rows(range);
+      lock_range(range);
+    }
     // Statements on the same range queue here, before either has locked a row.
     if (collects_rows())
       runtime_.get_access().get_locks().lock_range(tree_id_, range,
@@ -305,6 +333,12 @@ class ScanOperator final : public NodeOperator<ScanNode> {
                      node_.direction, read_mode_);
     scanner_->set_key_suffix_hint(key_suffix_);
     if (skips_locked_rows()) scanner_->omit_from_write_list();
+    if (can_skip_held_keys_ && !(is_secondary_ && node_.index->is_unique) && can_use_held_keys()) {
+      scanner_->set_skip_hint([this](std::string_view key) {
+        return runtime_.get_access().get_locks().is_held_by_other(
+            table_.tree_id, is_secondary_ ? get_indexed_row_key(*node_.index, key, {}) : key);
+      });
+    }
     prefetcher_.start_range();
   }
 
@@ -315,6 +349,14 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     constexpr std::size_t kEntriesPerExtraEntry = 8;
     DataAccess& access = runtime_.get_access();
     KeyRange segment = *remaining_range_;
+    if (snapshot_reads_ != nullptr)
+      snapshot_reads_->start_if_large(static_cast<double>(segment_entry_count_),
+                                      executor_.get_plan(), access);
+    if (follow_snapshot_phase()) {
+      snapshot_reads_->add_range(tree_id_, segment);
+      remaining_range_.reset();
+      return open_scanner(std::move(segment));
+    }
     const std::size_t entry_count = 1 + segment_entry_count_ / kEntriesPerExtraEntry;
     segment_entry_count_ += entry_count;
     Scanner preview(access.get_reader(), tree_id_, segment, node_.direction, ReadMode::kLatest);
@@ -327,8 +369,20 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     } else {
       remaining_range_->end = segment.begin = last_entry->key;
     }
+    lock_contended_rows(segment);
     range_lock_ ? lock_range(segment) : unlocked_reads_->add_range(tree_id_, segment);
     open_scanner(std::move(segment));
+  }
+
+  // Precedes the lock on index entries. With that lock, a wait for one of their rows would deadlock
+  // as soon as the row's holder changed its entry. A write list never waits.
+  void lock_contended_rows(const KeyRange& entries) {
+    DataAccess& access = runtime_.get_access();
+    if (!is_secondary_ || !range_lock_ || range_lock_->wait_action != WaitAction::kWait ||
+        (node_.is_index_only && !node_.lock) || !access.is_on_write_thread())
+      return;
+    lock_contended_indexed_rows(table_, *node_.index, entries, node_.direction, range_lock_->mode,
+                                access);
   }
 
   // Precondition: `range_lock_` is set.
@@ -348,6 +402,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     }
     current_key_ = key;
     if (collects_rows() && !is_secondary_) collector_->add_row(key);
+    if (is_secondary_ && range_lock_) lock_contended_rows({key, get_next_key(key)});
     const std::optional<Entry> entry = read_entry(tree_id_, key);
     if (!entry) return false;
     if (is_secondary_) return accept_index_entry(*entry);
@@ -356,6 +411,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
 
   std::optional<Entry> read_entry(TreeId tree_id, std::string_view key) {
     DataAccess& access = runtime_.get_access();
+    if (follow_snapshot_phase()) snapshot_reads_->add_key(tree_id, key);
     if (range_lock_ && !access.get_locks().lock_entry(tree_id, key, range_lock_->mode,
                                                       get_wait_policy(*range_lock_))) {
       throw_row_lock_unavailable(table_);
@@ -481,6 +537,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   // Taken on each range, on each looked-up key and on each row that an index entry refers to.
   std::optional<RowLock> range_lock_;
   UnlockedReadSet* unlocked_reads_ = nullptr;  // If set, it receives those instead.
+  SnapshotReadSet* snapshot_reads_ = nullptr;  // Likewise, once it is active.
   std::optional<bool> can_read_table_;         // The role's privilege in this step.
   // The key of the last entry that was read. It refers to `scanner_` or `ranges_`.
   std::optional<std::string_view> current_key_;

@@ -12,6 +12,7 @@
 // An expression pointer is non-null unless its comment says otherwise. A condition passes only if
 // it is true, and a null condition always passes.
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -339,6 +340,12 @@ struct ReadAheadPlan {
 };
 
 struct StatementPlan {
+  // Returns whether no operator writes or locks a row.
+  [[nodiscard]] bool only_reads() const {
+    return command == CommandKind::kSelect && !effects.locks_rows &&
+           std::ranges::none_of(ctes, &CtePlan::is_data_modifying);
+  }
+
   CommandKind command = CommandKind::kSelect;
   RowSource root;               // The row count of the command tag is the number of its rows.
   ExpressionPtr operand_check;  // Precedes `root`. May be null. See constant_operands.h.

@@ -16,6 +16,7 @@
 #include "sql/types/datetime.h"
 #include "sql/types/utf8.h"
 #include "txn/table_lock_key.h"
+#include "txn/transaction_lock.h"
 
 namespace holdfast::sql {
 namespace {
@@ -116,12 +117,15 @@ class LockDescriber {
     for (const char byte : request.target.begin) {
       number = number << 8 | static_cast<std::uint8_t>(byte);
     }
-    request.mode = LockMode::kShare;  // Conflicts only with the writer's own lock.
-    manager_.locks.get_state().find_conflicting_holders({}, request, [&](SessionId writer_id) {
+    const auto use_client_id = [&](SessionId writer_id) {
       const auto transaction_id = manager_.versions.get_transaction_ids().find_id(writer_id);
       if (transaction_id) number = to_integer(*transaction_id);
       return true;
-    });
+    };
+    if (const WriteSet* first_write = manager_.versions.get_table().find_write_set(WriteId{number}))
+      use_client_id(first_write->session_id);
+    request.mode = LockMode::kShare;  // Conflicts only with the writer's own lock.
+    manager_.locks.get_state().find_conflicting_holders({}, request, use_client_id);
     return Value::from_integer(static_cast<std::int64_t>(number));
   }
 
@@ -237,6 +241,12 @@ void generate_pg_locks(VirtualScan& scan) {
          {"key", columns.key}});
   };
   const auto emit_locks = [&](SessionId session_id) {
+    if (const Transaction* transaction = versions.get_table().find_transaction(session_id)) {
+      const std::string key = make_transaction_lock_key(transaction->id);
+      const LockRequest request = make_transaction_lock(key, LockMode::kExclusive);
+      if (!locks.find_conflicting_holders({}, request, [](SessionId) { return true; }))
+        emit_lock(session_id, request, nullptr);
+    }
     locks.produce_image(session_id, [&](const LockRecord& record) {
       if (const auto* grant = std::get_if<GrantRecord>(&record.change)) {
         emit_lock(record.session_id, grant->request, nullptr);
