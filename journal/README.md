@@ -12,6 +12,8 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Continuing a query](open-queries.md)
 - [Serializable reads through views](hidden-rows.md)
 - [SKIP LOCKED in a sale opening](skip-locked.md)
+- [Write lists](write-lists.md)
+- [Reports under SERIALIZABLE](serializable-reports.md)
 - [The session protocol and the gateway](session-protocol.md)
 - [What a client learns about a lost session](lost-sessions.md)
 - [Restarting a statement, and its three interfaces to the store](statement-attempt.md)

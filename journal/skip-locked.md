@@ -44,3 +44,29 @@ What 780 held seats add to the median latency of one query, in µs:
 ## A wrong guess
 
 The first test of the moved row passed without its guard, because a scanner tests keys inside a leaf only after its first entries.
+
+## On workers
+
+With [write lists](write-lists.md), a worker would choose the first row, be refused, and leave the scan to the write thread again. It needs to
+know which rows are held, and concurrent workers must choose different ones.
+
+| option | result |
+|---|---|
+| Send the candidates, and let the write thread take the first free one | Not built. The write thread would still probe every held row for every buyer. |
+| Let workers read the lock index under a latch | Not built. A scan would keep the write thread from granting for microseconds. |
+| One round trip for each candidate | Not built. Of k concurrent buyers one wins in each round, which makes k² requests. |
+| **A lock-free table of the hashes of held keys, and a second one of the rows that lists have claimed** | Chosen. It replaced the walk along the lock index, and serves any index and direction. |
+
+Only a request without a wait enters the first table, or the holder that has refused one, so other workloads pay nothing. A claim is not a
+lock: a scan that passed one and then found no row runs again on the write thread. A worker also passes a row whose writer it does not yet see
+as committed, because the key leaves the table before the worker's view shows the commit.
+
+A queue with 256 clients that each insert one job and delete one, in two alternating runs on a busy machine:
+
+| | transactions/s | write thread, µs a transaction | all servers |
+|---|---|---|---|
+| Calls | 4,586, 4,863 | 187, 168 | 454, 402 |
+| Lists | 5,916, 7,009 | 134, 123 | 352, 344 |
+| Lists, both tables and worker links | 12,186, 8,042 | 62, 78 | 276, 345 |
+
+In the last row 1.7% of the lists were refused, and 26 statements of 120,000 needed a call.
