@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <stdexcept>
@@ -29,6 +30,24 @@ struct FileRange {
   std::span<const std::byte> buffer;
 };
 
+class EventLoop;
+
+// Reads of one file that one thread starts without suspending. A read may fail without notice, so
+// the caller verifies its bytes. The destructor waits for the reads in progress.
+class ReadQueue {
+ public:
+  // Called on the thread, with the tag of a read that has ended. It must not use the queue.
+  using CompletionHandler = std::function<void(std::uint64_t tag)>;
+
+  static constexpr std::size_t kCapacity = 256;  // The most reads that may be unfinished.
+
+  virtual ~ReadQueue() = default;
+
+  // The read starts at the next submit_reads(), or before the event loop waits.
+  virtual void add_read(std::uint64_t offset, std::span<std::byte> buffer, std::uint64_t tag) = 0;
+  virtual void submit_reads() = 0;
+};
+
 // Every operation of File and Disk must be called from a task, suspends that task until it
 // completes, and throws DiskError on failure. Operations of different tasks run concurrently. When
 // a task is cancelled, an operation that changes a file or the directory has ended, with or without
@@ -40,6 +59,12 @@ class File {
 
   // Bytes past the end of the file read as zero.
   virtual void read_at(std::uint64_t offset, std::span<std::byte> buffer) = 0;
+  // For the thread of `loop`, which may be any. Never suspends. Returns null if the file has no
+  // such queue. The file must outlive the result.
+  virtual std::unique_ptr<ReadQueue> open_read_queue(
+      EventLoop& /*loop*/, const ReadQueue::CompletionHandler& /*on_completion*/) {
+    return nullptr;
+  }
   // Extends the file as needed. Until the next sync_data, a power loss may keep any subset of the
   // written 512-byte sectors.
   virtual void write_at(std::uint64_t offset, std::span<const std::byte> buffer) = 0;

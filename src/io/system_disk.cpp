@@ -13,6 +13,7 @@
 #include <mutex>
 
 #include "io/directory.h"
+#include "io/native_read_queue.h"
 
 namespace holdfast {
 namespace {
@@ -96,6 +97,12 @@ class SystemDisk::DirectFile final : public File {
         [file = file_, offset, destination, size = buffer.size()] {
           read_range(*file, offset, size, *destination);
         });
+  }
+
+  std::unique_ptr<ReadQueue> open_read_queue(
+      EventLoop& loop, const ReadQueue::CompletionHandler& on_completion) override {
+    return try_create_read_queue(dynamic_cast<SystemEventLoop&>(loop),
+                                 file_->descriptor.get_value(), on_completion);
   }
 
   void write_at(std::uint64_t offset, std::span<const std::byte> buffer) override {

@@ -33,6 +33,10 @@ class MonitoredDisk::MonitoredFile final : public File {
   void read_at(std::uint64_t offset, std::span<std::byte> buffer) override {
     run_in_queue(read_queue_, [&] { file_->read_at(offset, buffer); });
   }
+  std::unique_ptr<ReadQueue> open_read_queue(
+      EventLoop& loop, const ReadQueue::CompletionHandler& on_completion) override {
+    return file_->open_read_queue(loop, on_completion);
+  }
   void write_at(std::uint64_t offset, std::span<const std::byte> buffer) override {
     run_in_queue(write_queue_, [&] { file_->write_at(offset, buffer); });
     unsynced_size_ += buffer.size();

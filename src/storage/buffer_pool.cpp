@@ -81,6 +81,7 @@ void BufferPool::free_page(PageId page_id) {
     frames_[index].dirty_generation = 0;
     --dirty_count_;
     detach_frame(index);
+    if (is_full_) store_relaxed(is_full_, false);
     if (frames_[index].pin_count == 0) free_frames_.push_back(index);
   }
   map_.free_page_id(page_id);
@@ -116,6 +117,7 @@ FrameIndex BufferPool::acquire_frame() {
   if (frames_[victim].dirty_generation != 0) stage_frame(victim);
   if (frames_[victim].kind == PageKind::kTreeNode) observer_(ResidencyHint::Kind::kEvicted, victim);
   detach_frame(victim);
+  if (!is_full_) store_relaxed(is_full_, true);
   return victim;
 }
 

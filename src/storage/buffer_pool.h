@@ -173,6 +173,8 @@ class BufferPool {
   [[nodiscard]] std::size_t get_resident_count() const {
     return frame_count_ - free_frames_.size();
   }
+  // Returns whether a page has been evicted, and none freed since. For readers too.
+  [[nodiscard]] bool is_full() const { return load_relaxed(is_full_); }
   [[nodiscard]] std::size_t get_dirty_count() const { return dirty_count_; }
 
  private:
@@ -215,6 +217,7 @@ class BufferPool {
   MappedMemory frame_memory_;
   FrameState* frames_;
   FrameIndex frame_count_ = 0;
+  bool is_full_ = false;
   // Readers use only the fields above.
   alignas(kFalseSharingSize) StructureLatch structure_latch_;
   FrameIndex clock_index_ = 0;

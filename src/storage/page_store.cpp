@@ -50,8 +50,8 @@ bool PageStore::visit_resident_entries(
   return components_->trees.visit_resident_entries(tree_id, first_key, visit);
 }
 
-void PageStore::prefetch_entries(std::span<const TreeKey> keys) const {
-  components_->trees.prefetch_entries(keys);
+bool PageStore::prefetch_entries(std::span<const TreeKey> keys) const {
+  return components_->trees.prefetch_entries(keys);
 }
 
 void PageStore::record_accesses(const LeafAccesses& accesses) {
@@ -65,11 +65,12 @@ void PageStore::inspect_tree(TreeId tree_id, TreeInspector inspect) const {
 }
 
 bool PageStore::visit_resident_leaf(TreeId tree_id, std::string_view key, LeafVisitor visit) const {
-  storage::TreeSet& trees = components_->trees;
-  return trees.visit_latched_leaf(tree_id, {key, storage::SeekMode::kAtOrAfter}, storage::kNoFrame,
-                                  [&](const storage::LeafPosition& position) {
-                                    visit(trees.get_node(position.frame), position.index);
-                                  });
+  return components_->trees.visit_latched_leaf(
+      tree_id, {key, storage::SeekMode::kAtOrAfter}, storage::kNoFrame,
+      [](storage::TreeNode&, std::uint32_t) { return nullptr; },
+      [&](const storage::TreeNode& leaf, const storage::LeafPosition& position) {
+        visit(leaf, position.index);
+      });
 }
 
 std::uint64_t PageStore::get_entry_count(TreeId tree_id) const {

@@ -65,6 +65,7 @@ struct ResidencyHint {
 // What a TreeReader has read.
 struct LeafAccesses {
   std::uint64_t hit_count = 0;
+  std::uint64_t read_count = 0;            // Of leaves that it has read from the data file.
   std::vector<std::uint32_t> cold_frames;  // Their usage count is below the maximum.
 };
 
@@ -115,8 +116,8 @@ class PageStore {
 
   // Brings what seeks for `keys` will read into the CPU's caches. The descents overlap, so a batch
   // waits for memory about as long as one seek. Seeks are fastest in the order of `keys`, and
-  // for at most 16 keys. Invalidates nothing, and ignores absent pages.
-  void prefetch_entries(std::span<const TreeKey> keys) const;
+  // for at most 16 keys. Invalidates nothing, and returns whether a leaf is absent.
+  bool prefetch_entries(std::span<const TreeKey> keys) const;
   // Visits the entries from `first_key` on, until `visit` returns false. Returns false if it has
   // stopped earlier, at a page miss or a value that is not stored in its leaf. Never suspends.
   [[nodiscard]] bool visit_resident_entries(

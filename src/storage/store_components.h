@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/admission_filter.h"
 #include "storage/buffer_pool.h"
 #include "storage/checkpointer.h"
 #include "storage/disk_space.h"
@@ -21,6 +22,7 @@ struct StoreComponents {
   PageFile file;
   PageMap map;
   BufferPool pool;
+  AdmissionFilter admission_filter{pool.get_capacity()};
   OverflowStore overflow_store;
   PageReclaimer reclaimer;
   TreeSet trees;

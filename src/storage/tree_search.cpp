@@ -22,6 +22,15 @@ std::uint32_t choose_child(const TreeNode& node, const SeekRequest& request) {
   return result.index + (result.is_exact && request.mode != SeekMode::kBefore ? 1 : 0);
 }
 
+LeafPosition search_leaf(const TreeNode& leaf, FrameIndex frame, const SeekRequest& request) {
+  if (request.mode == SeekMode::kLast) return {frame, leaf.get_entry_count() - 1, true};
+  auto [index, is_exact] = leaf.search_key(request.key);
+  if (request.mode == SeekMode::kExact) return {frame, index, is_exact};
+  if (request.mode == SeekMode::kBefore) return {frame, index - 1, index > 0};
+  if (request.mode == SeekMode::kAfter && is_exact) ++index;
+  return {frame, index, index < leaf.get_entry_count()};
+}
+
 }  // namespace
 
 void TreeSet::find_entry(TreeId tree_id, const SeekRequest& request, FoundEntry& result) {
@@ -116,7 +125,8 @@ FrameIndex TreeSet::find_resident_leaf(TreeId tree_id, std::string_view key) {
 
 // Each pass over the descents reads what the previous pass prefetched.
 template <TreeSet::Caller kCaller, typename Visitor>
-void TreeSet::descend_in_batches(std::span<const TreeKey> keys, const Visitor& visit_leaf) {
+void TreeSet::descend_in_batches(std::span<const TreeKey> keys, const Visitor& visit_leaf,
+                                 absl::FunctionRef<void(PageId)> visit_absent_leaf) {
   constexpr bool kIsReader = kCaller == Caller::kReader;
   struct Descent {
     Tree* tree;
@@ -140,7 +150,11 @@ void TreeSet::descend_in_batches(std::span<const TreeKey> keys, const Visitor& v
       for (Descent descent : std::span(storage).first(std::exchange(count, 0))) {
         const FrameIndex frame = kIsReader ? pool_.follow_reference(*descent.reference)
                                            : pool_.resolve_reference(*descent.reference);
-        if (frame == kNoFrame) continue;
+        if (frame == kNoFrame) {
+          if (!is_root && descent.node->get_level() == 1)
+            visit_absent_leaf(descent.reference->page_id);
+          continue;
+        }
         descent.node = &get_node(frame);
         if (descent.node->is_leaf()) {
           visit_leaf(*descent.tree, *descent.key, frame);
@@ -161,12 +175,16 @@ void TreeSet::descend_in_batches(std::span<const TreeKey> keys, const Visitor& v
   }
 }
 
-void TreeSet::prefetch_entries(std::span<const TreeKey> keys) {
+bool TreeSet::prefetch_entries(std::span<const TreeKey> keys) {
+  bool has_absent_leaf = false;
   descend_in_batches<Caller::kStoreThread>(
-      keys, [&](Tree& tree, const TreeKey& key, FrameIndex frame) {
+      keys,
+      [&](Tree& tree, const TreeKey& key, FrameIndex frame) {
         get_node(frame).prefetch_cell_of_key(key.key);
         tree.prefetched_leaves[tree.prefetched_leaf_count++] = frame;
-      });
+      },
+      [&](PageId) { has_absent_leaf = true; });
+  return has_absent_leaf;
 }
 
 MissingPage TreeSet::try_find_position(TreeId tree_id, const SeekRequest& request,
@@ -188,7 +206,8 @@ MissingPage TreeSet::try_find_position(TreeId tree_id, const SeekRequest& reques
       if (request.is_sequential) read_ahead(path, is_forward);
       return {missing};
     }
-    position = search_leaf(path.steps[path.length - 1].frame, request);
+    const FrameIndex frame = path.steps[path.length - 1].frame;
+    position = search_leaf(get_node(frame), frame, request);
     if (!position.has_entry && request.mode != SeekMode::kExact) continue;
     if (request.mode == SeekMode::kAfter) position.next_frame = guess_next_sibling(path);
 
@@ -204,12 +223,14 @@ MissingPage TreeSet::try_find_position(TreeId tree_id, const SeekRequest& reques
   return {};
 }
 
-bool TreeSet::visit_latched_leaf(TreeId tree_id, const SeekRequest& request, FrameIndex likely_leaf,
-                                 absl::FunctionRef<void(const LeafPosition&)> visit) {
+bool TreeSet::visit_latched_leaf(
+    TreeId tree_id, const SeekRequest& request, FrameIndex likely_leaf,
+    AbsentLeafFinder find_absent_leaf,
+    absl::FunctionRef<void(const TreeNode&, const LeafPosition&)> visit) {
   if (likely_leaf != kNoFrame && is_forward_mode(request.mode)) {
     const std::shared_lock lock(pool_.get_frame(likely_leaf).leaf_latch);
     if (LeafPosition position; try_leaf(likely_leaf, false, request, position)) {
-      visit(position);
+      visit(get_node(likely_leaf), position);
       return true;
     }
   }
@@ -218,26 +239,38 @@ bool TreeSet::visit_latched_leaf(TreeId tree_id, const SeekRequest& request, Fra
   Path path;
   for (PageReference* subtree = &tree->second.root; subtree != nullptr;
        subtree = step_to_adjacent_subtree(path, is_forward_mode(request.mode))) {
-    if (extend_path<Caller::kReader>(tree->second, path, *subtree, request) != kNoPage)
-      return false;
+    const TreeNode* copy = nullptr;
+    if (extend_path<Caller::kReader>(tree->second, path, *subtree, request) != kNoPage) {
+      if (path.length == 0) return false;
+      const Path::Step step = path.steps[path.length - 1];
+      if (get_node(step.frame).get_level() == 1)
+        copy = find_absent_leaf(get_node(step.frame), step.index);
+      if (copy == nullptr) return false;
+      path.steps[path.length++] = {kNoFrame, 0};
+    }
     const FrameIndex frame = path.steps[path.length - 1].frame;
+    const TreeNode& leaf = copy != nullptr ? *copy : get_node(frame);
     const std::shared_lock lock(pool_.get_frame(frame).leaf_latch);
-    LeafPosition position = search_leaf(frame, request);
+    LeafPosition position = search_leaf(leaf, frame, request);
     if (!position.has_entry && request.mode != SeekMode::kExact) continue;
     if (request.mode == SeekMode::kAtOrAfter) position.next_frame = guess_next_sibling(path);
-    visit(position);
+    visit(leaf, position);
     break;
   }
   return true;
 }
 
 void TreeSet::prefetch_latched_entries(std::span<const TreeKey> keys,
-                                       absl::FunctionRef<void(const TreeKey&, FrameIndex)> visit) {
-  descend_in_batches<Caller::kReader>(keys, [&](Tree&, const TreeKey& key, FrameIndex leaf) {
-    visit(key, leaf);
-    const std::shared_lock lock(pool_.get_frame(leaf).leaf_latch);
-    get_node(leaf).prefetch_cell_of_key(key.key);
-  });
+                                       absl::FunctionRef<void(const TreeKey&, FrameIndex)> visit,
+                                       absl::FunctionRef<void(PageId)> visit_absent_leaf) {
+  descend_in_batches<Caller::kReader>(
+      keys,
+      [&](Tree&, const TreeKey& key, FrameIndex leaf) {
+        visit(key, leaf);
+        const std::shared_lock lock(pool_.get_frame(leaf).leaf_latch);
+        get_node(leaf).prefetch_cell_of_key(key.key);
+      },
+      visit_absent_leaf);
 }
 
 std::uint64_t TreeSet::estimate_entry_count(TreeId tree_id) const {
@@ -252,6 +285,7 @@ void TreeSet::inspect_tree(TreeId tree_id, TreeInspector inspect) const {
 
 void TreeSet::record_accesses(const LeafAccesses& accesses) {
   hit_count_ += accesses.hit_count;
+  miss_count_ += accesses.read_count;
   for (const FrameIndex index : accesses.cold_frames) {
     // The frame may hold another page by now.
     const FrameState& frame = pool_.get_frame(index);
@@ -298,16 +332,6 @@ inline bool TreeSet::try_leaf(FrameIndex frame, bool is_last, const SeekRequest&
   if (is_at_end && !is_last) return false;
   position = {frame, index, request.mode == SeekMode::kExact ? result.is_exact : !is_at_end};
   return true;
-}
-
-LeafPosition TreeSet::search_leaf(FrameIndex frame, const SeekRequest& request) const {
-  const TreeNode& leaf = get_node(frame);
-  if (request.mode == SeekMode::kLast) return {frame, leaf.get_entry_count() - 1, true};
-  auto [index, is_exact] = leaf.search_key(request.key);
-  if (request.mode == SeekMode::kExact) return {frame, index, is_exact};
-  if (request.mode == SeekMode::kBefore) return {frame, index - 1, index > 0};
-  if (request.mode == SeekMode::kAfter && is_exact) ++index;
-  return {frame, index, index < leaf.get_entry_count()};
 }
 
 // Descends from `start` to a leaf. Returns the first page that is not resident, or kNoPage.

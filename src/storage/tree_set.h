@@ -27,6 +27,10 @@ struct MissingNode {
   bool is_leaf = false;  // False for a root.
 };
 
+// Returns a current copy of the leaf at `child_index` of `parent`, which is not resident, or null.
+using AbsentLeafFinder =
+    absl::FunctionRef<const TreeNode*(TreeNode& parent, std::uint32_t child_index)>;
+
 // The B+trees of a store. tree_search.cpp reads them and tree_update.cpp changes them.
 //
 // Invariant: no leaf is empty. Nodes have no sibling or parent links, so a split or a merge dirties
@@ -53,18 +57,21 @@ class TreeSet {
   // Returns the first node on the path to `key` that is not resident, or kNoPage.
   MissingNode find_missing_node(TreeId tree_id, std::string_view key);
   // See PageStore::prefetch_entries.
-  void prefetch_entries(std::span<const TreeKey> keys);
+  bool prefetch_entries(std::span<const TreeKey> keys);
 
   // These four serve a TreeReader, which holds its structure latch.
 
   // Calls `visit` under the latch of the leaf at which `request` ends, unless the tree has no
   // further entry. Returns false if a page is not resident. `likely_leaf` is kNoFrame, or a leaf of
-  // the tree to try before a descent.
+  // the tree to try before a descent. The position in a copy has kNoFrame.
   bool visit_latched_leaf(TreeId tree_id, const SeekRequest& request, FrameIndex likely_leaf,
-                          absl::FunctionRef<void(const LeafPosition&)> visit);
+                          AbsentLeafFinder find_absent_leaf,
+                          absl::FunctionRef<void(const TreeNode&, const LeafPosition&)> visit);
   // Like prefetch_entries(). Calls `visit` with each key whose leaf is resident, and that leaf.
+  // Calls `visit_absent_leaf` for each other leaf whose parent is.
   void prefetch_latched_entries(std::span<const TreeKey> keys,
-                                absl::FunctionRef<void(const TreeKey&, FrameIndex)> visit);
+                                absl::FunctionRef<void(const TreeKey&, FrameIndex)> visit,
+                                absl::FunctionRef<void(PageId)> visit_absent_leaf);
   [[nodiscard]] std::uint64_t estimate_entry_count(TreeId tree_id) const;
   void inspect_tree(TreeId tree_id, TreeInspector inspect) const;
 
@@ -131,12 +138,12 @@ class TreeSet {
   bool try_remembered_leaves(Tree& tree, const SeekRequest& request, LeafPosition& position) const;
   bool try_leaf(FrameIndex frame, bool is_last, const SeekRequest& request,
                 LeafPosition& position) const;
-  [[nodiscard]] LeafPosition search_leaf(FrameIndex frame, const SeekRequest& request) const;
   template <Caller kCaller = Caller::kStoreThread>
   PageId extend_path(const Tree& tree, Path& path, PageReference& start,
                      const SeekRequest& request) const;
   template <Caller kCaller, typename Visitor>
-  void descend_in_batches(std::span<const TreeKey> keys, const Visitor& visit_leaf);
+  void descend_in_batches(std::span<const TreeKey> keys, const Visitor& visit_leaf,
+                          absl::FunctionRef<void(PageId)> visit_absent_leaf);
   void prefetch_child(const TreeNode& parent, const PageReference& child,
                       std::size_t leaf_entry_count) const;
   PageReference* step_to_adjacent_subtree(Path& path, bool is_forward) const;

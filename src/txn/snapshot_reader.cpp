@@ -136,10 +136,22 @@ std::optional<std::int64_t> SnapshotReader::get_counter(TreeId id) {
       [&]() HOLDFAST_ON_WRITE_THREAD { return task_.get_manager().versions.get_counter(id); });
 }
 
-void SnapshotReader::prefetch_entries(std::span<const TreeKey> keys) const {
-  if (WorkerLink* link = task_.find_worker_link()) return link->get_reader().prefetch_entries(keys);
+bool SnapshotReader::prefetch_entries(std::span<const TreeKey> keys) const {
+  if (WorkerLink* link = task_.find_worker_link()) {
+    if (!link->get_reader().prefetch_entries(keys)) return false;
+    if (link->get_reader().can_read_leaves()) return true;
+    for (const TreeKey& key : keys) {
+      link->post_to_write_thread([link, tree_id = key.tree_id, bytes = std::string(key.key)] {
+        link->get_manager().versions.get_pages().preload_leaf(tree_id, bytes);
+      });
+    }
+    return true;
+  }
   task_.assert_write_thread();
-  task_.get_manager().versions.get_pages().prefetch_entries(keys);
+  PageStore& pages = task_.get_manager().versions.get_pages();
+  if (!pages.prefetch_entries(keys)) return false;
+  for (const TreeKey& key : keys) pages.preload_leaf(key.tree_id, key.key);
+  return true;
 }
 
 std::uint64_t SnapshotReader::estimate_entry_count(TreeId tree_id) const {

@@ -38,8 +38,9 @@ class SnapshotReader {
   // insert an absent key do not deadlock, because they wait for its eraser one at a time.
   bool lock_key_if_present(TreeId tree_id, std::string_view key);
   // Makes reads, writes and scans that start at `keys` faster, if they follow soon. Worthwhile for
-  // two or more unrelated keys. Never suspends, and leaves every Entry valid.
-  void prefetch_entries(std::span<const TreeKey> keys) const;
+  // two or more unrelated keys. Never suspends, and leaves every Entry valid. Returns whether
+  // a page is not cached, and then starts to read it.
+  bool prefetch_entries(std::span<const TreeKey> keys) const;
   // Returns whether another transaction has written or erased `key` and published that after the
   // statement's snapshot.
   bool has_changed_since_snapshot(TreeId tree_id, std::string_view key);

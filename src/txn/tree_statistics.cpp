@@ -29,8 +29,7 @@ storage::KeyInterval make_interval(const KeyRange& range) {
 bool visit_resident_leaf(const StatementTask& task, TreeId tree_id, std::string_view key,
                          LeafVisitor visit) {
   if (WorkerLink* link = task.find_worker_link()) {
-    return link->get_reader().visit_leaf(
-               tree_id, {key, storage::SeekMode::kAtOrAfter, /*is_sequential=*/true}, visit) !=
+    return link->get_reader().visit_leaf(tree_id, {key, storage::SeekMode::kAtOrAfter}, visit) !=
            TreeReader::Result::kNotResident;
   }
   task.assert_write_thread();

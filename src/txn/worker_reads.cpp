@@ -93,7 +93,7 @@ std::optional<Entry> SnapshotReader::copy_entry(WorkerLink& link, TreeId tree_id
   const TreeReader::Result result =
       key.size() > kMaxKeySize
           ? TreeReader::Result::kAbsent
-          : link.get_reader().visit_leaf(tree_id, {key, SeekMode::kExact},
+          : link.get_reader().fetch_leaf(tree_id, {key, SeekMode::kExact},
                                          [&](const storage::TreeNode& leaf, std::uint32_t index) {
                                            is_copied = copy_visible_version(link, tree_id,
                                                                             leaf.get_entry(index),
@@ -133,7 +133,7 @@ bool Scanner::copy_from_leaf(WorkerLink& link) {
     request.mode = SeekMode::kBefore;
   }
   bool is_complete = true;
-  const TreeReader::Result result = link.get_reader().visit_leaf(
+  const TreeReader::Result result = link.get_reader().fetch_leaf(
       tree_id_, request, [&](const storage::TreeNode& leaf, std::uint32_t index) {
         is_complete =
             is_forward ? copy_entries<1>(link, leaf, index) : copy_entries<-1>(link, leaf, index);

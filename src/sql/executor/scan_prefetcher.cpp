@@ -66,7 +66,8 @@ void ScanPrefetcher::add_inner_scan(const ScanNode& inner_scan) {
 
 void ScanPrefetcher::prefetch_batch(const Scanner& scanner, const Entry& first_entry) {
   const std::size_t batch_size =
-      expected_row_count_ == 0 ? kBatchSize : std::min(expected_row_count_, kBatchSize);
+      expected_row_count_ == 0 ? batch_size_ : std::min(expected_row_count_, batch_size_);
+  for (Lookup& lookup : lookups_) lookup.keys.resize(batch_size_);
   expected_row_count_ -= std::min(expected_row_count_, batch_size);
   std::size_t entry_count = 0;
   const auto add_entry = [&](std::string_view key, std::string_view value) {
@@ -82,7 +83,9 @@ void ScanPrefetcher::prefetch_batch(const Scanner& scanner, const Entry& first_e
       keys.push_back({lookup.tree_id, lookup.keys[index]});
     }
   }
-  if (keys.size() > 1) evaluator_.get_runtime().get_access().get_reader().prefetch_entries(keys);
+  if (keys.size() <= 1) return;
+  const bool reads_disk = evaluator_.get_runtime().get_access().get_reader().prefetch_entries(keys);
+  batch_size_ = reads_disk ? kUncachedBatchSize : kBatchSize;
 }
 
 void ScanPrefetcher::predict_keys(std::size_t entry_index, std::string_view key,

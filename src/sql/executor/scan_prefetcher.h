@@ -10,9 +10,9 @@
 
 namespace holdfast::sql {
 
-// Overlaps the cache misses of the lookups that the next entries of a scan will cause: the rows
-// that index entries refer to, and the first inner rows of nested loops. It takes no lock,
-// evaluates no expression and changes no slot, so a wrong prediction costs only time.
+// Overlaps the cache misses and disk reads of the lookups that the next entries of a scan will
+// cause: the rows that index entries refer to, and the first inner rows of nested loops. It takes
+// no lock, evaluates no expression and changes no slot, so a wrong prediction costs only time.
 class ScanPrefetcher {
  public:
   ScanPrefetcher(const ScanNode& scan, Evaluator& evaluator);
@@ -31,6 +31,7 @@ class ScanPrefetcher {
 
  private:
   static constexpr std::size_t kBatchSize = 8;
+  static constexpr std::size_t kUncachedBatchSize = 128;
 
   struct KeyPart {
     const Value* value;  // A constant, a parameter or an element of `row_`.
@@ -39,7 +40,7 @@ class ScanPrefetcher {
   struct Lookup {
     TreeId tree_id;
     std::vector<KeyPart> key_parts;  // Empty for the lookup of the row itself.
-    std::array<std::string, kBatchSize> keys;
+    std::vector<std::string> keys;
   };
 
   [[nodiscard]] bool is_worth_prefetching(TreeId tree_id) const;
@@ -55,6 +56,7 @@ class ScanPrefetcher {
   RowDecoder decoder_;
   std::uint64_t expected_row_count_ = 0;  // Zero if unknown or exceeded.
   std::size_t prefetched_entry_count_ = 0;
+  std::size_t batch_size_ = kBatchSize;
 };
 
 }  // namespace holdfast::sql

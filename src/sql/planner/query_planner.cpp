@@ -361,7 +361,7 @@ class QueryPlanner {
     path_.has_at_most_one_row |= limit <= 1 && query_.limit->kind == ExpressionKind::kConstant;
     if (const auto* scan = std::get_if<ScanNode>(&path_.plan->operation)) {
       ScanNode limited_scan = *scan;
-      limited_scan.is_limited = true;
+      limited_scan.is_limited = !is_skip_scan(*scan);  // That locks its whole index.
       path_ = attach_plan(path_, std::move(limited_scan));
     }
     LimitNode node{path_.plan, query_.limit, query_.offset};
