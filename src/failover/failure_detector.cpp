@@ -46,11 +46,9 @@ PartnerHealth FailureDetector::get_partner_health() const {
     measurements.is_connected = receiver->is_established();
     measurements.silence = receiver->get_silence();
     measurements.reported_silence = receiver->get_reported_silence();
-    if (measurements.heartbeat_timeout) {
-      // A statement that has silenced earlier primaries needs the extension of the usual timeout.
-      const bool has_stalled_step = resources_.get_data()->get_state()->get_max_stall_count() > 0;
-      if (has_stalled_step || context_.loop.get_time() < receiver->get_earliest_takeover_time())
-        measurements.heartbeat_timeout.reset();
+    if (measurements.heartbeat_timeout &&
+        (context_.loop.get_time() < receiver->get_earliest_takeover_time() || has_stalled_step())) {
+      measurements.heartbeat_timeout.reset();
     }
   } else {
     const Acknowledgement& progress = source->get_mirror()->progress;
@@ -63,6 +61,14 @@ PartnerHealth FailureDetector::get_partner_health() const {
       context_.clock.get_time_since(context_.loop.get_time() - measurements.reported_silence);
   measurements.link_reports = list_link_reports(partner.node_name);
   return get_peer_health(measurements, context_.timeouts);
+}
+
+// The state visits every session for this, and a takeover asks many times.
+bool FailureDetector::has_stalled_step() const {
+  const LocalData& data = *resources_.get_data();
+  if (std::exchange(stall_check_lsn_, data.get_applied_lsn()) != data.get_applied_lsn())
+    has_stalled_step_ = data.get_state()->get_max_stall_count() > 0;
+  return has_stalled_step_;
 }
 
 PartnerLoss FailureDetector::get_partner_loss() const {

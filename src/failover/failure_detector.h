@@ -32,6 +32,8 @@ class FailureDetector {
   }
 
  private:
+  // A statement that has silenced earlier primaries needs the extension of the usual timeout.
+  [[nodiscard]] bool has_stalled_step() const;
   [[nodiscard]] std::vector<LinkReport> list_link_reports(const std::string& partner_name) const;
   [[nodiscard]] std::vector<LinkReport> list_arbiter_reports(const std::string& partner_name) const;
 
@@ -41,6 +43,8 @@ class FailureDetector {
   PairRegister& register_;
   TimePoint suspicion_end_time_;  // See PartnerLoss::is_repeated.
   std::optional<ReplacementProbe> probe_;
+  mutable Lsn stall_check_lsn_{};
+  mutable bool has_stalled_step_ = false;  // At that LSN.
 };
 
 }  // namespace holdfast
