@@ -88,6 +88,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 
 - [The fleet directory](fleet-directory.md)
 - [An overloaded or restarting gateway](gateway-overload.md)
+- [Sessions that outlive the gateway's process](gateway-supervisor.md)
 - [TLS, and who may connect to what](tls.md)
 - [Roles and privileges](roles.md)
 - [Views of sessions and locks](activity-views.md)

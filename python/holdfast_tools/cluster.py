@@ -37,6 +37,12 @@ def wait_until(get_result: Callable[[], Result | None], timeout_s: float = 30) -
     return result
 
 
+def find_serving_process(gateway_pid: int) -> int:
+    """Return the id of the newest child of a gateway's supervisor."""
+    path = Path(f"/proc/{gateway_pid}/task/{gateway_pid}/children")
+    return int(wait_until(path.read_text).split()[-1])
+
+
 def run_holdfast(*arguments: object, timeout_s: float = 120) -> subprocess.CompletedProcess[str]:
     command = [str(argument) for argument in (HOLDFAST_PROGRAM, *arguments)]
     return subprocess.run(command, capture_output=True, text=True, timeout=timeout_s)

@@ -11,7 +11,7 @@ from pathlib import Path
 import psycopg
 
 from holdfast_tools.benchmark_cluster import run_benchmark, start_cluster
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, Cluster
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, Cluster, find_serving_process
 
 SESSIONS_PER_GATEWAY = 15_000
 # Each worker has 32 logins in progress.
@@ -53,7 +53,8 @@ def send_parameter(uri: str, size: int) -> bool:
 
 
 def read_peak_memory_mib(cluster: Cluster) -> int:
-    paths = [Path(f"/proc/{entry['pid']}/status") for entry in cluster.fetch_status()["gateways"]]
+    pids = [find_serving_process(entry["pid"]) for entry in cluster.fetch_status()["gateways"]]
+    paths = [Path(f"/proc/{pid}/status") for pid in pids]
     return sum(int(re.findall(r"VmHWM:\s*(\d+)", path.read_text())[0]) for path in paths) >> 10
 
 

@@ -8,7 +8,7 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from holdfast_tools.cluster import Cluster, Connection, run_cluster
+from holdfast_tools.cluster import Cluster, Connection, find_serving_process, run_cluster
 
 # jemalloc keeps freed pages this long (src/allocator_options.cpp). Reusing them would hide growth.
 ALLOCATOR_DECAY_S = 65
@@ -35,7 +35,7 @@ def parse_arguments() -> argparse.Namespace:
 def read_resident_sizes(cluster: Cluster) -> dict[str, int]:
     """Return the bytes of each process. Sockets and other kernel memory are not included."""
     pids = {role: cluster.find_node(role).pid for role in ("primary", "standby")}
-    pids["gateway"] = cluster.fetch_status()["gateways"][0]["pid"]
+    pids["gateway"] = find_serving_process(cluster.fetch_status()["gateways"][0]["pid"])
     return {
         name: int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * resource.getpagesize()
         for name, pid in pids.items()

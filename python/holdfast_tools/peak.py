@@ -15,7 +15,7 @@ from pathlib import Path
 from networked_cluster import GATEWAYS, run_networked_cluster
 
 from holdfast_tools.benchmark_cluster import run_benchmark, start_cluster
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, wait_until
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, find_serving_process, wait_until
 from holdfast_tools.peak_faults import (
     FAULT_KINDS,
     FaultInjector,
@@ -132,7 +132,9 @@ class PeakRun:
             for node in self.initial_pair.nodes
         }
         gateways = [] if "cut" in arguments.fault else cluster.fetch_status()["gateways"]
-        self.gateway_pids = {gateway["name"]: gateway["pid"] for gateway in gateways}
+        self.gateway_pids = {
+            gateway["name"]: find_serving_process(gateway["pid"]) for gateway in gateways
+        }
         self.memory_samples: dict[str, list[int | None]] = {}
         self.primary_heap_sizes_mib: list[int] = []
         self.open_transaction_counts: list[int] = []

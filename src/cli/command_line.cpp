@@ -29,6 +29,8 @@
 #include "cli/switchover_command.h"
 #include "cli/upgrade_check_command.h"
 #include "common/heap_limit.h"
+#include "gateway/client_id_file.h"
+#include "gateway/supervisor.h"
 #include "io/termination_signals.h"
 #include "io/text_file.h"
 
@@ -37,15 +39,25 @@ namespace {
 
 constexpr int kUsageExitStatus = 2;
 
+void set_logger(std::shared_ptr<spdlog::logger> logger, spdlog::level::level_enum level) {
+  // A closed log pipe must not stop a server.
+  std::signal(SIGPIPE, SIG_IGN);
+  spdlog::set_default_logger(std::move(logger));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(level);
+}
+
 // Log lines are written by another thread, so that a slow disk or pipe never stalls an event loop.
 void start_logging(const std::string& process_name, spdlog::level::level_enum level) {
   block_termination_signals();
   block_reload_signal();
-  // A closed log pipe must not stop a server.
-  std::signal(SIGPIPE, SIG_IGN);
-  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(process_name));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
-  spdlog::set_level(level);
+  set_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(process_name), level);
+}
+
+// Returns in each serving process.
+void supervise_gateway(GatewayCommand& command) {
+  set_logger(spdlog::stderr_logger_st("supervisor"), command.log_level);
+  command.options.shared_state = &start_serving_process();
 }
 
 void run_command(const EtcdProxyCommand& command) { run_etcd_proxy(command.options); }
@@ -60,6 +72,8 @@ void run_command(const ArbiterCommand& command) { run_node(command.options); }
 
 void run_command(const GatewayCommand& command) {
   GatewayOptions options = command.options;
+  const ClientIdFile client_ids(command.directory_cache_file, *options.shared_state);
+  options.client_ids = &client_ids;
   if (const std::filesystem::path& path = command.directory_cache_file; !path.empty()) {
     options.cached_directory = read_directory_cache(path);
     options.store_directory = std::bind_front(write_directory_cache, path);
@@ -110,13 +124,18 @@ void add_server_command(CLI::App& parent, const std::string& name, const std::st
   const auto config_path = std::make_shared<std::optional<std::string>>();
   const auto is_check = std::make_shared<bool>(false);
   const auto run_unless_check = [&parent, name, command, config_path, is_check] {
+    if constexpr (std::is_same_v<Command, GatewayCommand>) {
+      if (*is_check && is_upgrade_state_incompatible()) std::_Exit(kIncompatibleStateExitStatus);
+    }
     if (*is_check) return;
     const ServerIdentity identity = get_identity(command->options);
-    start_logging(identity.process_name, command->log_level);
     const auto read_again = [&] {
       return read_options<Command>(*parent.get_subcommand(name), *config_path, identity);
     };
-    const Reloader reloader(read_again().values, read_again);
+    FlagValues initial_values = read_again().values;
+    if constexpr (std::is_same_v<Command, GatewayCommand>) supervise_gateway(*command);
+    start_logging(identity.process_name, command->log_level);
+    const Reloader reloader(std::move(initial_values), read_again);
     run_command(*command);
   };
   CLI::App& server = add_command(parent, name, description, define_options(*command),

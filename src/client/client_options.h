@@ -5,6 +5,7 @@
 
 #include "common/credential_ring.h"
 #include "common/event_loop.h"
+#include "common/ids.h"
 #include "common/pair_id.h"
 
 namespace holdfast {
@@ -30,6 +31,8 @@ struct ClientOptions {
   // Requests per second to one worker, from which a connection to it is worth its handshake.
   std::size_t min_worker_request_rate = 32;
   ReassemblyBudget* reassembly_budget = nullptr;  // Null: no limit. Must outlive the client.
+  // Clients whose process has ended. The primary closes their sessions without a grace period.
+  std::vector<ClientId> ended_client_ids;
 };
 
 }  // namespace holdfast

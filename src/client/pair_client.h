@@ -46,10 +46,13 @@ class PairClient {
   // may belong to another client. The call looks up the request's number, and then cancels by that
   // number. The answer is a CallCompletion, or a CancelTargetReply if no session has the key.
   CallId cancel_by_key(SessionId session_id, std::uint32_t secret_key, CallCallback on_answer);
+  // Ends a session, which may belong to another client.
+  void close_session(const SessionToken& token);
   // Drops the callback of a call. A call that has an effect still takes it, but a cancel is not
   // sent again.
   void abandon_call(CallId call_id);
 
+  [[nodiscard]] PairId get_pair_id() const { return options_.pair_id; }
   [[nodiscard]] ClientId get_client_id() const { return router_.get_client_id(); }
   // Returns the status of the primary that the client follows, or kNotPrimary if it has none.
   [[nodiscard]] NodeStatus get_primary_status() const { return router_.get_primary_status(); }
@@ -75,7 +78,6 @@ class PairClient {
   template <typename Message>
   CallId start_call(Message message, CallCallback on_answer);
   CallId open_session(OpenRequest request, CallCallback on_answer);
-  void close_session(const SessionToken& token);
   void cancel_request(const CancelRequest& request);
   void start_request(ClientSession& session, std::string_view payload);
   void finish_request(ClientSession& session);

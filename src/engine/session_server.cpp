@@ -231,6 +231,12 @@ void SessionServer::set_client_connected(ClientId client_id, bool is_connected) 
   }
 }
 
+void SessionServer::end_grace_period(ClientId client_id) {
+  if (connected_client_ids_.contains(client_id)) return;
+  disconnect_times_[client_id] = scheduler_.get_loop().get_time() - options_.session_grace_period;
+  client_disconnected_.notify_all();
+}
+
 void SessionServer::close_abandoned_sessions() {
   while (true) {
     client_disconnected_.wait_until([this] { return !disconnect_times_.empty(); });

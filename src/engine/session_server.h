@@ -37,6 +37,7 @@ class SessionServer {
   void adopt_connection(const WorkerHello& hello, std::unique_ptr<Connection> connection);
   void release_replies(const ReplyPermit& permit);
   void set_client_connected(ClientId client_id, bool is_connected);
+  void end_grace_period(ClientId client_id);
   void start_image_round(std::function<void(std::size_t)> pause_round);
   [[nodiscard]] bool is_image_round_active() const { return image_task_.is_active(); }
   void stop_serving();

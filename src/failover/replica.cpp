@@ -169,6 +169,7 @@ ClientServerHandlers Replica::Implementation::make_client_handlers() {
           .on_commit_notice = [this](const auto& notice) { return handle_commit_notice(notice); },
           .on_promotion_notice =
               [this](const PromotionNotice& notice) { witnesses_.add_notice(notice); },
+          .on_client_end = [this](ClientId client_id) { get_state()->end_grace_period(client_id); },
           .on_tunnel =
               [this](std::unique_ptr<Connection> tunnel) {
                 relay_.set_primary(register_.get_record().primary.node_name);

@@ -78,6 +78,7 @@ void ApplicationConnection::process_events(std::string_view bytes) {
   bool is_input_rejected = account_ && account_->is_evicted();
   if (is_input_rejected) handle_eviction();
   if (!is_finished_) {
+    record_input(bytes);
     input_.borrow_bytes(bytes);
     try {
       process_input(input_.get_bytes());
@@ -187,6 +188,7 @@ void ApplicationConnection::set_reading_paused(bool is_paused) {
 
 std::unique_ptr<TcpSocket> ApplicationConnection::release_socket() {
   finish_phase();
+  if (socket_) socket_->set_recorder(nullptr);
   return std::move(socket_);
 }
 
@@ -239,6 +241,24 @@ void ConnectionSet::drain_connections(DrainScope scope) {
     if (ApplicationConnection& connection = *entry++; connection.is_drained())
       connection.process_events();
   }
+}
+
+bool ConnectionSet::has_logins() const {
+  return std::any_of(connections_.begin(), connections_.end(),
+                     std::mem_fn(&ApplicationConnection::is_logging_in));
+}
+
+std::vector<FileDescriptor> ConnectionSet::release_connections() {
+  journal_context_ = nullptr;
+  std::vector<FileDescriptor> descriptors;
+  for (auto entry = connections_.begin(); entry != connections_.end();) {
+    ApplicationConnection& connection = *entry++;
+    if (FileDescriptor descriptor = connection.release_to_successor(); descriptor.is_valid()) {
+      descriptors.push_back(std::move(descriptor));
+      destroy_connection(connection);
+    }
+  }
+  return descriptors;
 }
 
 void ConnectionSet::fail_connections_if(

@@ -18,6 +18,7 @@ namespace holdfast {
 
 class ConnectionSet;
 class PairClient;
+struct JournalContext;
 
 // One phase in the life of an application's socket: startup, session or closing. A phase ends by
 // closing the socket or by passing it to the next one.
@@ -35,6 +36,10 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   void fail_connection(const SqlError& error);
 
   [[nodiscard]] virtual bool uses_client(const PairClient& /*client*/) const { return false; }
+  [[nodiscard]] virtual bool is_logging_in() const { return false; }
+  // Ends the phase and returns the socket's descriptor, if the next serving process can continue
+  // it.
+  virtual FileDescriptor release_to_successor() { return {}; }
   // Returns whether the phase began before the gateway started to drain.
   [[nodiscard]] bool precedes_drain() const { return precedes_drain_; }
   // Returns whether the drain may end the connection now.
@@ -44,6 +49,8 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   ApplicationConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket,
                         PollPriority priority);
 
+  // Called before each process_input(), with the bytes that it gets for the first time.
+  virtual void record_input(std::string_view /*bytes*/) {}
   // A SqlException fails the connection.
   virtual void process_input(std::string_view& input) = 0;
   // Returns whether the phase continues, although the application has closed the socket.
@@ -61,6 +68,10 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   [[nodiscard]] bool admit_request(std::size_t size);
   void finish_admitted_request();
 
+  void restore_input(std::string_view bytes) {
+    input_.borrow_bytes(bytes);
+    input_.retain_bytes();
+  }
   // See InputBuffer::take_bytes().
   [[nodiscard]] std::string take_input(std::string_view bytes) { return input_.take_bytes(bytes); }
 
@@ -132,6 +143,12 @@ class ConnectionSet {
   // Call periodically, because a new connection is spared for a while.
   void drain_connections(DrainScope scope);
 
+  [[nodiscard]] bool has_logins() const;
+  // Calls ApplicationConnection::release_to_successor() for each, and starts no further journal.
+  std::vector<FileDescriptor> release_connections();
+  // Null if sessions do not outlive the process.
+  [[nodiscard]] JournalContext* get_journal_context() const { return journal_context_; }
+  void set_journal_context(JournalContext& context) { journal_context_ = &context; }
   // Closes `connection` if its host stops acknowledging the output.
   void watch_output(ApplicationConnection& connection);
 
@@ -149,6 +166,7 @@ class ConnectionSet {
 
   SystemEventLoop& loop_;
   BufferBudget& budget_;
+  JournalContext* journal_context_ = nullptr;
   DrainScope drain_scope_ = DrainScope::kNone;
   // Oldest first.
   boost::intrusive::list<ApplicationConnection> connections_;

@@ -53,6 +53,10 @@ DirectoryWatcher::DirectoryWatcher(const GatewayOptions& options,
       directory_(options.cached_directory.value_or(FleetDirectory{})) {}
 
 Duration DirectoryWatcher::check_directory() {
+  // The connections of the former serving process must not wait for etcd.
+  if (!routes_ && options_.cached_directory && options_.shared_state != nullptr &&
+      options_.shared_state->start_count > 1)
+    announce_routes();
   try {
     if (fetched_directory_ != fleet_.fetch_directory()) {
       fetched_directory_ = fleet_.get_directory();

@@ -31,6 +31,7 @@ constexpr Duration kThreadStatusTimeout = std::chrono::milliseconds(250);
 // Also the time that a TCP handshake has to reach a listener which is about to close.
 constexpr Duration kSuccessorPollInterval = std::chrono::milliseconds(25);
 constexpr Duration kStatusRetryInterval = std::chrono::milliseconds(250);
+constexpr Duration kUpgradePollInterval = std::chrono::milliseconds(100);
 constexpr std::size_t kMaxDefaultThreadCount = 4;
 
 void check_options(const GatewayOptions& options) {
@@ -86,6 +87,17 @@ class GatewayThread {
     return posted_count + worker_.get_connection_count();
   }
 
+  void start_journals(BlockPool& pool, std::size_t thread_index, InheritedConnections inherited) {
+    journal_context_.emplace(pool, thread_index);
+    loop_.post_callback([this, inherited = std::move(inherited)] {
+      worker_.start_journals(*journal_context_, inherited);
+    });
+  }
+
+  void request_release(const std::function<void(std::vector<FileDescriptor>)>& on_released) {
+    loop_.post_callback([=, this] { worker_.start_release(on_released); });
+  }
+
   void request_drain(Duration drain_timeout, const std::function<void()>& on_drained) {
     loop_.post_callback([=, this] { worker_.start_drain(drain_timeout, on_drained); });
   }
@@ -107,6 +119,7 @@ class GatewayThread {
   SystemEventLoop loop_;
   TcpNetwork network_;
   SystemRandom random_;
+  std::optional<JournalContext> journal_context_;
   GatewayWorker worker_;
   std::atomic<std::size_t> posted_descriptor_count_ = 0;
   std::jthread thread_;
@@ -143,7 +156,14 @@ class Gateway {
   }
 
  private:
-  enum class State : std::uint8_t { kStarting, kServing, kSignalled, kDraining, kShuttingDown };
+  enum class State : std::uint8_t {
+    kStarting,
+    kServing,
+    kReleasing,
+    kSignalled,
+    kDraining,
+    kShuttingDown
+  };
 
   // A predecessor keeps the status address until it exits.
   void start_status_server() try {
@@ -169,7 +189,53 @@ class Gateway {
     }
     for (GatewayThread& thread : threads_) thread.apply_change(change);
     limit_connection_count(change.pairs);
-    if (state_ == State::kStarting) start_listening();
+    if (state_ != State::kStarting) return;
+    if (options_.shared_state != nullptr) resume_connections();
+    start_listening();
+  }
+
+  void resume_connections() {
+    blocks_.emplace(*options_.shared_state, options_.memory_limit / 4);
+    InheritedConnections all = recover_connections(*blocks_);
+    if (!all.descriptors.empty() || !all.lost_sessions.empty())
+      spdlog::info("resuming {} connections; {} are lost", all.descriptors.size(),
+                   all.lost_sessions.size());
+    for (std::size_t thread_index = 0; thread_index < threads_.size(); ++thread_index) {
+      InheritedConnections share{.lost_sessions = std::exchange(all.lost_sessions, {})};
+      for (std::size_t index = thread_index; index < all.descriptors.size();
+           index += threads_.size())
+        share.descriptors.push_back(all.descriptors[index]);
+      threads_[thread_index].start_journals(*blocks_, thread_index, std::move(share));
+    }
+    upgrade_timer_.start_soon();
+  }
+
+  void poll_upgrade() {
+    const ReleasePhase phase = options_.shared_state->release_phase;
+    if (state_ == State::kReleasing && options_.shared_state->start_count != start_count_) {
+      // The supervisor now has a descriptor table of its own.
+      released_descriptors_.clear();
+      return start_shutdown(options_.drain_timeout);
+    }
+    if (state_ == State::kServing && phase == ReleasePhase::kRequested) start_release();
+    upgrade_timer_.start_after(kUpgradePollInterval);
+  }
+
+  void start_release() {
+    state_ = State::kReleasing;
+    status_timer_.cancel();
+    status_server_.reset();
+    released_descriptors_.push_back(listeners_->release_listeners());
+    for (GatewayThread& thread : threads_) {
+      thread.request_release([this](std::vector<FileDescriptor> descriptors) {
+        loop_.post_callback(
+            [this, shared = std::make_shared<std::vector<FileDescriptor>>(std::move(descriptors))] {
+              released_descriptors_.push_back(std::move(*shared));
+              if (released_descriptors_.size() > threads_.size())
+                options_.shared_state->release_phase = ReleasePhase::kReleased;
+            });
+      });
+    }
   }
 
   // Applications must leave the descriptors with which each thread reconnects to each node.
@@ -203,7 +269,7 @@ class Gateway {
         [this](FileDescriptor descriptor) {
           threads_[accepted_count_++ % threads_.size()].serve_descriptor(std::move(descriptor));
         },
-        [this] { return can_accept_connection(); });
+        [this] { return can_accept_connection(); }, options_.shared_state);
     state_ = State::kServing;
     spdlog::info("gateway listens on {} with {} threads", options_.listen_address,
                  options_.thread_count);
@@ -261,6 +327,12 @@ class Gateway {
   TerminationSignals signals_{loop_, [this](StopMode mode) { handle_signal(mode); }};
   Timer successor_timer_{loop_, [this] { poll_successors(); }};
   Timer status_timer_{loop_, [this] { start_status_server(); }};
+  Timer upgrade_timer_{loop_, [this] { poll_upgrade(); }};
+  std::uint64_t start_count_ =
+      options_.shared_state != nullptr ? options_.shared_state->start_count.load() : 0;
+  // Of the listeners, and of each thread that has finished its release.
+  std::vector<std::vector<FileDescriptor>> released_descriptors_;
+  std::optional<BlockPool> blocks_;
   CancelRegistry cancels_;
   BufferBudget budget_{options_.memory_limit};
   std::deque<GatewayThread> threads_;

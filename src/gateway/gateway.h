@@ -12,6 +12,7 @@
 #include "common/event_loop.h"
 #include "coordination/etcd_client.h"
 #include "fleet/directory.h"
+#include "gateway/shared_state.h"
 #include "io/polling_policy.h"
 
 namespace holdfast {
@@ -32,7 +33,7 @@ using PairRoutes = std::map<std::string, PairRoute>;
 // The pairs of each distributed database, in order. PairRoutes has them all.
 using DatabaseRoutes = std::map<std::string, std::vector<std::string>>;
 
-inline constexpr std::size_t kMaxGatewayThreadCount = 256;
+class ClientIdFile;
 
 // Returns half of the usable cores, and at most 4. Each thread has its own connection to a primary,
 // which pays a system call for each connection in every round of replies.
@@ -58,6 +59,9 @@ struct GatewayOptions {
   std::string status_address;  // Empty: no status endpoint.
   // After SIGTERM, open transactions may continue for this long.
   Duration drain_timeout = std::chrono::seconds(30);
+  // Both are null without a supervisor.
+  SharedGatewayState* shared_state = nullptr;
+  const ClientIdFile* client_ids = nullptr;
 };
 
 // Both are optional.

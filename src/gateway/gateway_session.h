@@ -40,6 +40,8 @@ class GatewaySession {
     routed_ ? routed_->session.fetch_partial_reply() : pair_session_.fetch_partial_reply();
   }
 
+  // Returns null in a distributed database.
+  [[nodiscard]] ClientSession* find_pair_session() { return routed_ ? nullptr : &pair_session_; }
   [[nodiscard]] bool has_been_used() const { return has_been_used_; }
   [[nodiscard]] bool is_open() const {
     return routed_ ? routed_->session.is_open() : pair_session_.is_open();

@@ -5,11 +5,16 @@
 #include <algorithm>
 #include <utility>
 
+#include "gateway/client_id_file.h"
+#include "gateway/session_connection.h"
+
 namespace holdfast {
 namespace {
 
 constexpr Duration kShutdownTimeout = std::chrono::seconds(1);
 constexpr Duration kDrainPollInterval = std::chrono::milliseconds(20);
+constexpr Duration kMaxLoginWaitTime = std::chrono::milliseconds(250);
+constexpr Duration kReleasePollInterval = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -20,6 +25,7 @@ GatewayWorker::GatewayWorker(SystemEventLoop& loop, Network& network, Random& ra
       network_(network),
       random_(random),
       cluster_secret_(options.cluster_secret),
+      client_ids_(options.client_ids),
       startup_options_{.timeout = options.startup_timeout,
                        .tls_context = load_tls_context(options.application_tls_directory,
                                                        TlsPurpose::kAcceptApplications),
@@ -33,9 +39,14 @@ void GatewayWorker::update_pairs(const PairRoutes& pairs) {
         .pair_name = name,
         .pair_id = route.pair_id,
         .cluster_secret = cluster_secret_,
-        .reassembly_budget = &connections_.get_budget().get_reassembly_budget()};
-    PairClient& client =
-        targets_.pairs.try_emplace(name, loop_, network_, random_, options).first->second;
+        .reassembly_budget = &connections_.get_budget().get_reassembly_budget(),
+        .ended_client_ids = client_ids_ != nullptr ? client_ids_->list_ended_clients(route.pair_id)
+                                                   : std::vector<ClientId>{}};
+    const auto [entry, is_new] =
+        targets_.pairs.try_emplace(name, loop_, network_, random_, options);
+    PairClient& client = entry->second;
+    if (is_new && client_ids_ != nullptr)
+      client_ids_->add_client(route.pair_id, client.get_client_id());
     client.set_node_addresses(route.addresses);
   }
 }
@@ -67,6 +78,40 @@ void GatewayWorker::serve_socket(std::unique_ptr<TcpSocket> socket) {
   ++accepted_count_;
   connections_.add_connection<StartupConnection>(std::move(socket), targets_, random_,
                                                  startup_options_);
+}
+
+PairClient* GatewayWorker::find_client(PairId pair_id) {
+  for (auto& [name, client] : targets_.pairs) {
+    if (client.get_pair_id() == pair_id) return &client;
+  }
+  return nullptr;
+}
+
+void GatewayWorker::start_journals(JournalContext& context, const InheritedConnections& inherited) {
+  connections_.set_journal_context(context);
+  for (const SavedSession& session : inherited.lost_sessions) {
+    if (PairClient* client = find_client(session.pair_id))
+      client->close_session(session.handle.token);
+  }
+  for (const int number : inherited.descriptors) {
+    FileDescriptor descriptor(number);
+    auto journal = std::make_unique<ConnectionJournal>(context, number);
+    if (PairClient* client = find_client(journal->get_checkpoint().session.pair_id))
+      SessionConnection::resume_connection(connections_, std::move(descriptor), std::move(journal),
+                                           *client);
+  }
+}
+
+void GatewayWorker::start_release(std::function<void(std::vector<FileDescriptor>)> on_released) {
+  on_released_ = std::move(on_released);
+  release_deadline_ = loop_.get_time() + kMaxLoginWaitTime;
+  poll_release();
+}
+
+void GatewayWorker::poll_release() {
+  if (connections_.has_logins() && loop_.get_time() < release_deadline_)
+    return release_timer_.start_after(kReleasePollInterval);
+  on_released_(connections_.release_connections());
 }
 
 void GatewayWorker::start_drain(Duration drain_timeout, std::function<void()> on_drained) {

@@ -5,6 +5,7 @@
 
 #include "common/credential_ring.h"
 #include "gateway/application_connection.h"
+#include "gateway/connection_journal.h"
 #include "gateway/gateway.h"
 #include "gateway/gateway_status.h"
 #include "gateway/startup_connection.h"
@@ -26,6 +27,11 @@ class GatewayWorker {
   // Ends the pair's connections, and forgets it, because its name may pass to another pair.
   void remove_pair(const std::string& name);
   void serve_socket(std::unique_ptr<TcpSocket> socket);
+  // Lets sessions outlive the process, and takes over `inherited`. Call after update_pairs().
+  void start_journals(JournalContext& context, const InheritedConnections& inherited);
+  // Waits briefly for the logins in progress, and then passes the descriptors of the connections
+  // that the next serving process continues to `on_released`.
+  void start_release(std::function<void(std::vector<FileDescriptor>)> on_released);
   // Ends each present connection with 57P01 once it is idle, and the others after `drain_timeout`,
   // and then calls `on_drained`. Later connections are served as usual.
   void start_drain(Duration drain_timeout, std::function<void()> on_drained);
@@ -41,11 +47,14 @@ class GatewayWorker {
 
  private:
   void poll_drain();
+  void poll_release();
+  [[nodiscard]] PairClient* find_client(PairId pair_id);
 
   SystemEventLoop& loop_;
   Network& network_;
   Random& random_;
   SecretRing cluster_secret_;
+  const ClientIdFile* client_ids_;
   StartupOptions startup_options_;
   LoginTargets targets_;
   ConnectionSet connections_;
@@ -56,6 +65,9 @@ class GatewayWorker {
   TimePoint drain_deadline_ = TimePoint::max();    // For all connections.
   std::optional<TimePoint> shutdown_deadline_;     // Set when the drain ends.
   Timer drain_timer_{loop_, [this] { poll_drain(); }};
+  std::function<void(std::vector<FileDescriptor>)> on_released_;
+  TimePoint release_deadline_;
+  Timer release_timer_{loop_, [this] { poll_release(); }};
 };
 
 }  // namespace holdfast

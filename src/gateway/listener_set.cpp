@@ -5,6 +5,7 @@
 
 #include <limits>
 
+#include "gateway/client_id_file.h"
 #include "io/descriptor_store.h"
 #include "protocol/digest.h"
 
@@ -20,14 +21,21 @@ std::string make_store_name(const ListenEndpoint& endpoint) {
 ListenerSet::ListenerSet(SystemEventLoop& loop,
                          std::vector<std::unique_ptr<ListenEndpoint>> endpoints,
                          const TcpAcceptor::DescriptorHandler& on_accept,
-                         const std::function<bool()>& has_capacity) {
-  std::map<std::string, FileDescriptor> stored_descriptors = take_stored_descriptors();
+                         const std::function<bool()>& has_capacity,
+                         SharedGatewayState* shared_state) {
+  std::map<std::string, FileDescriptor> stored_descriptors;
+  if (shared_state != nullptr) {
+    for (const auto& [name, descriptor] : shared_state->list_kept_descriptors()) {
+      if (name != ClientIdFile::kDescriptorName) stored_descriptors.emplace(name, descriptor);
+    }
+  }
   // The previous process may have had other addresses.
   for (auto& [name, descriptor] : stored_descriptors) {
     if (std::ranges::count(endpoints, name,
                            [](const auto& endpoint) { return make_store_name(*endpoint); }) == 0) {
       shutdown(descriptor.get_value(), SHUT_RDWR);
       remove_stored_descriptor(name);
+      shared_state->forget_descriptor(name);
     }
   }
   for (std::unique_ptr<ListenEndpoint>& endpoint : endpoints) {
@@ -35,10 +43,11 @@ ListenerSet::ListenerSet(SystemEventLoop& loop,
     FileDescriptor listener = endpoint->open_socket(std::move(stored_descriptors[name]));
     remove_stored_descriptor(name);
     const bool is_stored = store_descriptor(name, listener.get_value());
+    if (shared_state != nullptr) shared_state->keep_descriptor(name, listener.get_value());
     auto acceptor = std::make_unique<TcpAcceptor>(loop, endpoint->get_address(),
                                                   std::move(listener), on_accept);
     acceptor->set_capacity_check(has_capacity);
-    entries_.push_back({std::move(endpoint), std::move(acceptor), is_stored});
+    entries_.push_back({std::move(endpoint), std::move(acceptor), shared_state, is_stored});
   }
 }
 
@@ -66,7 +75,15 @@ void ListenerSet::close_listeners() {
   entries_.clear();
 }
 
+std::vector<FileDescriptor> ListenerSet::release_listeners() {
+  std::vector<FileDescriptor> descriptors;
+  for (const Entry& entry : std::exchange(entries_, {}))
+    descriptors.push_back(entry.acceptor->release_descriptor());
+  return descriptors;
+}
+
 void ListenerSet::Entry::divert_connections() {
+  if (shared_state != nullptr) shared_state->forget_descriptor(make_store_name(*endpoint));
   if (std::exchange(is_stored, false)) remove_stored_descriptor(make_store_name(*endpoint));
   if (!std::exchange(is_diverted, true)) endpoint->divert_connections(acceptor->get_descriptor());
 }

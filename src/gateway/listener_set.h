@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "gateway/listen_endpoint.h"
+#include "gateway/shared_state.h"
 #include "io/tcp_acceptor.h"
 
 namespace holdfast {
@@ -13,14 +14,17 @@ namespace holdfast {
 // successor that is already running, or through systemd to the next process of its service.
 class ListenerSet {
  public:
+  // `shared_state` may be null.
   ListenerSet(SystemEventLoop& loop, std::vector<std::unique_ptr<ListenEndpoint>> endpoints,
               const TcpAcceptor::DescriptorHandler& on_accept,
-              const std::function<bool()>& has_capacity);
+              const std::function<bool()>& has_capacity, SharedGatewayState* shared_state);
 
   // Diverts new connections from each listener that has a successor, and closes those that the
   // previous call diverted. Returns whether one awaits the next call.
   bool yield_to_successors();
   void close_listeners();
+  // Stops accepting, and leaves the listeners to the next serving process.
+  std::vector<FileDescriptor> release_listeners();
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
 
@@ -31,6 +35,7 @@ class ListenerSet {
 
     std::unique_ptr<ListenEndpoint> endpoint;
     std::unique_ptr<TcpAcceptor> acceptor;
+    SharedGatewayState* shared_state;
     bool is_stored = false;  // In systemd.
     bool is_diverted = false;
   };

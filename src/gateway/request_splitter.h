@@ -21,6 +21,9 @@ struct RequestBatch {
 // A CopyData over kMaxPostgresMessageSize becomes requests of kChunkSize.
 class RequestSplitter {
  public:
+  // See get_copy_data_size().
+  explicit RequestSplitter(std::size_t copy_data_size = 0) : copy_data_size_(copy_data_size) {}
+
   // Removes the next request from `input` and returns it, or nothing if it is incomplete; the next
   // call must then pass an extension of the same input. Throws SqlException at an invalid message.
   std::optional<RequestBatch> take_batch(std::string_view& input);
@@ -34,7 +37,7 @@ class RequestSplitter {
  private:
   std::optional<RequestBatch> take_copy_data(std::string_view& input);
 
-  std::size_t copy_data_size_ = 0;
+  std::size_t copy_data_size_;
   std::size_t checked_size_ = 0;
   std::size_t awaited_size_ = 0;
   postgres::FrontendType last_type_{};  // Of the last checked message.

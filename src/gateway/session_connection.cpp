@@ -46,9 +46,83 @@ bool starts_with_lost_session_error(std::string_view payload) {
 
 }  // namespace
 
+void SessionConnection::resume_connection(ConnectionSet& owner, FileDescriptor descriptor,
+                                          std::unique_ptr<ConnectionJournal> journal,
+                                          PairClient& client) {
+  const SavedSession saved = journal->get_checkpoint().session;
+  const std::string input = journal->read_input();
+  auto socket = std::make_unique<TcpSocket>(owner.get_loop(), std::move(descriptor));
+  socket->send_large_bytes(journal->read_output());
+  socket->set_recorder(std::move(journal));
+  owner.add_connection<SessionConnection>(std::move(socket), client, saved.handle)
+      .restore_session(saved, input);
+}
+
+// Any request makes the session that of this process's client. The node would otherwise end it.
+void SessionConnection::restore_session(const SavedSession& saved, std::string_view input) {
+  state_ = saved.conversation;
+  if (!saved.has_request) state_.is_reporting_activity = !state_.has_partial_reply;
+  request_offset_ = find_journal()->get_checkpoint().input.start_offset;
+  is_request_copy_data_ = saved.is_request_copy_data;
+  send_payload(input.substr(0, saved.request_size));
+  restore_input(input.substr(input.size() - saved.unsplit_size));
+  splitter_ = RequestSplitter(saved.copy_data_size);
+  process_events();
+}
+
+FileDescriptor SessionConnection::release_to_successor() {
+  ConnectionJournal* journal = find_journal();
+  if (journal == nullptr) return {};
+  if (!journal->get_checkpoint().is_resumable) {
+    get_socket().set_recorder(nullptr);
+    return {};
+  }
+  journal->release_slot();
+  session_.find_pair_session()->detach_session();
+  return release_socket()->release_descriptor();
+}
+
+ConnectionJournal* SessionConnection::find_journal() const {
+  // NOLINTNEXTLINE(*-static-cast-downcast): only this class sets a recorder.
+  return has_socket() ? static_cast<ConnectionJournal*>(get_socket().get_recorder()) : nullptr;
+}
+
+void SessionConnection::start_journal() {
+  JournalContext* context = get_owner().get_journal_context();
+  if (context == nullptr || find_journal() != nullptr || session_.find_pair_session() == nullptr)
+    return;
+  TcpSocket& socket = get_socket();
+  using enum ConnectionJournal::Mode;
+  const auto mode = socket.get_tls_stream() != nullptr ? kEncrypted : kResumable;
+  auto journal = ConnectionJournal::create_journal(*context, socket.get_descriptor(), mode);
+  if (journal && mode == kResumable) journal->record_output(socket.get_unsent_bytes());
+  socket.set_recorder(std::move(journal));
+}
+
+void SessionConnection::record_input(std::string_view bytes) {
+  if (ConnectionJournal* journal = find_journal()) journal->record_input(bytes);
+}
+
+void SessionConnection::save_session(std::size_t unsplit_size) {
+  ConnectionJournal* journal = find_journal();
+  if (journal == nullptr) return;
+  const ClientSession& session = *session_.find_pair_session();
+  journal->save_session(
+      {.pair_id = session.get_client().get_pair_id(),
+       .handle = session.get_handle(),
+       .conversation = state_,
+       .has_request = session.has_request(),
+       .is_request_copy_data = is_request_copy_data_,
+       .request_size = request_size_,
+       .unsplit_size = static_cast<std::uint32_t>(unsplit_size),
+       .copy_data_size = static_cast<std::uint32_t>(splitter_.get_copy_data_size())},
+      request_size_ > 0 ? request_offset_
+                        : journal->get_checkpoint().input.end_offset - unsplit_size);
+}
+
 void SessionConnection::process_input(std::string_view& input) {
   if (rollback_report_) return continue_rollback_report(input);
-  const bool is_output_blocked = get_unsent_size() > (has_partial_reply_ ? 0 : kChunkSize);
+  const bool is_output_blocked = get_unsent_size() > (state_.has_partial_reply ? 0 : kChunkSize);
   if (!session_.has_request() && !is_output_blocked) send_next_request(input);
   const std::size_t awaited_size = splitter_.get_awaited_size();
   if (session_.has_request()) {
@@ -59,10 +133,11 @@ void SessionConnection::process_input(std::string_view& input) {
     set_reading_paused(awaited_size > kReadAheadSize && !admit_request(awaited_size));
   }
   watch_activity();
+  save_session(input.size());
 }
 
 bool SessionConnection::has_unseen_activity() const {
-  return is_in_transaction_ && !has_partial_reply_ && session_.is_open() &&
+  return state_.is_in_transaction && !state_.has_partial_reply && session_.is_open() &&
          !session_.has_request() &&
          (splitter_.has_held_messages() || get_unsent_size() > kChunkSize);
 }
@@ -72,54 +147,67 @@ void SessionConnection::watch_activity() {
   if (!activity_timer_) {
     activity_timer_ = std::make_unique<Timer>(get_owner().get_loop(), [this] {
       if (!has_unseen_activity()) return;
-      is_reporting_activity_ = true;
+      state_.is_reporting_activity = true;
       session_.send_request({});
+      process_events();
     });
   }
   if (!activity_timer_->is_pending()) activity_timer_->start_after(kActivityReportInterval);
 }
 
 void SessionConnection::send_next_request(std::string_view& input) {
-  if (has_partial_reply_) {
+  const char* input_end = input.data() + input.size();
+  if (state_.has_partial_reply) {
     session_.fetch_partial_reply();
-  } else if (has_reached_terminate_) {
+  } else if (state_.has_reached_terminate) {
     finish_phase();
   } else if (const std::optional<RequestBatch> batch = splitter_.take_batch(input)) {
-    has_reached_terminate_ = batch->is_last;
-    last_sent_type_ = batch->last_type;
-    is_in_query_ |= last_sent_type_ == postgres::FrontendType::kQuery;
-    if (batch->payload.empty()) {
-      finish_phase();
-    } else if (batch->is_copy_data) {
-      std::string message;
-      postgres::append_message(message, postgres::FrontendType::kCopyData, batch->payload);
-      session_.send_request(message);
-    } else if (needs_fragments(batch->payload.size())) {
-      session_.send_large_request(take_input(batch->payload));
-    } else {
-      session_.send_request(batch->payload);
-    }
+    state_.has_reached_terminate = batch->is_last;
+    state_.last_sent_type = batch->last_type;
+    state_.is_in_query |= state_.last_sent_type == postgres::FrontendType::kQuery;
+    if (batch->payload.empty()) return finish_phase();
+    if (const ConnectionJournal* journal = find_journal())
+      request_offset_ =
+          journal->get_checkpoint().input.end_offset - (input_end - batch->payload.data());
+    is_request_copy_data_ = batch->is_copy_data;
+    send_payload(batch->payload);
+  }
+}
+
+void SessionConnection::send_payload(std::string_view payload) {
+  request_size_ = payload.size();
+  if (is_request_copy_data_) {
+    std::string message;
+    postgres::append_message(message, postgres::FrontendType::kCopyData, payload);
+    session_.send_request(message);
+  } else if (needs_fragments(payload.size())) {
+    session_.send_large_request(take_input(payload));
+  } else {
+    session_.send_request(payload);
   }
 }
 
 void SessionConnection::start_rollback_report() {
-  rollback_report_.emplace(is_in_query_, is_in_transaction_ ? postgres::TransactionStatus::kFailed
-                                                            : postgres::TransactionStatus::kIdle);
-  if (!is_reporting_activity_) send_bytes(rollback_report_->answer_request(last_sent_type_));
+  if (has_socket()) get_socket().set_recorder(nullptr);
+  rollback_report_.emplace(state_.is_in_query, state_.is_in_transaction
+                                                   ? postgres::TransactionStatus::kFailed
+                                                   : postgres::TransactionStatus::kIdle);
+  if (!state_.is_reporting_activity)
+    send_bytes(rollback_report_->answer_request(state_.last_sent_type));
   finish_request(ReplyStatus::kComplete);
 }
 
 void SessionConnection::continue_rollback_report(std::string_view& input) {
-  while (!has_reached_terminate_ && !rollback_report_->is_finished()) {
+  while (!state_.has_reached_terminate && !rollback_report_->is_finished()) {
     const std::optional<RequestBatch> batch = splitter_.take_batch(input);
     if (!batch) {
       // A drain waits for the end of a transaction, and so for this report.
-      is_in_transaction_ = rollback_report_->is_input_expected() || get_unsent_size() > 0;
+      state_.is_in_transaction = rollback_report_->is_input_expected() || get_unsent_size() > 0;
       set_reading_paused(false);
-      return start_timeout(is_in_transaction_ ? kUnreportedRollbackTimeout
-                                              : kReportedRollbackTimeout);
+      return start_timeout(state_.is_in_transaction ? kUnreportedRollbackTimeout
+                                                    : kReportedRollbackTimeout);
     }
-    has_reached_terminate_ = batch->is_last;
+    state_.has_reached_terminate = batch->is_last;
     if (!batch->payload.empty()) send_bytes(rollback_report_->answer_request(batch->last_type));
   }
   finish_phase();
@@ -127,7 +215,7 @@ void SessionConnection::continue_rollback_report(std::string_view& input) {
 
 bool SessionConnection::outlives_socket(std::string_view input) {
   input.remove_prefix(std::min(input.size(), splitter_.get_copy_data_size()));
-  if (!has_reached_terminate_ && !reaches_terminate(input)) return false;
+  if (!state_.has_reached_terminate && !reaches_terminate(input)) return false;
   start_timeout(kOrphanedRequestTimeout);
   return true;
 }
@@ -136,7 +224,7 @@ void SessionConnection::handle_open_reply(const OpenReply& /*reply*/) { HOLDFAST
 
 void SessionConnection::handle_reply(ReplyStatus status, std::string_view payload) {
   if (status == ReplyStatus::kSessionEnded && starts_with_lost_session_error(payload)) {
-    if (!has_commit_in_batch_) return start_rollback_report();
+    if (!state_.has_commit_in_batch) return start_rollback_report();
     std::string error;
     postgres::append_error(error, make_lost_session_after_commit_error(),
                            postgres::Severity::kFatal);
@@ -158,28 +246,31 @@ void SessionConnection::track_transaction(ReplyStatus status, std::string_view p
   track_commits(status, payload);
   // Messages without a response, such as the rest of a failed COPY, start no transaction.
   if (!payload.empty())
-    is_in_transaction_ = status == ReplyStatus::kPartial || !payload.ends_with(kIdleReadyForQuery);
+    state_.is_in_transaction =
+        status == ReplyStatus::kPartial || !payload.ends_with(kIdleReadyForQuery);
 }
 
 void SessionConnection::track_commits(ReplyStatus status, std::string_view payload) {
   if (status == ReplyStatus::kComplete && ends_with_ready_for_query(payload)) {
-    has_commit_in_batch_ = is_in_query_ = false;
+    state_.has_commit_in_batch = state_.is_in_query = false;
     return;
   }
   while (!payload.empty()) {
     const postgres::BackendMessage message = postgres::take_backend_message(payload);
-    if (message.type == postgres::BackendType::kReadyForQuery) has_commit_in_batch_ = false;
+    if (message.type == postgres::BackendType::kReadyForQuery) state_.has_commit_in_batch = false;
     if (message.type == postgres::BackendType::kCommandComplete &&
         is_durable_command(postgres::decode_command_complete(message.body))) {
-      has_commit_in_batch_ = true;
+      state_.has_commit_in_batch = true;
     }
   }
 }
 
 void SessionConnection::finish_request(ReplyStatus status) {
-  if (!std::exchange(is_reporting_activity_, false)) finish_admitted_request();
-  has_partial_reply_ = status == ReplyStatus::kPartial;
-  if (!has_partial_reply_ && status != ReplyStatus::kComplete) finish_phase();
+  request_size_ = 0;
+  is_request_copy_data_ = false;
+  if (!std::exchange(state_.is_reporting_activity, false)) finish_admitted_request();
+  state_.has_partial_reply = status == ReplyStatus::kPartial;
+  if (!state_.has_partial_reply && status != ReplyStatus::kComplete) finish_phase();
   if (!has_socket()) start_timeout(kOrphanedRequestTimeout);
   process_events();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/application_connection.h"
+#include "gateway/connection_journal.h"
 #include "gateway/gateway_session.h"
 #include "gateway/request_splitter.h"
 #include "gateway/rollback_report.h"
@@ -15,17 +16,25 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   SessionConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket, PairClient& client,
                     const auto& login)
       : ApplicationConnection(owner, std::move(socket), PollPriority::kNormal),
-        session_(client, *this, login) {}
+        session_(client, *this, login) {
+    start_journal();
+  }
+
+  // Continues the connection whose checkpoint `journal` has.
+  static void resume_connection(ConnectionSet& owner, FileDescriptor descriptor,
+                                std::unique_ptr<ConnectionJournal> journal, PairClient& client);
+  FileDescriptor release_to_successor() override;
 
   [[nodiscard]] bool uses_client(const PairClient& client) const override {
     return session_.uses_client(client);
   }
 
  private:
+  void record_input(std::string_view bytes) override;
   void process_input(std::string_view& input) override;
   bool outlives_socket(std::string_view input) override;
   [[nodiscard]] bool is_idle() const override {
-    return !is_in_transaction_ && !has_partial_reply_ && !session_.has_request();
+    return !state_.is_in_transaction && !state_.has_partial_reply && !session_.has_request();
   }
   [[nodiscard]] bool has_been_used() const override { return session_.has_been_used(); }
   [[nodiscard]] std::optional<std::size_t> find_request_size() const override {
@@ -42,6 +51,13 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   [[nodiscard]] bool has_unseen_activity() const;
   void watch_activity();
   void send_next_request(std::string_view& input);
+  void send_payload(std::string_view payload);
+
+  // Returns null if the connection ends with this process.
+  [[nodiscard]] ConnectionJournal* find_journal() const;
+  void start_journal();
+  void save_session(std::size_t unsplit_size);
+  void restore_session(const SavedSession& saved, std::string_view input);
   void start_rollback_report();
   void continue_rollback_report(std::string_view& input);
 
@@ -49,15 +65,11 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   RequestSplitter splitter_;
   std::unique_ptr<Timer> activity_timer_;
   std::optional<RollbackReport> rollback_report_;  // Replaces a lost session.
-  postgres::FrontendType last_sent_type_{};
-  bool is_in_query_ = false;            // A Query has no ReadyForQuery yet, as during its COPY.
-  bool is_reporting_activity_ = false;  // The unanswered request is an empty one.
-  bool has_partial_reply_ = false;
-  bool is_in_transaction_ = false;  // Also an implicit one, before its Sync.
-  // A COMMIT has completed since the last ReadyForQuery. The messages in between are one request
-  // for the application, but may be several for the node.
-  bool has_commit_in_batch_ = false;
-  bool has_reached_terminate_ = false;
+  ConversationState state_;
+  // The unanswered request's range of the input stream, and RequestBatch::is_copy_data.
+  bool is_request_copy_data_ = false;
+  std::uint32_t request_size_ = 0;
+  std::uint64_t request_offset_ = 0;
 };
 
 }  // namespace holdfast

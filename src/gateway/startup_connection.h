@@ -37,6 +37,7 @@ class StartupConnection final : public ApplicationConnection, private SessionObs
   ~StartupConnection() override;
 
   [[nodiscard]] bool uses_client(const PairClient& client) const override;
+  [[nodiscard]] bool is_logging_in() const override { return true; }
 
  private:
   // What the connection waits for.

@@ -10,7 +10,7 @@ namespace holdfast {
 
 std::map<std::string, FileDescriptor> take_stored_descriptors() {
   char** names = nullptr;
-  const int descriptor_count = sd_listen_fds_with_names(/*unset_environment=*/0, &names);
+  const int descriptor_count = sd_listen_fds_with_names(/*unset_environment=*/1, &names);
   const std::unique_ptr<char*, decltype(&std::free)> names_owner(names, &std::free);
   std::map<std::string, FileDescriptor> descriptors;
   for (int index = 0; index < descriptor_count; ++index) {

@@ -68,6 +68,11 @@ void PolledDescriptor::close_descriptor() {
   descriptor_ = {};
 }
 
+FileDescriptor PolledDescriptor::release_descriptor() {
+  detach_from_loop();
+  return std::move(descriptor_);
+}
+
 void PolledDescriptor::detach_from_loop() {
   leave_poll_set();
   unlink();

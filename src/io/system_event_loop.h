@@ -50,6 +50,7 @@ class PolledDescriptor : public boost::intrusive::list_base_hook<
   void set_polled_events(std::uint32_t events);
   void set_priority(PollPriority priority);
   void close_descriptor();
+  FileDescriptor release_descriptor();
   // Each is called on the thread of its loop. A requested flush is dropped.
   void detach_from_loop();
   void attach_to_loop(SystemEventLoop& loop);

@@ -40,6 +40,7 @@ class TcpAcceptor final : public Listener, private PolledDescriptor {
               DescriptorHandler on_accept);
 
   using PolledDescriptor::get_descriptor;
+  using PolledDescriptor::release_descriptor;
   // While `has_capacity` returns false, connections wait as if the process had no free descriptor.
   void set_capacity_check(std::function<bool()> has_capacity) {
     has_capacity_ = std::move(has_capacity);

@@ -81,6 +81,7 @@ TcpSocket::TcpSocket(SystemEventLoop& loop, const std::string& address,
 }
 
 TcpSocket::~TcpSocket() {
+  recorder_.reset();
   finish_delegated_write();
   if (tls_ && is_open()) tls_->close_stream();
   for (std::size_t count = later_outputs_.size() + 1; count > 0; --count) {
@@ -95,6 +96,7 @@ void TcpSocket::set_handlers(SocketHandlers handlers) {
 void TcpSocket::send_bytes(std::string_view bytes) {
   if (!is_open() || bytes.empty()) return;
   if (deferred_size_ > 0) return send_large_bytes(std::string(bytes));
+  if (is_recorded()) recorder_->record_output(bytes);
 
   if (get_unsent_size() == 0 && !is_connecting_) request_flush();
   queue_bytes(bytes);
@@ -103,6 +105,7 @@ void TcpSocket::send_bytes(std::string_view bytes) {
 void TcpSocket::send_large_bytes(std::string bytes) {
   if (!is_open() || bytes.empty()) return;
   if (!is_connecting_) request_flush();
+  if (is_recorded()) recorder_->record_output(bytes);
   deferred_size_ += bytes.size();
   deferred_outputs_.push_back(std::move(bytes));
 }
@@ -309,18 +312,24 @@ void TcpSocket::finish_connecting() {
   request_flush();
 }
 
+std::optional<std::string_view> TcpSocket::receive_bytes() {
+  if (is_recorded()) return recorder_->receive_bytes();
+  std::vector<char>& buffer = get_shared_buffers().input;
+  const ssize_t size = recv(get_descriptor(), buffer.data(), buffer.size(), 0);
+  if (size < 0) return std::nullopt;
+  return std::string_view(buffer.data(), size);
+}
+
 // Reads once: polling is level-triggered, so remaining input is reported again.
 void TcpSocket::read_input() {
   // recv() would sleep on the socket's lock, which the send thread holds during its call.
   has_postponed_input_ = is_delegated_write_prompt();
   if (has_postponed_input_) return;
-  std::vector<char>& buffer = get_shared_buffers().input;
-  const ssize_t size = recv(get_descriptor(), buffer.data(), buffer.size(), 0);
-  if (size > 0) {
-    std::string_view bytes(buffer.data(), size);
-    if (tls_) bytes = decrypt_input(bytes);
+  const std::optional<std::string_view> input = receive_bytes();
+  if (input && !input->empty()) {
+    const std::string_view bytes = tls_ ? decrypt_input(*input) : *input;
     if (!bytes.empty()) std::shared_ptr(handlers_)->on_data(bytes);
-  } else if (size == 0) {
+  } else if (input) {
     report_closure(CloseReason::kClosed);
   } else if (errno != EAGAIN && errno != EINTR) {
     report_closure(get_close_reason(errno));
@@ -328,7 +337,9 @@ void TcpSocket::read_input() {
 }
 
 void TcpSocket::write_output() {
-  record_write(SendCall{get_descriptor(), std::string_view(output_).substr(sent_size_)}.run_call());
+  const std::string_view bytes = std::string_view(output_).substr(sent_size_);
+  record_write(is_recorded() ? recorder_->send_bytes(bytes)
+                             : SendCall{get_descriptor(), bytes}.run_call());
 }
 
 bool TcpSocket::is_delegated_write_prompt() const {
@@ -382,6 +393,7 @@ void TcpSocket::update_polled_events() {
 }
 
 void TcpSocket::report_closure(CloseReason reason) {
+  recorder_.reset();
   finish_delegated_write();
   tls_.reset();
   handshake_step_.reset();

@@ -12,6 +12,7 @@
 #include "io/remote_endpoint.h"
 #include "io/send_thread.h"
 #include "io/socket_address.h"
+#include "io/socket_recorder.h"
 #include "io/system_event_loop.h"
 #include "io/tls_stream.h"
 
@@ -83,6 +84,7 @@ class TcpSocket final : private PolledDescriptor {
   void pause_reading();
   void resume_reading();
 
+  using PolledDescriptor::get_descriptor;
   using PolledDescriptor::set_priority;
   // `memory` is prefetched before the handlers run.
   void set_owner_memory(std::span<const std::byte> memory) { owner_memory_ = memory; }
@@ -90,6 +92,16 @@ class TcpSocket final : private PolledDescriptor {
   // set_handlers() may be called in between.
   void leave_loop();
   void join_loop(SystemEventLoop& loop);
+  // Unless the socket is encrypted, `recorder` makes its reads and writes. It may be null.
+  void set_recorder(std::unique_ptr<SocketRecorder> recorder) { recorder_ = std::move(recorder); }
+  [[nodiscard]] SocketRecorder* get_recorder() const { return recorder_.get(); }
+  // Precondition: the socket is not encrypted, and has less than 1 MiB of them.
+  [[nodiscard]] std::string_view get_unsent_bytes() const {
+    return std::string_view(output_).substr(sent_size_);
+  }
+  // Afterwards the socket neither writes nor closes the descriptor.
+  using PolledDescriptor::release_descriptor;
+
   // Lets `thread`, which must outlive the socket, make its writes.
   // Precondition: there is no on_drained handler.
   void set_send_thread(SendThread& thread) { send_thread_ = &thread; }
@@ -102,6 +114,8 @@ class TcpSocket final : private PolledDescriptor {
   void adopt_descriptor(FileDescriptor descriptor);
   void start_connecting(const SocketAddress& address, const std::string& source_host);
   void finish_connecting();
+  [[nodiscard]] bool is_recorded() const { return recorder_ && !tls_; }
+  std::optional<std::string_view> receive_bytes();
   void read_input();
   std::string_view decrypt_input(std::string_view ciphertext);
   void start_handshake_step(std::string_view ciphertext);
@@ -139,6 +153,7 @@ class TcpSocket final : private PolledDescriptor {
   std::shared_ptr<TlsStream> tls_;
   std::shared_ptr<HandshakeQueue::Step> handshake_step_;  // The socket is not polled meanwhile.
   std::span<const std::byte> owner_memory_;
+  std::unique_ptr<SocketRecorder> recorder_;
   SendThread* send_thread_ = nullptr;
   SendThread::Slot* delegated_write_ = nullptr;
   std::string delegated_output_;  // The bytes of `delegated_write_`, which precede `output_`.

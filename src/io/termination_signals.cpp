@@ -36,6 +36,14 @@ TerminationSignals::TerminationSignals(SystemEventLoop& loop,
 void TerminationSignals::handle_events(std::uint32_t /*events*/) {
   signalfd_siginfo information{};
   if (read(get_descriptor(), &information, sizeof(information)) <= 0) return;
+  // A gateway's supervisor passes on the signal that a whole process group has received.
+  const TimePoint now = get_loop().get_time();
+  const bool is_from_other_sender =
+      std::exchange(sender_id_, information.ssi_pid) != information.ssi_pid;
+  if (information.ssi_signo == SIGTERM && has_received_signal_ && is_from_other_sender &&
+      now - signal_time_ < std::chrono::milliseconds(100))
+    return;
+  signal_time_ = now;
   const bool is_first = !std::exchange(has_received_signal_, true);
   on_signal_(is_first && information.ssi_signo == SIGTERM ? StopMode::kGraceful
                                                           : StopMode::kImmediate);

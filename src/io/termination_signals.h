@@ -25,6 +25,8 @@ class TerminationSignals final : private PolledDescriptor {
 
   std::function<void(StopMode)> on_signal_;
   bool has_received_signal_ = false;
+  std::uint32_t sender_id_ = 0;
+  TimePoint signal_time_;
 };
 
 }  // namespace holdfast

@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 #include <variant>
+#include <vector>
 
 #include "common/encoding.h"
 #include "protocol/session_messages.h"
@@ -122,6 +123,11 @@ struct Receipt {
 // Replaces ClientHeartbeat while the primary's heartbeat is overdue.
 struct SilenceReport {};
 
+// The primary closes the sessions of these clients, unless they are connected.
+struct ClientEndNotice {
+  std::vector<ClientId> client_ids;
+};
+
 enum class TunnelEvent : std::uint8_t { kOpen, kMessage, kClose };
 
 // Part of a tunnel: a connection of a client to the primary, which another node relays. It carries
@@ -157,9 +163,10 @@ struct StampedMessage {
   EngineMessageView message;
 };
 
-using ClientEnvelope = std::variant<ClientMessage, ClientHello, ClientHeartbeat, CommitNotice,
-                                    PromotionNotice, PayloadFragment, FragmentAcknowledgement,
-                                    WorkerHello, ReceiptRequest, TunnelFrame, SilenceReport>;
+using ClientEnvelope =
+    std::variant<ClientMessage, ClientHello, ClientHeartbeat, CommitNotice, PromotionNotice,
+                 PayloadFragment, FragmentAcknowledgement, WorkerHello, ReceiptRequest, TunnelFrame,
+                 SilenceReport, ClientEndNotice>;
 using NodeEnvelope = std::variant<StampedMessage, NodeStatus, HeartbeatInterval, CommitNotice,
                                   PromotionNotice, PayloadFragment, FragmentAcknowledgement,
                                   WorkerAssignment, WorkerHeartbeat, Receipt, TunnelFrame>;

@@ -184,6 +184,9 @@ void ClientServer::handle_envelope(Peer& peer, std::string_view bytes) {
     peer.has_reported_silence = false;
   } else if (std::holds_alternative<SilenceReport>(envelope)) {
     peer.has_reported_silence = true;
+  } else if (const auto* ended = std::get_if<ClientEndNotice>(&envelope)) {
+    if (handlers_.on_client_end && status_.state != ServingState::kNotPrimary)
+      std::ranges::for_each(ended->client_ids, handlers_.on_client_end);
   } else if (const auto* frame = std::get_if<TunnelFrame>(&envelope)) {
     handle_tunnel_frame(peer, *frame);
   } else if (const auto* hello = std::get_if<ClientHello>(&envelope)) {

@@ -46,6 +46,8 @@ struct ClientServerHandlers {
   std::function<bool(const CommitNotice& notice)> on_commit_notice;
   // Called in every state. Optional.
   std::function<void(const PromotionNotice& notice)> on_promotion_notice;
+  // For each id of a ClientEndNotice, while the state is not kNotPrimary. Optional.
+  std::function<void(ClientId client_id)> on_client_end;
   // A client asks this node to relay `tunnel` to the primary. Optional.
   std::function<void(std::unique_ptr<Connection> tunnel)> on_tunnel;
 };

@@ -12,7 +12,12 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, SLOWDOWN_FACTOR, wait_until
+from holdfast_tools.cluster import (
+    HOLDFAST_PROGRAM,
+    SLOWDOWN_FACTOR,
+    find_serving_process,
+    wait_until,
+)
 from postgres_messages import encode_message
 from postgres_tools import query_value
 
@@ -61,7 +66,7 @@ def replace_gateway(cluster, resources, *options, prefix=()):
 
 
 def measure_peak_size(process):
-    status = Path(f"/proc/{process.pid}/status").read_text()
+    status = Path(f"/proc/{find_serving_process(process.pid)}/status").read_text()
     return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) << 10
 
 

@@ -1,9 +1,11 @@
 """The sessions of a lost gateway end after the grace period, and no other session notices."""
 
+import os
+import signal
 import time
 
 import pytest
-from holdfast_tools.cluster import wait_until
+from holdfast_tools.cluster import find_serving_process, wait_until
 from networked_cluster import GATEWAYS
 from postgres_tools import query_value, start_call
 from recorded_workload import run_recorded_workload
@@ -86,8 +88,8 @@ def test_cancel_reaches_a_request_that_its_gateway_resends_late(networked_cluste
     assert query_value(waiter, INCREMENT) == 1
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the driver's socket ends with the gateway")
-def test_transaction_continues_after_its_gateway_dies(networked_cluster):
+@pytest.mark.xfail(raises=AssertionError, reason="OpenSSL cannot export a connection")
+def test_tls_session_continues_after_the_serving_process_dies(networked_cluster):
     holder = open_lock_holder(networked_cluster)
-    networked_cluster.kill_processes(LOST_GATEWAY)
+    os.kill(find_serving_process(networked_cluster.processes[LOST_GATEWAY].pid), signal.SIGKILL)
     assert start_call(holder.execute, "COMMIT").exception(timeout=30) is None

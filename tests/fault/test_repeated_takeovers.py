@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from holdfast_tools.cluster import SLOWDOWN_FACTOR, wait_until
+from holdfast_tools.cluster import SLOWDOWN_FACTOR, find_serving_process, wait_until
 from node_tools import (
     FULL_SUITE_SCALE,
     IS_FULL_SUITE,
@@ -33,7 +33,9 @@ def measure_usage_mib(cluster):
     nodes = cluster.fetch_pair().nodes
     sizes = {
         "node memory": max(measure_memory_size(node.pid) for node in nodes),
-        "gateway memory": measure_memory_size(cluster.fetch_status()["gateways"][0]["pid"]),
+        "gateway memory": measure_memory_size(
+            find_serving_process(cluster.fetch_status()["gateways"][0]["pid"])
+        ),
         "node disk": max(measure_file_size(node, "*") for node in nodes),
     }
     return {name: size >> 20 for name, size in sizes.items()}

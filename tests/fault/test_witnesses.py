@@ -7,7 +7,7 @@ import time
 
 import psycopg
 import pytest
-from holdfast_tools.cluster import Node, run_holdfast, wait_until
+from holdfast_tools.cluster import Node, find_serving_process, run_holdfast, wait_until
 from holdfast_tools.ports import HOST, reserve_ports
 from node_tools import kill_nodes, start_without_waiting, wait_until_settled
 from recovery_tools import (
@@ -202,7 +202,7 @@ def test_gateway_refuses_a_primary_without_a_commit_that_it_saw(create_cluster):
     power_off(cluster, commit_around_snapshots(cluster))
     restore_snapshots(cluster)
 
-    gateway_process_id = cluster.fetch_status()["gateways"][0]["pid"]
+    gateway_process_id = find_serving_process(cluster.fetch_status()["gateways"][0]["pid"])
     os.kill(gateway_process_id, signal.SIGSTOP)
     cluster.start_processes()
     os.kill(gateway_process_id, signal.SIGCONT)

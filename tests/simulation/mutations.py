@@ -30,7 +30,7 @@ COMMITS = "request/commit_coordinator.cpp"
 MUTATIONS = {
     "replies wait for the standby": [(PERMIT, "mirror_progress.received_lsn", "Lsn{~0ULL}")],
     "replies are held during an admission": [
-        (STREAM, "(!mirror_) return make_solo", "(!are_commits_enabled()) return make_solo")
+        (STREAM, "permit = mirror_ ?", "permit = are_commits_enabled() ?")
     ],
     "a permit without a mirror ends at the open frame": [
         (PERMIT, "= open_frame_lsn", "= get_successor(open_frame_lsn)")
@@ -153,6 +153,10 @@ MUTATIONS = {
         ("failover/replica.cpp", "if (!is_connected) probe_with_large_packets();", "")
     ],
     "a member with fewer clients gives way": [(POLICY, "if (has_fewer_clients)", "if (false)")],
+    "a client that hears nothing does not count": [
+        ("replication/client_server.cpp", "has_reported_silence = true", "has_reported_silence = 0")
+    ],
+    "without a spare, the primary wins a tie": [(POLICY, "loss.is_primary_preferred ||", "")],
     "a requested switchover checks the quorum twice": [
         ("failover/role_controller_handover.cpp", "switchover_.is_requested()", "false")
     ],
@@ -225,7 +229,7 @@ MUTATIONS = {
         ("replication/follower_feed.cpp", "now + timeouts.slow_stream_memory", "now")
     ],
     "clients drop replies of superseded epochs": [
-        ("client/primary_router.cpp", "stamped->epoch >= highest_epoch_", "true")
+        ("client/primary_router.cpp", "= stamped->epoch >= highest_epoch_", "= true")
     ],
     "a repeated request does not run again": [
         (WORKER, "if (is_next) {", "if (is_next || !is_busy) {")

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "gateway/shared_state.h"
+
+namespace holdfast {
+
+// `holdfast gateway --check` exits with this status if it is run for an upgrade, and cannot read
+// the shared memory of the running program.
+inline constexpr int kIncompatibleStateExitStatus = 3;
+[[nodiscard]] bool is_upgrade_state_incompatible();
+
+// Turns this process into the supervisor of a gateway, and returns in each serving process that it
+// starts. The supervisor reads no network input, and exits with the status of a serving process
+// that ends by itself. It restarts one that crashes, passes on SIGTERM, SIGINT and SIGHUP, and runs
+// the installed program on SIGUSR2.
+//
+// The two share one descriptor table, so sockets outlive the serving process at no cost for each.
+// Precondition: the process has one thread.
+SharedGatewayState& start_serving_process();
+
+}  // namespace holdfast
