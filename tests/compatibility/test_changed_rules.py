@@ -39,6 +39,7 @@ def test_definitions_with_another_meaning_are_refused(connection):
         "mixed_codes",
         "moscow",
         "stations_upper_idx",
+        "zone_input",
     ]
     for statement in ("TABLE mixed_codes", "INSERT INTO stations VALUES ('Öst')"):
         with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="Recreate it with"):

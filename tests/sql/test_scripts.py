@@ -94,10 +94,9 @@ def test_do_block_refuses_other_statements(server_uris, statement):
         "SELECT array_length(NULL::anyarray, 1)",
         "PREPARE first_label (anyenum) AS SELECT enum_first($1)",
         "SELECT DISTINCT ROW(n, '{}'::json) FROM generate_series(1, 2) n",
-        "SELECT array_position(ARRAY[1], 1, 1)",
         "SELECT to_char(interval '1 hour', 'HH24')",
-        "SELECT random(1, 6)",
-        "SELECT width_bucket(1, 0, 10, 5)",
+        "SELECT random(1.5, 6)",
+        "SELECT setseed(0)",
     ],
 )
 def test_unimplemented_expression_is_reported_as_such(server_uris, statement):

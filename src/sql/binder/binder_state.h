@@ -34,6 +34,7 @@ struct BinderState {
   bool is_in_view = false;                   // The relations need no privilege.
   std::vector<ObjectId> open_view_ids;       // The views whose queries are being lowered.
   bool expands_views = true;                 // False if the query is only being validated.
+  bool reads_rows = true;  // False if the query is only being defined or described.
   // For an index or a generated column: a float's cast to text ignores extra_float_digits, and
   // AT TIME ZONE ignores the abbreviations of the session's zone.
   bool ignores_session_settings = false;

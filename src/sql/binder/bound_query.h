@@ -34,6 +34,10 @@ struct TableRelation {
   std::vector<BoundIndex> indexes;  // Over those slots.
   std::optional<RowLock> lock;
   HiddenRows hidden_rows = HiddenRows::kNone;
+  // If not empty, these have the rows: the partitions, parallel to table->children, or else the
+  // table and all that inherit from it. Each key then starts with make_member_prefix().
+  std::vector<TableRelation> members;
+  ExpressionPtr first_partition_key;  // Null unless the members are partitions.
 
   [[nodiscard]] Slot get_column_slot(ColumnNumber number) const {
     return first_slot + static_cast<Slot>(number - 1);

@@ -7,7 +7,9 @@
 #include <utility>
 
 #include "sql/binder/compared_operands.h"
+#include "sql/binder/domain_lowering.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/binder/hierarchy_lowering.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/large_values.h"
 #include "sql/functions/session_zone_variants.h"
@@ -151,7 +153,9 @@ const Function& get_field_selector() {
 
 FunctionTable make_binder_functions() {
   FunctionTable table{.internal_functions = {&get_exact_float_cast(), &get_field_selector(),
-                                             &get_refusal_function()}};
+                                             &get_refusal_function(),
+                                             &get_domain_check_function()}};
+  std::ranges::copy(list_hierarchy_functions(), std::back_inserter(table.internal_functions));
   for (const SessionZoneVariant& variant : get_session_zone_variants()) {
     table.internal_functions.push_back(&variant.function);
   }
@@ -192,6 +196,11 @@ ExpressionPtr build_operator_call(BinderState& state, std::string_view name, Exp
 
 ExpressionPtr build_cast(BinderState& state, const ExpressionPtr& value, ResolvedType target,
                          resolved::Cast cast) {
+  if (target.type_id == TypeId::kBit && is_integer_type(value->type_id)) {
+    return build_function_call(
+        state, "bit",
+        {value, make_constant(Value::from_integer(target.type_modifier), TypeId::kInt4)});
+  }
   ExpressionPtr result = convert_type(state, value, target.type_id);
   if (target.type_modifier == kNoTypeModifier) return result;
   return fold_call(

@@ -66,7 +66,10 @@ ViewQuery define_view_query(const ast::Query& query, const BindingContext& conte
   auto tree = std::make_shared<ResolvedQuery>(*resolve_query(query, {}, context).query);
   // The views that a released view reads may not have been migrated yet.
   const bool is_released = context.released_text_rules != nullptr;
-  BinderState state{.context = context, .is_in_view = is_released, .expands_views = !is_released};
+  BinderState state{.context = context,
+                    .is_in_view = is_released,
+                    .expands_views = !is_released,
+                    .reads_rows = false};
   lower_query(state, *tree);
   decode_query(encode_query(tree));  // Fails now if the tree is too deep.
   tree->primary_key_table_ids.assign(state.primary_key_table_ids.begin(),
@@ -76,7 +79,7 @@ ViewQuery define_view_query(const ast::Query& query, const BindingContext& conte
 
 QueryDescription describe_query(const ast::Query& query, const BindingContext& context) {
   const ResolvedQueryPtr tree = resolve_query(query, {}, context).query;
-  BinderState state{.context = context};
+  BinderState state{.context = context, .reads_rows = false};
   lower_query(state, *tree);
   QueryDescription description{describe_columns(*tree)};
   for (const TableLock& lock : state.statement.table_locks) {

@@ -13,6 +13,7 @@
 #include "sql/binder/compared_operands.h"
 #include "sql/binder/comparison_lowering.h"
 #include "sql/binder/constant_lowering.h"
+#include "sql/binder/domain_lowering.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/write_lowering.h"
 #include "sql/resolved/row_types.h"
@@ -70,6 +71,8 @@ class NodeLowering {
     return lower_subquery(scope_, expression_, node);
   }
   ExpressionPtr operator()(const resolved::Cast& node) {
+    if (node.domain_id != kNoObject)
+      return bind_domain_checks(state_, node.domain_id, lower_argument(0));
     return build_cast(state_, lower_argument(0), {expression_.type.id, expression_.type.modifier},
                       node);
   }

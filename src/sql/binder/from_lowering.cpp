@@ -11,6 +11,7 @@
 #include "sql/binder/expression_lowering.h"
 #include "sql/binder/function_rescans.h"
 #include "sql/binder/hidden_rows.h"
+#include "sql/binder/hierarchy_lowering.h"
 #include "sql/binder/query_lowering.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/resolved/row_types.h"
@@ -69,6 +70,11 @@ class SourceLowering {
       statement.required_privileges[table->id] |= kSelectPrivilege;
     }
     const std::string& name = relation_.alias.empty() ? table->name : relation_.alias;
+    if (table->is_unpopulated && state_.reads_rows) {
+      throw_error_at(ast::kNoLocation, sqlstate::kObjectNotInPrerequisiteState,
+                     fmt::format("materialized view \"{}\" has not been populated", table->name),
+                     "Use the REFRESH MATERIALIZED VIEW command.");
+    }
     if (table->kind == RelationKind::kView && state_.expands_views) {
       QueryRelation node{.query = lower_view_query(state_, *table), .view_id = table->id};
       if (!state_.is_in_view) classify_hidden_rows(*node.query);
@@ -77,12 +83,13 @@ class SourceLowering {
     }
     result_.first_slot = allocate_row_slots(statement, *table, name);
     statement.allocate_slot();  // For the row's key.
-    return make_relation(
-        TableRelation{.table = table,
-                      .alias = name,
-                      .first_slot = result_.first_slot,
-                      .indexes = bind_indexes(state_, *table, result_.first_slot),
-                      .hidden_rows = state_.is_in_view ? HiddenRows::kUnknown : HiddenRows::kNone});
+    TableRelation node{.table = table,
+                       .alias = name,
+                       .first_slot = result_.first_slot,
+                       .indexes = bind_indexes(state_, *table, result_.first_slot),
+                       .hidden_rows = state_.is_in_view ? HiddenRows::kUnknown : HiddenRows::kNone};
+    if (!source.is_only) add_hierarchy_members(state_, node);
+    return make_relation(std::move(node));
   }
 
   RelationPtr operator()(const resolved::DerivedTable& source) {

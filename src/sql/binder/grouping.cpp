@@ -47,6 +47,7 @@ void collect_determined_slots(const Relation& relation, const BoundQuery& query,
     collect_determined_slots(*outer_join->right, query, slots);
   } else if (const auto* table = std::get_if<TableRelation>(&relation.node)) {
     if (table->table->find_primary_key() != nullptr &&
+        (table->members.empty() || table->table->is_partitioned()) &&
         std::ranges::all_of(table->indexes.front().keys, [&](const ExpressionPtr& key) {
           return find_assignment(query.group_keys, key) != nullptr;
         })) {

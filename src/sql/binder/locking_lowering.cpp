@@ -7,6 +7,7 @@
 #include "common/fiber.h"
 #include "common/overloaded.h"
 #include "sql/binder/from_lowering.h"
+#include "sql/binder/hierarchy_lowering.h"
 #include "sql/parser/sql_text.h"
 
 namespace holdfast::sql {
@@ -46,7 +47,7 @@ void lock_relation(BoundStatement& statement, Relation& relation, RowLock lock, 
                      throw_unsupported("locking rows of a system catalog");
                    }
                    node.lock = merge_locks(node.lock, lock);
-                   require_table_lock(statement, node.table->id, LockMode::kRowShare);
+                   require_member_locks(statement, node, LockMode::kRowShare);
                    if (!is_in_view)
                      statement.required_privileges[node.table->id] |= kUpdatePrivilege;
                  },

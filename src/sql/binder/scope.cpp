@@ -5,6 +5,7 @@
 #include "sql/binder/call_builder.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/expression_lowering.h"
+#include "sql/binder/hierarchy_lowering.h"
 #include "sql/resolved/row_types.h"
 
 namespace holdfast::sql {
@@ -37,6 +38,13 @@ ExpressionPtr lower_column(Scope& scope, const ResolvedExpression& expression,
                            const resolved::Column& node) {
   const Scope& owner = scope.get_ancestor(node.relation.levels_up);
   const ScopeRelation& relation = owner.relations[node.relation.index];
+  if (node.number < 0) {
+    const auto* table =
+        relation.relation ? std::get_if<TableRelation>(&relation.relation->node) : nullptr;
+    if (table == nullptr || table->first_slot != relation.first_slot)
+      throw_unsupported("a system column of a new row");
+    return import_outer_value(scope, owner, make_system_column(*table, node.number));
+  }
   const auto index = static_cast<Slot>(node.number - 1);
   if (!relation.merged_values.empty()) {
     return import_outer_value(scope, owner, relation.merged_values[index]);

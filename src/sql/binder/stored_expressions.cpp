@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/domain_lowering.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/expression_lowering.h"
 #include "sql/catalog/index_versions.h"
@@ -59,6 +60,13 @@ ExpressionOptions make_column_options(const TableDefinition* table,
           .target_column_name = column.name};
 }
 
+ExpressionPtr lower_key(Scope& scope, const TableDefinition& table, const IndexKey& key,
+                        Slot first_slot) {
+  return key.column_number == 0
+             ? lower_stored_expression(scope, key.expression, {.table = &table})
+             : make_slot(first_slot + static_cast<Slot>(key.column_number - 1), key.type_id);
+}
+
 }  // namespace
 
 const Function& get_refusal_function() {
@@ -99,12 +107,12 @@ StandaloneExpression lower_standalone_expression(const ResolvedPtr& expression,
 }
 
 ExpressionPtr bind_column_default(BinderState& state, const ColumnDefinition& column) {
-  if (column.is_dropped || column.default_expression.is_empty()) {
+  const StoredExpression expression = find_effective_default(column, state.context.catalog);
+  if (column.is_dropped || expression.is_empty()) {
     return make_constant({}, column.type_id, column.type_modifier);
   }
   Scope scope{.state = state};
-  return lower_stored_expression(scope, column.default_expression,
-                                 make_column_options(nullptr, column));
+  return lower_stored_expression(scope, expression, make_column_options(nullptr, column));
 }
 
 std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& table,
@@ -116,10 +124,7 @@ std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& 
     BoundIndex& index = indexes.emplace_back(BoundIndex{.definition = &definition});
     index.is_outdated = is_index_outdated(definition);
     for (const IndexKey& key : definition.keys) {
-      index.keys.push_back(
-          key.column_number == 0
-              ? lower_stored_expression(scope, key.expression, {.table = &table})
-              : make_slot(first_slot + static_cast<Slot>(key.column_number - 1), key.type_id));
+      index.keys.push_back(lower_key(scope, table, key, first_slot));
     }
     if (!definition.predicate.is_empty()) {
       index.predicate = lower_stored_expression(scope, definition.predicate,
@@ -133,6 +138,16 @@ std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& 
     index.is_outdated |= index.depends_on_interval_style;
   }
   return indexes;
+}
+
+ExpressionList bind_partition_keys(BinderState& state, const TableDefinition& table,
+                                   Slot first_slot) {
+  const ScopedAssignment guard(state.ignores_session_settings, true);
+  Scope scope = make_row_scope(state, first_slot);
+  ExpressionList keys;
+  for (const IndexKey& key : table.partition_keys)
+    keys.push_back(lower_key(scope, table, key, first_slot));
+  return keys;
 }
 
 ExpressionList bind_checks(BinderState& state, const TableDefinition& table, Slot first_slot) {

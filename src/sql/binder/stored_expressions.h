@@ -25,6 +25,8 @@ std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& 
                                      Slot first_slot);
 std::vector<BoundGeneration> bind_generations(BinderState& state, const TableDefinition& table,
                                               Slot first_slot);
+ExpressionList bind_partition_keys(BinderState& state, const TableDefinition& table,
+                                   Slot first_slot);
 ExpressionList bind_checks(BinderState& state, const TableDefinition& table, Slot first_slot);
 
 }  // namespace holdfast::sql

@@ -83,7 +83,7 @@ class StructureWriter {
   }
 
   void add_node(const TableRelation& node) {
-    add_numbers(node.table->id);
+    add_numbers(node.table->id, node.members.size());
     add_slot(node.first_slot);
   }
   void add_node(const QueryRelation& node) {

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "sql/binder/domain_lowering.h"
+#include "sql/binder/expression_builder.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/resolver/resolver.h"
 
@@ -20,16 +22,36 @@ TablePtr get_related_table(CatalogReader& catalog, const TablePtr& table, Object
                               table->name));
 }
 
-}  // namespace
-
-StandaloneExpression bind_standalone_expression(const ast::Expression& expression,
-                                                const ExpressionOptions& options,
-                                                const BindingContext& context) {
-  return lower_standalone_expression(resolve_standalone_expression(expression, options, context),
-                                     options, context);
+void add_partitioning(WritePlan& plan, const TablePtr& table, const BindingContext& context) {
+  BinderState state{.context = context};
+  ExpressionList keys =
+      bind_partition_keys(state, *table, allocate_row_slots(state.statement, *table, {}));
+  plan.partitionings.emplace(
+      table->id, BoundPartitioning{table, map_columns(*plan.table, *table), std::move(keys),
+                                   static_cast<Slot>(state.statement.slots.size()),
+                                   PartitionSelector(*table)});
 }
 
-WritePlanPtr bind_write_plan(TablePtr table, const BindingContext& context) {
+void add_ancestor_partitionings(WritePlan& plan, const BindingContext& context) {
+  for (const TablePtr& ancestor : list_partition_ancestors(*plan.table, context.catalog))
+    add_partitioning(plan, ancestor, context);
+}
+
+// A foreign key that references a partitioned table references the rows of its partitions.
+void add_ancestor_references(WritePlan& plan, CatalogReader& catalog) {
+  for (const TablePtr& ancestor : list_partition_ancestors(*plan.table, catalog)) {
+    for (const ForeignKeyReference& reference : ancestor->referencing_foreign_keys) {
+      const TablePtr owner = get_related_table(catalog, plan.table, reference.table_id);
+      const auto key =
+          std::make_shared<ForeignKeyDefinition>(*owner->find_foreign_key(reference.constraint_id));
+      for (ColumnNumber& number : key->referenced_columns)
+        number = plan.table->get_column(ancestor->get_column(number).name).number;
+      plan.referencing_foreign_keys.push_back({key.get(), owner, plan.table, key});
+    }
+  }
+}
+
+WritePlan bind_single_table(TablePtr table, const BindingContext& context) {
   BinderState state{.context = context};
   const Slot first_slot = allocate_row_slots(state.statement, *table, {});
   WritePlan plan{.generations = bind_generations(state, *table, first_slot),
@@ -37,6 +59,9 @@ WritePlanPtr bind_write_plan(TablePtr table, const BindingContext& context) {
                  .indexes = bind_indexes(state, *table, first_slot)};
   for (const ColumnDefinition& column : table->columns) {
     plan.defaults.push_back(bind_column_default(state, column));
+    if (column.domain_id == kNoObject) continue;
+    plan.domain_checks.push_back(bind_domain_checks(
+        state, column.domain_id, make_slot(first_slot + column.number - 1, column.type_id)));
   }
   for (const ForeignKeyDefinition& foreign_key : table->foreign_keys) {
     plan.foreign_keys.push_back(
@@ -51,6 +76,38 @@ WritePlanPtr bind_write_plan(TablePtr table, const BindingContext& context) {
   }
   plan.slot_count = static_cast<Slot>(state.statement.slots.size());
   plan.table = std::move(table);
+  add_ancestor_references(plan, context.catalog);
+  return plan;
+}
+
+}  // namespace
+
+StandaloneExpression bind_standalone_expression(const ast::Expression& expression,
+                                                const ExpressionOptions& options,
+                                                const BindingContext& context) {
+  return lower_standalone_expression(resolve_standalone_expression(expression, options, context),
+                                     options, context);
+}
+
+WritePlanPtr bind_write_plan(TablePtr table, const BindingContext& context) {
+  if (table->is_partitioned()) return bind_hierarchy_write_plan(std::move(table), context);
+  WritePlan plan = bind_single_table(std::move(table), context);
+  add_ancestor_partitionings(plan, context);
+  return std::make_shared<const WritePlan>(std::move(plan));
+}
+
+WritePlanPtr bind_hierarchy_write_plan(TablePtr table, const BindingContext& context) {
+  WritePlan plan = bind_single_table(std::move(table), context);
+  add_ancestor_partitionings(plan, context);
+  for (const TablePtr& member : list_hierarchy(plan.table, context.catalog)) {
+    context.execution.access.check_interrupts();
+    if (member->is_partitioned()) {
+      add_partitioning(plan, member, context);
+    } else {
+      plan.member_plans[member->id] =
+          std::make_shared<const WritePlan>(bind_single_table(member, context));
+    }
+  }
   return std::make_shared<const WritePlan>(std::move(plan));
 }
 

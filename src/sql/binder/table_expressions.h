@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "sql/binder/expression.h"
+#include "sql/catalog/partitions.h"
 #include "sql/resolver/binding_context.h"
 
 namespace holdfast::sql {
@@ -39,11 +40,21 @@ struct BoundForeignKey {
   const ForeignKeyDefinition* definition = nullptr;  // Owned by `referencing_table`.
   TablePtr referencing_table;
   TablePtr referenced_table;
+  // Owns `definition` instead, with the columns of a partition of the table that it references.
+  std::shared_ptr<const ForeignKeyDefinition> partition_definition;
 };
 
 struct BoundGeneration {
   ColumnNumber column_number = 0;
   ExpressionPtr value;  // Cast to the column's type and modifier.
+};
+
+struct BoundPartitioning {
+  TablePtr table;
+  ColumnMap columns;  // From the table of the WritePlan.
+  ExpressionList keys;
+  Slot slot_count = 0;
+  PartitionSelector selector;
 };
 
 // Everything that a write to one table evaluates. NOT NULL is in the column definitions.
@@ -58,11 +69,18 @@ struct WritePlan {
   std::vector<BoundIndex> indexes;  // Parallel to table->indexes.
   std::vector<BoundForeignKey> foreign_keys;              // Parallel to the table's.
   std::vector<BoundForeignKey> referencing_foreign_keys;  // Parallel to the table's.
+  ExpressionList domain_checks;                           // Each fails for a violation.
+  // By table id: the partitioned tables above the table, and if it is one, itself and those below.
+  std::map<ObjectId, BoundPartitioning> partitionings;
+  // By table id: the tables that store the rows, unless the table alone does.
+  std::map<ObjectId, std::shared_ptr<const WritePlan>> member_plans;
 };
 
 using WritePlanPtr = std::shared_ptr<const WritePlan>;
 
 // `table` need not be stored in the catalog yet, but the other tables of its foreign keys must be.
 WritePlanPtr bind_write_plan(TablePtr table, const BindingContext& context);
+// Also writes the tables that inherit from `table`, as UPDATE and DELETE do without ONLY.
+WritePlanPtr bind_hierarchy_write_plan(TablePtr table, const BindingContext& context);
 
 }  // namespace holdfast::sql

@@ -6,6 +6,7 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/expression_lowering.h"
 #include "sql/binder/from_lowering.h"
+#include "sql/binder/hierarchy_lowering.h"
 #include "sql/binder/implication.h"
 #include "sql/binder/select_lowering.h"
 #include "sql/binder/stored_expressions.h"
@@ -22,7 +23,11 @@ TablePtr get_target_table(const Scope& scope) {
 
 TablePtr open_target_table(Scope& scope, PrivilegeSet privileges) {
   TablePtr table = get_target_table(scope);
-  require_table_lock(scope.state.statement, table->id, LockMode::kRowExclusive);
+  for (const TablePtr& member : table->is_partitioned()
+                                    ? list_hierarchy(table, scope.state.context.catalog)
+                                    : std::vector{table}) {
+    require_table_lock(scope.state.statement, member->id, LockMode::kRowExclusive);
+  }
   scope.state.statement.required_privileges[table->id] |= privileges;
   scope.column_defaults.resize(table->columns.size());
   return table;
@@ -91,6 +96,12 @@ TableRelation& lower_target_rows(Scope& scope, PrivilegeSet privileges) {
   return std::get<TableRelation>(scope.relations[0].relation->node);
 }
 
+WritePlanPtr bind_target_plan(Scope& scope, const TableRelation& target) {
+  require_member_locks(scope.state.statement, target, LockMode::kRowExclusive);
+  return (target.members.empty() ? bind_write_plan : bind_hierarchy_write_plan)(
+      target.table, scope.state.context);
+}
+
 // Returns the positions of the unique indexes of `table` that have `index_keys`, or else all.
 std::vector<std::size_t> find_matching_indexes(Scope& scope, const TableDefinition& table,
                                                const ResolvedList& index_keys,
@@ -116,7 +127,11 @@ std::vector<std::size_t> find_matching_indexes(Scope& scope, const TableDefiniti
         keys.empty() ||
         (is_subset(keys, index.keys) && is_subset(index.keys, keys) &&
          (index.predicate == nullptr || is_arbiter_predicate_implied(index.predicate, conditions)));
-    if (index.definition->is_unique && is_match) arbiters.push_back(position);
+    const bool can_be_inferred = index.definition->is_declared_unique() ||
+                                 (keys.empty() && index.definition->has_exclusion());
+    if (can_be_inferred && is_match &&
+        is_index_complete(table, *index.definition, scope.state.context.catalog))
+      arbiters.push_back(position);
   }
   return arbiters;
 }
@@ -148,6 +163,26 @@ ConflictAction lower_conflict_clause(Scope& scope, const TableDefinition& table,
       .excluded_row_slot = allocate_row_slots(scope.state.statement, table, "excluded"),
       .existing_row_slot = allocate_target_row(scope, table)};
   action.arbiter_indexes = infer_arbiter_indexes(scope, table, clause);
+  for (const std::size_t position : action.arbiter_indexes) {
+    const IndexDefinition& index = table.indexes[position];
+    if (!is_index_complete(table, index, scope.state.context.catalog)) {
+      throw_sql_error(sqlstate::kInvalidColumnReference,
+                      "a partition lacks the constraint \"" + index.name + "\"");
+    }
+    if (index.is_deferrable) {
+      throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
+                      "ON CONFLICT does not support deferrable unique constraints/exclusion "
+                      "constraints as arbiters");
+    }
+    if (index.has_exclusion() && clause.is_update) {
+      throw_sql_error(sqlstate::kWrongObjectType,
+                      "ON CONFLICT DO UPDATE not supported with exclusion constraints");
+    }
+  }
+  // Each partition then uses all of its own indexes.
+  if (table.is_partitioned() && clause.index_keys.empty() &&
+      clause.constraint_index_id == kNoObject)
+    action.arbiter_indexes.clear();
   if (!clause.is_update) return action;
 
   scope.relations[clause.excluded_relation_index].first_slot = action.excluded_row_slot;
@@ -183,7 +218,7 @@ void lower_write(Scope& scope, const resolved::Insert& source) {
 
 void lower_write(Scope& scope, const resolved::Update& source) {
   TableRelation& target = lower_target_rows(scope, kUpdatePrivilege);
-  UpdateNode update{.write_plan = bind_write_plan(target.table, scope.state.context),
+  UpdateNode update{.write_plan = bind_target_plan(scope, target),
                     .key_slot = target.get_key_slot(),
                     .old_row_slot = target.first_slot,
                     .assignments = lower_assignments(scope, source.assignments)};
@@ -199,7 +234,7 @@ void lower_write(Scope& scope, const resolved::Delete& /*source*/) {
   TableRelation& target = lower_target_rows(scope, kDeletePrivilege);
   target.lock = RowLock{LockMode::kForUpdate};
   lower_outputs(scope);
-  scope.query->write = DeleteNode{.write_plan = bind_write_plan(target.table, scope.state.context),
+  scope.query->write = DeleteNode{.write_plan = bind_target_plan(scope, target),
                                   .key_slot = target.get_key_slot(),
                                   .old_row_slot = target.first_slot};
 }

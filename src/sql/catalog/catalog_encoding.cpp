@@ -64,6 +64,8 @@ constexpr std::tuple kNumberedFields<ColumnDefinition>{
     Field{12, &ColumnDefinition::collation},
     Field{13, &ColumnDefinition::comment},
     Field{14, &ColumnDefinition::not_null},
+    Field{20, &ColumnDefinition::is_only_inherited},
+    Field{21, &ColumnDefinition::domain_id},
 };
 
 template <>
@@ -71,6 +73,7 @@ constexpr std::tuple kNumberedFields<IndexKey>{
     Field{1, &IndexKey::column_number},  Field{2, &IndexKey::expression},
     Field{3, &IndexKey::type_id},        Field{4, &IndexKey::is_descending},
     Field{5, &IndexKey::is_nulls_first}, Field{6, &IndexKey::clauses},
+    Field{7, &IndexKey::strategy},       Field{8, &IndexKey::exclusion_operator},
 };
 
 template <>
@@ -87,18 +90,28 @@ constexpr std::tuple kNumberedFields<IndexDefinition>{
     Field{10, &IndexDefinition::included_columns},
     Field{11, &IndexDefinition::function_version},
     Field{12, &IndexDefinition::needs_rebuild},
-    Field{13, &IndexDefinition::is_hash},
+    Field{13, &IndexDefinition::method},
     Field{14, &IndexDefinition::storage_parameters},
     Field{15, &IndexDefinition::comment},
     Field{16, &IndexDefinition::constraint_comment},
+    Field{17, &IndexDefinition::has_equal_nulls},
+    Field{18, &IndexDefinition::is_deferrable},
+    Field{19, &IndexDefinition::is_initially_deferred},
+    Field{20, &IndexDefinition::is_deferrable_key},
+    Field{21, &IndexDefinition::parent_index_id},
 };
 
 template <>
 constexpr std::tuple kNumberedFields<CheckDefinition>{
-    Field{1, &CheckDefinition::id},           Field{2, &CheckDefinition::name},
-    Field{3, &CheckDefinition::expression},   Field{4, &CheckDefinition::referenced_columns},
-    Field{5, &CheckDefinition::is_validated}, Field{6, &CheckDefinition::needs_revalidation},
+    Field{1, &CheckDefinition::id},
+    Field{2, &CheckDefinition::name},
+    Field{3, &CheckDefinition::expression},
+    Field{4, &CheckDefinition::referenced_columns},
+    Field{5, &CheckDefinition::is_validated},
+    Field{6, &CheckDefinition::needs_revalidation},
     Field{7, &CheckDefinition::comment},
+    Field{8, &CheckDefinition::is_no_inherit},
+    Field{9, &CheckDefinition::is_only_inherited},
 };
 
 template <>
@@ -116,12 +129,33 @@ constexpr std::tuple kNumberedFields<ForeignKeyDefinition>{
     Field{11, &ForeignKeyDefinition::is_initially_deferred},
     Field{12, &ForeignKeyDefinition::is_validated},
     Field{13, &ForeignKeyDefinition::comment},
+    Field{14, &ForeignKeyDefinition::parent_id},
+    Field{15, &ForeignKeyDefinition::padded_columns},
 };
 
 template <>
 constexpr std::tuple kNumberedFields<ForeignKeyReference>{
     Field{1, &ForeignKeyReference::table_id},
     Field{2, &ForeignKeyReference::constraint_id},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<PartitionLimit>{
+    Field{1, &PartitionLimit::values},
+    Field{2, &PartitionLimit::has_max_values},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<PartitionBound>{
+    Field{1, &PartitionBound::is_default}, Field{2, &PartitionBound::list_values},
+    Field{3, &PartitionBound::lower},      Field{4, &PartitionBound::upper},
+    Field{5, &PartitionBound::modulus},    Field{6, &PartitionBound::remainder},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<ChildTable>{
+    Field{1, &ChildTable::id},
+    Field{2, &ChildTable::bound},
 };
 
 template <>
@@ -141,6 +175,12 @@ constexpr std::tuple kNumberedFields<TableDefinition>{
     Field{13, &TableDefinition::storage_parameters},
     Field{14, &TableDefinition::comment},
     Field{30, &TableDefinition::shard_column},
+    Field{40, &TableDefinition::parent_ids},
+    Field{41, &TableDefinition::is_partition},
+    Field{42, &TableDefinition::children},
+    Field{43, &TableDefinition::partition_strategy},
+    Field{44, &TableDefinition::partition_keys},
+    Field{45, &TableDefinition::is_unpopulated},
 };
 
 template <>

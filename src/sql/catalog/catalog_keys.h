@@ -31,6 +31,7 @@ enum class CatalogKeyKind : char {
   kDefaultPrivileges = 'p',  // DefaultPrivileges (role_defaults.h).
   kSchemaOwner = 'o',        // The RoleId of the schema's owner. Absent: the initial role.
   kMembership = 'F',         // Membership (distribution/membership.h).
+  kExtensionSchema = 'X',    // Name of an extension: SchemaDefinition.
   kExtension = 'x',          // Name: the id of an extension (extensions.h).
 };
 
@@ -80,6 +81,9 @@ inline std::string make_role_key(std::string_view name) {
 }
 inline std::string make_extension_key(std::string_view name) {
   return make_catalog_key(CatalogKeyKind::kExtension, name);
+}
+inline std::string make_extension_schema_key(std::string_view name) {
+  return make_catalog_key(CatalogKeyKind::kExtensionSchema, name);
 }
 inline std::string make_schema_owner_key() {
   return make_catalog_key(CatalogKeyKind::kSchemaOwner);

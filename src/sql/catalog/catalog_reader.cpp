@@ -5,6 +5,7 @@
 #include "sql/catalog/absent_relations.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_keys.h"
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/harmless_changes.h"
 #include "sql/catalog/virtual_tables.h"
 #include "sql/parser/name_text.h"
@@ -144,7 +145,8 @@ std::optional<RelationEntry> CatalogReader::find_relation(ObjectId id) {
 TablePtr CatalogReader::get_table(const ast::RelationName& name) {
   const std::optional<RelationEntry> entry = find_relation(name.schema, name.name);
   if (!entry) throw_undefined_relation(name);
-  if (entry->kind == RelationKind::kIndex || entry->kind == RelationKind::kSequence) {
+  if (entry->kind == RelationKind::kIndex || entry->kind == RelationKind::kSequence ||
+      entry->kind >= RelationKind::kCompositeType) {
     throw_wrong_kind(name.name, RelationKind::kTable);
   }
   // With ReadMode::kLatest, a DROP may have been published since the name was read.
@@ -180,6 +182,20 @@ std::vector<TablePtr> CatalogReader::list_tables() {
     if (TablePtr table = find_table(entry.id)) tables.push_back(std::move(table));
   }
   return tables;
+}
+
+std::vector<TablePtr> CatalogReader::list_type_relations(RelationKind kind) {
+  std::vector<TablePtr> types;
+  for (const RelationEntry& entry : list_relations()) {
+    if (TablePtr type = entry.kind == kind ? find_table(entry.id) : nullptr)
+      types.push_back(std::move(type));
+  }
+  return types;
+}
+
+RelationKind CatalogReader::get_declared_kind(const RelationEntry& entry) {
+  const TablePtr table = entry.kind == RelationKind::kTable ? find_table(entry.id) : nullptr;
+  return table && table->is_materialized_view() ? RelationKind::kMaterializedView : entry.kind;
 }
 
 std::vector<SequencePtr> CatalogReader::list_sequences() {
@@ -250,6 +266,18 @@ std::optional<RoleDefinition> CatalogReader::find_role(std::string_view name) {
 
 std::vector<RoleDefinition> CatalogReader::list_roles() {
   return store_.list_entries<RoleDefinition>(make_role_key(""));
+}
+
+std::optional<InstalledExtension> CatalogReader::find_extension(std::string_view name) {
+  const std::optional<std::string> id = read_value(make_extension_key(name));
+  if (!id) return std::nullopt;
+  const std::optional<std::string> schema = read_value(make_extension_schema_key(name));
+  return InstalledExtension{
+      decode_catalog_entry<ObjectId>(*id),
+      schema
+          ? decode_catalog_entry<SchemaDefinition>(*schema)
+          : *find_schema(
+                std::ranges::find(kKnownExtensions, name, &KnownExtension::name)->released_schema)};
 }
 
 RoleId CatalogReader::get_schema_owner_id() {

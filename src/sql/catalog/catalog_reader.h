@@ -115,6 +115,10 @@ class CatalogReader {
 
   // Returns the stored tables and views in name order.
   std::vector<TablePtr> list_tables();
+  // `kind` is kCompositeType or kDomain.
+  std::vector<TablePtr> list_type_relations(RelationKind kind);
+  // Tells a materialized view from a table.
+  RelationKind get_declared_kind(const RelationEntry& entry);
   std::vector<SequencePtr> list_sequences();
   // Returns the stored relations in name order. The read set does not cover this.
   std::vector<RelationEntry> list_relations();
@@ -128,6 +132,7 @@ class CatalogReader {
   RoutinePtr find_stored_routine(ObjectId id);
   std::vector<RoutinePtr> find_stored_routines(std::string_view schema, std::string_view name);
   std::vector<RoutinePtr> list_stored_routines();
+  std::optional<InstalledExtension> find_extension(std::string_view name);
 
   // These two know only stored roles; see Authorizer. The read set does not cover the list.
   std::optional<RoleDefinition> find_role(std::string_view name);

@@ -80,7 +80,9 @@ bool is_system_column_name(std::string_view name) {
 }
 
 std::string_view get_kind_name(RelationKind kind) {
-  constexpr std::array kNames = {"table", "index", "sequence", "view", "table"};
+  constexpr std::array kNames = {"table",          "index", "sequence",
+                                 "view",           "table", "materialized view",
+                                 "composite type", "domain"};
   return kNames[to_integer(kind)];
 }
 

@@ -42,6 +42,11 @@ struct SchemaDefinition {
   std::string comment;
 };
 
+struct InstalledExtension {
+  ObjectId id{};
+  SchemaDefinition schema;
+};
+
 struct NotNullConstraint {
   // Only a constraint that DDL has named has an id, and a row in pg_constraint. Clients of
   // PostgreSQL 15, the version that Holdfast reports, expect none for the others.
@@ -68,6 +73,8 @@ struct ColumnDefinition {
   std::optional<Collation> collation;  // Empty: that of the type.
   NotNullConstraint not_null;          // Empty unless `is_not_null`. See update_not_null_names().
   std::string comment;
+  bool is_only_inherited = false;  // It is dropped with the columns of the parents.
+  ObjectId domain_id = kNoObject;  // If set, `type_id` is the base type of this domain.
 
   [[nodiscard]] bool is_generated() const { return !generation_expression.is_empty(); }
   [[nodiscard]] Collation get_collation() const {
@@ -90,10 +97,14 @@ struct IndexKey {
   TypeId type_id{};
   bool is_descending = false;
   bool is_nulls_first = false;
-  std::string clauses;  // Like ast::CreateIndex::key_clauses. They have no effect.
+  std::string clauses;  // Like ast::CreateIndex::key_clauses.
+  KeyStrategy strategy = KeyStrategy::kOrdered;
+  ExclusionOperator exclusion_operator = ExclusionOperator::kNone;  // Set for all keys or for none.
+
+  [[nodiscard]] bool is_ordered() const { return strategy == KeyStrategy::kOrdered; }
 };
 
-// Also stands for the PRIMARY KEY or UNIQUE constraint of the same name, which is never deferrable.
+// Also stands for the PRIMARY KEY, UNIQUE or EXCLUDE constraint of the same name.
 struct IndexDefinition {
   ObjectId id{};
   std::string name;
@@ -108,11 +119,31 @@ struct IndexDefinition {
   // That with which the entries were computed (index_versions.h). Empty: none.
   std::string function_version;
   bool needs_rebuild = false;  // The migration found that the entries may differ from the keys.
-  bool is_hash = false;  // This and `storage_parameters` have no effect, and are kept for dumps.
-  StorageParameters storage_parameters;
+  IndexMethod method = IndexMethod::kBtree;
+  bool has_equal_nulls = false;  // NULLS NOT DISTINCT.
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+  // A deferrable UNIQUE constraint. It is an exclusion constraint, so `is_unique` is false.
+  bool is_deferrable_key = false;
+  StorageParameters storage_parameters;  // They have no effect, and are kept for dumps.
   std::string comment;
   std::string constraint_comment;
+  ObjectId parent_index_id =
+      kNoObject;  // The index of the partitioned table, if it is part of one.
 
+  // Returns whether the entries are in the order of the keys.
+  [[nodiscard]] bool is_ordered() const { return std::ranges::all_of(keys, &IndexKey::is_ordered); }
+  [[nodiscard]] bool is_inverted() const {
+    return keys.front().strategy >= KeyStrategy::kWholeValue;
+  }
+  [[nodiscard]] bool has_exclusion() const {
+    return keys.front().exclusion_operator != ExclusionOperator::kNone;
+  }
+  [[nodiscard]] bool is_declared_unique() const { return is_unique || is_deferrable_key; }
+  [[nodiscard]] std::optional<std::size_t> find_interval_key() const {
+    const auto key = std::ranges::find(keys, KeyStrategy::kInterval, &IndexKey::strategy);
+    return key != keys.end() ? std::optional<std::size_t>(key - keys.begin()) : std::nullopt;
+  }
   // Returns whether a foreign key can reference the keys, so that their change needs kForUpdate.
   [[nodiscard]] bool can_be_referenced() const {
     return is_unique && predicate.is_empty() &&
@@ -129,6 +160,8 @@ struct CheckDefinition {
   // The migration found that its result may have changed. The table's next write validates it.
   bool needs_revalidation = false;
   std::string comment;
+  bool is_no_inherit = false;
+  bool is_only_inherited = false;  // As for a column.
 };
 
 struct ForeignKeyDefinition {
@@ -146,12 +179,35 @@ struct ForeignKeyDefinition {
   bool is_initially_deferred = false;
   bool is_validated = true;
   std::string comment;
+  ObjectId parent_id = kNoObject;  // The key of the partitioned table, if it is part of one.
+  std::vector<ColumnNumber> padded_columns;  // Unpadded strings that reference a char(n).
 };
 
 // Identifies a foreign key that references a table. It may belong to that same table.
 struct ForeignKeyReference {
   ObjectId table_id{};
   ObjectId constraint_id{};
+};
+
+// One end of a range partition: the values of the leading keys. The others are MINVALUE or
+// MAXVALUE.
+struct PartitionLimit {
+  std::string values;  // See encode_bound_values().
+  bool has_max_values = false;
+};
+
+struct PartitionBound {
+  bool is_default = false;
+  std::string list_values;
+  PartitionLimit lower;
+  PartitionLimit upper;
+  std::int32_t modulus = 0;
+  std::int32_t remainder = 0;
+};
+
+struct ChildTable {
+  ObjectId id{};
+  PartitionBound bound;  // Empty unless it is a partition.
 };
 
 // A table, a view, or a virtual table: a read-only relation of pg_catalog that has no tree, and
@@ -173,7 +229,18 @@ struct TableDefinition {
   std::string comment;
   // In a distributed database: the shard key, or 0 for a table that is copied to every pair.
   ColumnNumber shard_column = 0;
+  // See partitions.h.
+  std::vector<ObjectId> parent_ids;
+  bool is_partition = false;
+  std::vector<ChildTable> children;
+  PartitionStrategy partition_strategy = PartitionStrategy::kNone;
+  std::vector<IndexKey> partition_keys;
+  bool is_unpopulated = false;  // A materialized view WITH NO DATA.
 
+  [[nodiscard]] bool is_materialized_view() const {
+    return kind == RelationKind::kTable && !view_query.is_empty();
+  }
+  [[nodiscard]] bool is_partitioned() const { return !partition_keys.empty(); }
   // Returns the constraints that have ids, by name.
   [[nodiscard]] std::map<std::string_view, ObjectId> list_constraints() const;
   [[nodiscard]] const ColumnDefinition& get_column(ColumnNumber number) const {
@@ -249,7 +316,7 @@ struct RoleDefinition {
 // Returns whether every table of PostgreSQL has a hidden column `name`, such as xmin.
 bool is_system_column_name(std::string_view name);
 
-// Returns "table", "index", "sequence" or "view".
+// Returns "table", "index" and so on.
 std::string_view get_kind_name(RelationKind kind);
 
 // What a name refers to. The tables, views, indexes and sequences of a schema have distinct names.

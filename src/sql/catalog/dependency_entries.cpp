@@ -36,6 +36,8 @@ std::set<DependencyEntry> list_dependencies(const TableDefinition& table) {
     add_entries(collect_dependencies(expression, table.id), part, entries);
   };
   add_entries(collect_dependencies(table.view_query), {.table_id = table.id}, entries);
+  for (const IndexKey& key : table.partition_keys)
+    add_expression(key.expression, {.table_id = table.id});
   for (const ColumnDefinition& column : table.columns) {
     if (column.is_dropped) continue;
     DependencyEntry part{.table_id = table.id};
@@ -45,6 +47,7 @@ std::set<DependencyEntry> list_dependencies(const TableDefinition& table) {
     }
     TreeDependencies type_dependencies;
     type_dependencies.add_type(column.type_id);
+    type_dependencies.relation_ids.insert(column.domain_id);
     add_entries(type_dependencies, part, entries);
     add_expression(column.generation_expression, part);
     part.dependent_kind = kDefault;

@@ -21,6 +21,11 @@ std::optional<std::string> find_user_type_name(TypeId type, const CallContext& c
 // Returns the schema and the name of the definition of a user type, if it exists.
 std::optional<ast::RelationName> find_definition_name(TypeId type, CatalogReader& catalog);
 
+// The OID of a domain is computed like that of a row type, but no value has it.
+inline TypeId get_declared_type(const ColumnDefinition& column) {
+  return column.domain_id != kNoObject ? make_row_type(column.domain_id) : column.type_id;
+}
+
 // Replaces each reference with the type's name, which is qualified unless the search path finds it.
 std::string replace_type_references(std::string text, CatalogReader& catalog);
 // Applies that to the texts of `error`.

@@ -53,7 +53,7 @@ TablePtr resolve_table(const ast::CopyFrom& statement, CatalogReader& catalog,
   }
   catalog.check_schema_usage(statement.table.schema);
   TablePtr table = catalog.get_table({statement.table.schema, statement.table.name});
-  if (table->kind != RelationKind::kTable) {
+  if (table->kind != RelationKind::kTable || table->is_materialized_view()) {
     throw_sql_error(
         sqlstate::kWrongObjectType,
         fmt::format("cannot copy to {} \"{}\"",

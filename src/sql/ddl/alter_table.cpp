@@ -6,8 +6,10 @@
 
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
+#include "sql/ddl/inheritance.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/table_actions.h"
+#include "sql/ddl/table_data.h"
 #include "sql/ddl/tuning_actions.h"
 
 namespace holdfast::sql {
@@ -33,12 +35,22 @@ LockMode get_lock_mode(const std::vector<ast::AlterTableAction>& actions) {
   return mode;
 }
 
+bool needs_domain_validation(const ast::AlterTableAction& action) {
+  if (const auto* addition = std::get_if<ast::AddConstraint>(&action))
+    return addition->constraint.is_validated;
+  const auto* nullability = std::get_if<ast::SetColumnNullability>(&action);
+  return nullability != nullptr ? nullability->is_not_null
+                                : std::holds_alternative<ast::ValidateConstraint>(action);
+}
+
 // ALTER TABLE accepts any relation, as in PostgreSQL.
 std::optional<RelationEntry> lock_altered_relation(CatalogEditor& editor, RelationKind kind,
                                                    const ast::RelationName& name, bool if_exists,
                                                    LockMode mode = LockMode::kAccessExclusive) {
   auto entry = editor.lock_existing_relation(name, mode, if_exists);
-  if (entry && kind != RelationKind::kTable && entry->kind != kind) {
+  if (entry &&
+      (kind == RelationKind::kTable ? entry->kind >= RelationKind::kCompositeType
+                                    : editor.open_reader().get_declared_kind(*entry) != kind)) {
     throw_wrong_kind(entry->name, kind);
   }
   return entry;
@@ -123,7 +135,7 @@ void set_storage_parameters(CatalogEditor& editor, const RelationEntry& entry,
 
 TableDefinition& edit_table_or_view(CatalogEditor& editor, const RelationEntry& entry,
                                     LockMode mode) {
-  if (entry.kind != RelationKind::kTable && entry.kind != RelationKind::kView) {
+  if (entry.kind == RelationKind::kIndex || entry.kind == RelationKind::kSequence) {
     throw_wrong_kind(entry.name, RelationKind::kTable);
   }
   return editor.edit_table(entry.id, mode);
@@ -143,9 +155,14 @@ void alter_table(CatalogEditor& editor, const ast::AlterTable& statement) {
   }
   if (!entry) return;
   if (!statement.actions.empty()) {
-    if (entry->kind != RelationKind::kTable) throw_wrong_kind(entry->name, RelationKind::kTable);
-    run_table_actions(editor, editor.edit_table(entry->id, mode), statement.actions);
+    if (editor.open_reader().get_declared_kind(*entry) != RelationKind::kTable &&
+        entry->kind < RelationKind::kCompositeType)
+      throw_wrong_kind(entry->name, RelationKind::kTable);
+    run_hierarchy_actions(editor, editor.edit_table(entry->id, mode), statement.actions,
+                          statement.name.is_only);
   }
+  if (entry->kind == RelationKind::kDomain && needs_domain_validation(statement.actions.front()))
+    validate_domain_values(editor, editor.edit_table(entry->id));
   for (const ast::TuningAction& action : statement.tuning_actions) {
     check_tuning_action(editor, *entry, action);
   }
@@ -164,10 +181,12 @@ void rename_object(CatalogEditor& editor, const ast::Rename& statement) {
     return;
   }
   TableDefinition& table = edit_table_or_view(editor, *entry, LockMode::kAccessExclusive);
-  if (statement.target == ast::Rename::Target::kColumn) {
-    rename_column(table, statement.old_name, statement.new_name);
-  } else {
-    rename_constraint(editor, table, statement.old_name, statement.new_name);
+  for (TableDefinition* member : edit_renamed_hierarchy(editor, table, statement)) {
+    if (statement.target == ast::Rename::Target::kColumn) {
+      rename_column(*member, statement.old_name, statement.new_name);
+    } else {
+      rename_constraint(editor, *member, statement.old_name, statement.new_name);
+    }
   }
 }
 

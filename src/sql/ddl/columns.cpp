@@ -43,8 +43,17 @@ ColumnDefinition& append_column(TableDefinition& table, const std::string& name,
   reject_system_column_name(table, name);
   check_column_type(name, type.type_id);
   const auto number = static_cast<ColumnNumber>(table.columns.size() + 1);
-  return table.columns.emplace_back(
-      ColumnDefinition{name, number, type.type_id, type.type_modifier});
+  return table.columns.emplace_back(ColumnDefinition{.name = name,
+                                                     .number = number,
+                                                     .type_id = type.type_id,
+                                                     .type_modifier = type.type_modifier,
+                                                     .domain_id = type.domain_id});
+}
+
+ResolvedType resolve_column_type(CatalogEditor& editor, const ast::TypeName& type) {
+  const std::optional<TypeId> serial_type = find_serial_type(type);
+  return serial_type ? ResolvedType{*serial_type}
+                     : resolve_type_or_domain(type, editor.open_reader());
 }
 
 ColumnNumber declare_column(CatalogEditor& editor, TableDefinition& table,
@@ -58,10 +67,15 @@ ColumnNumber declare_column(CatalogEditor& editor, TableDefinition& table,
                     declaration.name, table.name));
   }
   ColumnDefinition& column =
-      append_column(table, declaration.name,
-                    serial_type ? ResolvedType{*serial_type}
-                                : resolve_type_name(declaration.type, editor.open_reader()));
+      append_column(table, declaration.name, resolve_column_type(editor, declaration.type));
   set_column_collation(column, declaration.collation);
+  if (column.domain_id != kNoObject && declaration.collation.empty()) {
+    column.set_collation(
+        editor.open_reader().find_table(column.domain_id)->columns[0].get_collation());
+  }
+  // Nothing would test the constraints of a domain in a field.
+  if (table.kind == RelationKind::kCompositeType)
+    resolve_type_name(declaration.type, editor.open_reader());
   column.is_not_null = declaration.is_not_null || serial_type;
   if (!declaration.not_null_name.empty()) {
     check_constraint_name_unused(table, declaration.not_null_name);
@@ -89,7 +103,9 @@ void set_column_default(CatalogEditor& editor, ColumnDefinition& column,
   column.default_expression = {};
   if (!expression) return;
   const auto* literal = std::get_if<ast::Literal>(&expression->node);
-  if (literal != nullptr && literal->kind == ast::Literal::Kind::kNull) return;
+  if (literal != nullptr && literal->kind == ast::Literal::Kind::kNull &&
+      column.domain_id == kNoObject)
+    return;
   column.default_expression =
       define_expression(*expression, make_default_options(column), editor.open_binding_context());
   column.default_id = editor.get_access().get_writer().allocate_id();

@@ -32,4 +32,7 @@ void check_column_type(std::string_view column_name, TypeId type);
 // An empty `collation_name` selects the default.
 void set_column_collation(ColumnDefinition& column, std::string_view collation_name);
 
+// Also accepts the serial types.
+ResolvedType resolve_column_type(CatalogEditor& editor, const ast::TypeName& type);
+
 }  // namespace holdfast::sql

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "sql/binder/definition_binder.h"
+#include "sql/catalog/partitions.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/pending_checks.h"
@@ -21,9 +22,15 @@ void sort_checks(TableDefinition& table) {
 
 void add_check(CatalogEditor& editor, TableDefinition& table, const ast::Constraint& constraint) {
   const ast::Expression& condition = *std::get<ast::CheckConstraint>(constraint.node).condition;
-  CheckDefinition check{.id = editor.get_access().get_writer().allocate_id(),
-                        .name = constraint.name,
-                        .is_validated = constraint.is_validated};
+  CheckDefinition check{
+      .id = editor.get_access().get_writer().allocate_id(),
+      .name = constraint.name,
+      .is_validated = constraint.is_validated,
+      .is_no_inherit = std::get<ast::CheckConstraint>(constraint.node).is_no_inherit};
+  if (check.is_no_inherit && table.is_partitioned()) {
+    throw_sql_error(sqlstate::kInvalidTableDefinition,
+                    "cannot add NO INHERIT constraint to a partitioned table");
+  }
   const ExpressionOptions options{
       .construct = "check constraints", .table = &table, .target_type = TypeId::kBool};
   const BindingContext context = editor.open_binding_context();
@@ -89,6 +96,11 @@ void resolve_referenced_key(const TableDefinition& table, const std::vector<std:
                   table.name));
 }
 
+bool needs_padding(const ColumnDefinition& column, const ColumnDefinition& referenced_column) {
+  return referenced_column.type_id == TypeId::kBpchar &&
+         (column.type_id == TypeId::kText || column.type_id == TypeId::kVarchar);
+}
+
 // A key is looked up without a cast, so both types must encode equal values equally.
 void check_foreign_key_types(const TableDefinition& table, const TableDefinition& referenced_table,
                              const ForeignKeyDefinition& key) {
@@ -100,11 +112,14 @@ void check_foreign_key_types(const TableDefinition& table, const TableDefinition
     const TypeInfo& referenced_type = get_type_info(referenced_column.type_id);
     const bool has_same_category =
         type.category == referenced_type.category && !is_user_type(column.type_id);
-    if (column.type_id == referenced_column.type_id ||
+    const bool has_same_encoding =
+        column.type_id == referenced_column.type_id ||
         (has_same_category && type.family == referenced_type.family &&
-         (type.category == TypeCategory::kNumeric || type.category == TypeCategory::kString))) {
+         (type.category == TypeCategory::kNumeric || type.category == TypeCategory::kString));
+    if (std::ranges::count(key.padded_columns, column.number) > 0
+            ? needs_padding(column, referenced_column)
+            : has_same_encoding)
       continue;
-    }
     throw SqlException(
         {.sqlstate =
              has_same_category ? sqlstate::kFeatureNotSupported : sqlstate::kDatatypeMismatch,
@@ -144,14 +159,24 @@ void add_foreign_key(CatalogEditor& editor, TableDefinition& table,
       .is_match_full = declaration.is_match_full,
       .on_update = declaration.on_update,
       .on_delete = declaration.on_delete,
-      .is_deferrable = declaration.is_deferrable,
-      .is_initially_deferred = declaration.is_initially_deferred,
+      .is_deferrable = constraint.is_deferrable,
+      .is_initially_deferred = constraint.is_initially_deferred,
       .is_validated = constraint.is_validated};
   check_actions_on_generated_columns(table, key);
   resolve_referenced_key(referenced_table, declaration.referenced_column_names, key);
   if (key.columns.size() != key.referenced_columns.size()) {
     throw_sql_error(sqlstate::kInvalidForeignKey,
                     "number of referencing and referenced columns for foreign key disagree");
+  }
+  if (!is_index_complete(referenced_table, *referenced_table.find_index(key.referenced_index_id),
+                         editor.open_reader())) {
+    throw_sql_error(sqlstate::kInvalidForeignKey,
+                    "a partition lacks the unique constraint of the referenced table");
+  }
+  for (std::size_t index = 0; index < key.columns.size(); ++index) {
+    if (needs_padding(table.get_column(key.columns[index]),
+                      referenced_table.get_column(key.referenced_columns[index])))
+      key.padded_columns.push_back(key.columns[index]);
   }
   check_foreign_key_types(table, referenced_table, key);
   referenced_table.referencing_foreign_keys.push_back({table.id, key.id});
@@ -184,11 +209,15 @@ void add_constraints(CatalogEditor& editor, TableDefinition& table,
     editor.get_access().check_interrupts();
     check_constraint_name_unused(table, constraint->name);
     if (const auto* key = std::get_if<ast::KeyConstraint>(&constraint->node)) {
-      const bool is_redundant = !key->is_primary && constraint->name.empty() &&
+      const bool is_plain =
+          !constraint->is_deferrable && !key->has_equal_nulls && key->index_name.empty();
+      const bool is_redundant = is_plain && !key->is_primary && constraint->name.empty() &&
                                 std::ranges::count(added_keys, key->column_names) != 0;
       if (is_redundant) continue;
-      add_key_constraint(editor, table, constraint->name, *key);
-      added_keys.push_back(key->column_names);
+      add_key_constraint(editor, table, *constraint);
+      if (is_plain) added_keys.push_back(key->column_names);
+    } else if (std::holds_alternative<ast::ExclusionConstraint>(constraint->node)) {
+      add_exclusion_constraint(editor, table, *constraint);
     } else if (std::holds_alternative<ast::CheckConstraint>(constraint->node)) {
       add_check(editor, table, *constraint);
     } else {

@@ -5,8 +5,15 @@
 #include "sql/binder/definition_binder.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
+#include "sql/ddl/definition_cloning.h"
 #include "sql/ddl/generated_columns.h"
+#include "sql/ddl/inheritance.h"
+#include "sql/ddl/partition_ddl.h"
 #include "sql/ddl/table_data.h"
+#include "sql/executor/table_writer.h"
+#include "sql/parser/error_location.h"
+#include "sql/parser/parser.h"
+#include "sql/resolved/deparser.h"
 #include "sql/resolved/dependencies.h"
 #include "sql/types/type_info.h"
 #include "txn/system_trees.h"
@@ -78,21 +85,55 @@ void check_view_columns_kept(const std::vector<ColumnDefinition>& old_columns,
   }
 }
 
+void delete_all_rows(CatalogEditor& editor, const TableDefinition& table) {
+  StatementRuntime runtime(editor.get_context());
+  TableWriter writer(bind_write_plan(std::make_shared<const TableDefinition>(table),
+                                     editor.open_binding_context()),
+                     runtime, nullptr);
+  for (TableScanner scanner = open_table_scanner(editor, table); scanner.read_next();)
+    writer.delete_row(scanner.get_key(), scanner.get_row());
+}
+
 }  // namespace
 
 void create_table(CatalogEditor& editor, const ast::CreateTable& statement) {
   const ast::RelationName name = editor.qualify_new_name(statement.name);
-  if (editor.is_creation_skipped(name, statement.if_not_exists)) return;
-  TableDefinition& table = editor.create_table(name, RelationKind::kTable);
-  table.storage_parameters = statement.storage_parameters;
-  for (const ast::ColumnDeclaration& column : statement.columns) {
-    declare_column(editor, table, column);
+  if (statement.kind != RelationKind::kTable &&
+      editor.open_reader().find_relation(name.schema, name.name)) {
+    throw_sql_error(sqlstate::kDuplicateObject,
+                    fmt::format("type \"{}\" already exists", name.name));
   }
-  for (const ast::ColumnDeclaration& column : statement.columns) {
+  if (editor.is_creation_skipped(name, statement.if_not_exists)) return;
+  TableDefinition& table = editor.create_table(name, statement.kind);
+  table.storage_parameters = statement.storage_parameters;
+  std::vector<ast::ColumnDeclaration> local_columns = statement.columns;
+  for (const ast::LikeClause& clause : statement.like_clauses) {
+    const std::vector<ast::ColumnDeclaration> copies = list_like_columns(editor, clause);
+    const auto later_count =
+        static_cast<std::ptrdiff_t>(statement.columns.size() - clause.column_index);
+    local_columns.insert(local_columns.end() - later_count, copies.begin(), copies.end());
+  }
+  std::vector<TableDefinition*> parents;
+  parents.reserve(statement.parents.size());
+  for (const ast::RelationName& parent : statement.parents)
+    parents.push_back(&editor.edit_table(parent, LockMode::kAccessExclusive));
+  const std::vector<ast::ColumnDeclaration> columns =
+      merge_inherited_columns(editor, parents, local_columns);
+  for (const ast::ColumnDeclaration& column : columns) {
+    table.get_column(declare_column(editor, table, column)).is_only_inherited =
+        !parents.empty() &&
+        std::ranges::count(local_columns, column.name, &ast::ColumnDeclaration::name) == 0;
+  }
+  for (const ast::ColumnDeclaration& column : columns) {
     if (!column.generation) continue;
     add_generation(editor, table, table.get_column(column.name).number, *column.generation);
   }
+  set_partition_keys(editor, table, statement);
   add_constraints(editor, table, statement.constraints);
+  for (const ast::LikeClause& clause : statement.like_clauses)
+    add_like_constraints(editor, clause, table);
+  for (TableDefinition* parent : parents)
+    link_new_table(editor, *parent, table, statement.partition_bound);
 }
 
 std::optional<std::uint64_t> create_table_as(CatalogEditor& editor,
@@ -102,8 +143,39 @@ std::optional<std::uint64_t> create_table_as(CatalogEditor& editor,
   const QueryDescription description = describe_locked_query(editor, *statement.query);
   TableDefinition& table = editor.create_table(name, RelationKind::kTable);
   append_query_columns(table, description.columns, statement.column_names);
-  if (!statement.has_data) return std::nullopt;
-  return insert_query_rows(editor, table, statement.query);
+  const StoredQuery query = statement.is_materialized_view
+                                ? define_locked_query(editor, *statement.query).query
+                                : StoredQuery();
+  std::optional<std::uint64_t> row_count;
+  if (statement.has_data) row_count = insert_query_rows(editor, table, statement.query);
+  table.view_query = query;
+  table.is_unpopulated = statement.is_materialized_view && !statement.has_data;
+  return row_count;
+}
+
+void refresh_view(CatalogEditor& editor, const ast::RefreshView& statement) {
+  TableDefinition& view = editor.edit_table(
+      statement.name, statement.is_concurrent ? LockMode::kExclusive : LockMode::kAccessExclusive);
+  if (!view.is_materialized_view()) throw_wrong_kind(view.name, RelationKind::kMaterializedView);
+  editor.reject_if_in_use(view.id, "REFRESH MATERIALIZED VIEW", view.name);
+  if (!statement.is_concurrent) {
+    replace_trees(editor.get_access(), view);
+  } else if (view.is_unpopulated || !statement.has_data ||
+             std::ranges::none_of(view.indexes, &IndexDefinition::can_be_referenced)) {
+    throw_error_at(
+        ast::kNoLocation, sqlstate::kObjectNotInPrerequisiteState,
+        fmt::format("cannot refresh materialized view \"{}\" concurrently", view.name),
+        "It must be populated, and have a unique index on columns without a WHERE clause.");
+  } else {
+    delete_all_rows(editor, view);
+  }
+  const ast::QueryPtr query = parse_query(
+      format_resolved_query(view.view_query, view, {editor.open_reader(), editor.get_context()}));
+  // Without its query, the view is a table that a statement can write.
+  StoredQuery stored_query = std::exchange(view.view_query, {});
+  if (statement.has_data) insert_query_rows(editor, view, query);
+  view.view_query = std::move(stored_query);
+  view.is_unpopulated = !statement.has_data;
 }
 
 void create_view(CatalogEditor& editor, const ast::CreateView& statement) {

@@ -15,6 +15,7 @@
 #include "sql/ddl/enum_ddl.h"
 #include "sql/ddl/extension_ddl.h"
 #include "sql/ddl/indexes.h"
+#include "sql/ddl/partition_ddl.h"
 #include "sql/ddl/role_ddl.h"
 #include "sql/ddl/schema_ddl.h"
 #include "sql/ddl/sequence_ddl.h"
@@ -29,14 +30,22 @@ namespace {
 std::string_view get_command_tag(const ast::DdlStatement& statement) {
   // Indexed by RelationKind.
   static constexpr std::array kDropTags = {"DROP TABLE", "DROP INDEX", "DROP SEQUENCE",
-                                           "DROP VIEW"};
-  static constexpr std::array kAlterTags = {"ALTER TABLE", "ALTER INDEX", "ALTER SEQUENCE",
-                                            "ALTER VIEW"};
+                                           "DROP VIEW",  "",           "DROP MATERIALIZED VIEW"};
+  static constexpr std::array kAlterTags = {
+      "ALTER TABLE", "ALTER INDEX", "ALTER SEQUENCE", "ALTER VIEW", "", "ALTER MATERIALIZED VIEW",
+      "ALTER TYPE",  "ALTER DOMAIN"};
   static constexpr std::array kExtensionTags = {"CREATE EXTENSION", "DROP EXTENSION", "COMMENT"};
   return std::visit(
       Overloaded{
-          [](const ast::CreateTable&) { return "CREATE TABLE"; },
-          [](const ast::CreateTableAs&) { return "CREATE TABLE AS"; },
+          [](const ast::CreateTable& create) {
+            if (create.kind == RelationKind::kTable) return "CREATE TABLE";
+            return create.kind == RelationKind::kDomain ? "CREATE DOMAIN" : "CREATE TYPE";
+          },
+          [](const ast::RefreshView&) { return "REFRESH MATERIALIZED VIEW"; },
+          [](const ast::Reindex&) { return "REINDEX"; },
+          [](const ast::CreateTableAs& create) {
+            return create.is_materialized_view ? "CREATE MATERIALIZED VIEW" : "CREATE TABLE AS";
+          },
           [](const ast::CreateIndex&) { return "CREATE INDEX"; },
           [](const ast::CreateView&) { return "CREATE VIEW"; },
           [](const ast::CreateSequence&) { return "CREATE SEQUENCE"; },
@@ -44,6 +53,7 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
           [](const ast::Drop& drop) { return kDropTags[to_integer(drop.kind)]; },
           [](const ast::Truncate&) { return "TRUNCATE TABLE"; },
           [](const ast::AlterTable& alter) { return kAlterTags[to_integer(alter.kind)]; },
+          [](const ast::ChangeHierarchy& change) { return kAlterTags[to_integer(change.kind)]; },
           [](const ast::Rename& rename) { return kAlterTags[to_integer(rename.kind)]; },
           [](const ast::Comment&) { return "COMMENT"; },
           [](const ast::CreateRole&) { return "CREATE ROLE"; },
@@ -59,8 +69,10 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
           [](const ast::CommentOnSchema&) { return "COMMENT"; },
           [](const ast::CreateEnum&) { return "CREATE TYPE"; },
           [](const ast::AddEnumLabel&) { return "ALTER TYPE"; },
-          [](const ast::AlterType&) { return "ALTER TYPE"; },
-          [](const ast::DropType&) { return "DROP TYPE"; },
+          [](const ast::AlterType& alter) {
+            return alter.is_domain ? "ALTER DOMAIN" : "ALTER TYPE";
+          },
+          [](const ast::DropType& drop) { return drop.is_domain ? "DROP DOMAIN" : "DROP TYPE"; },
           [](const ast::CommentOnType&) { return "COMMENT"; },
           [](const ast::SetSchemaOwner&) { return "ALTER SCHEMA"; },
           [](const ast::ChangeExtensions& change) {
@@ -129,13 +141,17 @@ void lock_tables(CatalogEditor& editor, const ast::LockTable& statement) {
     listed_count -= is_listed ? 1 : 0;
     editor.require_any_privilege(is_listed ? std::optional(get_locking_privileges(statement.mode))
                                            : std::nullopt);
-    const ast::RelationName name{pending_names.back().schema, pending_names.back().name};
+    ast::RelationName name = pending_names.back();
+    name.location = ast::kNoLocation;
     pending_names.pop_back();
     editor.lock_relation(name, statement.mode, statement.wait_policy);
     CatalogReader& catalog = editor.open_reader();
     const TablePtr table = catalog.get_table(name);
     if (!locked_ids.insert(table->id).second) continue;
-    for (const ObjectId id : list_read_relations(*table)) {
+    std::vector<ObjectId> ids = list_read_relations(*table);
+    if (!name.is_only)
+      std::ranges::transform(table->children, std::back_inserter(ids), &ChildTable::id);
+    for (const ObjectId id : ids) {
       const std::optional<RelationEntry> relation = catalog.find_relation(id);
       if (relation &&
           (relation->kind == RelationKind::kTable || relation->kind == RelationKind::kView)) {
@@ -224,6 +240,9 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
         alter_table(editor, node);
         warn_about_new_owners(editor, node.new_owners);
       },
+      [&](const ast::ChangeHierarchy& node) { change_hierarchy(editor, node); },
+      [&](const ast::RefreshView& node) { refresh_view(editor, node); },
+      [&](const ast::Reindex& node) { rebuild_indexes(editor, node); },
       [&](const ast::Rename& node) { rename_object(editor, node); },
       [&](const ast::Comment& node) { set_comment(editor, node); },
       [&](const ast::CreateRole& node) { create_role(editor, node); },

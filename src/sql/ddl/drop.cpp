@@ -8,10 +8,14 @@
 #include <tuple>
 
 #include "common/fiber.h"
+#include "sql/catalog/extensions.h"
+#include "sql/catalog/partitions.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/generated_columns.h"
+#include "sql/ddl/key_strategies.h"
 #include "sql/ddl/object_names.h"
+#include "sql/ddl/partition_ddl.h"
 #include "sql/ddl/pending_checks.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/ddl/table_data.h"
@@ -79,6 +83,8 @@ class ObjectDropper {
     if (table.kind == RelationKind::kTable) editor_.reject_if_in_use(id, "DROP TABLE", table.name);
     const std::string description = describe_relation(table.kind, table.name);
     reject_pending_checks(table, "drop " + target_, editor_.get_access());
+    leave_hierarchy(table, description);
+    if (editor_.is_removed(id)) return;
     editor_.remove_definition(id);
     drop_dependents(id, description);
     for (const IndexDefinition& index : table.indexes) drop_dependents(index.id, description);
@@ -111,6 +117,11 @@ class ObjectDropper {
     editor_.reject_if_in_use(index.tree_id, "DROP INDEX", index.name);
     drop_referencing_keys(table, index_id, describe_relation(RelationKind::kIndex, index.name));
     drop_dependents(index_id, target_);
+    for (const ChildTable& link : table.children) {
+      TableDefinition& child = editor_.edit_table(link.id);
+      if (const IndexDefinition* part = find_attached_index(child, index_id))
+        drop_index(child, part->id);
+    }
     if (index.is_primary) {
       drop_dependents(table.id, target_, [](const DependencyEntry& entry) {
         return entry.referenced_kind == ReferencedKind::kPrimaryKey;
@@ -128,6 +139,12 @@ class ObjectDropper {
   }
 
   void drop_foreign_key(TableDefinition& table, ObjectId key_id) {
+    for (const ChildTable& link : table.children) {
+      TableDefinition& child = editor_.edit_table(link.id);
+      const auto part =
+          std::ranges::find(child.foreign_keys, key_id, &ForeignKeyDefinition::parent_id);
+      if (part != child.foreign_keys.end()) drop_foreign_key(child, part->id);
+    }
     if (!editor_.is_removed(table.id)) {
       reject_pending_checks(*table.find_foreign_key(key_id), "drop " + target_,
                             editor_.get_access());
@@ -182,9 +199,32 @@ class ObjectDropper {
     editor_.get_access().get_writer().erase_entry(kCatalogTree, make_enum_key(definition.id));
   }
 
+  void drop_extension(std::string_view name) {
+    DataAccess& access = editor_.get_access();
+    access.get_writer().erase_entry(kCatalogTree, make_extension_key(name));
+    access.get_writer().erase_entry(kCatalogTree, make_extension_schema_key(name));
+    for (const TablePtr& table : editor_.open_reader().list_tables()) {
+      for (const IndexDefinition& index : table->indexes) {
+        const auto is_member = [&](const IndexKey& key) {
+          return get_class_extension(index, key) == name;
+        };
+        if (std::ranges::none_of(index.keys, is_member)) continue;
+        require_cascade(describe_relation(RelationKind::kIndex, index.name), target_);
+        TableDefinition& edited_table = editor_.edit_table(table->id);
+        if (edited_table.find_index(index.id) != nullptr) drop_index(edited_table, index.id);
+      }
+    }
+  }
+
   // An object may have been renamed, moved or dropped by the time that its lock is granted.
   void drop_schema_contents(const SchemaDefinition& schema) {
     drop_dependents(schema.id, target_);
+    for (const KnownExtension& extension : kKnownExtensions) {
+      const auto installed = editor_.open_reader().find_extension(extension.name);
+      if (!installed || installed->schema.id != schema.id) continue;
+      require_cascade("extension " + std::string(extension.name), target_);
+      drop_extension(extension.name);
+    }
     for (const RelationEntry& listed : editor_.open_reader().list_relations()) {
       if (listed.schema != schema.name || listed.kind == RelationKind::kIndex) continue;
       lock_table(editor_.get_access(), listed.id, LockMode::kAccessExclusive);
@@ -209,6 +249,24 @@ class ObjectDropper {
   }
 
  private:
+  void leave_hierarchy(TableDefinition& table, const std::string& description) {
+    for (const ObjectId parent_id : std::exchange(table.parent_ids, {})) {
+      TableDefinition& parent = editor_.edit_table(parent_id);
+      const auto count = std::erase_if(parent.children,
+                                       [&](const ChildTable& link) { return link.id == table.id; });
+      if (std::exchange(table.is_partition, false) && count > 0)
+        check_partition_references(editor_, parent);
+    }
+    for (const ChildTable& link : std::exchange(table.children, {})) {
+      if (editor_.is_removed(link.id)) continue;
+      if (!table.is_partitioned() && !named_ids_.contains(link.id)) {
+        require_cascade(describe_relation(table.kind, editor_.edit_table(link.id).name),
+                        description);
+      }
+      drop_table(link.id);
+    }
+  }
+
   // Drops what uses the object `id`, which `description` names.
   void drop_dependents(ObjectId id, const std::string& description,
                        const std::function<bool(const DependencyEntry&)>& is_selected = nullptr) {
@@ -269,6 +327,8 @@ class ObjectDropper {
                              const std::string& dependency) {
     for (const ForeignKeyReference& reference : std::vector(table.referencing_foreign_keys)) {
       TableDefinition& owner = editor_.edit_table(reference.table_id);
+      // The key of a partition is dropped with that of its parent.
+      if (owner.find_foreign_key(reference.constraint_id) == nullptr) continue;
       const ForeignKeyDefinition& key = *owner.find_foreign_key(reference.constraint_id);
       if (key.referenced_index_id != index_id) continue;
       if (!named_ids_.contains(owner.id)) {
@@ -291,19 +351,6 @@ class ObjectDropper {
                       .hint = fmt::format("You can drop {} instead.", owner)});
 }
 
-// Takes ACCESS EXCLUSIVE without making other statements queue behind its wait for long.
-std::optional<RelationEntry> lock_relation_with_backoff(CatalogEditor& editor,
-                                                        const ast::RelationName& name) {
-  std::optional<RelationEntry> entry = editor.lock_relation(name, LockMode::kShareUpdateExclusive);
-  if (!entry || entry->kind != RelationKind::kIndex) return entry;
-  DataAccess& access = editor.get_access();
-  access.get_locks().lock_key_with_backoff(kTableLockSpace, make_table_lock_key(entry->table_id),
-                                           LockMode::kAccessExclusive, [] {});
-  entry = editor.lock_relation(name, LockMode::kAccessExclusive);
-  access.get_locks().release_provisional_lock();
-  return entry;
-}
-
 void drop_named_relation(CatalogEditor& editor, ObjectDropper& dropper,
                          const RelationEntry& entry) {
   if (entry.kind == RelationKind::kIndex) {
@@ -312,6 +359,8 @@ void drop_named_relation(CatalogEditor& editor, ObjectDropper& dropper,
     if (table.find_index(entry.id)->constraint_id != kNoObject) {
       throw_required_object(entry, describe_constraint(table, entry.name));
     }
+    if (table.find_index(entry.id)->parent_index_id != kNoObject)
+      throw_required_object(entry, "the index of the partitioned table");
     dropper.drop_index(table, entry.id);
   } else if (entry.kind == RelationKind::kSequence) {
     const SequenceDefinition& sequence = editor.edit_sequence(entry.id);
@@ -328,6 +377,18 @@ void drop_named_relation(CatalogEditor& editor, ObjectDropper& dropper,
 
 }  // namespace
 
+std::optional<RelationEntry> lock_relation_with_backoff(CatalogEditor& editor,
+                                                        const ast::RelationName& name) {
+  std::optional<RelationEntry> entry = editor.lock_relation(name, LockMode::kShareUpdateExclusive);
+  if (!entry) return entry;
+  DataAccess& access = editor.get_access();
+  access.get_locks().lock_key_with_backoff(kTableLockSpace, make_table_lock_key(entry->table_id),
+                                           LockMode::kAccessExclusive, [] {});
+  entry = editor.lock_relation(name, LockMode::kAccessExclusive);
+  access.get_locks().release_provisional_lock();
+  return entry;
+}
+
 void drop_relations(CatalogEditor& editor, const ast::Drop& statement) {
   std::vector<RelationEntry> entries;
   std::set<ObjectId> ids;
@@ -336,7 +397,8 @@ void drop_relations(CatalogEditor& editor, const ast::Drop& statement) {
                            ? lock_relation_with_backoff(editor, name)
                            : editor.lock_relation(name, LockMode::kAccessExclusive);
     if (entry) {
-      if (entry->kind != statement.kind) throw_wrong_kind(name.name, statement.kind);
+      if (editor.open_reader().get_declared_kind(*entry) != statement.kind)
+        throw_wrong_kind(name.name, statement.kind);
       if (ids.insert(entry->id).second) entries.push_back(*entry);
       continue;
     }
@@ -404,21 +466,34 @@ void drop_schema_contents(CatalogEditor& editor, const SchemaDefinition& schema,
       .drop_schema_contents(schema);
 }
 
+void drop_extension(CatalogEditor& editor, std::string_view name, bool is_cascade) {
+  ObjectDropper(editor, is_cascade, "extension " + std::string(name)).drop_extension(name);
+}
+
 void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
   std::vector<TableDefinition*> tables;
   const auto is_listed = [&](TableDefinition& table) {
     return std::ranges::count(tables, &table) != 0;
   };
   for (const ast::RelationName& name : statement.tables) {
-    TableDefinition& table = editor.edit_table(name, LockMode::kAccessExclusive);
-    if (!is_listed(table)) tables.push_back(&table);
+    const ObjectId id = editor.edit_table(name, LockMode::kAccessExclusive).id;
+    CatalogReader& catalog = editor.open_reader();
+    const TablePtr root = catalog.find_table(id);
+    if (root->is_materialized_view()) throw_wrong_kind(root->name, RelationKind::kTable);
+    if (name.is_only && root->is_partitioned())
+      throw_sql_error(sqlstate::kWrongObjectType, "cannot truncate only a partitioned table");
+    for (const TablePtr& member :
+         name.is_only ? std::vector{root} : list_hierarchy(root, catalog)) {
+      TableDefinition& table = editor.edit_table(member->id);
+      if (!is_listed(table)) tables.push_back(&table);
+    }
   }
   // CASCADE appends to the list during the iteration.
   for (std::size_t index = 0; index < tables.size(); ++index) {
     TableDefinition& table = *tables[index];
     editor.reject_if_in_use(table.id, "TRUNCATE", table.name);
     reject_pending_checks(table, "TRUNCATE", editor.get_access());
-    for (const ForeignKeyReference& reference : table.referencing_foreign_keys) {
+    for (const ForeignKeyReference& reference : list_row_references(table, editor.open_reader())) {
       TableDefinition& owner = editor.edit_table(reference.table_id);
       if (is_listed(owner)) continue;
       if (!statement.is_cascade) {

@@ -1,6 +1,7 @@
 #include "sql/ddl/enum_ddl.h"
 #include <fmt/format.h>
 #include "sql/catalog/user_types.h"
+#include "sql/ddl/alter_table.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/role_ddl.h"
 #include "sql/types/type_info.h"
@@ -30,6 +31,19 @@ std::optional<EnumDefinition> lock_enum(CatalogEditor& editor, const ast::Relati
 
 EnumDefinition lock_altered_enum(CatalogEditor& editor, const ast::RelationName& name) {
   return *lock_enum(editor, name, LockMode::kForNoKeyUpdate, /*if_exists=*/false);
+}
+
+// Returns the kind of the relation that defines the type `name`, if there is one.
+std::optional<RelationKind> find_defining_kind(CatalogEditor& editor, const ast::RelationName& name,
+                                               bool is_domain) {
+  CatalogReader& catalog = editor.open_reader();
+  const std::optional<TypeId> type = find_type(name.schema, name.name, catalog);
+  const TablePtr relation =
+      type && is_row_type(*type) ? catalog.find_table(get_definition_id(*type)) : nullptr;
+  if (type && is_domain && (!relation || relation->kind != RelationKind::kDomain))
+    throw_wrong_kind(name.name, RelationKind::kDomain);
+  return relation && relation->kind >= RelationKind::kCompositeType ? std::optional(relation->kind)
+                                                                    : std::nullopt;
 }
 
 void store_enum(CatalogEditor& editor, const EnumDefinition& definition) {
@@ -114,6 +128,15 @@ void add_enum_label(CatalogEditor& editor, const ast::AddEnumLabel& statement) {
 }
 
 void alter_type(CatalogEditor& editor, const ast::AlterType& statement) {
+  if (const auto kind = find_defining_kind(editor, statement.name, statement.is_domain)) {
+    if (!statement.new_owners.empty()) return warn_about_new_owners(editor, statement.new_owners);
+    using enum ast::Rename::Target;
+    const ast::RelationName& new_name = statement.new_name;
+    return rename_object(editor, {.target = new_name.name.empty() ? kSchema : kRelation,
+                                  .kind = *kind,
+                                  .relation = statement.name,
+                                  .new_name = new_name.schema + new_name.name});
+  }
   EnumDefinition definition = lock_altered_enum(editor, statement.name);
   warn_about_new_owners(editor, statement.new_owners);
   const std::string old_key = make_type_name_key(definition.schema, definition.name);
@@ -133,8 +156,10 @@ void alter_type(CatalogEditor& editor, const ast::AlterType& statement) {
 void drop_types(CatalogEditor& editor, const ast::DropType& statement) {
   std::map<ObjectId, EnumDefinition> definitions;
   for (const ast::RelationName& name : statement.names) {
-    if (const auto definition =
-            lock_enum(editor, name, LockMode::kForUpdate, statement.if_exists)) {
+    if (const auto kind = find_defining_kind(editor, name, statement.is_domain)) {
+      drop_relations(editor, {*kind, {name}, statement.if_exists, statement.is_cascade});
+    } else if (const auto definition =
+                   lock_enum(editor, name, LockMode::kForUpdate, statement.if_exists)) {
       definitions[definition->id] = *definition;
     } else {
       editor.send_notice(fmt::format("type \"{}\" does not exist, skipping", name.name));
@@ -145,6 +170,9 @@ void drop_types(CatalogEditor& editor, const ast::DropType& statement) {
 }
 
 void set_type_comment(CatalogEditor& editor, const ast::CommentOnType& statement) {
+  if (const auto kind = find_defining_kind(editor, statement.name, /*is_domain=*/false)) {
+    return set_comment(editor, {.kind = *kind, .relation = statement.name, .text = statement.text});
+  }
   EnumDefinition definition = lock_altered_enum(editor, statement.name);
   definition.comment = statement.text;
   store_enum(editor, definition);

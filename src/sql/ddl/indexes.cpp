@@ -7,13 +7,16 @@
 
 #include "sql/binder/definition_binder.h"
 #include "sql/catalog/index_versions.h"
+#include "sql/catalog/partitions.h"
+#include "sql/ddl/inheritance.h"
+#include "sql/ddl/key_strategies.h"
 #include "sql/ddl/object_names.h"
+#include "sql/ddl/partition_ddl.h"
 #include "sql/ddl/table_data.h"
 #include "sql/parser/parser.h"
 #include "sql/resolved/deparser.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolver/syntax_properties.h"
-#include "sql/types/operator_classes.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -36,20 +39,6 @@ ColumnNumber resolve_key_column(const TableDefinition& table, const std::string&
                   fmt::format("column \"{}\" named in key does not exist", name));
 }
 
-IndexKey make_index_key(CatalogEditor& editor, const TableDefinition& table,
-                        const ast::SortItem& item) {
-  IndexKey key{.expression = define_expression(*item.expression, make_key_options(table),
-                                               editor.open_binding_context()),
-               .is_descending = item.is_descending,
-               .is_nulls_first = item.is_nulls_first};
-  const ResolvedPtr tree = decode_expression(key.expression);
-  if (const auto* column = tree->find_node<resolved::Column>()) {
-    key.column_number = column->number;
-    key.expression = {};
-  }
-  return key;
-}
-
 std::string choose_index_name(CatalogEditor& editor, const TableDefinition& table,
                               const IndexDefinition& index) {
   if (index.is_primary) return choose_object_name(editor, table, {}, "pkey");
@@ -68,33 +57,84 @@ std::string choose_index_name(CatalogEditor& editor, const TableDefinition& tabl
     column_names.push_back(table.get_column(number).name);
   }
   return choose_object_name(editor, table, column_names,
-                            index.constraint_id != kNoObject ? "key" : "idx");
+                            index.constraint_id == kNoObject ? "idx"
+                            : index.is_declared_unique()     ? "key"
+                                                             : "excl");
 }
 
-// PostgreSQL's definition of an index omits a default operator class.
-void remove_default_operator_class(std::string& key_clauses, TypeId type) {
-  const OperatorClass* declared_class = find_declared_operator_class(key_clauses);
-  if (declared_class == nullptr || !declared_class->is_default) return;
-  if (declared_class != find_default_operator_class(type)) {
-    throw_sql_error(sqlstate::kDatatypeMismatch,
-                    fmt::format("operator class \"{}\" does not accept data type {}",
-                                declared_class->name, format_type_name(type)));
+IndexDefinition define_index(CatalogEditor& editor, const TableDefinition& table,
+                             const ast::CreateIndex& statement) {
+  IndexDefinition index{.name = statement.name,
+                        .is_unique = statement.is_unique,
+                        .method = statement.method,
+                        .has_equal_nulls = statement.has_equal_nulls,
+                        .storage_parameters = statement.storage_parameters};
+  for (std::size_t key_index = 0; key_index < statement.keys.size(); ++key_index) {
+    index.keys.push_back(make_index_key(editor, table, statement.keys[key_index]));
+    index.keys.back().clauses = statement.key_clauses[key_index];
   }
-  key_clauses.resize(key_clauses.rfind(' '));
+  if (statement.predicate) {
+    index.predicate = define_expression(*statement.predicate, make_predicate_options(table),
+                                        editor.open_binding_context());
+  }
+  // PostgreSQL would not restore such a hash index.
+  if (index.method == IndexMethod::kHash &&
+      (index.is_unique || index.keys.size() > 1 || !statement.included_column_names.empty() ||
+       index.keys[0].is_descending || index.keys[0].is_nulls_first)) {
+    index.method = IndexMethod::kBtree;
+  }
+  return index;
 }
 
-// Stores the clauses that have no effect, and are kept for dumps.
-void store_inert_clauses(const ast::CreateIndex& statement, IndexDefinition& index) {
-  index.storage_parameters = statement.storage_parameters;
-  // PostgreSQL would not restore any other hash index.
-  index.is_hash = statement.is_hash && !statement.is_unique && statement.keys.size() == 1 &&
-                  statement.included_column_names.empty() && !statement.keys[0].is_descending &&
-                  !statement.keys[0].is_nulls_first;
-  for (std::size_t key_index = 0; key_index < statement.key_clauses.size(); ++key_index) {
-    IndexKey& key = index.keys[key_index];
-    key.clauses = statement.key_clauses[key_index];
-    remove_default_operator_class(key.clauses, key.type_id);
+void attach_constraint(CatalogEditor& editor, const ast::Constraint& constraint,
+                       IndexDefinition& index) {
+  index.constraint_id = editor.get_access().get_writer().allocate_id();
+  index.is_deferrable = constraint.is_deferrable;
+  index.is_initially_deferred = constraint.is_initially_deferred;
+  if (!index.is_unique || !index.is_deferrable) return;
+  if (index.has_equal_nulls) throw_unsupported("a deferrable constraint with NULLS NOT DISTINCT");
+  index.is_deferrable_key = true;
+  index.is_unique = false;
+  for (IndexKey& key : index.keys) key.exclusion_operator = ExclusionOperator::kEqual;
+}
+
+// ADD CONSTRAINT USING INDEX.
+void convert_index_to_constraint(CatalogEditor& editor, TableDefinition& table,
+                                 const ast::Constraint& constraint) {
+  const auto& declaration = std::get<ast::KeyConstraint>(constraint.node);
+  const auto index =
+      std::ranges::find(table.indexes, declaration.index_name, &IndexDefinition::name);
+  const auto reject_index_if = [&](bool is_rejected, SqlState sqlstate, std::string_view reason) {
+    if (is_rejected)
+      throw_sql_error(sqlstate, fmt::format("index \"{}\" {}", declaration.index_name, reason));
+  };
+  reject_index_if(index == table.indexes.end(), sqlstate::kUndefinedObject,
+                  "does not exist on this table");
+  reject_index_if(index->constraint_id != kNoObject, sqlstate::kObjectNotInPrerequisiteState,
+                  "is already associated with a constraint");
+  reject_index_if(!index->can_be_referenced() || std::ranges::any_of(index->keys,
+                                                                     [](const IndexKey& key) {
+                                                                       return key.is_descending ||
+                                                                              key.is_nulls_first ||
+                                                                              !key.clauses.empty();
+                                                                     }),
+                  sqlstate::kWrongObjectType,
+                  "is not a unique index of all rows on columns with the default order");
+  reject_index_if(declaration.is_primary && index->has_equal_nulls,
+                  sqlstate::kInvalidTableDefinition, "has NULLS NOT DISTINCT");
+  if (constraint.is_deferrable) throw_unsupported("a deferrable constraint with USING INDEX");
+  const TableDefinition old_table = table;
+  attach_constraint(editor, constraint, *index);
+  if (!constraint.name.empty() && constraint.name != index->name) {
+    editor.rename_relation(make_relation_entry(table, *index), {table.schema, constraint.name});
+    index->name = constraint.name;
   }
+  if (!declaration.is_primary) return;
+  index->is_primary = true;
+  for (const IndexKey& key : index->keys) table.get_column(key.column_number).is_not_null = true;
+  editor.get_access().get_writer().drop_id(index->tree_id);
+  std::rotate(table.indexes.begin(), index, index + 1);
+  rewrite_table(editor, old_table, table);
 }
 
 // Completes `index`, adds it to `table` and builds it.
@@ -112,6 +152,7 @@ void add_index(CatalogEditor& editor, TableDefinition& table, IndexDefinition in
     index.included_columns.push_back(resolve_key_column(table, name));
   }
   resolve_index_types(editor, table, index);
+  check_partitioned_index(table, index);
   if (index.name.empty()) index.name = choose_index_name(editor, table, index);
   index.id = editor.get_access().get_writer().allocate_id();
   editor.add_name(make_relation_entry(table, index));
@@ -131,6 +172,20 @@ void add_index(CatalogEditor& editor, TableDefinition& table, IndexDefinition in
 
 }  // namespace
 
+IndexKey make_index_key(CatalogEditor& editor, const TableDefinition& table,
+                        const ast::SortItem& item) {
+  IndexKey key{.expression = define_expression(*item.expression, make_key_options(table),
+                                               editor.open_binding_context()),
+               .is_descending = item.is_descending,
+               .is_nulls_first = item.is_nulls_first};
+  const ResolvedPtr tree = decode_expression(key.expression);
+  if (const auto* column = tree->find_node<resolved::Column>()) {
+    key.column_number = column->number;
+    key.expression = {};
+  }
+  return key;
+}
+
 void create_index(CatalogEditor& editor, const ast::CreateIndex& statement) {
   // Later queries on a transaction snapshot would find rows in the index that the table lacks.
   const bool is_concurrent = statement.is_concurrent && editor.get_context().concurrency_mode !=
@@ -139,29 +194,80 @@ void create_index(CatalogEditor& editor, const ast::CreateIndex& statement) {
       statement.table, is_concurrent ? LockMode::kShareUpdateExclusive : LockMode::kShare);
   editor.reject_if_in_use(table.id, "CREATE INDEX", table.name);
   if (editor.is_creation_skipped({table.schema, statement.name}, statement.if_not_exists)) return;
-  IndexDefinition index{.name = statement.name, .is_unique = statement.is_unique};
-  for (const ast::SortItem& item : statement.keys) {
-    index.keys.push_back(make_index_key(editor, table, item));
-  }
-  if (statement.predicate) {
-    index.predicate = define_expression(*statement.predicate, make_predicate_options(table),
-                                        editor.open_binding_context());
-  }
-  add_index(editor, table, std::move(index), statement.included_column_names, is_concurrent);
-  store_inert_clauses(statement, table.indexes.back());
+  if (statement.is_concurrent && table.is_partitioned())
+    throw_unsupported("CREATE INDEX CONCURRENTLY on a partitioned table");
+  const TableDefinition old_table = table;
+  add_index(editor, table, define_index(editor, table, statement), statement.included_column_names,
+            is_concurrent);
+  propagate_constraints(editor, old_table, table, statement.table.is_only);
 }
 
-void add_key_constraint(CatalogEditor& editor, TableDefinition& table, const std::string& name,
-                        const ast::KeyConstraint& constraint) {
+void rebuild_indexes(CatalogEditor& editor, const ast::Reindex& statement) {
+  const RelationEntry entry =
+      *editor.lock_existing_relation(statement.name, LockMode::kAccessExclusive);
+  if (entry.kind != statement.kind) throw_wrong_kind(entry.name, statement.kind);
+  std::set<ObjectId> index_ids = {entry.id};
+  CatalogReader& catalog = editor.open_reader();
+  for (const TablePtr& member : list_hierarchy(catalog.find_table(entry.table_id), catalog)) {
+    TableDefinition& table = editor.edit_table(member->id);
+    for (IndexDefinition& index : table.indexes) {
+      const bool is_selected = entry.kind == RelationKind::kTable || index.id == entry.id ||
+                               index_ids.contains(index.parent_index_id);
+      if (index.is_primary || !is_selected) continue;
+      index_ids.insert(index.id);
+      editor.reject_if_in_use(index.tree_id, "REINDEX", index.name);
+      editor.get_access().get_writer().drop_id(
+          std::exchange(index.tree_id, editor.get_access().get_writer().allocate_id()));
+      build_index(editor, table, index.id);
+      record_function_version(index);
+    }
+  }
+}
+
+void add_declared_index(CatalogEditor& editor, TableDefinition& table,
+                        const ast::CreateIndex& declaration) {
+  add_index(editor, table, define_index(editor, table, declaration),
+            declaration.included_column_names);
+}
+
+void add_exclusion_constraint(CatalogEditor& editor, TableDefinition& table,
+                              const ast::Constraint& constraint) {
+  const auto& declaration = std::get<ast::ExclusionConstraint>(constraint.node);
+  IndexDefinition index = define_index(editor, table, declaration.index);
+  index.name = constraint.name;
+  resolve_index_types(editor, table, index);
+  for (std::size_t key_index = 0; key_index < index.keys.size(); ++key_index) {
+    IndexKey& key = index.keys[key_index];
+    const std::string& name = declaration.operator_names[key_index];
+    std::ignore = get_function_registry().resolve_operator(name, key.type_id, key.type_id);
+    const auto* match = std::ranges::find(kExclusionOperatorNames, name);
+    if (match == kExclusionOperatorNames.end()) {
+      throw SqlException(
+          {.sqlstate = sqlstate::kWrongObjectType,
+           .message = fmt::format("operator {} is not commutative", name),
+           .detail = "Only commutative operators can be used in exclusion constraints."});
+    }
+    key.exclusion_operator =
+        static_cast<ExclusionOperator>(match - kExclusionOperatorNames.begin());
+  }
+  attach_constraint(editor, constraint, index);
+  add_index(editor, table, std::move(index), declaration.index.included_column_names);
+}
+
+void add_key_constraint(CatalogEditor& editor, TableDefinition& table,
+                        const ast::Constraint& declaration) {
+  const auto& constraint = std::get<ast::KeyConstraint>(declaration.node);
   if (constraint.is_primary && table.find_primary_key() != nullptr) {
     throw_sql_error(
         sqlstate::kInvalidTableDefinition,
         fmt::format("multiple primary keys for table \"{}\" are not allowed", table.name));
   }
-  IndexDefinition index{.name = name,
+  if (!constraint.index_name.empty())
+    return convert_index_to_constraint(editor, table, declaration);
+  IndexDefinition index{.name = declaration.name,
                         .is_primary = constraint.is_primary,
                         .is_unique = true,
-                        .constraint_id = editor.get_access().get_writer().allocate_id()};
+                        .has_equal_nulls = constraint.has_equal_nulls};
   for (const std::string& column_name : constraint.column_names) {
     const ColumnNumber number = resolve_key_column(table, column_name);
     if (std::ranges::count(index.keys, number, &IndexKey::column_number) != 0) {
@@ -171,6 +277,7 @@ void add_key_constraint(CatalogEditor& editor, TableDefinition& table, const std
     }
     index.keys.push_back({.column_number = number});
   }
+  attach_constraint(editor, declaration, index);
   add_index(editor, table, std::move(index), constraint.included_column_names);
 }
 
@@ -193,14 +300,8 @@ void resolve_index_types(CatalogEditor& editor, const TableDefinition& table,
     if (key.column_number != 0) referenced_columns.insert(key.column_number);
     key.type_id = key.column_number != 0 ? table.get_column(key.column_number).type_id
                                          : bind_part(key.expression, /*is_predicate=*/false);
-    if (!is_comparable_type(key.type_id) ||
-        get_type_info(key.type_id).category == TypeCategory::kPseudo) {
-      throw_sql_error(
-          sqlstate::kUndefinedObject,
-          fmt::format("data type {} has no default operator class for access method \"btree\"",
-                      format_type_name(key.type_id)));
-    }
   }
+  resolve_key_strategies(index, editor.open_reader());
   if (!index.predicate.is_empty()) bind_part(index.predicate, /*is_predicate=*/true);
   index.referenced_columns.assign(referenced_columns.begin(), referenced_columns.end());
 }

@@ -9,6 +9,7 @@
 
 #include "common/overloaded.h"
 #include "sql/binder/definition_binder.h"
+#include "sql/binder/domain_lowering.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
@@ -105,6 +106,7 @@ class ActionRunner {
       compute_column({number, bind_generation(editor_, table_, number)});
     } else {
       fill_new_column(table_.get_column(number));
+      if (table_.get_column(number).domain_id != kNoObject) validate_domain_values(editor_, table_);
     }
     for (auto* groups : {&column_constraints_[Pass::kKey], &column_constraints_[Pass::kAddition]}) {
       groups->emplace_back();
@@ -123,7 +125,7 @@ class ActionRunner {
       throw_sql_error(sqlstate::kFeatureNotSupported,
                       fmt::format("cannot alter type of column \"{}\" twice", column.name));
     }
-    const ResolvedType type = resolve_type_name(action.type, editor_.open_reader());
+    const ResolvedType type = resolve_type_or_domain(action.type, editor_.open_reader());
     reject_column_of_view(column);
     reject_column_if(!find_dependent_columns(table_, column.number).empty(), column,
                      sqlstate::kFeatureNotSupported,
@@ -132,7 +134,7 @@ class ActionRunner {
                      sqlstate::kInvalidColumnDefinition,
                      "is a generated column, so USING cannot be specified");
     const bool is_rewrite =
-        action.conversion ||
+        action.conversion || (type.domain_id != kNoObject && type.domain_id != column.domain_id) ||
         is_ascii_collation(column.get_collation()) !=
             is_ascii_collation(
                 find_collation(action.collation).value_or(get_type_collation(type.type_id))) ||
@@ -143,6 +145,7 @@ class ActionRunner {
     convert_default(column, type);
     column.type_id = type.type_id;
     column.type_modifier = type.type_modifier;
+    column.domain_id = type.domain_id;
     set_column_collation(column, action.collation);
   }
 
@@ -244,7 +247,7 @@ class ActionRunner {
 
   void prepare_conversion(const ast::SetColumnType& action) {
     const ColumnDefinition& column = old_table_.get_column(action.column_name);
-    const ResolvedType type = resolve_type_name(action.type, editor_.open_reader());
+    const ResolvedType type = resolve_type_or_domain(action.type, editor_.open_reader());
     check_column_type(column.name, type.type_id);
     retyped_columns_.insert(column.number);
     conversions_.push_back({column.number, bind_conversion(action, column, type)});
@@ -258,7 +261,8 @@ class ActionRunner {
         bind_generation(editor_, table_, conversion.number);
       }
     }
-    if (needs_rewrite_) rewrite_table(editor_, old_table_, table_, conversions_);
+    if (needs_rewrite_ && table_.kind == RelationKind::kTable)
+      rewrite_table(editor_, old_table_, table_, conversions_);
     if (!converted_columns_.empty()) {
       revalidate_column_constraints(editor_, table_, converted_columns_);
     }
@@ -270,9 +274,10 @@ class ActionRunner {
 
   // Only a volatile default, which differs from row to row, needs a rewrite.
   void fill_new_column(ColumnDefinition& column) {
-    if (!column.default_expression.is_empty()) {
+    if (const StoredExpression expression = find_effective_default(column, editor_.open_reader());
+        !expression.is_empty()) {
       const StandaloneExpression bound = bind_stored_expression(
-          column.default_expression, make_default_options(column), editor_.open_binding_context());
+          expression, make_default_options(column), editor_.open_binding_context());
       if (bound.volatility == Volatility::kVolatile) {
         compute_column({column.number, bound});
         return;

@@ -99,11 +99,6 @@ void prepare_scan(CatalogEditor& editor, const TableDefinition& table) {
   }
 }
 
-TableScanner open_scanner(CatalogEditor& editor, const TableDefinition& table) {
-  prepare_scan(editor, table);
-  return {table, editor.get_access(), ReadMode::kLatest};
-}
-
 // Binds a plan that writes the rows of `table` with at most one index and no other constraint.
 WritePlanPtr bind_storage_plan(CatalogEditor& editor, const TableDefinition& table,
                                const IndexDefinition* secondary_index) {
@@ -167,21 +162,22 @@ class IndexBuilder {
       arena.clear();
     });
     visit_rows([&](const Entry& row_entry) {
-      const TableWriter::IndexEntry& entry = make_entry(row_entry);
-      if (entry.is_present) feed.add_entry(entry.key, entry.value);
+      visit_entries(row_entry, [&](KeyValue entry) { feed.add_entry(entry.key, entry.value); });
     });
     feed.flush_entries();
     insert_entries(entries);
   }
 
   void add_row(const Entry& row_entry) {
-    const TableWriter::IndexEntry& entry = make_entry(row_entry);
-    if (entry.is_present) writer_.insert_index_entry(position_, entry.key, entry.value);
+    visit_entries(row_entry, [&](KeyValue entry) {
+      writer_.insert_index_entry(position_, entry.key, entry.value);
+    });
   }
 
   void remove_row(const Entry& row_entry) {
-    const TableWriter::IndexEntry& entry = make_entry(row_entry);
-    if (entry.is_present) runtime_.get_access().get_writer().erase_entry(tree_id_, entry.key);
+    visit_entries(row_entry, [&](KeyValue entry) {
+      runtime_.get_access().get_writer().erase_entry(tree_id_, entry.key);
+    });
   }
 
  private:
@@ -189,7 +185,8 @@ class IndexBuilder {
 
   // An ordinary insertion splits a full leaf, and reports a duplicate key.
   void insert_entries(std::span<const KeyValue> entries) {
-    for (std::size_t appended_count = 1; !entries.empty();
+    const bool can_append = !plan_->table->indexes.back().has_exclusion();
+    for (std::size_t appended_count = can_append ? 1 : 0; !entries.empty();
          entries = entries.subspan(1 + appended_count)) {
       writer_.insert_index_entry(position_, entries.front().key, entries.front().value);
       if (appended_count > 0)
@@ -207,10 +204,10 @@ class IndexBuilder {
     return targets;
   }
 
-  const TableWriter::IndexEntry& make_entry(const Entry& row_entry) {
+  void visit_entries(const Entry& row_entry, absl::FunctionRef<void(KeyValue)> visit) {
     row_key_ = row_entry.key;
     decoder_.decode_row(row_key_, row_entry.value, row_.data());
-    return writer_.make_index_entry(position_, row_key_, row_);
+    writer_.visit_index_entries(position_, row_key_, row_, visit);
   }
 
   TreeId tree_id_;
@@ -224,6 +221,11 @@ class IndexBuilder {
 };
 
 }  // namespace
+
+TableScanner open_table_scanner(CatalogEditor& editor, const TableDefinition& table) {
+  prepare_scan(editor, table);
+  return {table, editor.get_access(), ReadMode::kLatest};
+}
 
 void build_index(CatalogEditor& editor, const TableDefinition& table, ObjectId index_id) {
   IndexBuilder builder(editor, table, *table.find_index(index_id));
@@ -313,7 +315,7 @@ void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, Tabl
   Row row;
   std::string sort_key;
   std::string values;
-  for (TableScanner scanner = open_scanner(editor, old_table); scanner.read_next();) {
+  for (TableScanner scanner = open_table_scanner(editor, old_table); scanner.read_next();) {
     row = scanner.get_row();
     if (!conversions.empty()) evaluator.load_table_row(row);
     for (const ColumnConversion& conversion : conversions) {
@@ -349,20 +351,22 @@ void replace_trees(DataAccess& access, TableDefinition& table) {
 }
 
 void validate_not_null(CatalogEditor& editor, const TableDefinition& table, ColumnNumber number) {
-  for (TableScanner scanner = open_scanner(editor, table); scanner.read_next();) {
+  if (table.kind != RelationKind::kTable) return;
+  for (TableScanner scanner = open_table_scanner(editor, table); scanner.read_next();) {
     check_not_null(table, table.get_column(number), scanner.get_row());
   }
 }
 
 void validate_check(CatalogEditor& editor, const TableDefinition& table,
                     const CheckDefinition& check) {
+  if (table.kind != RelationKind::kTable) return;
   const StandaloneExpression condition = bind_stored_expression(
       check.expression,
       {.construct = "check constraints", .table = &table, .target_type = TypeId::kBool},
       editor.open_binding_context());
   StatementRuntime runtime(editor.get_context());
   Evaluator evaluator(runtime, std::max<std::size_t>(condition.slot_count, table.columns.size()));
-  for (TableScanner scanner = open_scanner(editor, table); scanner.read_next();) {
+  for (TableScanner scanner = open_table_scanner(editor, table); scanner.read_next();) {
     evaluator.load_table_row(scanner.get_row());
     const Value result = evaluator.evaluate_expression(*condition.expression);
     if (result.is_null() || result.get_bool()) continue;
@@ -372,6 +376,23 @@ void validate_check(CatalogEditor& editor, const TableDefinition& table,
                            "check constraint \"{}\" of relation \"{}\" is violated by some row",
                            check.name, table.name),
                        .constraint_name = check.name});
+  }
+}
+
+void validate_domain_values(CatalogEditor& editor, const TableDefinition& table) {
+  if (table.kind == RelationKind::kDomain) {
+    for (const DependencyEntry& entry : editor.open_reader().list_dependents(table.id)) {
+      if (entry.dependent_kind == DependentKind::kColumn)
+        validate_domain_values(editor, editor.edit_table(entry.table_id, LockMode::kShare));
+    }
+  }
+  if (table.kind != RelationKind::kTable) return;
+  const WritePlanPtr plan = bind_storage_plan(editor, table, nullptr);
+  StatementRuntime runtime(editor.get_context());
+  Evaluator evaluator(runtime, plan->slot_count);
+  for (TableScanner scanner = open_table_scanner(editor, table); scanner.read_next();) {
+    evaluator.load_table_row(scanner.get_row());
+    for (const ExpressionPtr& check : plan->domain_checks) evaluator.evaluate_expression(*check);
   }
 }
 

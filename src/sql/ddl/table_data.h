@@ -8,6 +8,7 @@
 #include <span>
 
 #include "sql/ddl/catalog_editor.h"
+#include "sql/executor/table_scanner.h"
 
 namespace holdfast::sql {
 
@@ -43,5 +44,10 @@ void validate_foreign_key(CatalogEditor& editor, const TableDefinition& table,
 // Runs INSERT INTO `table` `query`, and returns the row count.
 std::uint64_t insert_query_rows(CatalogEditor& editor, const TableDefinition& table,
                                 const ast::QueryPtr& query);
+
+// Reads the latest rows. Throws 40001 if a transaction snapshot has other ones.
+TableScanner open_table_scanner(CatalogEditor& editor, const TableDefinition& table);
+// Tests the domains of the columns of `table`, or if it is a domain, of the tables that use it.
+void validate_domain_values(CatalogEditor& editor, const TableDefinition& table);
 
 }  // namespace holdfast::sql

@@ -33,7 +33,8 @@ const IndexDefinition& get_index(CatalogEditor& editor, const TableDefinition& t
 }
 
 void check_cluster_index(const IndexDefinition& index) {
-  if (!index.predicate.is_empty() || index.is_hash) {
+  if (!index.predicate.is_empty() ||
+      (index.method != IndexMethod::kBtree && index.method != IndexMethod::kGist)) {
     throw_unsupported("clustering on a partial index or a hash index");
   }
 }

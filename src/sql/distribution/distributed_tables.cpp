@@ -64,12 +64,16 @@ void check_shard_key(const TableDefinition& table) {
         "A shard key is NOT NULL, and has type smallint, integer, bigint, text, varchar or uuid.");
   }
   for (const IndexDefinition& index : table.indexes) {
-    if (!index.is_unique ||
-        std::ranges::count(index.keys, column.number, &IndexKey::column_number) > 0)
+    const auto compares_shard_key = [&](const IndexKey& key) {
+      return key.column_number == column.number &&
+             key.exclusion_operator <= ExclusionOperator::kEqual;
+    };
+    if ((!index.is_unique && !index.has_exclusion()) ||
+        std::ranges::any_of(index.keys, compares_shard_key))
       continue;
     throw_not_distributable(
         fmt::format(R"(unique index "{}", which lacks shard key "{}",)", index.name, column.name),
-        "Add the shard key to each primary key and unique constraint of the table.");
+        "Add the shard key to each primary key, unique and exclusion constraint of the table.");
   }
 }
 
@@ -160,6 +164,9 @@ Value join_database(Arguments arguments, const CallContext& call) {
 }  // namespace
 
 void check_distribution_rules(const TableDefinition& table, CatalogReader& catalog) {
+  if (table.is_materialized_view()) throw_not_distributable("a materialized view");
+  if (table.is_partitioned() || !table.parent_ids.empty())
+    throw_not_distributable("partitioning or inheritance");
   if (table.shard_column != 0) check_shard_key(table);
   for (const ForeignKeyDefinition& key : table.foreign_keys) {
     check_foreign_key(table, key, *catalog.find_table(key.referenced_table_id));

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/authorizer.h"
 #include "sql/executor/row_format.h"
+#include "sql/resolved/deparser.h"
 #include "sql/types/utf8.h"
 #include "sql/types/wire_format.h"
 
@@ -44,6 +45,22 @@ std::string describe_column_key(const TableDefinition& table, std::span<const Co
     texts.push_back(describe_value(column.type_id, values[index], context));
   }
   return describe_key(table, names, texts, context);
+}
+
+std::string describe_index_values(const TableDefinition& table, const IndexDefinition& index,
+                                  std::span<const Value> values, ExecutionContext& context) {
+  std::vector<std::string> names;
+  std::vector<std::string> texts;
+  CatalogReader catalog(context);
+  for (const IndexKey& key : index.keys) {
+    names.push_back(key.column_number != 0
+                        ? table.get_column(key.column_number).name
+                        : format_index_expression(key.expression, table,
+                                                  {catalog, context, /*is_pretty=*/true}));
+    texts.push_back(describe_value(key.type_id, values[texts.size()], context));
+  }
+  return describe_key(table, std::vector<std::string_view>(names.begin(), names.end()), texts,
+                      context);
 }
 
 void throw_table_error(const TableDefinition& table, SqlError error) {

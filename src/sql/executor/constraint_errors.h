@@ -23,6 +23,8 @@ std::string describe_failing_row(const TableDefinition& table, std::span<const V
 std::string describe_key(const TableDefinition& table, std::span<const std::string_view> names,
                          std::span<const std::string> texts, const ExecutionContext& context);
 // The same for columns. `values` is parallel to `columns`.
+std::string describe_index_values(const TableDefinition& table, const IndexDefinition& index,
+                                  std::span<const Value> values, ExecutionContext& context);
 std::string describe_column_key(const TableDefinition& table, std::span<const ColumnNumber> columns,
                                 std::span<const Value> values, const ExecutionContext& context);
 

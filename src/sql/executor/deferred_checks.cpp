@@ -67,7 +67,8 @@ void find_deferrable_constraints(const ast::RelationName& name, bool is_deferred
       }
       for (const CheckDefinition& check : table->checks) visit_constraint(check.name, false);
       for (const IndexDefinition& index : table->indexes) {
-        if (index.constraint_id != kNoObject) visit_constraint(index.name, false);
+        if (index.constraint_id != kNoObject && visit_constraint(index.name, index.is_deferrable))
+          constraint_ids.insert(index.constraint_id);
       }
     }
   }
@@ -77,20 +78,29 @@ void find_deferrable_constraints(const ast::RelationName& name, bool is_deferred
   }
 }
 
-}  // namespace
-
-bool is_constraint_deferred(const ForeignKeyDefinition& foreign_key, DataAccess& access) {
-  if (!foreign_key.is_deferrable) return false;
-  if (!access.get_writer().has_written_tree(kDeferredCheckTree))
-    return foreign_key.is_initially_deferred;
-  for (const ObjectId id : {foreign_key.id, kNoObject}) {
+// Returns whether SET CONSTRAINTS has deferred the constraint, or nothing if it has set no mode.
+std::optional<bool> find_constraint_mode(ObjectId constraint_id, DataAccess& access) {
+  if (!access.get_writer().has_written_tree(kDeferredCheckTree)) return std::nullopt;
+  for (const ObjectId id : {constraint_id, kNoObject}) {
     const std::string key = make_mode_key(access, id);
     if (const auto entry =
             access.get_reader().read_entry(kDeferredCheckTree, key, ReadMode::kLatest)) {
       return decode_value<bool>(entry->value);
     }
   }
-  return foreign_key.is_initially_deferred;
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool is_constraint_deferred(const ForeignKeyDefinition& foreign_key, DataAccess& access) {
+  return foreign_key.is_deferrable &&
+         find_constraint_mode(foreign_key.id, access).value_or(foreign_key.is_initially_deferred);
+}
+
+bool is_constraint_deferred(const IndexDefinition& index, DataAccess& access) {
+  return index.is_deferrable &&
+         find_constraint_mode(index.constraint_id, access).value_or(index.is_initially_deferred);
 }
 
 void store_deferred_check(const ForeignKeyCheck& check, DataAccess& access) {

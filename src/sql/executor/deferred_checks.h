@@ -1,6 +1,6 @@
 #pragma once
 
-// A transaction's deferred foreign key checks and its SET CONSTRAINTS modes. Both are entries of
+// A transaction's deferred constraint checks and its SET CONSTRAINTS modes. Both are entries of
 // kDeferredCheckTree under the transaction's id, so they are mirrored and follow savepoints.
 
 #include <set>
@@ -18,16 +18,18 @@ struct ForeignKeyCheck {
     kReferencingRow,  // `subject` is the key of a row that must have a referenced row.
     kDeletedKey,      // `subject` holds the referenced columns of a deleted row.
     kUpdatedKey,      // `subject` holds their old values, then their new values.
+    kIndexEntry,      // `subject` is the key of an entry that must conflict with no other.
   };
   ObjectId table_id{};  // The referencing table.
   ObjectId constraint_id{};
   Kind kind = Kind::kReferencingRow;
-  TreeId tree_id{};  // For kReferencingRow, the tree that `subject` is a key of.
+  TreeId tree_id{};  // The tree that `subject` is a key of, if any.
   std::string subject;
 };
 
-// Returns whether the checks of `foreign_key` currently wait for the commit.
+// These return whether the checks of a constraint currently wait for the commit.
 bool is_constraint_deferred(const ForeignKeyDefinition& foreign_key, DataAccess& access);
+bool is_constraint_deferred(const IndexDefinition& index, DataAccess& access);
 void store_deferred_check(const ForeignKeyCheck& check, DataAccess& access);
 
 // The tables of a foreign key whose writes have caused a stored check.

@@ -8,6 +8,7 @@
 #include "sql/catalog/harmless_changes.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/executor/constraint_errors.h"
+#include "sql/executor/exclusion_check.h"
 #include "sql/executor/foreign_key_lookup.h"
 #include "sql/executor/row_locking.h"
 #include "sql/executor/table_scanner.h"
@@ -106,6 +107,7 @@ struct ForeignKeyEnforcer::OpenTable {
   std::unique_ptr<TableWriter> writer;  // For referential actions.
   std::uint64_t locked_statement_number = 0;
   LockMode lock_mode = LockMode::kAccessShare;
+  PartitionSelector selector{*definition};
 };
 
 struct ForeignKeyEnforcer::Constraint {
@@ -148,8 +150,7 @@ void ForeignKeyEnforcer::record_reference(const BoundForeignKey& foreign_key, st
       !is_constraint_deferred(definition, runtime_.get_access())) {
     const std::shared_ptr<OpenTable> referenced =
         open_table(definition.referenced_table_id, LockMode::kRowShare);
-    if (referenced &&
-        lock_referenced_row(*referenced->definition, definition, referenced_key, runtime_)) {
+    if (referenced && lock_reference(*referenced->definition, definition, referenced_key)) {
       return;
     }
   }
@@ -193,6 +194,31 @@ void ForeignKeyEnforcer::schedule_check(const ForeignKeyDefinition& foreign_key,
     store_deferred_check(check, runtime_.get_access());
   } else {
     queue.append_row(encode_value(check));
+  }
+}
+
+void ForeignKeyEnforcer::record_possible_conflict(const TableDefinition& table,
+                                                  const IndexDefinition& index,
+                                                  std::string_view entry_key) {
+  const ForeignKeyCheck check{table.id, index.constraint_id, ForeignKeyCheck::Kind::kIndexEntry,
+                              index.tree_id, std::string(entry_key)};
+  if (is_constraint_deferred(index, runtime_.get_access())) {
+    store_deferred_check(check, runtime_.get_access());
+  } else {
+    pending_checks_.append_row(encode_value(check));
+  }
+}
+
+void ForeignKeyEnforcer::check_index_entry(const ForeignKeyCheck& check) {
+  const std::shared_ptr<OpenTable> table = open_table(check.table_id, LockMode::kRowShare);
+  if (!table) return;
+  // An index with another tree has been rebuilt, which has checked all of its entries.
+  for (const IndexDefinition& index : table->definition->indexes) {
+    if (index.tree_id == check.tree_id && runtime_.get_access().get_reader().read_entry(
+                                              check.tree_id, check.subject, ReadMode::kCurrent)) {
+      check_exclusion(*table->definition, index, check.subject, runtime_.get_context(),
+                      EntryState::kStored);
+    }
   }
 }
 
@@ -258,6 +284,37 @@ TableWriter& ForeignKeyEnforcer::get_writer(OpenTable& table) {
   return *table.writer;
 }
 
+bool ForeignKeyEnforcer::find_referenced_row(const TableDefinition& table,
+                                             const ForeignKeyDefinition& foreign_key,
+                                             std::span<const Value> key, RowLookup look_up) {
+  if (!table.is_partitioned()) return look_up(table, foreign_key);
+  Row key_values;
+  for (const IndexKey& partition_key : table.partition_keys) {
+    const auto& columns = foreign_key.referenced_columns;
+    key_values.push_back(
+        key[std::ranges::find(columns, partition_key.column_number) - columns.begin()]);
+  }
+  const std::optional<std::size_t> index =
+      open_table(table.id, LockMode::kRowShare)->selector.select_partition(key_values);
+  if (!index) return false;
+  const TablePtr partition = open_table(table.children[*index].id, LockMode::kRowShare)->definition;
+  ForeignKeyDefinition partition_key = foreign_key;
+  partition_key.referenced_index_id =
+      find_attached_index(*partition, foreign_key.referenced_index_id)->id;
+  for (ColumnNumber& number : partition_key.referenced_columns)
+    number = partition->get_column(table.get_column(number).name).number;
+  return find_referenced_row(*partition, partition_key, key, look_up);
+}
+
+bool ForeignKeyEnforcer::lock_reference(const TableDefinition& table,
+                                        const ForeignKeyDefinition& foreign_key,
+                                        std::span<const Value> key) {
+  return find_referenced_row(table, foreign_key, key,
+                             [&](const auto& stored_table, const auto& definition) {
+                               return lock_referenced_row(stored_table, definition, key, runtime_);
+                             });
+}
+
 void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check) {
   if (check.kind == ForeignKeyCheck::Kind::kReferencingRow) return run_check(check);
   std::optional<Constraint> constraint = open_constraint(check, LockMode::kRowShare);
@@ -317,6 +374,7 @@ void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check) {
 }
 
 void ForeignKeyEnforcer::run_check(const ForeignKeyCheck& check) {
+  if (check.kind == ForeignKeyCheck::Kind::kIndexEntry) return check_index_entry(check);
   const std::optional<Constraint> constraint = open_constraint(check, LockMode::kRowShare);
   if (!constraint) return;
   if (check.kind == ForeignKeyCheck::Kind::kReferencingRow) {
@@ -326,8 +384,11 @@ void ForeignKeyEnforcer::run_check(const ForeignKeyCheck& check) {
   std::string_view subject = check.subject;
   const Row key = read_key(subject, constraint->foreign_key);
   const TableDefinition& referenced_table = constraint->referenced_table;
-  if (has_referenced_row(referenced_table, constraint->foreign_key, key, runtime_.get_access(),
-                         ReadMode::kLatest)) {
+  if (find_referenced_row(referenced_table, constraint->foreign_key, key,
+                          [&](const auto& stored_table, const auto& definition) {
+                            return has_referenced_row(stored_table, definition, key,
+                                                      runtime_.get_access(), ReadMode::kLatest);
+                          })) {
     return;
   }
   check_removed_key(*constraint, check);
@@ -339,7 +400,7 @@ void ForeignKeyEnforcer::check_referencing_row(const Constraint& constraint,
     const Row key = extract_columns(row, constraint.foreign_key.columns);
     if (!needs_referenced_row(constraint.foreign_key, key)) return;
     if (count_nulls(key) > 0 ||
-        !lock_referenced_row(constraint.referenced_table, constraint.foreign_key, key, runtime_)) {
+        !lock_reference(constraint.referenced_table, constraint.foreign_key, key)) {
       throw_missing_referenced_row(constraint.table, constraint.foreign_key,
                                    constraint.referenced_table, key, runtime_.get_context());
     }
@@ -401,7 +462,11 @@ void ForeignKeyEnforcer::validate_table(const TableDefinition& table,
     const Row key = extract_columns(scanner.get_row(), foreign_key.columns);
     if (!needs_referenced_row(foreign_key, key) ||
         (count_nulls(key) == 0 &&
-         has_referenced_row(referenced_table, foreign_key, key, access, mode))) {
+         find_referenced_row(referenced_table, foreign_key, key,
+                             [&](const auto& stored_table, const auto& definition) {
+                               return has_referenced_row(stored_table, definition, key, access,
+                                                         mode);
+                             }))) {
       continue;
     }
     const auto entry = access.get_reader().read_entry(table.tree_id, scanner.get_key(), mode);

@@ -34,6 +34,10 @@ class ForeignKeyEnforcer {
   void record_write(const WritePlan& plan, std::span<const Value> old_row, std::string_view new_key,
                     std::span<const Value> new_row, bool checks_all_references = false);
 
+  // Schedules the check of an entry of a deferrable unique or exclusion constraint.
+  void record_possible_conflict(const TableDefinition& table, const IndexDefinition& index,
+                                std::string_view entry_key);
+
   // Runs the actions and the immediate checks, and stores the deferred ones. It advances the
   // command, so no scan of the statement may continue afterwards.
   void finish_statement();
@@ -56,6 +60,12 @@ class ForeignKeyEnforcer {
   // These return nothing if the object has been dropped.
   std::shared_ptr<OpenTable> open_table(ObjectId table_id, LockMode mode);
   std::optional<Constraint> open_constraint(const ForeignKeyCheck& check, LockMode mode);
+  using RowLookup = absl::FunctionRef<bool(const TableDefinition&, const ForeignKeyDefinition&)>;
+  // Calls `look_up` with `table`, or with its partition for `key` if it has one.
+  bool find_referenced_row(const TableDefinition& table, const ForeignKeyDefinition& foreign_key,
+                           std::span<const Value> key, RowLookup look_up);
+  bool lock_reference(const TableDefinition& table, const ForeignKeyDefinition& foreign_key,
+                      std::span<const Value> key);
   TableWriter& get_writer(OpenTable& table);
 
   void record_reference(const BoundForeignKey& foreign_key, std::string_view key,
@@ -65,6 +75,7 @@ class ForeignKeyEnforcer {
   void schedule_check(const ForeignKeyDefinition& foreign_key, const ForeignKeyCheck& check,
                       RowBuffer& queue);
   void run_action(const ForeignKeyCheck& check);
+  void check_index_entry(const ForeignKeyCheck& check);
   void check_referencing_row(const Constraint& constraint, const ForeignKeyCheck& check);
   void check_removed_key(const Constraint& constraint, const ForeignKeyCheck& check);
 

@@ -106,8 +106,11 @@ ReferencingRowScanner::ReferencingRowScanner(const TableDefinition& table, const
       row_(table.columns.size()) {
   KeyPrefix best_prefix;
   for (const IndexDefinition& index : table.indexes) {
+    if (!foreign_key.padded_columns.empty()) break;
     KeyPrefix prefix = encode_key_prefix(index, foreign_key.columns, key);
-    if (!index.predicate.is_empty() || prefix.column_count <= best_prefix.column_count) continue;
+    if (!index.predicate.is_empty() || !index.is_ordered() ||
+        prefix.column_count <= best_prefix.column_count)
+      continue;
     best_prefix = std::move(prefix);
     secondary_index_ = index.is_primary ? nullptr : &index;
   }
@@ -145,8 +148,9 @@ bool ReferencingRowScanner::load_row(const std::optional<Entry>& entry) {
   format_.decode_row(row_key_, entry->value, row_);
   for (std::size_t index = 0; index < key_.size(); ++index) {
     const ColumnNumber number = foreign_key_.columns[index];
-    if (compare_values(table_.get_column(number).type_id, row_[get_column_index(number)],
-                       key_[index]) != 0) {
+    const bool is_padded = std::ranges::count(foreign_key_.padded_columns, number) > 0;
+    if (compare_values(is_padded ? TypeId::kBpchar : table_.get_column(number).type_id,
+                       row_[get_column_index(number)], key_[index]) != 0) {
       return false;
     }
   }

@@ -32,7 +32,10 @@ class TableChecker {
     std::int64_t row_count = 0;
     for (TableScanner rows(table_, access_, ReadMode::kSnapshot); rows.read_next(); ++row_count) {
       for (auto& [index, entry_count] : expected_entry_counts_) {
-        if (check_row_entry(index, rows.get_key(), rows.get_row())) ++entry_count;
+        writer_.visit_index_entries(index, rows.get_key(), rows.get_row(), [&](KeyValue entry) {
+          check_row_entry(table_.indexes[index], entry, rows.get_row());
+          ++entry_count;
+        });
       }
     }
     // Each row has an entry of its own, so with equal counts no other entry exists.
@@ -43,14 +46,10 @@ class TableChecker {
   }
 
  private:
-  // Returns false if the predicate of the index excludes `row`.
-  bool check_row_entry(std::size_t index, std::string_view key, const Row& row) {
-    const TableWriter::IndexEntry& expected_entry = writer_.make_index_entry(index, key, row);
-    if (!expected_entry.is_present) return false;
-    const IndexDefinition& definition = table_.indexes[index];
+  void check_row_entry(const IndexDefinition& definition, KeyValue expected_entry, const Row& row) {
     const std::optional<Entry> entry = access_.get_reader().read_entry(
         definition.tree_id, expected_entry.key, ReadMode::kSnapshot);
-    if (entry && entry->value == expected_entry.value) return true;
+    if (entry && entry->value == expected_entry.value) return;
     throw_index_corrupted(
         table_, definition,
         (entry ? "The entry for a row refers to another row. " : "A row has no entry. ") +

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "sql/executor/index_searcher.h"
 #include "sql/executor/row_format.h"
 #include "sql/planner/planner.h"
 #include "sql/types/storage_encoding.h"
@@ -40,6 +41,8 @@ void KeyRangeIterator::start_ranges(std::string* kept_values, bool is_resumed) {
   evaluate_conditions();
   can_match_ = !is_finished_;
   is_finished_ |= is_skip_scan(scan_);
+  next_found_index_ = 0;
+  if (scan_.search.index != nullptr && !(is_resumed && found_row_keys_)) search_index();
   if (new_kept_values_ != nullptr && kept_values->size() > kMaxKeptSize)
     std::string().swap(*kept_values);
 }
@@ -59,6 +62,21 @@ const Value& KeyRangeIterator::evaluate_key_value(const ExpressionPtr& expressio
   const Value& value = evaluator_.evaluate_expression(*expression, temporary);
   append_stored_value(*new_kept_values_, value);
   return value;
+}
+
+void KeyRangeIterator::search_index() {
+  found_row_keys_.reset();
+  Row values;
+  Value temporary;
+  for (const SearchCondition& condition : scan_.search.conditions)
+    values.push_back(evaluate_key_value(condition.value, temporary));
+  found_row_keys_ = IndexSearcher(scan_, evaluator_.get_runtime()).find_row_keys(values);
+}
+
+void KeyRangeIterator::skip_found_rows(const std::string& key) {
+  if (!found_row_keys_) return;
+  next_found_index_ = static_cast<std::size_t>(std::ranges::lower_bound(*found_row_keys_, key) -
+                                               found_row_keys_->begin());
 }
 
 void KeyRangeIterator::evaluate_conditions() {
@@ -217,6 +235,7 @@ const std::string& KeyRangeIterator::start_first_value(std::string_view key) {
 
 bool KeyRangeIterator::advance_range() {
   if (is_finished_) return false;
+  if (found_row_keys_) return next_found_index_++ < found_row_keys_->size();
   std::size_t first_rewound_index = 0;
   if (!std::exchange(is_before_first_, false)) {
     first_rewound_index = equality_columns_.size();
@@ -239,6 +258,10 @@ bool KeyRangeIterator::advance_range() {
 }
 
 KeyRange KeyRangeIterator::make_range() const {
+  if (found_row_keys_) {
+    const std::string& key = (*found_row_keys_)[next_found_index_ - 1];
+    return {key, get_next_key(key)};
+  }
   if (!bounded_column_) return make_prefix_range(prefix_);
   return {prefix_ + begin_suffix_, prefix_ + end_suffix_};
 }
@@ -249,6 +272,7 @@ void KeyRangeIterator::clear_values() {
     column.array.assign_null();
     if (column.sorted_values) column.sorted_values->clear();
   }
+  found_row_keys_.reset();
   trim_scratch_string(prefix_);
   trim_scratch_string(begin_suffix_);
   trim_scratch_string(end_suffix_);

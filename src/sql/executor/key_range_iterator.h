@@ -11,7 +11,7 @@
 namespace holdfast::sql {
 
 // Turns the key conditions of a scan into disjoint key ranges, in scan order. There is one range
-// for each combination of the values of the equalities.
+// for each combination of the values of the equalities, or for each row that a search finds.
 class KeyRangeIterator {
  public:
   KeyRangeIterator(const ScanNode& scan, Evaluator& evaluator);
@@ -22,6 +22,8 @@ class KeyRangeIterator {
   // For KeyEquality::Kind::kEach, whose ranges start only here. Moves before the first range for
   // the first column of `key`, and returns the encoding of that column.
   const std::string& start_first_value(std::string_view key);
+  // May omit the ranges before `key`.
+  void skip_found_rows(const std::string& key);
   // Returns false at the end.
   bool advance_range();
 
@@ -46,6 +48,7 @@ class KeyRangeIterator {
     std::size_t value_index = 0;  // In scan order.
   };
 
+  void search_index();
   void evaluate_conditions();
   const Value& evaluate_key_value(const ExpressionPtr& expression, Value& temporary);
   bool evaluate_equality(const KeyEquality& equality, KeyColumn& column);
@@ -68,6 +71,8 @@ class KeyRangeIterator {
   bool is_before_first_ = false;
   bool is_finished_ = true;
   bool can_match_ = false;  // No condition excludes all keys.
+  std::optional<std::vector<std::string>> found_row_keys_;
+  std::size_t next_found_index_ = 0;
   std::string prefix_;
   std::string begin_suffix_;
   std::string end_suffix_;

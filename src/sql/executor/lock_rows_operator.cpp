@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/executor/lock_collector.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/executor/row_locking.h"
@@ -15,7 +16,12 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
   LockRowsOperator(const LockRowsNode& node, PlanExecutor& executor)
       : NodeOperator(node, executor), input_(executor.build_operator(*node.input)) {
     for (const LockRowsNode::Target& target : node.targets) {
-      decoders_.push_back(make_slot_decoder(*target.slots.table, target.slots.columns));
+      auto& tables = tables_.emplace_back();
+      for (const TableSlots& slots :
+           target.members.empty() ? std::span(&target.slots, 1) : std::span(target.members)) {
+        tables[slots.table->id] = {slots.table.get(),
+                                   make_slot_decoder(*slots.table, slots.columns)};
+      }
       skips_locked_rows_ |= target.lock.wait_action == WaitAction::kSkipLocked;
     }
   }
@@ -79,6 +85,7 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
     const LockRowsNode::Target& target = node_.targets.front();
     const Value& key = slots_[*target.slots.key_slot];
     return target.lock.wait_action == WaitAction::kSkipLocked && !key.is_null() &&
+           target.members.empty() &&
            runtime_.get_access().get_locks().is_candidate_taken(
                target.slots.table->tree_id, key.get_string(),
                get_requested_mode(target.lock, runtime_));
@@ -89,10 +96,13 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
     bool has_changed = false;
     for (std::size_t index = 0; index < node_.targets.size(); ++index) {
       const LockRowsNode::Target& target = node_.targets[index];
-      const TableDefinition& table = *target.slots.table;
       Value& key = slots_[*target.slots.key_slot];
       if (key.is_null()) continue;
-      key_ = key.get_string();
+      std::string_view row_key = key.get_string();
+      const auto& [definition, decoder] = tables_[index].at(
+          target.members.empty() ? target.slots.table->id : consume_member_prefix(row_key));
+      const TableDefinition& table = *definition;
+      key_ = row_key;
       if (node_.skips_own_writes && has_later_own_write(table, key_, runtime_)) return false;
       const std::optional<Entry> row = takes_locks
                                            ? lock_latest_row(table, key_, target.lock, runtime_)
@@ -101,8 +111,8 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
       if (!row->is_newer_than_snapshot && !has_lost_snapshot(target)) continue;
       const std::string earlier_columns = encode_columns(target);
       save_input_row();
-      decoders_[index].decode_row(key_, row->value, slots_);
-      key.assign_string(key_);
+      decoder.decode_row(key_, row->value, slots_);
+      key.assign_string(target.members.empty() ? key_ : make_member_prefix(table.id) + key_);
       has_changed |= row->is_newer_than_snapshot || encode_columns(target) != earlier_columns;
       if (takes_locks && row->is_newer_than_snapshot && reads_without_locks())
         executor_.exclude_row(*target.slots.key_slot);
@@ -146,7 +156,8 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
   }
 
   Operator& input_;
-  std::vector<RowDecoder> decoders_;
+  // For each target, the tables that store its rows.
+  std::vector<std::map<ObjectId, std::pair<const TableDefinition*, RowDecoder>>> tables_;
   bool skips_locked_rows_ = false;
   std::optional<LockCollector> collector_;
   Operator* first_pass_ = nullptr;

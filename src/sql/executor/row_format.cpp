@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/index/entry_keys.h"
+#include "sql/index/tokens.h"
 #include "sql/types/enum_type.h"
 #include "sql/types/wire_format.h"
 
@@ -96,6 +98,11 @@ void RowFormat::append_value(std::string& output, std::span<const Value> row) co
 std::string_view get_indexed_row_key(const IndexDefinition& index, std::string_view entry_key,
                                      std::string_view entry_value) {
   if (!entry_value.empty()) return entry_value;
+  if (index.method > IndexMethod::kHash) [[unlikely]] {
+    if (index.is_inverted()) return get_token_row_key(entry_key);
+    read_index_values(entry_key, index, {});
+    return entry_key;
+  }
   for (const IndexKey& key : index.keys) skip_key_value(entry_key, key.type_id, get_key_order(key));
   return entry_key;
 }

@@ -64,7 +64,13 @@ std::optional<Entry> read_latest_row(const TableDefinition& table, std::string& 
 std::optional<Entry> lock_tracked_row(DataAccess& snapshot, TreeId tree_id, std::string& key,
                                       absl::FunctionRef<bool()> lock_key) {
   RowTracker tracker(snapshot, tree_id, key);
-  for (Change change = tracker.follow_markers(); change != Change::kDeleted && lock_key();) {
+  for (Change change = tracker.follow_markers(); change != Change::kDeleted;) {
+    if (key == kOtherPartitionKey) {
+      throw_sql_error(
+          sqlstate::kSerializationFailure,
+          "tuple to be locked was already moved to another partition due to concurrent update");
+    }
+    if (!lock_key()) break;
     // The read precedes the markers, because an insert that the lock did not wait for may commit.
     const std::optional<Entry> entry =
         snapshot.get_reader().read_entry(tree_id, key, ReadMode::kLatest);

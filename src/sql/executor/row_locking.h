@@ -67,4 +67,7 @@ bool has_later_own_write(const TableDefinition& table, std::string_view key,
 // Returns a decoder that loads `columns` into their slots.
 RowDecoder make_slot_decoder(const TableDefinition& table, std::span<const ColumnSlot> columns);
 
+// The key to which RowTracker follows a row that has left its partition. No row has it.
+inline constexpr std::string_view kOtherPartitionKey = "\xFF";
+
 }  // namespace holdfast::sql

@@ -154,6 +154,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     segment_entry_count_ = 0;
     choose_locking();
     ranges_.start_ranges(executor_.can_pause() ? &key_values_ : nullptr, resume_key_.has_value());
+    if (resume_key_) ranges_.skip_found_rows(*resume_key_);
     filter_.bind_parameters();
     unvisited_values_.reset();
     key_suffix_.clear();

@@ -6,9 +6,12 @@
 
 #include "sql/distribution/row_forwarding.h"
 #include "sql/executor/constraint_errors.h"
+#include "sql/executor/exclusion_check.h"
 #include "sql/executor/foreign_key_enforcer.h"
+#include "sql/executor/hierarchy_writer.h"
 #include "sql/executor/row_locking.h"
-#include "sql/resolved/deparser.h"
+#include "sql/index/entry_keys.h"
+#include "sql/index/tokens.h"
 #include "sql/types/format_settings.h"
 #include "txn/row_tracker.h"
 
@@ -18,9 +21,11 @@ TableWriter::TableWriter(WritePlanPtr plan, StatementRuntime& runtime,
                          ForeignKeyEnforcer* foreign_keys)
     : plan_(std::move(plan)),
       runtime_(runtime),
-      foreign_keys_(plan_->foreign_keys.empty() && plan_->referencing_foreign_keys.empty()
-                        ? nullptr
-                        : foreign_keys),
+      foreign_keys_(
+          plan_->foreign_keys.empty() && plan_->referencing_foreign_keys.empty() &&
+                  std::ranges::none_of(plan_->table->indexes, &IndexDefinition::is_deferrable)
+              ? nullptr
+              : foreign_keys),
       format_(*plan_->table),
       evaluator_(runtime, std::max<std::size_t>(plan_->slot_count, plan_->table->columns.size())),
       tree_ids_{plan_->table->tree_id} {
@@ -41,6 +46,21 @@ TableWriter::TableWriter(WritePlanPtr plan, StatementRuntime& runtime,
   }
   new_entries_.resize(tree_ids_.size());
   new_entries_[0] = {.is_present = true, .is_unique = true};
+  if (has_members_ || !plan_->partitionings.empty())
+    hierarchy_ = std::make_unique<HierarchyWriter>(*plan_, runtime, foreign_keys);
+}
+
+TableWriter::~TableWriter() = default;
+
+const TableDefinition& TableWriter::find_row_table(std::string_view& key) const {
+  return has_members_ ? hierarchy_->find_row_table(key) : get_table();
+}
+
+std::string TableWriter::decode_conflicting_row(const Conflict& conflict, const Entry& entry,
+                                                std::span<Value> row) {
+  if (has_members_) return hierarchy_->decode_conflicting_row(*conflict.table, entry, row);
+  format_.decode_row(entry.key, entry.value, row);
+  return std::string(entry.key);
 }
 
 Value TableWriter::evaluate_default(ColumnNumber column_number) {
@@ -48,6 +68,7 @@ Value TableWriter::evaluate_default(ColumnNumber column_number) {
 }
 
 void TableWriter::insert_row(std::span<Value> row) {
+  if (has_members_) return hierarchy_->insert_row(row);
   complete_row(row);
   encode_new_entries(row);
   if (ExecutionContext& context = runtime_.get_context();
@@ -75,6 +96,7 @@ void TableWriter::insert_new_entries(std::span<const Value> row) {
 
 std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
     std::span<Value> row, std::span<const std::size_t> arbiter_indexes, ConflictUse use) {
+  if (has_members_) return hierarchy_->insert_row_unless_conflict(row, arbiter_indexes, use);
   complete_row(row);
   encode_new_entries(row);
   ExecutionContext& context = runtime_.get_context();
@@ -88,7 +110,9 @@ std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
 
   for (const std::size_t index : arbiter_indexes) {
     IndexEntry& entry = new_entries_[get_tree_index(index)];
-    if (get_tree_index(index) != 0 && entry.is_unique) entry.is_present = false;
+    if (get_tree_index(index) != 0 &&
+        (entry.is_unique || get_table().indexes[index].has_exclusion()))
+      entry.is_present = false;
   }
   const bool is_row_inserted = std::ranges::any_of(
       arbiter_indexes, [this](std::size_t index) { return get_tree_index(index) == 0; });
@@ -105,13 +129,23 @@ std::optional<TableWriter::Conflict> TableWriter::find_conflict(
   for (const std::size_t index : arbiter_indexes) {
     const std::size_t tree_index = get_tree_index(index);
     const IndexEntry& entry = new_entries_[tree_index];
+    if (const IndexDefinition& definition = get_table().indexes[index];
+        entry.is_present && definition.has_exclusion()) {
+      if (const auto key =
+              ExclusionSearch(definition, entry.key, runtime_.get_access(), EntryState::kNew)
+                  .find_conflict(use)) {
+        return Conflict{std::string(get_indexed_row_key(definition, *key, {})), definition.tree_id,
+                        *key, &get_table()};
+      }
+    }
     if (!entry.is_present || !entry.is_unique) continue;
     if (const std::optional<Entry> existing_entry =
             runtime_.get_access().get_reader().read_conflict(tree_ids_[tree_index], entry.key,
                                                              use)) {
       return Conflict{.row_key = tree_index == 0 ? entry.key : std::string(existing_entry->value),
                       .tree_id = tree_ids_[tree_index],
-                      .entry_key = entry.key};
+                      .entry_key = entry.key,
+                      .table = &get_table()};
     }
   }
   return std::nullopt;
@@ -121,12 +155,21 @@ std::optional<TableWriter::Conflict> TableWriter::find_conflict(
 bool TableWriter::insert_arbiter_entries(std::span<const std::size_t> arbiter_indexes) {
   const auto can_conflict = [this](std::size_t index) {
     const IndexEntry& entry = new_entries_[get_tree_index(index)];
-    return entry.is_present && entry.is_unique;
+    return entry.is_present && (entry.is_unique || get_table().indexes[index].has_exclusion());
   };
   const auto failed_index = std::ranges::find_if(arbiter_indexes, [&](std::size_t index) {
     return can_conflict(index) && !try_insert_entry(get_tree_index(index));
   });
-  if (failed_index == arbiter_indexes.end()) return true;
+  const auto has_later_conflict = [this](std::size_t index) {
+    const IndexDefinition& definition = get_table().indexes[index];
+    const IndexEntry& entry = new_entries_[get_tree_index(index)];
+    return entry.is_present && definition.has_exclusion() &&
+           ExclusionSearch(definition, entry.key, runtime_.get_access(), EntryState::kStored)
+               .find_conflict(ConflictUse::kLock);
+  };
+  if (failed_index == arbiter_indexes.end() &&
+      std::ranges::none_of(arbiter_indexes, has_later_conflict))
+    return true;
   for (const std::size_t index : std::span(arbiter_indexes.begin(), failed_index)) {
     if (!can_conflict(index)) continue;
     const std::size_t tree_index = get_tree_index(index);
@@ -139,6 +182,7 @@ bool TableWriter::insert_arbiter_entries(std::span<const std::size_t> arbiter_in
 void TableWriter::update_row(std::string_view key, std::span<const Value> old_row,
                              std::span<Value> new_row,
                              std::span<const ColumnNumber> assigned_columns) {
+  if (has_members_) return hierarchy_->update_row(key, old_row, new_row, assigned_columns);
   DataAccess& access = runtime_.get_access();
   complete_update(old_row, new_row, assigned_columns);
   encode_new_entries(new_row, key, old_row);
@@ -166,6 +210,10 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
     if (new_entry.is_unchanged) continue;
     load_row_if_needed(old_row);
     encode_index_entry(get_index_of_tree(tree_index), key, old_row, old_entry_);
+    if (!old_entry_.token_keys.empty()) {
+      replace_tokens(tree_index, old_entry_.token_keys, new_entry.token_keys);
+      continue;
+    }
     if (old_entry_.is_present) {
       if (new_entry.is_present && old_entry_.key == new_entry.key &&
           old_entry_.value == new_entry.value) {
@@ -185,6 +233,7 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
 }
 
 void TableWriter::delete_row(std::string_view key, std::span<const Value> old_row) {
+  if (has_members_) return hierarchy_->delete_row(key, old_row);
   DataAccess& access = runtime_.get_access();
   if (ExecutionContext& context = runtime_.get_context(); context.distribution != nullptr)
     forward_change(get_table(), {}, {.table_id = get_table().id, .old_key = key}, context);
@@ -192,25 +241,29 @@ void TableWriter::delete_row(std::string_view key, std::span<const Value> old_ro
   load_row_if_needed(old_row);
   for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {
     encode_index_entry(get_index_of_tree(tree_index), key, old_row, old_entry_);
+    replace_tokens(tree_index, old_entry_.token_keys, {});
     if (old_entry_.is_present)
       access.get_writer().erase_entry(tree_ids_[tree_index], old_entry_.key);
   }
   if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, old_row, {}, {});
 }
 
-const TableWriter::IndexEntry& TableWriter::make_index_entry(std::size_t index,
-                                                             std::string_view key,
-                                                             std::span<const Value> row) {
+void TableWriter::visit_index_entries(std::size_t index, std::string_view key,
+                                      std::span<const Value> row,
+                                      absl::FunctionRef<void(KeyValue)> visit) {
   IndexEntry& entry = new_entries_[get_tree_index(index)];
   load_row_if_needed(row);
   encode_index_entry(index, key, row, entry);
-  return entry;
+  if (entry.is_present) visit({entry.key, entry.value});
+  for (const std::string& token_key : entry.token_keys) visit({token_key, {}});
 }
 
 void TableWriter::insert_index_entry(std::size_t index, std::string_view entry_key,
                                      std::string_view entry_value) {
   DataAccess& access = runtime_.get_access();
   const IndexDefinition& definition = get_table().indexes[index];
+  if (definition.has_exclusion())
+    check_exclusion(get_table(), definition, entry_key, runtime_.get_context(), EntryState::kBuilt);
   if (access.get_writer().insert_entry(definition.tree_id, entry_key, entry_value)) return;
   const std::string_view row_key = get_indexed_row_key(definition, entry_key, entry_value);
   Row row(get_table().columns.size());
@@ -226,13 +279,18 @@ void TableWriter::insert_index_entry(std::size_t index, std::string_view entry_k
 }
 
 void TableWriter::clear_values() {
-  if (has_index_expressions_ || !plan_->checks.empty() || !plan_->generations.empty()) {
+  if (hierarchy_) hierarchy_->clear_values();
+  if (has_index_expressions_ || !plan_->checks.empty() || !plan_->domain_checks.empty() ||
+      !plan_->generations.empty()) {
     evaluator_.clear_values();
   }
   for (IndexEntry& entry : new_entries_) {
     trim_scratch_string(entry.key);
     trim_scratch_string(entry.value);
+    entry.token_keys.clear();
   }
+  old_entry_.token_keys.clear();
+  key_values_.clear();
 }
 
 void TableWriter::complete_row(std::span<Value> row) {
@@ -262,6 +320,8 @@ void TableWriter::complete_update(std::span<const Value> old_row, std::span<Valu
 }
 
 void TableWriter::check_constraints(std::span<const Value> row) {
+  if (!plan_->domain_checks.empty()) evaluator_.load_table_row(row);
+  for (const ExpressionPtr& check : plan_->domain_checks) evaluator_.evaluate_expression(*check);
   const TableDefinition& table = get_table();
   for (const std::size_t index : not_null_column_indexes_) {
     if (!row[index].is_null()) continue;
@@ -274,6 +334,7 @@ void TableWriter::check_constraints(std::span<const Value> row) {
                 .detail = describe_failing_row(table, row, runtime_.get_context()),
                 .column_name = name});
   }
+  if (hierarchy_) hierarchy_->check_partition_bounds(row);
   if (plan_->checks.empty()) return;
   evaluator_.load_table_row(row);
   for (std::size_t index = 0; index < plan_->checks.size(); ++index) {
@@ -336,22 +397,74 @@ void TableWriter::encode_index_entry(std::size_t index, std::string_view row_key
     throw_unsupported("IntervalStyle iso_8601 with index \"" + bound_index.definition->name +
                       "\", which casts an interval to text,");
   }
+  entry.token_keys.clear();
   entry.is_present = evaluator_.test_condition(bound_index.predicate);
   if (!entry.is_present) return;
 
   entry.is_unique = bound_index.definition->is_unique;
   entry.key.clear();
+  entry.value.clear();
+  if (const IndexDefinition& definition = *bound_index.definition;
+      definition.method > IndexMethod::kHash) {
+    evaluate_keys(bound_index, row);
+    entry.is_present = !definition.is_inverted();
+    if (definition.is_inverted()) {
+      entry.token_keys = make_token_keys(definition, key_values_, row_key,
+                                         [this] { runtime_.check_interrupts(); });
+    } else {
+      append_index_values(entry.key, definition, key_values_);
+      entry.key += row_key;
+    }
+    return;
+  }
   Value temporary;
   for (std::size_t key_index = 0; key_index < bound_index.keys.size(); ++key_index) {
     const IndexKey& key = bound_index.definition->keys[key_index];
     const Value& value = key.column_number != 0 ? row[get_column_index(key.column_number)]
                                                 : evaluator_.evaluate_expression(
                                                       *bound_index.keys[key_index], temporary);
-    entry.is_unique &= !value.is_null();
+    entry.is_unique &= !value.is_null() || bound_index.definition->has_equal_nulls;
     append_key_value(entry.key, key.type_id, value, get_key_order(key));
   }
-  entry.value.clear();
   (entry.is_unique ? entry.value : entry.key).append(row_key);
+}
+
+// Fills `key_values_`. Precondition: load_row_if_needed(row) was called.
+void TableWriter::evaluate_keys(const BoundIndex& index, std::span<const Value> row) {
+  key_values_.clear();
+  for (const IndexKey& key : index.definition->keys) {
+    key_values_.push_back(key.column_number != 0
+                              ? row[get_column_index(key.column_number)]
+                              : evaluator_.evaluate_expression(*index.keys[key_values_.size()]));
+  }
+}
+
+// Both lists are sorted.
+void TableWriter::replace_tokens(std::size_t tree_index, std::span<const std::string> old_keys,
+                                 std::span<const std::string> new_keys) {
+  for (const std::string& key : old_keys) {
+    if (!std::ranges::binary_search(new_keys, key))
+      runtime_.get_access().get_writer().erase_entry(tree_ids_[tree_index], key);
+  }
+  for (const std::string& key : new_keys) {
+    if (!std::ranges::binary_search(old_keys, key))
+      std::ignore = runtime_.get_access().get_writer().insert_entry(tree_ids_[tree_index], key, {});
+  }
+}
+
+// The first search waits before the entry exists, so that two waiters do not wait for each other.
+// The second finds an entry that was inserted while this statement was suspended.
+void TableWriter::insert_excluding_entry(const IndexDefinition& index, const IndexEntry& entry) {
+  ExecutionContext& context = runtime_.get_context();
+  if (!index.is_deferrable)
+    check_exclusion(get_table(), index, entry.key, context, EntryState::kNew);
+  std::ignore = context.access.get_writer().insert_entry(index.tree_id, entry.key, {});
+  if (!index.is_deferrable || foreign_keys_ == nullptr) {
+    check_exclusion(get_table(), index, entry.key, context, EntryState::kStored);
+  } else if (ExclusionSearch(index, entry.key, context.access, EntryState::kStored)
+                 .has_possible_conflict()) {
+    foreign_keys_->record_possible_conflict(get_table(), index, entry.key);
+  }
 }
 
 bool TableWriter::try_insert_entry(std::size_t tree_index, ConflictUse use) {
@@ -377,7 +490,10 @@ bool TableWriter::try_insert_entry(std::size_t tree_index, ConflictUse use) {
 
 void TableWriter::insert_new_entry(std::size_t tree_index, std::span<const Value> row) {
   const IndexEntry& entry = new_entries_[tree_index];
-  if (!entry.is_present) return;
+  if (!entry.is_present) return replace_tokens(tree_index, {}, entry.token_keys);
+  if (tree_index > 0 && get_table().indexes[get_index_of_tree(tree_index)].has_exclusion()) {
+    return insert_excluding_entry(get_table().indexes[get_index_of_tree(tree_index)], entry);
+  }
   // The error tells the transaction that the key exists, and a savepoint lets it act on that.
   const bool locks_conflict = runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking;
   do {
@@ -400,24 +516,10 @@ void TableWriter::insert_new_entry(std::size_t tree_index, std::span<const Value
 }
 
 std::string TableWriter::describe_index_key(std::size_t index, std::span<const Value> row) {
-  const BoundIndex& bound_index = plan_->indexes[index];
-  evaluator_.load_table_row(row);
-  std::vector<std::string> names;
-  std::vector<std::string> texts;
-  CatalogReader catalog(runtime_.get_context());
-  for (std::size_t key_index = 0; key_index < bound_index.keys.size(); ++key_index) {
-    const IndexKey& key = bound_index.definition->keys[key_index];
-    names.emplace_back(
-        key.column_number != 0
-            ? get_table().get_column(key.column_number).name
-            : format_index_expression(key.expression, get_table(),
-                                      {catalog, runtime_.get_context(), /*is_pretty=*/true}));
-    texts.push_back(describe_value(key.type_id,
-                                   evaluator_.evaluate_expression(*bound_index.keys[key_index]),
-                                   runtime_.get_context()));
-  }
-  return describe_key(get_table(), std::vector<std::string_view>(names.begin(), names.end()), texts,
-                      runtime_.get_context());
+  load_row_if_needed(row);
+  evaluate_keys(plan_->indexes[index], row);
+  return describe_index_values(get_table(), get_table().indexes[index], key_values_,
+                               runtime_.get_context());
 }
 
 }  // namespace holdfast::sql

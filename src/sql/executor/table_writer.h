@@ -14,13 +14,15 @@
 namespace holdfast::sql {
 
 class ForeignKeyEnforcer;
+class HierarchyWriter;
 
 // Writes the rows of one table, maintains its indexes and enforces its constraints.
 //
 // A row has one value for each element of TableDefinition::columns, with the column's type and
 // modifier. The caller holds the table lock and has checked ExecutionContext::is_read_only. No
-// argument may point into an Entry. Violations throw 23502, 23505 and 23514. Under a transaction
-// snapshot, the insertion of a key that another transaction has freed since throws 40001.
+// argument may point into an Entry. Violations throw 23502, 23505, 23514 and 23P01. Under a
+// transaction snapshot, the insertion of a key that another transaction has freed since throws
+// 40001.
 //
 // Usage:
 //   StatementRuntime runtime(context);
@@ -35,6 +37,7 @@ class TableWriter {
     std::string row_key;
     TreeId tree_id;  // Of the unique index.
     std::string entry_key;
+    const TableDefinition* table = nullptr;  // The table or its partition.
   };
 
   // A row's entry in one of the table's trees.
@@ -43,11 +46,13 @@ class TableWriter {
     bool is_unique = false;
     std::string key;
     std::string value;
-    bool is_unchanged = false;  // By an update. The other fields are then not set.
+    std::vector<std::string> token_keys;  // The entries of an inverted index, which has no other.
+    bool is_unchanged = false;            // By an update. The other fields are then not set.
   };
 
   // Without `foreign_keys`, as in a table rewrite, foreign keys are not enforced.
   TableWriter(WritePlanPtr plan, StatementRuntime& runtime, ForeignKeyEnforcer* foreign_keys);
+  ~TableWriter();
 
   [[nodiscard]] const TableDefinition& get_table() const { return *plan_->table; }
   [[nodiscard]] const RowFormat& get_row_format() const { return format_; }
@@ -71,11 +76,17 @@ class TableWriter {
                   std::span<const ColumnNumber> assigned_columns);
   void delete_row(std::string_view key, std::span<const Value> old_row);
 
+  // Returns the table that stores the row `key`, and shortens `key` to the key in that table.
+  const TableDefinition& find_row_table(std::string_view& key) const;
+  // `entry` is the row of `conflict`. Returns its key for update_row().
+  std::string decode_conflicting_row(const Conflict& conflict, const Entry& entry,
+                                     std::span<Value> row);
+
   // For CREATE INDEX. `index` is the position of a secondary index in TableDefinition::indexes.
 
-  // Returns the entry of the stored row `key`, which is valid until the next call.
-  const IndexEntry& make_index_entry(std::size_t index, std::string_view key,
-                                     std::span<const Value> row);
+  // Visits the entries of the stored row `key`.
+  void visit_index_entries(std::size_t index, std::string_view key, std::span<const Value> row,
+                           absl::FunctionRef<void(KeyValue)> visit);
   // Inserts such an entry. A duplicate throws 23505 "could not create unique index".
   void insert_index_entry(std::size_t index, std::string_view entry_key,
                           std::string_view entry_value);
@@ -94,9 +105,13 @@ class TableWriter {
                           std::span<const Value> old_row = {});
   void encode_index_entry(std::size_t index, std::string_view row_key, std::span<const Value> row,
                           IndexEntry& entry);
+  void evaluate_keys(const BoundIndex& index, std::span<const Value> row);
   void load_row_if_needed(std::span<const Value> row);
   [[nodiscard]] bool try_insert_entry(std::size_t tree_index, ConflictUse use = ConflictUse::kLock);
   void insert_new_entry(std::size_t tree_index, std::span<const Value> row);
+  void insert_excluding_entry(const IndexDefinition& index, const IndexEntry& entry);
+  void replace_tokens(std::size_t tree_index, std::span<const std::string> old_keys,
+                      std::span<const std::string> new_keys);
   std::optional<Conflict> find_conflict(std::span<const std::size_t> arbiter_indexes,
                                         ConflictUse use);
   [[nodiscard]] bool insert_arbiter_entries(std::span<const std::size_t> arbiter_indexes);
@@ -120,6 +135,9 @@ class TableWriter {
   std::vector<TreeId> tree_ids_;
   std::vector<IndexEntry> new_entries_;
   IndexEntry old_entry_;
+  Row key_values_;
+  std::unique_ptr<HierarchyWriter> hierarchy_;  // Null unless other tables are involved.
+  bool has_members_ = plan_->table->is_partitioned() || !plan_->member_plans.empty();
 };
 
 }  // namespace holdfast::sql

@@ -38,8 +38,9 @@ class WriteOperator : public NodeOperator<Node> {
   // Any expression may run a data-modifying CTE, so none is evaluated between this and the write.
   bool is_row_written(std::string_view key) {
     if (!can_repeat_rows_) return false;
-    const std::optional<Entry> row = this->runtime_.get_access().get_reader().read_entry(
-        table_.tree_id, key, ReadMode::kCurrent);
+    const TreeId tree_id = writer_.find_row_table(key).tree_id;
+    const std::optional<Entry> row =
+        this->runtime_.get_access().get_reader().read_entry(tree_id, key, ReadMode::kCurrent);
     return !row || row->is_from_current_command;
   }
 
@@ -116,7 +117,7 @@ class InsertOperator final : public WriteOperator<InsertNode> {
           runtime_.get_concurrency_mode() == ConcurrencyMode::kTransactionSnapshot) {
         throw_concurrent_row_change(false);
       }
-      return action.is_update && update_conflicting_row(*existing_row, row, action);
+      return action.is_update && update_conflicting_row(*conflict, *existing_row, row, action);
     }
     return true;
   }
@@ -125,9 +126,9 @@ class InsertOperator final : public WriteOperator<InsertNode> {
   // DO NOTHING locks that instead. Locking both would deadlock with a lookup by one of the keys.
   [[nodiscard]] bool needs_entry_lock(const TableWriter::Conflict& conflict,
                                       const ConflictAction& action) const {
-    return !action.is_update && conflict.tree_id != table_.tree_id &&
+    return !action.is_update && conflict.tree_id != conflict.table->tree_id &&
            runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking &&
-           !std::ranges::find(table_.indexes, conflict.tree_id, &IndexDefinition::tree_id)
+           !std::ranges::find(conflict.table->indexes, conflict.tree_id, &IndexDefinition::tree_id)
                 ->can_be_referenced();
   }
 
@@ -135,35 +136,38 @@ class InsertOperator final : public WriteOperator<InsertNode> {
   std::optional<Entry> lock_conflicting_row(const TableWriter::Conflict& conflict,
                                             const ConflictAction& action) {
     DataAccess& access = runtime_.get_access();
-    const bool is_secondary = conflict.tree_id != table_.tree_id;
+    const bool is_secondary = conflict.tree_id != conflict.table->tree_id;
     const auto has_entry = [&] {
       const std::optional<Entry> entry =
           access.get_reader().read_entry(conflict.tree_id, conflict.entry_key, ReadMode::kCurrent);
-      return entry && entry->value == conflict.row_key;
+      // The key of an exclusion constraint's entry includes that of its row.
+      return entry && (entry->value.empty() || entry->value == conflict.row_key);
     };
     if (action.is_update) {
-      access.get_locks().lock_key(table_.tree_id, conflict.row_key, action.lock_mode);
+      access.get_locks().lock_key(conflict.table->tree_id, conflict.row_key, action.lock_mode);
     } else if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking) {
       // DO NOTHING depends on the conflict, which only two-phase locking must preserve.
-      access.get_reader().lock_key_if_present(table_.tree_id, conflict.row_key);
+      access.get_reader().lock_key_if_present(conflict.table->tree_id, conflict.row_key);
     }
     if (is_secondary && !has_entry()) return std::nullopt;
     const std::uint64_t wait_count = access.get_locks().get_lock_wait_count();
     const std::optional<Entry> row = access.get_reader().read_conflict(
-        table_.tree_id, conflict.row_key, get_conflict_use(action));
+        conflict.table->tree_id, conflict.row_key, get_conflict_use(action));
     // The writer of the row may have removed the entry during the wait.
     if (access.get_locks().get_lock_wait_count() != wait_count) return std::nullopt;
     if (!row && is_secondary &&
-        !access.get_reader().has_changed_since_snapshot(table_.tree_id, conflict.row_key)) {
+        !access.get_reader().has_changed_since_snapshot(conflict.table->tree_id,
+                                                        conflict.row_key)) {
       throw_index_corrupted(
-          table_, *std::ranges::find(table_.indexes, conflict.tree_id, &IndexDefinition::tree_id),
+          *conflict.table,
+          *std::ranges::find(conflict.table->indexes, conflict.tree_id, &IndexDefinition::tree_id),
           "An entry refers to a row that does not exist.");
     }
     return row;
   }
 
-  bool update_conflicting_row(const Entry& existing_row, std::span<const Value> proposed_row,
-                              const ConflictAction& action) {
+  bool update_conflicting_row(const TableWriter::Conflict& conflict, const Entry& existing_row,
+                              std::span<const Value> proposed_row, const ConflictAction& action) {
     if (existing_row.is_from_current_command) {
       throw SqlException(
           {.sqlstate = sqlstate::kCardinalityViolation,
@@ -171,8 +175,8 @@ class InsertOperator final : public WriteOperator<InsertNode> {
            .hint = "Ensure that no rows proposed for insertion within the same command have "
                    "duplicate constrained values."});
     }
-    const std::string key(existing_row.key);
-    writer_.get_row_format().decode_row(key, existing_row.value, get_row(action.existing_row_slot));
+    const std::string key =
+        writer_.decode_conflicting_row(conflict, existing_row, get_row(action.existing_row_slot));
     std::ranges::copy(proposed_row, get_row(action.excluded_row_slot).begin());
     if (!evaluator_.test_condition(action.condition)) return false;
     return update_row(key, action.existing_row_slot, node_.new_row_slot, action.assignments);

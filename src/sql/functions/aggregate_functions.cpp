@@ -249,14 +249,16 @@ void add_aggregate_functions(FunctionBuilder& builder) {
     builder.add_aggregate<IntegerSumAccumulator<true>>("avg", {type}, kNumeric);
     builder.add_aggregate<AndAccumulator>("bit_and", {type}, type);
     builder.add_aggregate<OrAccumulator>("bit_or", {type}, type);
+    builder.add_aggregate<FoldAccumulator<combine_bits<std::bit_xor<>>>>("bit_xor", {type}, type);
   }
   for (const TypeId type : {kNumeric, kFloat4, kFloat8, kInterval}) {
     builder.add_aggregate<FoldAccumulator<add_values>>("sum", {type}, type);
     builder.add_aggregate<AverageAccumulator>("avg", {type}, type == kFloat4 ? kFloat8 : type);
   }
   for (const TypeId type :
-       {kInt2, kInt4, kInt8, kOid, kFloat4, kFloat8, kNumeric, kText, kBpchar, kDate, kTime,
-        kTimestamp, kTimestampTz, kInterval, kXid8, kAnyArray, kAnyEnum}) {
+       {kInt2, kInt4,     kInt8,    kOid,   kFloat4,    kFloat8,      kNumeric,
+        kText, kBpchar,   kDate,    kTime,  kTimestamp, kTimestampTz, kInterval,
+        kXid8, kAnyArray, kAnyEnum, kBytea, kInet,      kRowId,       kRecord}) {
     builder.add_aggregate<ExtremeAccumulator<std::less<>>>("min", {type}, type);
     builder.add_aggregate<ExtremeAccumulator<std::greater<>>>("max", {type}, type);
   }

@@ -21,6 +21,15 @@ FunctionTable make_builtin_functions() {
   add_math_functions(builder);
   add_pattern_functions(builder);
   add_regex_functions(builder);
+  add_range_functions(builder);
+  add_network_functions(builder);
+  add_bit_functions(builder);
+  add_number_functions(builder);
+  add_regression_aggregates(builder);
+  add_array_editing_functions(builder);
+  add_period_functions(builder);
+  add_uuid_functions(builder);
+  add_unicode_functions(builder);
   add_series_functions(builder);
   add_session_functions(builder);
   add_string_functions(builder);

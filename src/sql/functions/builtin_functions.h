@@ -22,6 +22,15 @@ void add_json_operators(FunctionBuilder& builder);
 void add_math_functions(FunctionBuilder& builder);
 void add_pattern_functions(FunctionBuilder& builder);
 void add_regex_functions(FunctionBuilder& builder);
+void add_range_functions(FunctionBuilder& builder);
+void add_network_functions(FunctionBuilder& builder);
+void add_bit_functions(FunctionBuilder& builder);
+void add_number_functions(FunctionBuilder& builder);
+void add_regression_aggregates(FunctionBuilder& builder);
+void add_array_editing_functions(FunctionBuilder& builder);
+void add_period_functions(FunctionBuilder& builder);
+void add_uuid_functions(FunctionBuilder& builder);
+void add_unicode_functions(FunctionBuilder& builder);
 void add_series_functions(FunctionBuilder& builder);
 void add_session_functions(FunctionBuilder& builder);
 void add_string_functions(FunctionBuilder& builder);
@@ -42,6 +51,9 @@ std::string format_argument(Arguments arguments, std::size_t index, const CallCo
 // Like format_argument, but as a cast to text: a bool is a word and char(n) loses its padding.
 std::string cast_argument_to_text(Arguments arguments, std::size_t index,
                                   const CallContext& context);
+
+// Returns the first 16 `bytes`, with the bits of the version and of the standard variant.
+Value make_uuid(std::string bytes, int version);
 
 // Rounds `number` to `type`, which is float4 or float8. Throws 22003 if the result is infinite or
 // zero and the corresponding flag does not allow that.

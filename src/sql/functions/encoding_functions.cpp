@@ -1,13 +1,16 @@
 // Digests, binary-to-text encodings, quoting and format().
 #include <openssl/evp.h>
 
+#include <boost/crc.hpp>
 #include "common/check.h"
 #include "sql/functions/builtin_functions.h"
 #include "sql/parser/sql_text.h"
 #include "sql/types/ascii.h"
 #include "sql/types/bytea.h"
+#include "sql/types/type_info.h"
 #include "sql/types/utf8.h"
 #include "sql/types/value_errors.h"
+#include "sql/types/value_hash.h"
 #include "sql/types/wire_format.h"
 
 namespace holdfast::sql {
@@ -153,6 +156,64 @@ Value format_string(Arguments arguments, const CallContext& context) {
   }
 }
 
+template <std::uint32_t kPolynomial>
+std::int64_t compute_crc(string_view bytes) {
+  return static_cast<std::int64_t>(
+      boost::crc<32, kPolynomial, UINT32_MAX, UINT32_MAX, true, true>(bytes.data(), bytes.size()));
+}
+
+Value hash_argument(Arguments arguments, const CallContext& context) {
+  const bool has_seed = arguments.size() > 1;
+  const auto hash = static_cast<std::int64_t>(compute_portable_hash(
+      context.argument_types[0], arguments[0], has_seed ? arguments[1].get_integer() : 0));
+  return Value::from_integer(has_seed ? hash : static_cast<std::int32_t>(hash));
+}
+
+std::string format_binary_value(const Value& value, const CallContext& context) {
+  std::string bytes;
+  append_binary_value(bytes, context.argument_types[0], value);
+  return bytes;
+}
+
+std::int64_t convert_bytes_to_integer(string_view bytes, const CallContext& context) {
+  const auto size = static_cast<std::size_t>(get_type_info(context.result_type).length);
+  if (bytes.size() > size) throw_out_of_range(context.result_type);
+  return parse_binary_value(context.result_type,
+                            std::string(size - bytes.size(), '\0').append(bytes))
+      .get_integer();
+}
+
+void add_hash_functions(FunctionBuilder& builder) {
+  using enum TypeId;
+  builder.add_function("crc32", {kBytea}, kInt8, call_adapted<compute_crc<0x04C11DB7>>);
+  builder.add_function("crc32c", {kBytea}, kInt8, call_adapted<compute_crc<0x1EDC6F41>>);
+  const auto add_hashes = [&](string_view name, string_view extended_name, TypeId type) {
+    builder.add_function(name, {type}, kInt4, hash_argument);
+    builder.add_function(extended_name, {type, kInt8}, kInt8, hash_argument);
+  };
+  add_hashes("hashtext", "hashtextextended", kText);
+  add_hashes("hashint4", "hashint4extended", kInt4);
+  add_hashes("hashint8", "hashint8extended", kInt8);
+  add_hashes("uuid_hash", "uuid_hash_extended", kUuid);
+}
+
+void add_binary_conversions(FunctionBuilder& builder) {
+  using enum TypeId;
+  for (const auto& [name, type] : {std::pair<string_view, TypeId>{"int2send", kInt2},
+                                   {"int4send", kInt4},
+                                   {"int8send", kInt8},
+                                   {"float4send", kFloat4},
+                                   {"float8send", kFloat8},
+                                   {"textsend", kText},
+                                   {"uuid_send", kUuid},
+                                   {"timestamptz_send", kTimestampTz}}) {
+    builder.add_function(name, {type}, kBytea, call_adapted<format_binary_value>);
+    if (!is_integer_type(type)) continue;
+    builder.add_cast(type, kBytea, CastContext::kExplicit, call_adapted<format_binary_value>);
+    builder.add_cast(kBytea, type, CastContext::kExplicit, call_adapted<convert_bytes_to_integer>);
+  }
+}
+
 }  // namespace
 
 void add_encoding_functions(FunctionBuilder& builder) {
@@ -161,6 +222,14 @@ void add_encoding_functions(FunctionBuilder& builder) {
       return encode_bytes(compute_digest(bytes, EVP_md5()), "hex");
     });
   }
+  add_hash_functions(builder);
+  add_binary_conversions(builder);
+  builder.add_function("sha224", {kBytea}, kBytea,
+                       [](string_view bytes) { return compute_digest(bytes, EVP_sha224()); });
+  builder.add_function("sha384", {kBytea}, kBytea,
+                       [](string_view bytes) { return compute_digest(bytes, EVP_sha384()); });
+  builder.add_function("sha512", {kBytea}, kBytea,
+                       [](string_view bytes) { return compute_digest(bytes, EVP_sha512()); });
   builder.add_function("sha256", {kBytea}, kBytea,
                        [](string_view bytes) { return compute_digest(bytes, EVP_sha256()); });
   builder.add_function("encode", {kBytea, kText}, kText, call_adapted<encode_bytes>);

@@ -10,6 +10,7 @@
 #include "sql/functions/overload_resolution.h"
 #include "sql/functions/unimplemented_functions.h"
 #include "sql/functions/value_conversion.h"
+#include "sql/types/range.h"
 #include "sql/types/type_info.h"
 #include "sql/types/type_modifier.h"
 #include "sql/types/value_errors.h"
@@ -68,8 +69,8 @@ Cast make_text_input_cast(TypeId target_type) {
     return get_generic_casts().to_oid_alias_array.make_cast(/*is_stable=*/true);
   if (is_user_type(target_type))
     return get_generic_casts().to_user_type.make_cast(/*is_stable=*/true);
-  const TypeId scalar_type =
-      is_array_type(target_type) ? get_element_type(target_type) : target_type;
+  TypeId scalar_type = is_array_type(target_type) ? get_element_type(target_type) : target_type;
+  if (const RangeType* range_type = find_range_type(scalar_type)) scalar_type = range_type->subtype;
   return get_generic_casts().via_text.make_cast(get_type_info(scalar_type).category ==
                                                 TypeCategory::kDateTime);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/types/range.h"
 #include "sql/types/type_info.h"
 #include "sql/types/value_errors.h"
 
@@ -28,17 +29,21 @@ struct TypeBindings {
   TypeId element_type = kUnknown;
   TypeId array_type = kUnknown;
   TypeId compatible_type = kUnknown;
+  const RangeType* range_type = nullptr;
 
   [[nodiscard]] TypeId substitute_type(TypeId type) const {
     if (type == kAnyCompatible) return compatible_type;
     if (type == kAnyCompatibleArray) return get_array_type(compatible_type);
-    if (type != kAnyElement && type != kAnyNonArray && type != kAnyEnum && type != kAnyArray) {
+    const bool is_range = type == kAnyRange || type == kAnyMultirange;
+    if (!is_range && type != kAnyElement && type != kAnyNonArray && type != kAnyEnum &&
+        type != kAnyArray) {
       return type;
     }
-    if (element_type == kUnknown) {
+    if (element_type == kUnknown || (is_range && range_type == nullptr)) {
       throw_sql_error(sqlstate::kDatatypeMismatch,
                       "could not determine polymorphic type because input has type unknown");
     }
+    if (is_range) return type == kAnyRange ? range_type->range_type : range_type->multirange_type;
     if (type != kAnyArray) return element_type;
     return array_type == kUnknown ? get_array_type(element_type) : array_type;
   }
@@ -97,6 +102,10 @@ class OverloadSelector {
       } else if (parameter == kAnyArray) {
         is_accepted = is_array_type(type) && bind_type(bindings.array_type, type) &&
                       bind_type(bindings.element_type, get_element_type(type));
+      } else if (parameter == kAnyRange || parameter == kAnyMultirange) {
+        const RangeType* range = bindings.range_type = find_range_type(type);
+        is_accepted = range != nullptr && (parameter == kAnyRange) == (type == range->range_type) &&
+                      bind_type(bindings.element_type, range->subtype);
       } else if (parameter == kAnyCompatible) {
         compatible_types.push_back(type);
       } else if (parameter == kAnyCompatibleArray) {

@@ -68,13 +68,6 @@ double generate_fraction(const CallContext& context) {
          0x1p-52;
 }
 
-Value generate_uuid(const CallContext& context) {
-  auto bytes = context.execution->random.generate_value<std::array<char, 16>>();
-  bytes[6] = static_cast<char>((bytes[6] & 0x0F) | 0x40);  // Version 4.
-  bytes[8] = static_cast<char>((bytes[8] & 0x3F) | 0x80);  // The variant of RFC 4122.
-  return Value::from_string({bytes.data(), bytes.size()});
-}
-
 Value get_setting(Arguments arguments, const CallContext& context) {
   const std::string_view name = arguments[0].get_string();
   if (const auto value = context.execution->session.get_setting(name))
@@ -255,8 +248,6 @@ void add_session_functions(FunctionBuilder& builder) {
   add_process_functions(builder);
   add_information_functions(builder);
   builder.add_function("random", {}, kFloat8, call_adapted<generate_fraction>, kVolatile);
-  builder.add_function("gen_random_uuid", {}, kUuid, call_adapted<generate_uuid>, kVolatile);
-  builder.add_function("uuid_generate_v4", {}, kUuid, call_adapted<generate_uuid>, kVolatile);
   builder.add_function("current_setting", {kText}, kText, get_setting, kStable);
   builder.add_function("current_setting", {kText, kBool}, kText, get_setting, kStable);
   builder.add_function("set_config", {kText, kText, kBool}, kText, set_setting, kVolatile)

@@ -67,15 +67,17 @@ Value get_substring(Arguments arguments, const CallContext& context) {
   return Value::from_string(get_suffix(context.result_type, text, offset));
 }
 
-Value overlay_text(Arguments arguments, const CallContext&) {
+Value overlay_text(Arguments arguments, const CallContext& context) {
+  const TypeId type = context.result_type;
   const string_view text = arguments[0].get_string();
   const string_view replacement = arguments[1].get_string();
   const int64_t offset = arguments[2].get_integer() - 1;
   check_substring_length(offset);
-  const int64_t length =
-      arguments.size() > 3 ? arguments[3].get_integer() : get_length(replacement);
-  return Value::from_string(concatenate_strings(get_prefix(kText, text, offset), replacement)
-                                .append(get_suffix(kText, text, offset + length)));
+  const int64_t length = arguments.size() > 3 ? arguments[3].get_integer()
+                         : type == kBytea     ? std::ssize(replacement)
+                                              : get_length(replacement);
+  return Value::from_string(concatenate_strings(get_prefix(type, text, offset), replacement)
+                                .append(get_suffix(type, text, offset + length)));
 }
 
 int64_t find_position(string_view text, string_view pattern, const CallContext& context) {
@@ -226,7 +228,7 @@ void add_length_functions(FunctionBuilder& builder) {
 }
 
 void add_concatenation_functions(FunctionBuilder& builder) {
-  for (const TypeId type : {kText, kBytea}) {
+  for (const TypeId type : {kText, kBytea, kVarbit}) {
     builder.add_operator("||", {type, type}, type, call_adapted<concatenate_strings>);
   }
   builder.add_operator("||", {kText, kAnyNonArray}, kText, concatenate_with_cast,
@@ -250,12 +252,12 @@ void add_concatenation_functions(FunctionBuilder& builder) {
 void add_string_functions(FunctionBuilder& builder) {
   add_length_functions(builder);
   add_concatenation_functions(builder);
-  for (const TypeId type : {kText, kBytea}) {
+  for (const TypeId type : {kText, kBytea, kBit}) {
+    builder.add_with_optional_parameter("overlay", {type, type, kInt4, kInt4}, type, overlay_text);
     builder.add_with_optional_parameter("substring", {type, kInt4, kInt4}, type, get_substring);
     builder.add_with_optional_parameter("substr", {type, kInt4, kInt4}, type, get_substring);
     builder.add_function("position", {type, type}, kInt4, call_adapted<find_position>);
   }
-  builder.add_with_optional_parameter("overlay", {kText, kText, kInt4, kInt4}, kText, overlay_text);
   builder.add_with_optional_parameter("btrim", {kText, kText}, kText, trim_text<true, true>);
   builder.add_with_optional_parameter("ltrim", {kText, kText}, kText, trim_text<true, false>);
   builder.add_with_optional_parameter("rtrim", {kText, kText}, kText, trim_text<false, true>);

@@ -42,7 +42,7 @@ IndexDefinition convert_index(const released::Table& table, const released::Inde
       .function_version =
           entries.read_entry<std::string>(released::kFunctionVersionKind, source.id).value_or(""),
       .needs_rebuild = std::ranges::count(table.outdated_ids, source.id) > 0,
-      .is_hash = annotations.is_hash_index,
+      .method = annotations.is_hash_index ? IndexMethod::kHash : IndexMethod::kBtree,
       .storage_parameters = annotations.storage_parameters,
       .comment = source.comment,
       .constraint_comment = get_annotations(table, source.constraint_id).constraint_comment};
@@ -145,6 +145,7 @@ std::string convert_entry_value(CatalogKeyKind kind, std::string_view released_v
       return encode_catalog_entry(decode_value<ObjectId>(released_value));
     case kDefinition:
     case kDependency:
+    case kExtensionSchema:
     case kRoutineName:
     case kRoutine:
     case kMembership:

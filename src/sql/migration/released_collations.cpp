@@ -51,10 +51,12 @@ void CollationChangeDetector::add_query(const ResolvedQuery& query) {
     if (table == nullptr || !visited_relation_ids_.insert(table->id).second) continue;
     const TablePtr view = catalog_.find_table(table->id);
     if (view == nullptr || view->view_query.bytes.empty()) continue;
-    visit_nodes(
-        *decode_query(view->view_query),
-        {[this](const ResolvedExpression& node, EnclosingQueries) { add_collation_source(node); },
-         [this](const ResolvedQuery& view_query) { add_query(view_query); }});
+    visit_nodes(*decode_query(view->view_query),
+                {[this](const ResolvedExpression& node, EnclosingQueries) {
+                   add_collation_source(node);
+                   visit_view_node_(node);
+                 },
+                 [this](const ResolvedQuery& view_query) { add_query(view_query); }});
   }
 }
 

@@ -15,7 +15,11 @@ namespace holdfast::sql {
 // each query of the definition's tree.
 class CollationChangeDetector {
  public:
-  explicit CollationChangeDetector(CatalogReader& catalog) : catalog_(catalog) {}
+  using NodeVisitor = std::function<void(const ResolvedExpression&)>;
+
+  // `visit_view_node` receives the nodes of the views that the definition reads.
+  CollationChangeDetector(CatalogReader& catalog, NodeVisitor visit_view_node)
+      : catalog_(catalog), visit_view_node_(std::move(visit_view_node)) {}
 
   void add_expression(const ResolvedExpression& expression);
   // Also reads the views that `query` uses. May suspend.
@@ -28,6 +32,7 @@ class CollationChangeDetector {
   void add_collation_source(const ResolvedExpression& expression);
 
   CatalogReader& catalog_;
+  NodeVisitor visit_view_node_;
   std::set<ObjectId> visited_relation_ids_;
   std::size_t query_count_ = 0;
   bool has_locale_call_ = false;

@@ -68,6 +68,20 @@ void visit_string_constants(const ResolvedExpression& expression,
               }});
 }
 
+// Searches the words of the string constants in `expression`, except those of a zone's name.
+std::optional<std::string> find_changed_abbreviation(const ResolvedExpression& expression) {
+  std::optional<std::string> abbreviation;
+  visit_string_constants(expression, [&](std::string_view text) {
+    if (!is_default_abbreviation(text) && find_time_zone_or_abbreviation(text, 0)) return;
+    while (!text.empty()) {
+      ascii::consume_while(text, [](char next) { return !ascii::is_letter(next); });
+      const std::string_view word = ascii::consume_while(text, ascii::is_letter);
+      if (is_changed_abbreviation(word)) abbreviation = word;
+    }
+  });
+  return abbreviation;
+}
+
 // Returns whether the value of `operand` can differ from row to row.
 bool reads_rows(const ResolvedExpression& operand) {
   bool is_found = false;
@@ -292,28 +306,26 @@ void TextUpgrader::check_input_source(const ResolvedExpression& expression) {
   });
 }
 
-// Finds the abbreviations that remain in a zone argument, or in text that is cast to timestamptz.
+// A constant can reach a cast to timestamptz through any subquery or view.
 void TextUpgrader::check_zone_source(const ResolvedExpression& expression) {
   if (keeps_zone_abbreviations_) return;
-  const ResolvedExpression* operand = nullptr;
   if (expression.has_node<resolved::Call>()) {
     const std::string_view name = get_callee(expression).name;
-    const auto index = find_zone_argument_index(name, expression.arguments.size());
-    if (!index) return;
-    operand = expression.arguments[*index].get();
-  } else if (expression.has_node<resolved::Cast>() && expression.type.id == TypeId::kTimestampTz) {
-    operand = expression.arguments.front().get();
-    if (!is_string_type(operand->type.id)) return;
-  }
-  if (operand == nullptr) return;
-  visit_string_constants(*operand, [&](std::string_view text) {
-    if (!is_default_abbreviation(text) && find_time_zone_or_abbreviation(text, 0)) return;
-    while (!text.empty()) {
-      ascii::consume_while(text, [](char next) { return !ascii::is_letter(next); });
-      const std::string_view word = ascii::consume_while(text, ascii::is_letter);
-      if (is_changed_abbreviation(word)) record_ambiguity(describe_changed_abbreviation(word));
+    if (const auto index = find_zone_argument_index(name, expression.arguments.size())) {
+      if (const auto word = find_changed_abbreviation(*expression.arguments[*index]))
+        record_ambiguity(describe_changed_abbreviation(*word));
     }
-  });
+  } else if (expression.has_node<resolved::Cast>()) {
+    reads_zone_input_ |= (expression.type.id == TypeId::kTimestampTz ||
+                          expression.type.id == TypeId::kTimestampTzArray) &&
+                         has_changed_evaluation(expression);
+  }
+  add_input_constant(expression);
+}
+
+void TextUpgrader::add_input_constant(const ResolvedExpression& expression) {
+  if (!input_abbreviation_ && expression.has_node<resolved::Constant>())
+    input_abbreviation_ = find_changed_abbreviation(expression);
 }
 
 TreeVisitor TextUpgrader::make_source_checker() {
@@ -328,6 +340,8 @@ TreeVisitor TextUpgrader::make_source_checker() {
 }
 
 std::optional<std::string> TextUpgrader::get_ambiguity() const {
+  if (!ambiguity_ && reads_zone_input_ && input_abbreviation_)
+    return describe_changed_abbreviation(*input_abbreviation_);
   if (ambiguity_ || allows_changed_collations_ || !collations_.may_change_locale()) {
     return ambiguity_;
   }

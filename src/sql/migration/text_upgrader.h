@@ -23,7 +23,10 @@ bool is_invalid_text(SqlState sqlstate);
 class TextUpgrader final : public ReleasedTextRules {
  public:
   TextUpgrader(const released::Table& source, const ConversionContext& context)
-      : source_(source), context_(context), collations_(context.catalog) {}
+      : source_(source),
+        context_(context),
+        collations_(context.catalog,
+                    [this](const ResolvedExpression& node) { add_input_constant(node); }) {}
 
   ast::ExpressionPtr replace_expression(const ast::Expression& expression) override;
   std::optional<std::string> replace_literal(std::string_view text, ResolvedType target) override;
@@ -70,6 +73,7 @@ class TextUpgrader final : public ReleasedTextRules {
   void check_input_source(const ResolvedExpression& expression);
   void check_pattern_source(const ResolvedExpression& expression);
   void check_zone_source(const ResolvedExpression& expression);
+  void add_input_constant(const ResolvedExpression& expression);
   void record_ambiguity(std::string description);
 
   const released::Table& source_;
@@ -78,6 +82,8 @@ class TextUpgrader final : public ReleasedTextRules {
   CollationChangeDetector collations_;
   bool keeps_zone_abbreviations_ = false;
   bool allows_changed_collations_ = false;
+  bool reads_zone_input_ = false;
+  std::optional<std::string> input_abbreviation_;
   bool may_change_results_ = false;
   std::optional<std::string> ambiguity_;
 };

@@ -6,11 +6,23 @@
 #include "sql/parser/ast_query.h"
 #include "sql/parser/ast_roles.h"
 #include "sql/parser/ast_schemas.h"
+#include "sql/types/index_methods.h"
 
 namespace holdfast::sql {
 
-enum class RelationKind : std::uint8_t { kTable, kIndex, kSequence, kView, kVirtualTable };
+// The order is stored.
+enum class RelationKind : std::uint8_t {
+  kTable,
+  kIndex,
+  kSequence,
+  kView,
+  kVirtualTable,
+  kMaterializedView,  // Only in statements. The relation is a table with a query.
+  kCompositeType,
+  kDomain,  // Its one column, "value", has the base type, the default and the constraints.
+};
 enum class IdentityKind : std::uint8_t { kNone, kByDefault, kAlways };
+enum class PartitionStrategy : std::uint8_t { kNone, kRange, kList, kHash };
 enum class ReferentialAction : std::uint8_t {
   kNoAction,
   kRestrict,
@@ -59,53 +71,6 @@ struct ColumnDeclaration {
   std::string not_null_name;  // Empty unless NOT NULL follows CONSTRAINT.
 };
 
-// PRIMARY KEY or UNIQUE.
-struct KeyConstraint {
-  bool is_primary = false;
-  std::vector<std::string> column_names;
-  std::vector<std::string> included_column_names;
-};
-
-struct CheckConstraint {
-  ExpressionPtr condition;
-};
-
-struct ForeignKeyConstraint {
-  std::vector<std::string> column_names;
-  RelationName referenced_table;
-  std::vector<std::string> referenced_column_names;  // Empty: the primary key.
-  bool is_match_full = false;
-  ReferentialAction on_update = ReferentialAction::kNoAction;
-  ReferentialAction on_delete = ReferentialAction::kNoAction;
-  bool is_deferrable = false;
-  bool is_initially_deferred = false;
-};
-
-// Column constraints other than NOT NULL and DEFAULT become table constraints.
-struct Constraint {
-  std::string name;  // Empty: generate one.
-  std::variant<KeyConstraint, CheckConstraint, ForeignKeyConstraint> node;
-  bool is_validated = true;  // False for NOT VALID.
-  Location location = kNoLocation;
-};
-
-struct CreateTable {
-  RelationName name;
-  bool if_not_exists = false;
-  std::vector<ColumnDeclaration> columns;
-  std::vector<Constraint> constraints;
-  StorageParameters storage_parameters;
-};
-
-// Also SELECT INTO.
-struct CreateTableAs {
-  RelationName name;
-  bool if_not_exists = false;
-  std::vector<std::string> column_names;
-  QueryPtr query;
-  bool has_data = true;
-};
-
 struct CreateIndex {
   std::string name;  // Empty: generate one.
   RelationName table;
@@ -115,10 +80,105 @@ struct CreateIndex {
   std::vector<SortItem> keys;  // A plain column is a ColumnReference.
   std::vector<std::string> included_column_names;
   ExpressionPtr predicate;  // May be null.
-  bool is_hash = false;
+  IndexMethod method = IndexMethod::kBtree;
+  bool has_equal_nulls = false;  // NULLS NOT DISTINCT.
   std::vector<std::string>
       key_clauses;  // Parallel to `keys`: the text of COLLATE and the operator class.
   StorageParameters storage_parameters;
+};
+
+struct ExclusionConstraint {
+  CreateIndex index;                        // Without a name or a table.
+  std::vector<std::string> operator_names;  // Parallel to its keys.
+};
+
+// PRIMARY KEY or UNIQUE.
+struct KeyConstraint {
+  bool is_primary = false;
+  std::vector<std::string> column_names;
+  std::vector<std::string> included_column_names;
+  bool has_equal_nulls = false;  // NULLS NOT DISTINCT.
+  std::string index_name;        // USING INDEX, which replaces the members above but the first.
+};
+
+struct CheckConstraint {
+  ExpressionPtr condition;
+  bool is_no_inherit = false;
+};
+
+struct ForeignKeyConstraint {
+  std::vector<std::string> column_names;
+  RelationName referenced_table;
+  std::vector<std::string> referenced_column_names;  // Empty: the primary key.
+  bool is_match_full = false;
+  ReferentialAction on_update = ReferentialAction::kNoAction;
+  ReferentialAction on_delete = ReferentialAction::kNoAction;
+};
+
+// Column constraints other than NOT NULL and DEFAULT become table constraints.
+struct Constraint {
+  std::string name;  // Empty: generate one.
+  std::variant<KeyConstraint, CheckConstraint, ForeignKeyConstraint, ExclusionConstraint> node;
+  bool is_validated = true;  // False for NOT VALID.
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+  Location location = kNoLocation;
+};
+
+// FOR VALUES, or DEFAULT with kNone. MINVALUE and MAXVALUE are column references.
+struct PartitionBound {
+  PartitionStrategy strategy = PartitionStrategy::kNone;
+  std::vector<ExpressionPtr> list_values;
+  std::vector<ExpressionPtr> lower_values;
+  std::vector<ExpressionPtr> upper_values;
+  std::int32_t modulus = 0;
+  std::int32_t remainder = 0;
+};
+
+struct LikeClause {
+  RelationName table;
+  std::size_t column_index = 0;  // Of the element of CreateTable::columns that follows the clause.
+  bool has_checks = false;
+  bool has_comments = false;
+  bool has_defaults = false;
+  bool has_generations = false;
+  bool has_identities = false;
+  bool has_indexes = false;
+};
+
+struct CreateTable {
+  RelationName name;
+  bool if_not_exists = false;
+  std::vector<ColumnDeclaration> columns;
+  std::vector<Constraint> constraints;
+  StorageParameters storage_parameters;
+  std::vector<LikeClause> like_clauses;
+  std::vector<RelationName> parents;  // INHERITS, or with a bound PARTITION OF.
+  std::optional<PartitionBound> partition_bound;
+  PartitionStrategy partition_strategy = PartitionStrategy::kNone;
+  std::vector<ExpressionPtr> partition_keys;
+  RelationKind kind = RelationKind::kTable;  // Or that of CREATE TYPE AS or CREATE DOMAIN.
+};
+
+// Also SELECT INTO.
+struct CreateTableAs {
+  RelationName name;
+  bool if_not_exists = false;
+  std::vector<std::string> column_names;
+  QueryPtr query;
+  bool has_data = true;
+  bool is_materialized_view = false;
+};
+
+struct RefreshView {
+  RelationName name;
+  bool is_concurrent = false;
+  bool has_data = true;
+};
+
+struct Reindex {
+  RelationKind kind;  // A table or an index.
+  RelationName name;
 };
 
 struct CreateView {
@@ -239,6 +299,17 @@ struct AlterTable {
   StorageParameters storage_parameters;  // An empty value stands for RESET.
 };
 
+struct ChangeHierarchy {
+  enum class Action : std::uint8_t { kAttach, kDetach, kInherit, kDisinherit };
+  Action action;
+  RelationKind kind;  // ALTER TABLE or INDEX.
+  RelationName relation;
+  bool if_exists = false;
+  RelationName other_relation;
+  std::optional<PartitionBound> bound;
+  bool is_concurrent = false;
+};
+
 // Also SET SCHEMA.
 struct Rename {
   enum class Target : std::uint8_t { kRelation, kColumn, kConstraint, kSchema };
@@ -280,6 +351,8 @@ struct ChangeExtensions {
   Action action;
   std::vector<std::string> names;
   bool is_conditional = false;  // IF NOT EXISTS or IF EXISTS.
+  std::string schema;           // For kCreate. May be empty.
+  bool is_cascade = false;
 };
 
 // DO 'BEGIN statement; EXCEPTION WHEN duplicate_object THEN NULL; END', which stands in for the IF
@@ -296,7 +369,8 @@ using DdlStatement =
                  Drop, Truncate, AlterTable, Rename, Comment, LockTable, Vacuum, ChangeExtensions,
                  DoBlock, CreateRole, AlterRole, DropRole, Grant, CreateSchema, DropSchema,
                  CommentOnSchema, CreateEnum, AddEnumLabel, AlterType, DropType, CommentOnType,
-                 SetSchemaOwner, SetSessionDefault, AlterDefaultPrivileges>;
+                 SetSchemaOwner, SetSessionDefault, AlterDefaultPrivileges, ChangeHierarchy,
+                 RefreshView, Reindex>;
 
 }  // namespace ast
 }  // namespace holdfast::sql

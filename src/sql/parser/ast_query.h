@@ -11,6 +11,7 @@ struct RelationName {
   std::string schema;  // Empty if unqualified.
   std::string name;
   Location location = kNoLocation;
+  bool is_only = false;  // ONLY excludes the descendants.
 };
 
 struct ColumnName {

@@ -44,12 +44,14 @@ struct AlterType {
   RelationName name;
   RelationName new_name;  // An empty part is unchanged.
   std::vector<RoleName> new_owners;
+  bool is_domain = false;
 };
 
 struct DropType {
   std::vector<RelationName> names;
   bool if_exists = false;
   bool is_cascade = false;
+  bool is_domain = false;
 };
 
 struct CommentOnType {

@@ -163,7 +163,11 @@ class PlanDescriber {
   void describe_node(const ScanNode& node, NodeText& text) const {
     const std::vector<std::string> conditions = format_key_conditions(node);
     const bool is_backward = node.direction == ScanDirection::kBackward;
-    if (node.index == nullptr || (node.index->is_primary && conditions.empty() && !is_backward)) {
+    if (node.search.index != nullptr) {
+      text.title = fmt::format("Index Search using {} on {}", node.search.index->name,
+                               format_table(node.target));
+    } else if (node.index == nullptr ||
+               (node.index->is_primary && conditions.empty() && !is_backward)) {
       text.title = "Seq Scan on " + format_table(node.target);
     } else {
       text.title =

@@ -9,6 +9,7 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/parser/sql_text.h"
 #include "sql/planner/cost_model.h"
+#include "sql/planner/hierarchy_planner.h"
 #include "sql/planner/join_graph.h"
 #include "sql/planner/path_builder.h"
 #include "sql/planner/relation_planner.h"
@@ -370,7 +371,8 @@ JoinPlan plan_join(PlannerState& state, const RelationPtr& relation,
     const TableRelation* table = get_locked_table(item);
     if (table == nullptr) continue;
     if (item.kind != JoinKind::kInner) throw_nullable_lock(*table->lock);
-    result.lock_targets.push_back({get_table_slots(*table), *table->lock});
+    result.lock_targets.push_back(
+        {get_table_slots(*table), *table->lock, list_member_slots(*table)});
   }
   if (!result.lock_targets.empty()) result.recheck = build_recheck(graph);
   return result;

@@ -24,6 +24,7 @@
 #include "sql/binder/shared_nodes.h"
 #include "sql/binder/table_expressions.h"
 #include "sql/execution_context.h"
+#include "sql/index/search_operator.h"
 #include "sql/statement_result.h"
 
 namespace holdfast::sql {
@@ -66,6 +67,20 @@ struct KeyBound {
   ExpressionList later_values;
 };
 
+struct SearchCondition {
+  std::size_t key_index = 0;
+  SearchOperator search_operator = SearchOperator::kEquals;
+  ExpressionPtr value;  // NULL matches nothing.
+};
+
+// Restricts a scan of a table's own tree to the rows that an unordered index finds.
+struct IndexSearch {
+  const IndexDefinition* index = nullptr;  // Null: no restriction. Owned by the table.
+  // Unless the index is inverted: equalities of its leading kOrdered keys, and after all of those
+  // possibly a condition on its kInterval key. The scan's filter repeats them all.
+  std::vector<SearchCondition> conditions;
+};
+
 // Reads a table in the order of one of its trees.
 //
 // The key columns of a secondary index that is not unique are its own keys followed by the primary
@@ -79,6 +94,7 @@ struct ScanNode {
   // For the key column after those. All apply. Any bound excludes NULL.
   std::vector<KeyBound> lower_bounds;
   std::vector<KeyBound> upper_bounds;
+  IndexSearch search;  // Excludes equalities and bounds.
   ScanDirection direction = ScanDirection::kForward;
   // Every key column of a unique index has a kValue or kAnyOf equality, and there is no bound.
   bool is_unique_lookup = false;
@@ -281,6 +297,7 @@ struct LockRowsNode {
   struct Target {
     TableSlots slots;  // `key_slot` is present and was filled by a scan below.
     RowLock lock;
+    std::vector<TableSlots> members;  // If not empty, the member prefix of a key selects one.
   };
   PlanPtr input;
   std::vector<Target> targets;

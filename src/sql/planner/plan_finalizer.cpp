@@ -281,6 +281,8 @@ class Finalizer {
 
   void finalize_node(ScanNode& node) {
     for (KeyEquality& equality : node.equalities) finalize_uncached(equality.value);
+    for (SearchCondition& condition : node.search.conditions) finalize_uncached(condition.value);
+    if (node.search.index != nullptr) plan_.scanned_tree_ids.push_back(node.search.index->tree_id);
     for (std::vector<KeyBound>* bounds : {&node.lower_bounds, &node.upper_bounds}) {
       for (KeyBound& bound : *bounds) {
         finalize_uncached(bound.value);
@@ -303,10 +305,10 @@ class Finalizer {
         node.lock && node.lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked;
     if (node.lock) record_row_locks();
     plan_.effects.scans_range |= !node.is_unique_lookup;
-    plan_.effects.may_read_many_ranges |= std::exchange(has_scan_or_loop_, true) ||
-                                          !plan_.subqueries.empty() || !plan_.ctes.empty() ||
-                                          is_secondary_scan(node) || node.is_limited ||
-                                          has_key_list || skips_locked;
+    plan_.effects.may_read_many_ranges |=
+        std::exchange(has_scan_or_loop_, true) || !plan_.subqueries.empty() ||
+        !plan_.ctes.empty() || is_secondary_scan(node) || node.is_limited || has_key_list ||
+        skips_locked || node.search.index != nullptr;
   }
 
   void finalize_node(VirtualScanNode& node) {
@@ -508,6 +510,8 @@ class Finalizer {
     for (LockRowsNode::Target& target : node.targets) {
       record_read(*target.slots.key_slot);
       remove_unneeded_columns(target.slots);
+      for (TableSlots& member : target.members) remove_unneeded_columns(member);
+      if (!target.members.empty()) node.lock_order.clear();
     }
     // An input with side effects cannot run twice.
     if (finalize_in_context(context_, [&] { finalize_input(node.input); })) node.lock_order.clear();

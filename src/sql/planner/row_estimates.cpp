@@ -46,7 +46,7 @@ double guess_distinct_count(const TableEstimate& table, Slot slot) {
   constexpr double kNonUniqueExponent = 0.7;
   double count = std::min(kDefaultDistinctCount, std::sqrt(table.rows));
   for (const BoundIndex& index : table.relation.indexes) {
-    if (index.is_outdated ||
+    if (index.is_outdated || !index.definition->is_ordered() ||
         std::ranges::none_of(index.keys, [&](const auto& key) { return is_slot(key, slot); }))
       continue;
     const double exponent = index.definition->is_unique ? 1 : kNonUniqueExponent;
@@ -60,7 +60,9 @@ double guess_distinct_count(const TableEstimate& table, Slot slot) {
 const BoundIndex* find_leading_index(const TableEstimate& table, Slot slot) {
   const BoundIndex* result = nullptr;
   for (const BoundIndex& index : table.relation.indexes) {
-    if (index.is_outdated || index.predicate != nullptr || !is_slot(index.keys[0], slot)) continue;
+    if (index.is_outdated || !index.definition->is_ordered() || index.predicate != nullptr ||
+        !is_slot(index.keys[0], slot))
+      continue;
     if (index.definition->is_unique && index.keys.size() == 1) return &index;
     result = &index;
   }

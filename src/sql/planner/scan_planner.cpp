@@ -11,10 +11,12 @@
 #include "sql/planner/condition_order.h"
 #include "sql/planner/constant_operands.h"
 #include "sql/planner/cost_model.h"
+#include "sql/planner/hierarchy_planner.h"
 #include "sql/planner/key_conditions.h"
 #include "sql/planner/path_builder.h"
 #include "sql/planner/prefilters.h"
 #include "sql/planner/row_estimates.h"
+#include "sql/planner/search_conditions.h"
 #include "sql/types/key_encoding.h"
 
 namespace holdfast::sql {
@@ -439,6 +441,42 @@ class ScanBuilder {
   bool has_list_ = false;
 };
 
+// Returns the scan of the rows that `index` finds, if it is unordered and a condition can use it.
+std::optional<ScanPath> plan_index_search(const ScanRequest& request, const BoundIndex& index) {
+  constexpr double kOperatorSelectivity = 0.005;
+  const ExpressionList& conditions = request.guarded_conditions;
+  if (index.definition->is_ordered() || index.is_outdated ||
+      (index.predicate != nullptr && !is_predicate_implied(index.predicate, conditions)))
+    return std::nullopt;
+  auto [search, condition_indexes] = match_index_search(
+      index, conditions, find_key_conditions(conditions, request.table_slots), request.table_slots);
+  if (condition_indexes.empty()) return std::nullopt;
+  double row_count = request.estimate.rows;
+  for (const std::size_t condition_index : condition_indexes) {
+    const Expression& condition = *conditions[condition_index];
+    row_count *= condition.kind != ExpressionKind::kCall || condition.is_hashable_equality()
+                     ? guess_selectivity(request.state, {conditions[condition_index]})
+                     : kOperatorSelectivity;
+  }
+  row_count = std::max(row_count, 1.0);
+  SlotSet key_input_slots;
+  for (const SearchCondition& condition : search.conditions)
+    collect_slots(*condition.value, key_input_slots);
+  const double cost =
+      3 * kIndexSeekCost + row_count * (kIndexSeekCost + (request.table.lock ? kRowLockCost : 0));
+  Path path{.rows = std::min(request.output_rows, row_count),
+            .startup_cost = cost / 2,
+            .total_cost = cost};
+  path.is_ordered = request.order.keys.empty();
+  return ScanPath{attach_plan(path, ScanNode{.target = get_table_slots(request.table),
+                                             .index = request.table.table->find_primary_key(),
+                                             .search = std::move(search),
+                                             .filter = make_filter_condition(conditions),
+                                             .later_lock = request.table.lock,
+                                             .hidden_rows = request.table.hidden_rows}),
+                  std::move(key_input_slots)};
+}
+
 double get_scan_cost(const ScanPath& scan) { return scan.path.total_cost; }
 
 // A prefilter passes every row if its operand fails. So `path`, whose keys are `values`, gives way
@@ -462,7 +500,7 @@ std::deque<ScanBuilder> make_scan_builders(const ScanRequest& request) {
   std::deque<ScanBuilder> builders;
   if (table.table->find_primary_key() == nullptr) builders.emplace_back(request, nullptr);
   for (const BoundIndex& index : table.indexes) {
-    if (!index.is_outdated &&
+    if (!index.is_outdated && index.definition->is_ordered() &&
         (index.predicate == nullptr || is_predicate_implied(index.predicate, request.conditions)))
       builders.emplace_back(request, &index);
   }
@@ -554,6 +592,9 @@ std::vector<ScanPath> plan_tree_scans(PlannerState& state, const TableRelation& 
       path.ordered_prefix = {};
     }
   }
+  for (const BoundIndex& index : table.indexes) {
+    if (auto search = plan_index_search(request, index)) scans.push_back(std::move(*search));
+  }
   return scans;
 }
 
@@ -592,6 +633,7 @@ std::optional<ScanPath> plan_branch_scans(PlannerState& state, const TableRelati
 
 std::vector<ScanPath> plan_scans(PlannerState& state, const TableRelation& table,
                                  const ExpressionList& conditions, const OrderRequest& order) {
+  if (!table.members.empty()) return plan_hierarchy_scans(state, table, conditions, order);
   std::vector<ScanPath> scans = plan_tree_scans(state, table, conditions, order);
   // SKIP LOCKED may read without a snapshot, and then a row could move from one branch to another.
   if (table.lock && table.lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked) {

@@ -183,7 +183,15 @@ class NodePrinter {
     print_over_clause(*node.window);
   }
 
-  void operator()(const resolved::Cast& /*node*/) {
+  void operator()(const resolved::Cast& node) {
+    if (node.domain_id != kNoObject) {
+      CatalogReader& catalog = printer_.context.catalog;
+      print_operation([&] { print_operand(expression_, 0); });
+      return printer_.append_text(
+          "::",
+          format_relation_name(
+              make_relation_entry(*get_relation_definition(node.domain_id, catalog)), catalog));
+    }
     const auto* constant = arguments_[0]->find_node<resolved::Constant>();
     if (constant != nullptr && (arguments_[0]->type.id == expression_.type.id ||
                                 arguments_[0]->type.id == TypeId::kUnknown)) {
@@ -543,6 +551,8 @@ std::string format_value_type(const ValueType& type, CatalogReader& catalog) {
   if (table_id != kNoObject && catalog.find_table(table_id))
     return replace_type_references(format_type_name(make_row_type(table_id)), catalog);
   // `character` would mean character(1).
+  if (type.modifier == kNoTypeModifier && type.id == TypeId::kBit) return "\"bit\"";
+  if (type.modifier == kNoTypeModifier && type.id == TypeId::kBitArray) return "\"bit\"[]";
   if (type.modifier == kNoTypeModifier && type.id == TypeId::kBpchar) return "bpchar";
   if (type.modifier == kNoTypeModifier && type.id == TypeId::kBpcharArray) return "bpchar[]";
   return replace_type_references(format_type_name(type.id, type.modifier), catalog);

@@ -250,6 +250,10 @@ const QueryNames& QueryNames::get_ancestor(std::uint32_t levels_up) const {
 }
 
 const std::string& QueryNames::get_column_name(const resolved::Column& column) const {
+  static const std::string kRowIdName = "ctid";
+  static const std::string kTableOidName = "tableoid";
+  if (column.number < 0)
+    return column.number == resolved::kRowIdColumn ? kRowIdName : kTableOidName;
   return get_ancestor(column.relation.levels_up)
       .relations[column.relation.index]
       .column_names.at(static_cast<std::size_t>(column.number - 1));

@@ -308,7 +308,8 @@ class QueryPrinter {
     print_identifiers(aliases);
   }
 
-  void print_source(const resolved::Table& /*source*/, const RelationNames& names) {
+  void print_source(const resolved::Table& source, const RelationNames& names) {
+    if (source.is_only) printer_.append_text("ONLY ");
     const TableDefinition& table = *names.table;
     printer_.append_text(
         names_.has_cte(table.name)

@@ -105,6 +105,10 @@ struct RelationReference {
   std::uint32_t index = 0;
 };
 
+// The numbers of the system columns ctid and tableoid.
+inline constexpr ColumnNumber kRowIdColumn = -1;
+inline constexpr ColumnNumber kTableOidColumn = -6;
+
 struct Column {
   RelationReference relation;
   // The column's number in a table or a view, else its 1-based position. The columns of a join are
@@ -172,7 +176,8 @@ struct WindowCall {
 
 // Converts its argument to the node's type and modifier.
 struct Cast {
-  bool is_explicit = false;  // An explicit cast truncates a string that is too long.
+  bool is_explicit = false;        // An explicit cast truncates a string that is too long.
+  ObjectId domain_id = kNoObject;  // If set, it only tests the constraints of this domain.
 };
 
 // Gives its argument the node's collation.

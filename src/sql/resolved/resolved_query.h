@@ -17,6 +17,7 @@ namespace resolved {
 // A table, a view, a virtual table or a sequence.
 struct Table {
   ObjectId id = kNoObject;
+  bool is_only = false;  // ONLY excludes the descendants.
 };
 
 struct DerivedTable {

@@ -146,7 +146,8 @@ template <>
 inline constexpr std::tuple kNumberedFields<resolved::WindowCall>{
     Field{1, &resolved::WindowCall::kind}, Field{2, &resolved::WindowCall::window}};
 template <>
-inline constexpr std::tuple kNumberedFields<resolved::Cast>{Field{1, &resolved::Cast::is_explicit}};
+inline constexpr std::tuple kNumberedFields<resolved::Cast>{Field{1, &resolved::Cast::is_explicit},
+                                                            Field{2, &resolved::Cast::domain_id}};
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::BooleanOperation>{
     Field{1, &resolved::BooleanOperation::kind}};
@@ -179,7 +180,8 @@ template <>
 inline constexpr std::tuple kNumberedFields<resolved::ColumnDefault>{
     Field{1, &resolved::ColumnDefault::number}};
 template <>
-inline constexpr std::tuple kNumberedFields<resolved::Table>{Field{1, &resolved::Table::id}};
+inline constexpr std::tuple kNumberedFields<resolved::Table>{Field{1, &resolved::Table::id},
+                                                             Field{2, &resolved::Table::is_only}};
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::DerivedTable>{
     Field{1, &resolved::DerivedTable::query}, Field{2, &resolved::DerivedTable::is_lateral}};

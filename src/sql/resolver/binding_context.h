@@ -29,9 +29,13 @@ struct BindingContext {
 struct ResolvedType {
   TypeId type_id = TypeId::kUnspecified;
   TypeModifier type_modifier = kNoTypeModifier;
+  ObjectId domain_id = kNoObject;  // If set, the other members describe its base type.
 };
 
+// Replaces a domain with its base type. Throws 0A000 if that would lose a constraint.
 ResolvedType resolve_type_name(const ast::TypeName& name, CatalogReader& catalog);
+// For a caller that enforces the constraints of ResolvedType::domain_id.
+ResolvedType resolve_type_or_domain(const ast::TypeName& name, CatalogReader& catalog);
 
 // The surroundings of an expression outside a query.
 struct ExpressionOptions {

@@ -130,7 +130,14 @@ class NodeResolver {
   }
 
   ResolvedPtr operator()(const ast::Cast& node) {
-    const ResolvedType target = resolve_type_name(node.type, state_.context.catalog);
+    const ResolvedType target = resolve_type_or_domain(node.type, state_.context.catalog);
+    ResolvedPtr value = resolve_cast(node, {target.type_id, target.type_modifier});
+    if (target.domain_id == kNoObject) return value;
+    return make_node(resolved::Cast{.is_explicit = true, .domain_id = target.domain_id},
+                     value->type, {value});
+  }
+
+  ResolvedPtr resolve_cast(const ast::Cast& node, ResolvedType target) {
     check_value_type(target.type_id);
     const auto* array = std::get_if<ast::ArrayConstructor>(&node.operand->node);
     if (array != nullptr && is_array_type(target.type_id))

@@ -66,7 +66,8 @@ TablePtr get_readable_relation(const ResolverState& state, const ast::RelationNa
   if (!state.is_released_text()) catalog.check_schema_usage(name.schema);
   const std::optional<RelationEntry> relation = catalog.find_relation(name.schema, name.name);
   if (relation && relation->kind == RelationKind::kSequence) return make_sequence_table(*relation);
-  const bool is_table = relation && relation->kind != RelationKind::kIndex;
+  const bool is_table = relation && relation->kind != RelationKind::kIndex &&
+                        relation->kind < RelationKind::kCompositeType;
   if (TablePtr table = is_table ? catalog.find_table(relation->id) : nullptr) return table;
   return catalog.get_table(name);
 }
@@ -91,7 +92,13 @@ FromEntry resolve_node(NameScope& scope, const ast::TableReference& node, const 
     return std::move(*entry);
   }
   const TablePtr table = get_readable_relation(scope.state, node.name);
-  FromEntry entry = add_table(scope, table, alias.name);
+  if (node.copied_column_names && table->is_partitioned()) {
+    throw_error_at(ast::kNoLocation, sqlstate::kWrongObjectType,
+                   fmt::format("cannot copy from partitioned table \"{}\"", table->name),
+                   "Try the COPY (SELECT ...) TO variant.");
+  }
+  FromEntry entry =
+      add_table(scope, table, alias.name, node.name.is_only || node.copied_column_names);
   if (node.copied_column_names) hide_generated_columns(*node.copied_column_names, entry);
   if (scope.state.is_released_text()) {
     apply_released_names(*scope.state.context.released_text_rules, entry);
@@ -325,9 +332,11 @@ void resolve_from_items(NameScope& scope, const std::vector<ast::FromItemPtr>& i
   }
 }
 
-FromEntry add_table(NameScope& scope, const TablePtr& table, const std::string& alias) {
+FromEntry add_table(NameScope& scope, const TablePtr& table, const std::string& alias,
+                    bool is_only) {
   scope.tables.push_back(table);
-  return make_table_entry(*table, alias, add_relation(scope, {resolved::Table{table->id}, alias}));
+  return make_table_entry(*table, alias,
+                          add_relation(scope, {resolved::Table{table->id, is_only}, alias}));
 }
 
 }  // namespace holdfast::sql

@@ -11,6 +11,7 @@ namespace holdfast::sql {
 void resolve_from_items(NameScope& scope, const std::vector<ast::FromItemPtr>& items);
 
 // Adds `table` to the relations of scope.query, and returns its entry. `alias` may be empty.
-FromEntry add_table(NameScope& scope, const TablePtr& table, const std::string& alias);
+FromEntry add_table(NameScope& scope, const TablePtr& table, const std::string& alias,
+                    bool is_only = false);
 
 }  // namespace holdfast::sql

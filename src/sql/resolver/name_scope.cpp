@@ -91,15 +91,23 @@ void find_column(const FromEntry& entry, std::string_view name, ast::Location lo
   }
 }
 
-// Throws 0A000 if `name` is a system column that `entry` would have in PostgreSQL.
-void reject_system_column(const FromEntry& entry, std::string_view name, ast::Location location) {
-  if (entry.table == nullptr || entry.table->kind == RelationKind::kView ||
-      !is_system_column_name(name)) {
-    return;
+// Returns null unless `name` is a system column that the relation would have in PostgreSQL.
+ResolvedPtr resolve_system_column(const NameScope& scope, RelationMatch match,
+                                  std::string_view name, ast::Location location) {
+  const auto [entry, levels_up] = match;
+  if (entry->table == nullptr || entry->table->kind == RelationKind::kView ||
+      !is_system_column_name(name))
+    return nullptr;
+  const bool is_row_id = name == "ctid";
+  if (scope.query == nullptr || entry->table->kind != RelationKind::kTable ||
+      !entry->is_referenceable || (!is_row_id && name != "tableoid")) {
+    throw_error_at(location, sqlstate::kFeatureNotSupported,
+                   fmt::format("system column \"{}\" is not supported here", name));
   }
-  throw_error_at(location, sqlstate::kFeatureNotSupported,
-                 fmt::format("system column \"{}\" is not supported", name),
-                 name == "ctid" ? "Identify the row by its primary key." : "");
+  return make_resolved(
+      resolved::Column{{levels_up, entry->relation_index},
+                       is_row_id ? resolved::kRowIdColumn : resolved::kTableOidColumn},
+      {is_row_id ? TypeId::kRowId : TypeId::kOid}, {}, location);
 }
 
 ResolvedPtr resolve_whole_row(NameScope& scope, RelationMatch match, ast::Location location) {
@@ -145,7 +153,8 @@ ResolvedPtr resolve_column(NameScope& scope, const ast::ColumnReference& referen
         scope, std::span(reference.names).first(reference.names.size() - 1), location);
     find_column(*entry, name, location, column);
     if (column != nullptr) return column->make_reference(levels_up, location);
-    reject_system_column(*entry, name, location);
+    if (ResolvedPtr value = resolve_system_column(scope, {entry, levels_up}, name, location))
+      return value;
     throw_error_at(location, sqlstate::kUndefinedColumn,
                    fmt::format("column {}.{} does not exist", entry->name, name));
   }
@@ -160,9 +169,12 @@ ResolvedPtr resolve_column(NameScope& scope, const ast::ColumnReference& referen
       match.entry != nullptr) {
     return resolve_whole_row(scope, match, location);
   }
-  for (const NameScope* owner = &scope; owner != nullptr; owner = owner->parent) {
+  levels_up = 0;
+  for (const NameScope* owner = &scope; owner != nullptr; owner = owner->parent, ++levels_up) {
     for (const FromEntry& entry : owner->relations) {
-      if (entry.has_visible_columns) reject_system_column(entry, name, location);
+      if (!entry.has_visible_columns) continue;
+      if (ResolvedPtr value = resolve_system_column(scope, {&entry, levels_up}, name, location))
+        return value;
     }
   }
   throw_error_at(location, sqlstate::kUndefinedColumn,

@@ -52,8 +52,27 @@ ResolvedPtr coerce_to_target(const ResolvedPtr& value, const ExpressionOptions& 
 }
 
 ResolvedType resolve_type_name(const ast::TypeName& name, CatalogReader& catalog) {
+  ResolvedType type = resolve_type_or_domain(name, catalog);
+  while (type.domain_id != kNoObject) {
+    const TablePtr domain = catalog.find_table(type.domain_id);
+    if (!domain->checks.empty() || domain->columns[0].is_not_null)
+      throw_unsupported("a domain with constraints outside a column of a table or a cast");
+    type.domain_id = domain->columns[0].domain_id;
+  }
+  return type;
+}
+
+ResolvedType resolve_type_or_domain(const ast::TypeName& name, CatalogReader& catalog) {
   return call_with_location(name.location, [&] {
     const TypeId type_id = get_type(name.schema, name.name, catalog);
+    const TablePtr domain =
+        has_row_elements(type_id) ? catalog.find_table(get_definition_id(type_id)) : nullptr;
+    if (domain && domain->kind == RelationKind::kDomain) {
+      if (name.is_array || is_array_type(type_id)) throw_unsupported("an array of a domain");
+      if (domain->columns.empty() || !name.modifiers.empty())
+        throw_sql_error(sqlstate::kSyntaxError, "invalid use of domain \"" + domain->name + "\"");
+      return ResolvedType{domain->columns[0].type_id, domain->columns[0].type_modifier, domain->id};
+    }
     return ResolvedType{
         name.is_array ? get_array_type(type_id) : type_id,
         name.modifiers.empty() ? kNoTypeModifier : pack_type_modifier(type_id, name.modifiers)};

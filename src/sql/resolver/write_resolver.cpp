@@ -22,6 +22,9 @@ TablePtr resolve_target_table(NameScope& scope, const ast::RelationName& name) {
   catalog.check_schema_usage(name.schema);
   TablePtr table = catalog.get_table(name);
   if (table->kind == RelationKind::kView) throw_unsupported("writing to a view");
+  if (table->is_materialized_view())
+    throw_sql_error(sqlstate::kWrongObjectType,
+                    fmt::format("cannot change materialized view \"{}\"", table->name));
   if (table->kind == RelationKind::kVirtualTable) {
     throw_sql_error(sqlstate::kInsufficientPrivilege,
                     fmt::format("permission denied for table {}", table->name));
@@ -150,7 +153,7 @@ std::vector<resolved::Assignment> resolve_assignments(NameScope& scope,
 template <typename Node>
 TablePtr resolve_target_rows(NameScope& scope, const Node& node) {
   TablePtr table = resolve_target_table(scope, node.table);
-  scope.relations.push_back(add_table(scope, table, node.alias));
+  scope.relations.push_back(add_table(scope, table, node.alias, node.table.is_only));
   scope.query->from = {0};
   scope.from_names.push_back(table->name);
   scope.relations.front().is_referenceable = false;

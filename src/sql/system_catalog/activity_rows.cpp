@@ -135,6 +135,7 @@ class LockDescriber {
     std::vector<NamedKeyColumn> columns;
     columns.reserve(index.keys.size());
     for (const IndexKey& key : index.keys) {
+      if (!key.is_ordered()) continue;
       columns.push_back({key.column_number == 0
                              ? format_index_expression(key.expression, table, context)
                              : table.get_column(key.column_number).name,

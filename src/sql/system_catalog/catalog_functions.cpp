@@ -200,15 +200,6 @@ Value is_publishable(Arguments /*arguments*/, const CallContext& /*context*/) {
   return Value::from_bool(false);
 }
 
-// No table is partitioned or is a partition.
-std::unique_ptr<RowGenerator> list_partition_ancestors(Arguments /*arguments*/,
-                                                       const CallContext& /*context*/) {
-  struct EmptyGenerator : RowGenerator {
-    bool read_next(std::span<Value> /*row*/) override { return false; }
-  };
-  return std::make_unique<EmptyGenerator>();
-}
-
 std::unique_ptr<RowGenerator> list_keywords(Arguments /*arguments*/,
                                             const CallContext& /*context*/) {
   return make_row_generator([index = 0](std::span<Value> row) mutable {
@@ -260,11 +251,6 @@ FunctionTable make_catalog_functions() {
                .result_type = kText,
                .create_generator = list_keywords,
                .output_columns = {{"word", kText}}},
-              {.name = "pg_partition_ancestors",
-               .parameter_types = {kRegclass},
-               .result_type = kRegclass,
-               .volatility = kStable,
-               .create_generator = list_partition_ancestors},
           }};
 }
 

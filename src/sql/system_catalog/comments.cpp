@@ -34,6 +34,10 @@ std::vector<ObjectComment> list_comments(CatalogReader& catalog) {
   for (const EnumDefinition& type : catalog.list_enums()) {
     comments.push_back({"pg_type", ObjectId{to_integer(make_enum_type(type.id))}, type.comment});
   }
+  for (const RelationKind kind : {RelationKind::kCompositeType, RelationKind::kDomain}) {
+    for (const TablePtr& type : catalog.list_type_relations(kind))
+      comments.push_back({"pg_type", ObjectId{to_integer(make_row_type(type->id))}, type->comment});
+  }
   std::erase_if(comments, [](const ObjectComment& comment) { return comment.text.empty(); });
   return comments;
 }

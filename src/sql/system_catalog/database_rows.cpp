@@ -97,14 +97,12 @@ void generate_pg_default_acl(VirtualScan& scan) {
 
 void generate_pg_extension(VirtualScan& scan) {
   for (const KnownExtension& extension : kKnownExtensions) {
-    const auto id =
-        CatalogStore(scan.context.access, get_catalog_read_mode(scan.context.concurrency_mode))
-            .read_entry<ObjectId>(make_extension_key(extension.name));
-    if (!id) continue;
-    scan.emit_row({{"oid", *id},
+    const std::optional<InstalledExtension> installed = scan.catalog.find_extension(extension.name);
+    if (!installed) continue;
+    scan.emit_row({{"oid", installed->id},
                    {"extname", extension.name},
                    {"extowner", kInitialRoleId},
-                   {"extnamespace", find_builtin_schema(extension.schema)->id},
+                   {"extnamespace", installed->schema.id},
                    {"extversion", extension.version}});
   }
 }

@@ -4,8 +4,10 @@
 
 #include <array>
 
+#include "sql/catalog/extensions.h"
 #include "sql/parser/sql_text.h"
 #include "sql/types/ascii.h"
+#include "sql/types/operator_classes.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -25,20 +27,50 @@ std::string format_included_columns(const TableDefinition& table, const IndexDef
   return fmt::format(" INCLUDE ({})", format_column_names(table, index.included_columns));
 }
 
+std::string format_key_clauses(const IndexDefinition& index, const IndexKey& key,
+                               CatalogReader& catalog) {
+  if (index.method <= IndexMethod::kHash &&
+      get_type_info(key.type_id).category != TypeCategory::kString)
+    return "";
+  const std::string_view name = get_declared_class_name(key.clauses);
+  const OperatorClass* entry = find_operator_class(index.method, name);
+  if (entry == nullptr) return key.clauses;
+  return std::string(key.clauses)
+      .insert(key.clauses.size() - name.size(),
+              format_extension_qualifier(entry->extension, catalog));
+}
+
 std::string format_index_keys(const TableDefinition& table, const IndexDefinition& index,
-                              const DeparseContext& context) {
+                              const DeparseContext& context, bool has_operators = false) {
   std::vector<std::string> texts;
   for (const IndexKey& key : index.keys) {
     std::string& text = texts.emplace_back(format_index_key(table, key, context));
-    if (get_type_info(key.type_id).category == TypeCategory::kString) {
-      text += key.clauses;
-    }
+    text += format_key_clauses(index, key, context.catalog);
     if (key.is_descending) text += " DESC";
     if (key.is_nulls_first != key.is_descending) {
       text += key.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
     }
+    if (has_operators)
+      text.append(" WITH ").append(kExclusionOperatorNames[to_integer(key.exclusion_operator)]);
   }
   return fmt::format("({}){}", fmt::join(texts, ", "), format_included_columns(table, index));
+}
+
+std::string format_index_constraint(const TableDefinition& table, const IndexDefinition& index,
+                                    const DeparseContext& context) {
+  std::string text =
+      index.is_declared_unique()
+          ? fmt::format("{}{} {}", index.is_primary ? "PRIMARY KEY" : "UNIQUE",
+                        index.has_equal_nulls ? " NULLS NOT DISTINCT" : "",
+                        format_index_keys(table, index, context))
+          : fmt::format("EXCLUDE USING {} {}{}", kIndexMethodNames[to_integer(index.method)],
+                        format_index_keys(table, index, context, /*has_operators=*/true),
+                        format_storage_parameters(index.storage_parameters));
+  if (!index.predicate.is_empty())
+    text += fmt::format(" WHERE ({})", format_resolved_expression(index.predicate, table, context));
+  if (index.is_deferrable) text += " DEFERRABLE";
+  if (index.is_initially_deferred) text += " INITIALLY DEFERRED";
+  return text;
 }
 
 std::string format_referential_action(std::string_view event, ReferentialAction action) {
@@ -81,16 +113,17 @@ std::string format_index_key(const TableDefinition& table, const IndexKey& key,
 
 std::string format_index_definition(const TableDefinition& table, const IndexDefinition& index,
                                     const DeparseContext& context) {
-  return fmt::format("CREATE {}INDEX {} ON {} USING {} {}{}{}", index.is_unique ? "UNIQUE " : "",
-                     format_identifier(index.name),
-                     context.is_pretty
-                         ? format_relation_name(make_relation_entry(table), context.catalog)
-                         : format_qualified_name(table.schema, table.name),
-                     index.is_hash ? "hash" : "btree", format_index_keys(table, index, context),
-                     format_storage_parameters(index.storage_parameters),
-                     index.predicate.is_empty()
-                         ? ""
-                         : " WHERE " + format_resolved_expression(index.predicate, table, context));
+  return fmt::format(
+      "CREATE {}INDEX {} ON {}{} USING {} {}{}{}{}", index.is_declared_unique() ? "UNIQUE " : "",
+      format_identifier(index.name), table.is_partitioned() ? "ONLY " : "",
+      context.is_pretty ? format_relation_name(make_relation_entry(table), context.catalog)
+                        : format_qualified_name(table.schema, table.name),
+      kIndexMethodNames[to_integer(index.method)], format_index_keys(table, index, context),
+      index.has_equal_nulls ? " NULLS NOT DISTINCT" : "",
+      format_storage_parameters(index.storage_parameters),
+      index.predicate.is_empty()
+          ? ""
+          : " WHERE " + format_resolved_expression(index.predicate, table, context));
 }
 
 OptionalText format_constraint_definition(const TableDefinition& table, ObjectId constraint_id,
@@ -98,13 +131,13 @@ OptionalText format_constraint_definition(const TableDefinition& table, ObjectId
   if (constraint_id == kNoObject) return std::nullopt;
   for (const IndexDefinition& index : table.indexes) {
     if (index.constraint_id != constraint_id) continue;
-    return (index.is_primary ? "PRIMARY KEY " : "UNIQUE ") +
-           format_index_keys(table, index, context);
+    return format_index_constraint(table, index, context);
   }
   for (const CheckDefinition& check : table.checks) {
     if (check.id != constraint_id) continue;
-    return fmt::format("CHECK ({}){}", format_resolved_expression(check.expression, table, context),
-                       format_validity(check.is_validated));
+    return fmt::format(
+        "CHECK ({}){}{}", format_resolved_expression(check.expression, table, context),
+        check.is_no_inherit ? " NO INHERIT" : "", format_validity(check.is_validated));
   }
   for (const ColumnDefinition& column : table.columns) {
     if (column.not_null.id == constraint_id) return "NOT NULL " + format_identifier(column.name);

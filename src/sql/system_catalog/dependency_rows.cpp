@@ -49,6 +49,8 @@ void emit_schema_dependency(VirtualScan& scan, ObjectAddress dependent, std::str
 }
 
 void emit_table_dependencies(VirtualScan& scan, const TableDefinition& table) {
+  for (const ObjectId id : table.parent_ids)
+    emit_dependency(scan, {"pg_class", table.id}, {"pg_class", id}, table.is_partition ? "a" : "n");
   for (const ColumnDefinition& column : table.columns) {
     if (!has_visible_default(column)) continue;
     const ObjectAddress address{"pg_attrdef", column.default_id};
@@ -78,6 +80,7 @@ ObjectAddress make_type_address(TypeId type) { return {"pg_type", ObjectId{to_in
 ObjectAddress make_enum_address(ObjectId id) { return make_type_address(make_enum_type(id)); }
 
 ObjectAddress make_dependent_address(const TableDefinition& table, const DependencyEntry& entry) {
+  if (table.kind >= RelationKind::kCompositeType) return make_type_address(make_row_type(table.id));
   switch (entry.dependent_kind) {
     case DependentKind::kView:
       return {"pg_rewrite", get_rule_id(entry.table_id)};
@@ -102,6 +105,10 @@ std::optional<ObjectAddress> find_referenced_address(CatalogReader& catalog,
     case ReferencedKind::kSchema:
       return ObjectAddress{"pg_namespace", entry.referenced_id};
     case ReferencedKind::kRelation:
+      if (const auto relation = catalog.find_relation(entry.referenced_id);
+          relation && relation->kind >= RelationKind::kCompositeType) {
+        return make_type_address(make_row_type(relation->id));
+      }
       return ObjectAddress{"pg_class", entry.referenced_id, entry.referenced_column};
     case ReferencedKind::kPrimaryKey:
       break;
@@ -142,10 +149,15 @@ void generate_pg_depend(VirtualScan& scan) {
     emit_dependency(scan, make_type_address(row_type), {"pg_class", table->id}, "i");
     emit_dependency(scan, make_type_address(get_array_type(row_type)), make_type_address(row_type),
                     "i");
-    if (table->kind == RelationKind::kView) {
+    if (!table->view_query.is_empty()) {
       emit_dependency(scan, {"pg_rewrite", get_rule_id(table->id)}, {"pg_class", table->id}, "i");
-    } else {
-      emit_table_dependencies(scan, *table);
+    }
+    emit_table_dependencies(scan, *table);
+  }
+  for (const RelationKind kind : {RelationKind::kCompositeType, RelationKind::kDomain}) {
+    for (const TablePtr& type : scan.catalog.list_type_relations(kind)) {
+      emit_schema_dependency(scan, make_type_address(make_row_type(type->id)), type->schema);
+      emit_stored_dependencies(scan, *type);
     }
   }
   for (const SequencePtr& sequence : scan.catalog.list_sequences()) {

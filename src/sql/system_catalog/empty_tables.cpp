@@ -23,21 +23,14 @@ VirtualTableSources get_empty_sources() {
        "oid:oid srvname:name srvowner:oid srvfdw:oid srvtype:text? srvversion:text? "
        "srvacl:_aclitem? srvoptions:_text?"},
       {3118, "pg_foreign_table", nullptr, "ftrelid:oid ftserver:oid ftoptions:_text?"},
-      {2611, "pg_inherits", nullptr,
-       "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
       {3394, "pg_init_privs", nullptr,
        "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:_aclitem"},
       {2995, "pg_largeobject_metadata", nullptr, "oid:oid lomowner:oid lomacl:_aclitem?"},
-      {12100, "pg_matviews", nullptr,
-       "schemaname:name matviewname:name matviewowner:name tablespace:name? hasindexes:bool "
-       "ispopulated:bool definition:text"},
       {2617, "pg_operator", nullptr,
        "oid:oid oprname:name oprnamespace:oid oprowner:oid oprkind:char oprleft:oid oprright:oid "
        "oprcode:regproc"},
       {2753, "pg_opfamily", nullptr,
        "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid"},
-      {3350, "pg_partitioned_table", nullptr,
-       "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partclass:oidvector"},
       {12101, "pg_policies", nullptr,
        "schemaname:name tablename:name policyname:name permissive:text roles:_name cmd:text "
        "qual:text? with_check:text?"},
@@ -50,7 +43,6 @@ VirtualTableSources get_empty_sources() {
       {6237, "pg_publication_namespace", nullptr, "oid:oid pnpubid:oid pnnspid:oid"},
       {6106, "pg_publication_rel", nullptr,
        "oid:oid prpubid:oid prrelid:oid prqual:pg_node_tree? prattrs:int2vector?"},
-      {3541, "pg_range", nullptr, "rngtypid:oid rngsubtype:oid rngmultitypid:oid"},
       {12008, "pg_seclabels", nullptr,
        "objoid:oid classoid:oid objsubid:int4 provider:text label:text"},
       {3592, "pg_shseclabel", nullptr, "objoid:oid classoid:oid provider:text label:text"},

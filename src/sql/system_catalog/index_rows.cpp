@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <array>
+#include "sql/catalog/partitions.h"
 #include "sql/system_catalog/definition_text.h"
 #include "sql/system_catalog/virtual_scan.h"
 #include "sql/types/operator_classes.h"
@@ -26,52 +27,81 @@ struct ConstraintRow {
   std::vector<ColumnNumber> columns;
   bool is_validated = true;
   ObjectId index_id = kNoObject;
-  const StoredExpression* check_expression = nullptr;
+  const CheckDefinition* check = nullptr;
   const ForeignKeyDefinition* foreign_key = nullptr;
+  const IndexDefinition* index = nullptr;  // Null for a foreign key.
 };
+
+ObjectId find_parent_constraint(VirtualScan& scan, const TableDefinition& table,
+                                const ConstraintRow& row) {
+  if (row.foreign_key != nullptr) return row.foreign_key->parent_id;
+  const TablePtr parent = row.index != nullptr && table.is_partition
+                              ? scan.catalog.find_table(table.parent_ids.front())
+                              : nullptr;
+  const IndexDefinition* index = parent ? parent->find_index(row.index->parent_index_id) : nullptr;
+  return index != nullptr ? index->constraint_id : kNoObject;
+}
 
 void emit_constraint(VirtualScan& scan, const TableDefinition& table, const ConstraintRow& row) {
   constexpr std::array kActionCodes = {"a", "r", "c", "n", "d"};
   const ForeignKeyDefinition* key = row.foreign_key;
-  scan.emit_row({{"oid", row.id},
-                 {"conname", row.name},
-                 {"connamespace", scan.get_schema_id(table.schema)},
-                 {"contype", row.type_code},
-                 {"condeferrable", key && key->is_deferrable},
-                 {"condeferred", key && key->is_initially_deferred},
-                 {"convalidated", row.is_validated},
-                 {"conrelid", table.id},
-                 {"conindid", row.index_id},
-                 {"confrelid", key ? key->referenced_table_id : kNoObject},
-                 {"confupdtype", key ? kActionCodes[to_integer(key->on_update)] : " "},
-                 {"confdeltype", key ? kActionCodes[to_integer(key->on_delete)] : " "},
-                 {"confmatchtype", key ? (key->is_match_full ? "f" : "s") : " "},
-                 {"conislocal", true},
-                 {"connoinherit", row.type_code != "c" && row.type_code != "n"},
-                 {"conkey", row.columns.empty() ? Value() : make_integer_array(row.columns)},
-                 {"confkey", key ? make_integer_array(key->referenced_columns) : Value()},
-                 {"conbin", row.check_expression != nullptr && scan.is_column_used("conbin")
-                                ? Value::from_string(format_resolved_expression(
-                                      *row.check_expression, table, {scan.catalog, scan.context}))
-                                : Value()}});
+  const bool is_domain = table.kind == RelationKind::kDomain;
+  const ObjectId parent_id = find_parent_constraint(scan, table, row);
+  const int parent_count =
+      parent_id != kNoObject ? 1 : count_check_parents(table, row.name, scan.catalog);
+  scan.emit_row(
+      {{"oid", row.id},
+       {"conname", row.name},
+       {"connamespace", scan.get_schema_id(table.schema)},
+       {"contype", row.type_code},
+       {"condeferrable", key ? key->is_deferrable : row.index && row.index->is_deferrable},
+       {"condeferred",
+        key ? key->is_initially_deferred : row.index && row.index->is_initially_deferred},
+       {"convalidated", row.is_validated},
+       {"conrelid", is_domain ? kNoObject : table.id},
+       {"contypid", is_domain ? make_row_type(table.id) : TypeId::kUnspecified},
+       {"conindid", row.index_id},
+       {"confrelid", key ? key->referenced_table_id : kNoObject},
+       {"confupdtype", key ? kActionCodes[to_integer(key->on_update)] : " "},
+       {"confdeltype", key ? kActionCodes[to_integer(key->on_delete)] : " "},
+       {"confmatchtype", key ? (key->is_match_full ? "f" : "s") : " "},
+       {"conislocal", parent_count == 0 || (!table.is_partition && row.check != nullptr &&
+                                            !row.check->is_only_inherited)},
+       {"coninhcount", parent_count},
+       {"conparentid", parent_id},
+       {"connoinherit", row.check != nullptr ? row.check->is_no_inherit : row.type_code != "n"},
+       {"conkey", row.columns.empty() ? Value() : make_integer_array(row.columns)},
+       {"confkey", key ? make_integer_array(key->referenced_columns) : Value()},
+       {"conbin", row.check != nullptr && scan.is_column_used("conbin")
+                      ? Value::from_string(format_resolved_expression(row.check->expression, table,
+                                                                      {scan.catalog, scan.context}))
+                      : Value()}});
 }
 
 void generate_pg_am(VirtualScan& scan) {
   scan.emit_row({{"oid", kHeapAccessMethodOid}, {"amname", "heap"}, {"amtype", "t"}});
-  scan.emit_row({{"oid", kBtreeAccessMethodOid}, {"amname", "btree"}, {"amtype", "i"}});
-  scan.emit_row({{"oid", kHashAccessMethodOid}, {"amname", "hash"}, {"amtype", "i"}});
+  for (std::size_t index = 0; index < kIndexMethodOids.size(); ++index) {
+    scan.emit_row(
+        {{"oid", kIndexMethodOids[index]}, {"amname", kIndexMethodNames[index]}, {"amtype", "i"}});
+  }
 }
 
 void generate_pg_constraint(VirtualScan& scan) {
-  for (const TablePtr& table : scan.catalog.list_tables()) {
+  std::vector<TablePtr> tables = scan.catalog.list_tables();
+  std::ranges::move(scan.catalog.list_type_relations(RelationKind::kDomain),
+                    std::back_inserter(tables));
+  for (const TablePtr& table : tables) {
     for (const IndexDefinition& index : table->indexes) {
       if (index.constraint_id == kNoObject) continue;
       emit_constraint(scan, *table,
                       {.id = index.constraint_id,
                        .name = index.name,
-                       .type_code = index.is_primary ? "p" : "u",
+                       .type_code = index.is_primary             ? "p"
+                                    : index.is_declared_unique() ? "u"
+                                                                 : "x",
                        .columns = get_key_columns(index),
-                       .index_id = index.id});
+                       .index_id = index.id,
+                       .index = &index});
     }
     for (const CheckDefinition& check : table->checks) {
       emit_constraint(scan, *table,
@@ -80,7 +110,7 @@ void generate_pg_constraint(VirtualScan& scan) {
                        .type_code = "c",
                        .columns = check.referenced_columns,
                        .is_validated = check.is_validated,
-                       .check_expression = &check.expression});
+                       .check = &check});
     }
     for (const ColumnDefinition& column : table->columns) {
       if (column.not_null.id == kNoObject) continue;
@@ -103,7 +133,7 @@ void generate_pg_constraint(VirtualScan& scan) {
   }
 }
 
-// Each class exists for both access methods. PostgreSQL has no fixed OIDs for most of them.
+// Each B-tree class is also a hash class. PostgreSQL has no fixed OIDs for most of them.
 std::int64_t get_operator_class_oid(const OperatorClass& entry, bool is_hash) {
   constexpr std::int64_t kFirstOid = 10000;
   return kFirstOid + 2 * (&entry - get_operator_classes().data()) + (is_hash ? 1 : 0);
@@ -112,13 +142,15 @@ std::int64_t get_operator_class_oid(const OperatorClass& entry, bool is_hash) {
 void generate_pg_opclass(VirtualScan& scan) {
   for (const OperatorClass& entry : get_operator_classes()) {
     for (const bool is_hash : {false, true}) {
-      scan.emit_row({{"oid", get_operator_class_oid(entry, is_hash)},
-                     {"opcmethod", is_hash ? kHashAccessMethodOid : kBtreeAccessMethodOid},
-                     {"opcname", entry.name},
-                     {"opcnamespace", kCatalogSchemaOid},
-                     {"opcowner", kInitialRoleId},
-                     {"opcintype", entry.input_type},
-                     {"opcdefault", entry.is_default}});
+      if (is_hash && entry.method != IndexMethod::kBtree) continue;
+      scan.emit_row(
+          {{"oid", get_operator_class_oid(entry, is_hash)},
+           {"opcmethod", kIndexMethodOids[to_integer(is_hash ? IndexMethod::kHash : entry.method)]},
+           {"opcname", entry.name},
+           {"opcnamespace", kCatalogSchemaOid},
+           {"opcowner", kInitialRoleId},
+           {"opcintype", entry.input_type},
+           {"opcdefault", entry.is_default}});
     }
   }
 }
@@ -126,12 +158,12 @@ void generate_pg_opclass(VirtualScan& scan) {
 Value list_key_operator_classes(const IndexDefinition& index) {
   std::vector<Value> oids;
   for (const IndexKey& key : index.keys) {
-    const auto* entry = find_declared_operator_class(key.clauses);
-    if (entry == nullptr || get_type_info(key.type_id).category != TypeCategory::kString) {
-      entry = find_default_operator_class(key.type_id);
+    const auto* entry = find_operator_class(index.method, get_declared_class_name(key.clauses));
+    for (const IndexMethod method : {index.method, IndexMethod::kBtree}) {
+      if (entry == nullptr) entry = find_default_operator_class(key.type_id, method);
     }
-    oids.push_back(
-        Value::from_integer(entry == nullptr ? 0 : get_operator_class_oid(*entry, index.is_hash)));
+    oids.push_back(Value::from_integer(
+        entry == nullptr ? 0 : get_operator_class_oid(*entry, index.method == IndexMethod::kHash)));
   }
   return Value::from_array(std::move(oids));
 }
@@ -150,10 +182,12 @@ void generate_pg_index(VirtualScan& scan) {
                      {"indrelid", table->id},
                      {"indnatts", columns.size()},
                      {"indnkeyatts", index.keys.size()},
-                     {"indisunique", index.is_unique},
+                     {"indisunique", index.is_declared_unique()},
+                     {"indnullsnotdistinct", index.has_equal_nulls},
+                     {"indisexclusion", index.has_exclusion() && !index.is_deferrable_key},
                      {"indisprimary", index.is_primary},
-                     {"indimmediate", true},
-                     {"indisvalid", true},
+                     {"indimmediate", !index.is_deferrable},
+                     {"indisvalid", is_index_complete(*table, index, scan.catalog)},
                      {"indisready", true},
                      {"indislive", true},
                      {"indkey", make_integer_array(columns)},

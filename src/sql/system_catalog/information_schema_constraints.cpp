@@ -26,6 +26,7 @@ struct TableConstraint {
   const ForeignKeyDefinition* foreign_key = nullptr;
   TablePtr referenced_table;
   const IndexDefinition* referenced_index = nullptr;
+  const IndexDefinition* index = nullptr;  // Of a primary key or a unique constraint.
 
   [[nodiscard]] bool is_key() const { return kind <= ConstraintKind::kForeignKey; }
 };
@@ -36,9 +37,10 @@ std::vector<TableConstraint> list_table_constraints(VirtualScan& scan, Privilege
   std::vector<TableConstraint> constraints;
   for (const TablePtr& table : list_accessible_tables(scan, privileges)) {
     for (const IndexDefinition& index : table->indexes) {
-      if (index.constraint_id == kNoObject) continue;
+      if (index.constraint_id == kNoObject || !index.is_declared_unique()) continue;
       constraints.push_back(
           {table, index.name, index.is_primary ? kPrimaryKey : kUnique, get_key_columns(index)});
+      constraints.back().index = &index;
     }
     for (const ForeignKeyDefinition& key : table->foreign_keys) {
       // A concurrent transaction may have dropped the referenced table or index.
@@ -159,18 +161,23 @@ void generate_table_constraints(VirtualScan& scan) {
   constexpr std::array kKindNames = {"PRIMARY KEY", "UNIQUE", "FOREIGN KEY", "CHECK", "CHECK"};
   for (const TableConstraint& constraint : list_table_constraints(scan, kPrivilegesExceptSelect)) {
     const ForeignKeyDefinition* key = constraint.foreign_key;
+    const IndexDefinition* index = constraint.index;
     const bool is_unique = constraint.kind == ConstraintKind::kUnique;
-    scan.emit_row({{"constraint_catalog", scan.context.database_name},
-                   {"constraint_schema", constraint.table->schema},
-                   {"constraint_name", constraint.name},
-                   {"table_catalog", scan.context.database_name},
-                   {"table_schema", constraint.table->schema},
-                   {"table_name", constraint.table->name},
-                   {"constraint_type", kKindNames[to_integer(constraint.kind)]},
-                   {"is_deferrable", format_yes_or_no(key && key->is_deferrable)},
-                   {"initially_deferred", format_yes_or_no(key && key->is_initially_deferred)},
-                   {"enforced", "YES"},
-                   {"nulls_distinct", make_nullable_text(is_unique ? "YES" : "")}});
+    scan.emit_row(
+        {{"constraint_catalog", scan.context.database_name},
+         {"constraint_schema", constraint.table->schema},
+         {"constraint_name", constraint.name},
+         {"table_catalog", scan.context.database_name},
+         {"table_schema", constraint.table->schema},
+         {"table_name", constraint.table->name},
+         {"constraint_type", kKindNames[to_integer(constraint.kind)]},
+         {"is_deferrable",
+          format_yes_or_no(key ? key->is_deferrable : index && index->is_deferrable)},
+         {"initially_deferred", format_yes_or_no(key ? key->is_initially_deferred
+                                                     : index && index->is_initially_deferred)},
+         {"enforced", "YES"},
+         {"nulls_distinct",
+          make_nullable_text(is_unique ? format_yes_or_no(!index->has_equal_nulls) : "")}});
   }
 }
 

@@ -241,6 +241,7 @@ void generate_views(VirtualScan& scan) {
 
 std::vector<TablePtr> list_accessible_tables(VirtualScan& scan, PrivilegeSet privileges) {
   std::vector<TablePtr> tables = scan.catalog.list_tables();
+  std::erase_if(tables, [](const TablePtr& table) { return table->is_materialized_view(); });
   if (is_owner(scan.context)) return tables;
   std::erase_if(tables, [&](const TablePtr& table) {
     return !has_any_privilege(scan.context, table->id, privileges);

@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 #include <array>
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/sequences.h"
+#include "sql/catalog/user_types.h"
 #include "sql/system_catalog/definition_text.h"
+#include "sql/system_catalog/partition_rows.h"
 #include "sql/system_catalog/virtual_scan.h"
 
 namespace holdfast::sql {
@@ -21,19 +24,20 @@ bool has_triggers(const TableDefinition& table) {
   return !table.foreign_keys.empty() || !table.referencing_foreign_keys.empty();
 }
 
-void emit_attribute(VirtualScan& scan, ObjectId relation_id, const ColumnDefinition& column) {
+void emit_attribute(VirtualScan& scan, ObjectId relation_id, const ColumnDefinition& column,
+                    const TableDefinition* table = nullptr) {
   constexpr std::array kIdentityCodes = {"", "d", "a"};
   const TypeInfo& type = get_type_info(column.type_id);
   scan.emit_row(
       {{"attrelid", relation_id},
        {"attname", column.is_dropped ? fmt::format("........pg.dropped.{}........", column.number)
                                      : column.name},
-       {"atttypid", column.is_dropped ? TypeId::kUnspecified : column.type_id},
+       {"atttypid", column.is_dropped ? TypeId::kUnspecified : get_declared_type(column)},
        {"attstattarget", -1},
        {"attlen", type.length},
        {"attnum", column.number},
        {"attndims", is_array_type(column.type_id) ? 1 : 0},
-       {"atttypmod", column.type_modifier},
+       {"atttypmod", column.domain_id != kNoObject ? kNoTypeModifier : column.type_modifier},
        {"attstorage", get_storage_code(type)},
        {"attalign", get_alignment_code(type)},
        {"attnotnull", column.is_not_null},
@@ -42,7 +46,9 @@ void emit_attribute(VirtualScan& scan, ObjectId relation_id, const ColumnDefinit
        {"atthasmissing", column.missing_value.has_value()},
        {"attidentity", kIdentityCodes[to_integer(column.identity)]},
        {"attisdropped", column.is_dropped},
-       {"attislocal", true},
+       {"attislocal", !column.is_only_inherited && (table == nullptr || !table->is_partition)},
+       {"attinhcount",
+        table != nullptr ? count_column_parents(*table, column.name, scan.catalog) : 0},
        {"attcollation", get_collation_oid(column.type_id, column.get_collation())}});
 }
 
@@ -60,14 +66,24 @@ void emit_index_attributes(VirtualScan& scan, const TableDefinition& table,
   }
 }
 
+std::string_view get_kind_code(VirtualScan& scan, const RelationEntry& entry,
+                               const TableDefinition* table) {
+  if (entry.kind == RelationKind::kIndex)
+    return scan.catalog.find_table(entry.table_id)->is_partitioned() ? "I" : "i";
+  if (table == nullptr) return "S";
+  if (is_listed_as_view(*table)) return "v";
+  if (table->is_materialized_view()) return "m";
+  if (table->kind == RelationKind::kCompositeType) return "c";
+  return table->is_partitioned() ? "p" : "r";
+}
+
 // `table` is null for an index or a sequence.
 void emit_class(VirtualScan& scan, const RelationEntry& entry, const TableDefinition* table,
                 TreeId tree_id, std::size_t column_count, const IndexDefinition* index = nullptr) {
-  constexpr std::array kKindCodes = {"r", "i", "S", "v", "r"};
   const bool is_virtual = entry.kind == RelationKind::kVirtualTable;
   const bool is_table = is_virtual || entry.kind == RelationKind::kTable;
   const int index_method_oid =
-      index != nullptr && index->is_hash ? kHashAccessMethodOid : kBtreeAccessMethodOid;
+      kIndexMethodOids[to_integer(index != nullptr ? index->method : IndexMethod::kBtree)];
   const double row_count =
       tree_id == kNoObject
           ? -1
@@ -85,13 +101,20 @@ void emit_class(VirtualScan& scan, const RelationEntry& entry, const TableDefini
        {"reltuples", Value::from_float(static_cast<float>(row_count))},
        {"relhasindex", table != nullptr && !table->indexes.empty()},
        {"relpersistence", "p"},
-       {"relkind",
-        table != nullptr && is_listed_as_view(*table) ? "v" : kKindCodes[to_integer(entry.kind)]},
+       {"relkind", get_kind_code(scan, entry, table)},
+       {"relispartition", table != nullptr
+                              ? table->is_partition
+                              : index != nullptr && index->parent_index_id != kNoObject},
+       {"relhassubclass",
+        table != nullptr ? !table->children.empty() : get_kind_code(scan, entry, table) == "I"},
+       {"relpartbound", make_nullable_text(table != nullptr && scan.is_column_used("relpartbound")
+                                               ? format_partition_bound(*table, scan)
+                                               : "")},
        {"relnatts", column_count},
        {"relchecks", table != nullptr ? table->checks.size() : 0},
-       {"relhasrules", entry.kind == RelationKind::kView},
+       {"relhasrules", table != nullptr && !table->view_query.is_empty()},
        {"relhastriggers", table != nullptr && has_triggers(*table)},
-       {"relispopulated", true},
+       {"relispopulated", table == nullptr || !table->is_unpopulated},
        {"relreplident", entry.kind == RelationKind::kTable ? "d" : "n"},
        {"relacl",
         scan.is_column_used("relacl")
@@ -121,7 +144,7 @@ void generate_pg_attribute(VirtualScan& scan) {
   for (const TablePtr& table : scan.list_all_tables()) {
     for (const ColumnDefinition& column : table->columns) {
       if (is_system_column(*table, column)) continue;
-      emit_attribute(scan, table->id, column);
+      emit_attribute(scan, table->id, column, table.get());
     }
     for (const IndexDefinition& index : table->indexes) emit_index_attributes(scan, *table, index);
   }
@@ -179,7 +202,9 @@ void generate_pg_tables(VirtualScan& scan) {
   const Authorizer& authorizer = scan.context.authorizer;
   const RoleDefinition owner = authorizer.get_schema_owner(scan.catalog);
   for (const TablePtr& table : scan.list_all_tables()) {
-    if (is_listed_as_view(*table)) continue;
+    if (is_listed_as_view(*table) || table->is_materialized_view() ||
+        table->kind == RelationKind::kCompositeType)
+      continue;
     scan.emit_row(
         {{"schemaname", table->schema},
          {"tablename", table->name},
@@ -203,9 +228,23 @@ void generate_pg_views(VirtualScan& scan) {
   }
 }
 
+void generate_pg_matviews(VirtualScan& scan) {
+  for (const TablePtr& view : scan.catalog.list_tables()) {
+    if (!view->is_materialized_view()) continue;
+    scan.emit_row({{"schemaname", view->schema},
+                   {"matviewname", view->name},
+                   {"matviewowner", scan.get_owner().name},
+                   {"hasindexes", !view->indexes.empty()},
+                   {"ispopulated", !view->is_unpopulated},
+                   {"definition", format_view_definition(*view, {scan.catalog, scan.context})}});
+  }
+}
+
 void generate_pg_rewrite(VirtualScan& scan) {
   for (const RelationEntry& relation : scan.catalog.list_relations()) {
-    if (relation.kind != RelationKind::kView) continue;
+    if (relation.kind != RelationKind::kView &&
+        scan.catalog.get_declared_kind(relation) != RelationKind::kMaterializedView)
+      continue;
     scan.emit_row({{"oid", get_rule_id(relation.id)},
                    {"rulename", "_RETURN"},
                    {"ev_class", relation.id},
@@ -235,6 +274,9 @@ VirtualTableSources get_relation_sources() {
        "relrowsecurity:bool relforcerowsecurity:bool relispopulated:bool relreplident:char "
        "relispartition:bool relacl:_aclitem? reloptions:_text? relpartbound:pg_node_tree? "
        "relallvisible:int4 relfrozenxid:oid relminmxid:oid"},
+      {12100, "pg_matviews", generate_pg_matviews,
+       "schemaname:name matviewname:name matviewowner:name tablespace:name? hasindexes:bool "
+       "ispopulated:bool definition:text"},
       {2618, "pg_rewrite", generate_pg_rewrite,
        "oid:oid rulename:name ev_class:oid ev_type:char ev_enabled:char is_instead:bool"},
       {2224, "pg_sequence", generate_pg_sequence,

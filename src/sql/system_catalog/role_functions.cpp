@@ -84,6 +84,66 @@ Value evaluate_has_privilege(Arguments arguments, const CallContext& context) {
       has_tested_privilege(read_authorization(catalog, role), *relation, tested));
 }
 
+// The role is the first of three arguments, as a name or an OID, or else that of the session.
+Authorization get_tested_authorization(Arguments arguments, const CallContext& context) {
+  const ExecutionContext& execution = *context.execution;
+  if (arguments.size() < 3) return *execution.authorizer.get_authorization(execution);
+  CatalogReader catalog(execution.access, ReadMode::kLatest);
+  const Value name =
+      context.argument_types[0] == TypeId::kOid ? get_role_name(arguments, context) : arguments[0];
+  // No role has the id of this one, so it gets the privileges of PUBLIC alone.
+  return read_authorization(catalog,
+                            name.get_string() == kPublicRoleName
+                                ? RoleDefinition{}
+                                : execution.authorizer.get_role(catalog, name.get_string()));
+}
+
+// `grants` maps each valid privilege to whether a role that is not the owner has it.
+bool has_listed_privilege(const Authorization& authorization, std::string_view text,
+                          const std::map<std::string, bool>& grants) {
+  bool is_granted = authorization.is_owner;
+  for (const absl::string_view item :
+       absl::StrSplit(absl::AsciiStrToLower(std::string(text)), ',')) {
+    absl::string_view keyword = absl::StripAsciiWhitespace(item);
+    const bool is_grant_option = absl::ConsumeSuffix(&keyword, " with grant option");
+    const auto grant = grants.find(std::string(keyword));
+    if (grant == grants.end()) {
+      throw_sql_error(sqlstate::kInvalidParameterValue,
+                      fmt::format("unrecognized privilege type: \"{}\"", std::string(keyword)));
+    }
+    is_granted |= grant->second && !is_grant_option;
+  }
+  return is_granted;
+}
+
+Value has_schema_privilege(Arguments arguments, const CallContext& context) {
+  const Authorization authorization = get_tested_authorization(arguments, context);
+  const Value& object = arguments[arguments.size() - 2];
+  const bool is_oid = object.get_kind() == Value::Kind::kInteger;
+  for (const SchemaDefinition& schema : CatalogReader(*context.execution).list_schemas()) {
+    if (is_oid ? std::cmp_not_equal(to_integer(schema.id), object.get_integer())
+               : schema.name != object.get_string())
+      continue;
+    const bool has_usage = schema.id < kFirstUserTree ||
+                           (authorization.get_privileges(schema.id) & kUsagePrivilege) != 0;
+    return Value::from_bool(has_listed_privilege(authorization, arguments.back().get_string(),
+                                                 {{"create", false}, {"usage", has_usage}}));
+  }
+  if (!is_oid) throw_undefined_schema(object.get_string());
+  return {};
+}
+
+Value has_database_privilege(Arguments arguments, const CallContext& context) {
+  if (const std::string_view name = arguments[arguments.size() - 2].get_string();
+      name != context.execution->database_name) {
+    throw_sql_error(sqlstate::kInvalidCatalogName,
+                    fmt::format("database \"{}\" does not exist", name));
+  }
+  return Value::from_bool(has_listed_privilege(
+      get_tested_authorization(arguments, context), arguments.back().get_string(),
+      {{"connect", true}, {"create", false}, {"temp", true}, {"temporary", true}}));
+}
+
 }  // namespace
 
 FunctionTable make_role_functions() {
@@ -91,15 +151,25 @@ FunctionTable make_role_functions() {
   constexpr Volatility kStable = Volatility::kStable;
   const auto check_table = evaluate_has_privilege<kGrantableTablePrivileges>;
   const auto check_sequence = evaluate_has_privilege<kSequencePrivileges>;
-  return {.functions = {
-              {"pg_get_userbyid", {kOid}, kName, get_role_name, kStable},
-              {"acldefault", {kChar, kOid}, kAclItemArray, get_default_acl, kStable},
-              {"holdfast_is_administrator", {}, kBool, evaluate_is_administrator, kStable},
-              {"has_table_privilege", {kRegclass, kText}, kBool, check_table, kStable},
-              {"has_table_privilege", {kName, kRegclass, kText}, kBool, check_table, kStable},
-              {"has_sequence_privilege", {kRegclass, kText}, kBool, check_sequence, kStable},
-              {"has_sequence_privilege", {kName, kRegclass, kText}, kBool, check_sequence, kStable},
-          }};
+  return {
+      .functions = {
+          {"pg_get_userbyid", {kOid}, kName, get_role_name, kStable},
+          {"acldefault", {kChar, kOid}, kAclItemArray, get_default_acl, kStable},
+          {"holdfast_is_administrator", {}, kBool, evaluate_is_administrator, kStable},
+          {"has_table_privilege", {kRegclass, kText}, kBool, check_table, kStable},
+          {"has_table_privilege", {kName, kRegclass, kText}, kBool, check_table, kStable},
+          {"has_schema_privilege", {kText, kText}, kBool, has_schema_privilege, kStable},
+          {"has_schema_privilege", {kName, kText, kText}, kBool, has_schema_privilege, kStable},
+          {"has_schema_privilege", {kOid, kText, kText}, kBool, has_schema_privilege, kStable},
+          {"has_schema_privilege", {kOid, kText}, kBool, has_schema_privilege, kStable},
+          {"has_schema_privilege", {kName, kOid, kText}, kBool, has_schema_privilege, kStable},
+          {"has_schema_privilege", {kOid, kOid, kText}, kBool, has_schema_privilege, kStable},
+          {"has_database_privilege", {kText, kText}, kBool, has_database_privilege, kStable},
+          {"has_database_privilege", {kName, kText, kText}, kBool, has_database_privilege, kStable},
+          {"has_database_privilege", {kOid, kText, kText}, kBool, has_database_privilege, kStable},
+          {"has_sequence_privilege", {kRegclass, kText}, kBool, check_sequence, kStable},
+          {"has_sequence_privilege", {kName, kRegclass, kText}, kBool, check_sequence, kStable},
+      }};
 }
 
 }  // namespace holdfast::sql

@@ -6,7 +6,9 @@
 #include "sql/executor/index_check.h"
 #include "sql/planner/planner.h"
 #include "sql/system_catalog/catalog_functions.h"
+#include "sql/system_catalog/input_functions.h"
 #include "sql/system_catalog/name_functions.h"
+#include "sql/system_catalog/partition_rows.h"
 #include "sql/system_catalog/role_functions.h"
 #include "sql/system_catalog/routine_functions.h"
 #include "sql/system_catalog/size_functions.h"
@@ -16,9 +18,9 @@ namespace holdfast::sql {
 const FunctionRegistry& get_function_registry() {
   static const FunctionRegistry kRegistry(
       {make_binder_functions(), make_catalog_functions(), make_user_type_functions(),
-       make_name_functions(), make_role_functions(), make_routine_functions(),
-       make_size_functions(), make_index_check_functions(), make_distribution_functions(),
-       make_planner_functions()});
+       make_name_functions(), make_input_functions(), make_partition_functions(),
+       make_role_functions(), make_routine_functions(), make_size_functions(),
+       make_index_check_functions(), make_distribution_functions(), make_planner_functions()});
   return kRegistry;
 }
 

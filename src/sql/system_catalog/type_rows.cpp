@@ -1,7 +1,10 @@
 // The virtual tables about types.
 
 #include <array>
+#include "sql/catalog/user_types.h"
+#include "sql/resolved/deparser.h"
 #include "sql/system_catalog/virtual_scan.h"
+#include "sql/types/range.h"
 
 namespace holdfast::sql {
 namespace {
@@ -26,6 +29,8 @@ void emit_type(VirtualScan& scan, const TypeInfo& type, ObjectId schema_id, Role
   std::string_view concrete_code = "b";
   if (is_enum_type(type.id)) concrete_code = "e";
   if (is_row_type(type.id)) concrete_code = "c";
+  if (const RangeType* range = find_range_type(type.id))
+    concrete_code = type.id == range->range_type ? "r" : "m";
   const bool is_pseudo =
       type.category == TypeCategory::kPseudo || type.category == TypeCategory::kUnknown;
   scan.emit_row(
@@ -66,6 +71,31 @@ void emit_user_type(VirtualScan& scan, TypeId user_type, std::string_view schema
   }
 }
 
+void emit_domain(VirtualScan& scan, const TableDefinition& domain) {
+  const ColumnDefinition& value = domain.columns[0];
+  const TypeInfo& base_type = get_type_info(value.type_id);
+  const Value default_text = make_nullable_text(
+      format_resolved_expression(value.default_expression, domain, {scan.catalog, scan.context}));
+  scan.emit_row(
+      {{"oid", make_row_type(domain.id)},
+       {"typname", domain.name},
+       {"typnamespace", scan.get_schema_id(domain.schema)},
+       {"typowner", scan.get_owner().id},
+       {"typlen", base_type.length},
+       {"typtype", "d"},
+       {"typcategory", std::string(1, to_integer(base_type.category))},
+       {"typisdefined", true},
+       {"typdelim", ","},
+       {"typstorage", get_storage_code(base_type)},
+       {"typalign", get_alignment_code(base_type)},
+       {"typnotnull", value.is_not_null},
+       {"typbasetype", get_declared_type(value)},
+       {"typtypmod", value.domain_id != kNoObject ? kNoTypeModifier : value.type_modifier},
+       {"typcollation", get_collation_oid(value.type_id, value.get_collation())},
+       {"typdefaultbin", default_text},
+       {"typdefault", default_text}});
+}
+
 void generate_pg_type(VirtualScan& scan) {
   for (const TypeInfo& type : get_all_types()) {
     emit_type(scan, type, ObjectId{kCatalogSchemaOid}, kInitialRoleId);
@@ -73,9 +103,19 @@ void generate_pg_type(VirtualScan& scan) {
   for (const EnumDefinition& type : scan.catalog.list_enums()) {
     emit_user_type(scan, make_enum_type(type.id), type.schema, type.name);
   }
+  for (const TablePtr& domain : scan.catalog.list_type_relations(RelationKind::kDomain))
+    emit_domain(scan, *domain);
   for (const TablePtr& table : scan.list_all_tables()) {
     if (table->id < kTypeDefinitionIdLimit)
       emit_user_type(scan, make_row_type(table->id), table->schema, table->name);
+  }
+}
+
+void generate_pg_range(VirtualScan& scan) {
+  for (const RangeType& type : kRangeTypes) {
+    scan.emit_row({{"rngtypid", type.range_type},
+                   {"rngsubtype", type.subtype},
+                   {"rngmultitypid", type.multirange_type}});
   }
 }
 
@@ -100,6 +140,8 @@ VirtualTableSources get_type_sources() {
        "collisdeterministic:bool collencoding:int4"},
       {3501, "pg_enum", generate_pg_enum,
        "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
+      {3541, "pg_range", generate_pg_range,
+       "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid"},
       {1247, "pg_type", generate_pg_type,
        "oid:oid typname:name typnamespace:oid typowner:oid typlen:int2 typtype:char "
        "typcategory:char typispreferred:bool typisdefined:bool typdelim:char typrelid:oid "

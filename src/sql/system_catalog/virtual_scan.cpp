@@ -56,6 +56,8 @@ void VirtualScan::emit_row(std::initializer_list<VirtualField> fields) {
 
 std::vector<TablePtr> VirtualScan::list_all_tables() {
   std::vector<TablePtr> tables = catalog.list_tables();
+  std::ranges::move(catalog.list_type_relations(RelationKind::kCompositeType),
+                    std::back_inserter(tables));
   tables.insert(tables.begin(), get_virtual_tables().begin(), get_virtual_tables().end());
   return tables;
 }

@@ -6,8 +6,6 @@
 
 // PostgreSQL's fixed OIDs.
 inline constexpr int kHeapAccessMethodOid = 2;
-inline constexpr int kBtreeAccessMethodOid = 403;
-inline constexpr int kHashAccessMethodOid = 405;
 // Indexed by Collation.
 inline constexpr std::array kCollationOids = {100, 950, 951, 962, 811};
 
@@ -85,6 +83,7 @@ VirtualTableSources get_database_sources();
 VirtualTableSources get_dependency_sources();
 VirtualTableSources get_empty_sources();
 VirtualTableSources get_index_sources();
+VirtualTableSources get_partition_sources();
 VirtualTableSources get_refusal_sources();
 VirtualTableSources get_relation_sources();
 VirtualTableSources get_routine_sources();

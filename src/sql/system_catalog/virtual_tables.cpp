@@ -54,6 +54,7 @@ const VirtualCatalog& get_virtual_catalog() {
              get_dependency_sources(),
              get_empty_sources(),
              get_index_sources(),
+             get_partition_sources(),
              get_information_schema_constraint_sources(),
              get_information_schema_relation_sources(),
              get_refusal_sources(),

@@ -4,6 +4,7 @@
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
 #include "sql/types/numeric.h"
+#include "sql/types/type_codec.h"
 #include "sql/types/type_info.h"
 #include "sql/types/utf8.h"
 #include "sql/types/value_errors.h"
@@ -22,14 +23,9 @@ constexpr std::uint16_t kNumericPositiveInfinity = 0xD000;
 constexpr std::uint16_t kNumericNegativeInfinity = 0xF000;
 constexpr int kInfinityScale = 32;  // It has no meaning, but PostgreSQL sends it.
 
-void append_big_endian(std::string& output, std::int64_t number, int size) {
-  const std::uint64_t bytes = __builtin_bswap64(number);
-  output.append(reinterpret_cast<const char*>(&bytes) + 8 - size, size);
-}
-
-class BinaryReader {
+class BinaryReader : private BinaryInput {
  public:
-  BinaryReader(TypeId type, std::string_view bytes) : type_(type), input_(bytes) {}
+  using BinaryInput::BinaryInput;
 
   Value read_complete_value() {
     Value value = read_value();
@@ -38,32 +34,6 @@ class BinaryReader {
   }
 
  private:
-  void require_format(bool is_valid, std::string_view cause) const {
-    if (is_valid) return;
-    throw_formatted_error(sqlstate::kInvalidBinaryRepresentation,
-                          "incorrect binary data format for type {}: {}", format_type_name(type_),
-                          cause);
-  }
-
-  std::string_view read_bytes(std::size_t size) {
-    if (size > input_.size()) {
-      throw_formatted_error(sqlstate::kProtocolViolation,
-                            "insufficient data in a binary value of type {}",
-                            format_type_name(type_));
-    }
-    const std::string_view bytes = input_.substr(0, size);
-    input_.remove_prefix(size);
-    return bytes;
-  }
-
-  template <typename T>
-  T read_number() {
-    std::uint64_t bits = 0;
-    for (const char byte : read_bytes(sizeof(T)))
-      bits = bits << 8 | static_cast<std::uint8_t>(byte);
-    return static_cast<T>(bits);
-  }
-
   Value read_text() {
     const std::string_view text = read_bytes(input_.size());
     validate_utf8(text);
@@ -179,11 +149,9 @@ class BinaryReader {
     const TypeInfo& info = get_type_info(type_);
     if (info.family == TypeFamily::kInteger)
       return Value::from_integer(read_number<std::uint32_t>());
+    if (const TypeCodec* codec = find_type_codec(type_)) return codec->read_binary(type_, *this);
     return info.family == TypeFamily::kArray ? read_array(info.element_type) : read_text();
   }
-
-  TypeId type_;
-  std::string_view input_;
 };
 
 void append_binary_numeric(std::string& output, const Value& value) {
@@ -213,14 +181,6 @@ void append_binary_numeric(std::string& output, const Value& value) {
   }
 }
 
-void append_sized_value(std::string& output, TypeId type, const Value& value) {
-  if (value.is_null()) return append_big_endian(output, -1, 4);
-  std::string bytes;
-  append_binary_value(bytes, type, value);
-  append_big_endian(output, std::ssize(bytes), 4);
-  output.append(bytes);
-}
-
 void append_binary_array(std::string& output, TypeId type, const Value& array) {
   const std::span<const Value> elements = array.get_elements();
   const TypeId element_type = get_element_type(type);
@@ -230,7 +190,7 @@ void append_binary_array(std::string& output, TypeId type, const Value& array) {
   if (elements.empty()) return;
   append_big_endian(output, std::ssize(elements), 4);
   append_big_endian(output, get_lower_bound(type, array), 4);
-  for (const Value& element : elements) append_sized_value(output, element_type, element);
+  for (const Value& element : elements) append_sized_binary_value(output, element_type, element);
 }
 
 void append_binary_record(std::string& output, const Value& record) {
@@ -238,11 +198,19 @@ void append_binary_record(std::string& output, const Value& record) {
   for (std::size_t index = 0; index < record.get_elements().size(); ++index) {
     const TypeId type = record.get_field_types()[index];
     append_big_endian(output, static_cast<std::int64_t>(type), 4);
-    append_sized_value(output, type, record.get_elements()[index]);
+    append_sized_binary_value(output, type, record.get_elements()[index]);
   }
 }
 
 }  // namespace
+
+void append_sized_binary_value(std::string& output, TypeId type, const Value& value) {
+  if (value.is_null()) return append_big_endian(output, -1, 4);
+  std::string bytes;
+  append_binary_value(bytes, type, value);
+  append_big_endian(output, std::ssize(bytes), 4);
+  output.append(bytes);
+}
 
 Value parse_binary_value(TypeId type, std::string_view bytes) {
   if (type == kRecord || get_element_type(type) == kRecord) throw_unsupported("input of a record");
@@ -273,8 +241,11 @@ void append_binary_value(std::string& output, TypeId type, const Value& value) {
     case TypeFamily::kJsonb:
       output.push_back(kJsonbVersion);
       break;
+    case TypeFamily::kRange:
     case TypeFamily::kString:
     case TypeFamily::kPaddedString:
+      if (const TypeCodec* codec = find_type_codec(type))
+        return codec->append_binary(output, type, value);
       if (type == kChar && value.get_string().empty()) output.push_back('\0');
       break;
   }

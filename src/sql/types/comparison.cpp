@@ -92,6 +92,7 @@ int compare_values_by_family(TypeId type, const Value& left, const Value& right)
     case TypeFamily::kRecord:
       return compare_records(left, right);
     case TypeFamily::kJsonb:
+    case TypeFamily::kRange:
       break;
   }
   return encode_key(type, left).compare(encode_key(type, right));

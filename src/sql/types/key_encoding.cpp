@@ -14,6 +14,7 @@
 #include "sql/types/interval.h"
 #include "sql/types/json.h"
 #include "sql/types/numeric.h"
+#include "sql/types/range.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/type_info.h"
 
@@ -125,6 +126,17 @@ void append_jsonb_key(std::string& output, std::string_view json) {
   }
 }
 
+// Each bound is its value, with NULL at the infinite end, and whether it lies after that value.
+void append_range_key(std::string& output, TypeId subtype, const Value& value) {
+  for (const Range& range : decode_ranges(value)) {
+    for (const RangeBound* bound : {&range.lower, &range.upper}) {
+      append_key_value(output, subtype, bound->value, {.is_nulls_first = bound->is_lower});
+      append_byte(output, bound->is_inclusive != bound->is_lower ? 1 : 0);
+    }
+  }
+  append_byte(output, kTerminator);
+}
+
 // In PostgreSQL, the data decides whether a comparison reaches a field after the first.
 [[noreturn]] void throw_incomparable_field(TypeId type, std::size_t field_index) {
   const std::string name = format_type_name(type);
@@ -155,6 +167,8 @@ void append_ascending_value(std::string& output, TypeId type, const Value& value
       // PostgreSQL sorts an empty top-level array before every other document.
       if (value.get_string() == "[]") return append_byte(output, kTerminator);
       return append_jsonb_key(output, value.get_string());
+    case TypeFamily::kRange:
+      return append_range_key(output, find_range_type(type)->subtype, value);
     case TypeFamily::kArray:
       for (const Value& element : value.get_elements()) {
         append_key_value(output, info.element_type, element, {.is_sort_key = is_sort_key});
@@ -202,6 +216,8 @@ class KeyReader {
         read_jsonb(json);
         return Value::from_string(json);
       }
+      case TypeFamily::kRange:
+        return read_ranges(find_range_type(type)->subtype);
       case TypeFamily::kArray:
       case TypeFamily::kRecord:
         return read_list(info);
@@ -300,6 +316,18 @@ class KeyReader {
     }
   }
 
+  Value read_ranges(TypeId subtype) {
+    RangeSet ranges;
+    while (!consume_byte(kTerminator)) {
+      Range& range = ranges.emplace_back();
+      for (RangeBound* bound : {&range.lower, &range.upper}) {
+        bound->value = read_value(subtype);
+        bound->is_inclusive = (read_byte() != 0) != bound->is_lower;
+      }
+    }
+    return encode_ranges(ranges);
+  }
+
   Value read_list(const TypeInfo& info) {
     std::vector<Value> elements;
     std::vector<TypeId> field_types;
@@ -355,6 +383,8 @@ std::optional<Value> try_read_key_value(std::string_view& input, TypeId type, Ke
 bool is_key_decoding_exact(TypeId type) {
   const TypeInfo& info = get_type_info(type);
   if (info.family == TypeFamily::kArray) return is_key_decoding_exact(info.element_type);
+  if (info.family == TypeFamily::kRange)
+    return is_key_decoding_exact(find_range_type(type)->subtype);
   return info.family == TypeFamily::kInteger || info.family == TypeFamily::kString;
 }
 

@@ -1,10 +1,11 @@
 #pragma once
 
-// PostgreSQL's operator classes. They are only names here, because each type has one order.
+// PostgreSQL's operator classes. Those of B-trees are only names, because each type has one order.
 
 #include <span>
 #include <string_view>
 
+#include "sql/types/index_methods.h"
 #include "sql/types/type_id.h"
 
 namespace holdfast::sql {
@@ -13,13 +14,20 @@ struct OperatorClass {
   std::string_view name;
   TypeId input_type;
   bool is_default = true;
+  IndexMethod method = IndexMethod::kBtree;
+  KeyStrategy strategy = KeyStrategy::kOrdered;
+  std::string_view extension;
 };
 
 std::span<const OperatorClass> get_operator_classes();
-// These return null if there is no match.
-const OperatorClass* find_operator_class(std::string_view name);
-const OperatorClass* find_default_operator_class(TypeId type);
-// `key_clauses` is an element of ast::CreateIndex::key_clauses.
-const OperatorClass* find_declared_operator_class(std::string_view key_clauses);
+// These return null if there is no match. A hash index has the classes of a B-tree.
+const OperatorClass* find_operator_class(IndexMethod method, std::string_view name);
+const OperatorClass* find_default_operator_class(TypeId type,
+                                                 IndexMethod method = IndexMethod::kBtree);
+// Returns the OperatorClass::input_type that accepts `type`.
+TypeId get_class_input_type(TypeId type);
+// `key_clauses` is an element of ast::CreateIndex::key_clauses. Returns an empty name if it has
+// none.
+std::string_view get_declared_class_name(std::string_view key_clauses);
 
 }  // namespace holdfast::sql

@@ -8,6 +8,8 @@
 #include "sql/types/json.h"
 #include "sql/types/number_format.h"
 #include "sql/types/numeric.h"
+#include "sql/types/range.h"
+#include "sql/types/type_codec.h"
 #include "sql/types/type_info.h"
 #include "sql/types/utf8.h"
 #include "sql/types/value_errors.h"
@@ -259,6 +261,8 @@ Value parse_text_value(TypeId type, std::string_view text, const FormatSettings&
   if (info.family == TypeFamily::kArray) {
     return ArrayParser(info.element_type, text, settings).parse_array();
   }
+  if (const TypeCodec* codec = find_type_codec(type))
+    return codec->parse_text(type, text, settings);
   if (info.category == TypeCategory::kPseudo || info.category == TypeCategory::kEnum) {
     throw_unsupported(fmt::format("input of type {}", info.sql_name));
   }
@@ -297,6 +301,8 @@ void append_text_value(std::string& output, TypeId type, const Value& value,
     ascii::append_integer(output, value.get_integer());
   } else if (value.get_kind() == Value::Kind::kList) {
     append_list(output, type, value, settings);
+  } else if (const TypeCodec* codec = find_type_codec(type)) {
+    codec->append_text(output, type, value, settings);
   } else {
     output.append(is_enum_type(type) ? get_enum_label(value.get_string()) : value.get_string());
   }
@@ -311,6 +317,8 @@ std::string format_text_value(TypeId type, const Value& value, const FormatSetti
 bool is_text_format_session_dependent(TypeId type) {
   const TypeInfo& info = get_type_info(type);
   if (info.family == TypeFamily::kArray) return is_text_format_session_dependent(info.element_type);
+  if (info.family == TypeFamily::kRange)
+    return is_text_format_session_dependent(find_range_type(type)->subtype);
   return info.category == TypeCategory::kDateTime || info.family == TypeFamily::kFloat ||
          info.family == TypeFamily::kInterval || info.family == TypeFamily::kRecord;
 }

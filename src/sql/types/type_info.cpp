@@ -68,6 +68,37 @@ constexpr auto kTypes = std::to_array<TypeInfo>({
   {kRegnamespace, "regnamespace", "regnamespace", 4, Category::kNumeric, Family::kInteger, false,
    kRegnamespaceArray},
   {kXid8, "xid8", "xid8", 8, Category::kUserDefined, Family::kInteger, false, kXid8Array},
+  {kCidr, "cidr", "cidr", -1, Category::kNetwork, Family::kString, false, kCidrArray},
+  {kMacAddress, "macaddr", "macaddr", 6, Category::kUserDefined,
+   Family::kString, false, kMacAddressArray},
+  {kInet, "inet", "inet", -1, Category::kNetwork, Family::kString, true, kInetArray},
+  {kBit, "bit", "bit", -1, Category::kBitString, Family::kString, false, kBitArray},
+  {kVarbit, "varbit", "bit varying", -1, Category::kBitString, Family::kString, true, kVarbitArray},
+  {kInt4Range, "int4range", "int4range", -1, Category::kRange,
+   Family::kRange, false, kInt4RangeArray},
+  {kInt4Multirange, "int4multirange", "int4multirange", -1, Category::kRange,
+   Family::kRange, false, kInt4MultirangeArray},
+  {kNumericRange, "numrange", "numrange", -1, Category::kRange,
+   Family::kRange, false, kNumericRangeArray},
+  {kNumericMultirange, "nummultirange", "nummultirange", -1, Category::kRange,
+   Family::kRange, false, kNumericMultirangeArray},
+  {kTimestampRange, "tsrange", "tsrange", -1, Category::kRange,
+   Family::kRange, false, kTimestampRangeArray},
+  {kTimestampMultirange, "tsmultirange", "tsmultirange", -1, Category::kRange,
+   Family::kRange, false, kTimestampMultirangeArray},
+  {kTimestampTzRange, "tstzrange", "tstzrange", -1, Category::kRange,
+   Family::kRange, false, kTimestampTzRangeArray},
+  {kTimestampTzMultirange, "tstzmultirange", "tstzmultirange", -1, Category::kRange,
+   Family::kRange, false, kTimestampTzMultirangeArray},
+  {kDateRange, "daterange", "daterange", -1, Category::kRange,
+   Family::kRange, false, kDateRangeArray},
+  {kDateMultirange, "datemultirange", "datemultirange", -1, Category::kRange,
+   Family::kRange, false, kDateMultirangeArray},
+  {kInt8Range, "int8range", "int8range", -1, Category::kRange,
+   Family::kRange, false, kInt8RangeArray},
+  {kInt8Multirange, "int8multirange", "int8multirange", -1, Category::kRange,
+   Family::kRange, false, kInt8MultirangeArray},
+  {kRowId, "tid", "tid", 6, Category::kUserDefined, Family::kString, false, kRowIdArray},
   make_pseudo_info(kAny, "any", "\"any\""),
   make_pseudo_info(kAnyArray, "anyarray", "anyarray"),
   make_pseudo_info(kVoid, "void", "void"),
@@ -76,6 +107,8 @@ constexpr auto kTypes = std::to_array<TypeInfo>({
   make_pseudo_info(kAnyElement, "anyelement", "anyelement"),
   make_pseudo_info(kAnyEnum, "anyenum", "anyenum"),
     make_pseudo_info(kAnyNonArray, "anynonarray", "anynonarray"),
+  make_pseudo_info(kAnyRange, "anyrange", "anyrange"),
+  make_pseudo_info(kAnyMultirange, "anymultirange", "anymultirange"),
   make_pseudo_info(kAnyCompatible, "anycompatible", "anycompatible"),
   make_pseudo_info(kAnyCompatibleArray, "anycompatiblearray", "anycompatiblearray"),
   make_array_info(kInt2Vector, "int2vector", "int2vector", kInt2),
@@ -108,6 +141,26 @@ constexpr auto kTypes = std::to_array<TypeInfo>({
   make_array_info(kUuidArray, "_uuid", "uuid[]", kUuid),
   make_array_info(kJsonbArray, "_jsonb", "jsonb[]", kJsonb),
   make_array_info(kRegnamespaceArray, "_regnamespace", "regnamespace[]", kRegnamespace),
+  make_array_info(kCidrArray, "_cidr", "cidr[]", kCidr),
+  make_array_info(kMacAddressArray, "_macaddr", "macaddr[]", kMacAddress),
+  make_array_info(kInetArray, "_inet", "inet[]", kInet),
+  make_array_info(kBitArray, "_bit", "bit[]", kBit),
+  make_array_info(kVarbitArray, "_varbit", "bit varying[]", kVarbit),
+  make_array_info(kInt4RangeArray, "_int4range", "int4range[]", kInt4Range),
+  make_array_info(kInt4MultirangeArray, "_int4multirange", "int4multirange[]", kInt4Multirange),
+  make_array_info(kNumericRangeArray, "_numrange", "numrange[]", kNumericRange),
+  make_array_info(kNumericMultirangeArray, "_nummultirange", "nummultirange[]", kNumericMultirange),
+  make_array_info(kTimestampRangeArray, "_tsrange", "tsrange[]", kTimestampRange),
+  make_array_info(kTimestampMultirangeArray, "_tsmultirange", "tsmultirange[]",
+                  kTimestampMultirange),
+  make_array_info(kTimestampTzRangeArray, "_tstzrange", "tstzrange[]", kTimestampTzRange),
+  make_array_info(kTimestampTzMultirangeArray, "_tstzmultirange", "tstzmultirange[]",
+                  kTimestampTzMultirange),
+  make_array_info(kDateRangeArray, "_daterange", "daterange[]", kDateRange),
+  make_array_info(kDateMultirangeArray, "_datemultirange", "datemultirange[]", kDateMultirange),
+  make_array_info(kInt8RangeArray, "_int8range", "int8range[]", kInt8Range),
+  make_array_info(kInt8MultirangeArray, "_int8multirange", "int8multirange[]", kInt8Multirange),
+  make_array_info(kRowIdArray, "_tid", "tid[]", kRowId),
   make_array_info(kXid8Array, "_xid8", "xid8[]", kXid8),
 });
 // clang-format on
@@ -119,7 +172,9 @@ constexpr TypeInfo kRowArrayInfo = make_array_info(kRecordArray, "_record", "rec
 
 // Maps an OID to its index in kTypes plus 1, or to 0.
 constexpr auto kTypeIndexes = [] {
-  std::array<std::uint8_t, static_cast<std::size_t>(kAnyCompatibleArray) + 1> indexes{};
+  std::array<std::uint8_t,
+             static_cast<std::size_t>(std::ranges::max(kTypes, {}, &TypeInfo::id).id) + 1>
+      indexes{};
   for (std::size_t index = 0; index < kTypes.size(); ++index) {
     indexes[static_cast<std::size_t>(kTypes[index].id)] = static_cast<std::uint8_t>(index + 1);
   }
@@ -127,10 +182,8 @@ constexpr auto kTypeIndexes = [] {
 }();
 
 constexpr auto kUnsupportedTypeNames = std::to_array<std::string_view>(
-    {"bit",       "box",      "cidr",      "circle",   "daterange", "inet",  "int4range",
-     "int8range", "jsonpath", "line",      "lseg",     "macaddr",   "money", "numrange",
-     "path",      "pg_lsn",   "point",     "polygon",  "regrole",   "tid",   "timetz",
-     "tsquery",   "tsrange",  "tstzrange", "tsvector", "varbit",    "xid",   "xml"});
+    {"box", "circle", "jsonpath", "line", "lseg", "macaddr8", "money", "path", "pg_lsn", "point",
+     "polygon", "regrole", "timetz", "tsquery", "tsvector", "xid", "xml"});
 
 // PostgreSQL adds the size of its length header to length and numeric modifiers.
 constexpr std::int32_t kModifierOffset = 4;
@@ -246,6 +299,9 @@ std::string format_type_name(TypeId type, TypeModifier modifier) {
     case kBpchar:
     case kVarchar:
       return fmt::format("{}({})", name, unpack_length_modifier(modifier));
+    case kBit:
+    case kVarbit:
+      return fmt::format("{}({})", name, modifier);
     case kNumeric: {
       const auto [precision, scale] = unpack_numeric_modifier(modifier);
       return fmt::format("{}({},{})", name, precision, scale);
@@ -276,6 +332,10 @@ TypeModifier pack_type_modifier(TypeId type, std::span<const std::int32_t> modif
       check_modifier_count(1);
       return check_modifier_range(type, "length", modifiers[0], 1, kMaxStringLength) +
              kModifierOffset;
+    case kBit:
+    case kVarbit:
+      check_modifier_count(1);
+      return check_modifier_range(type, "length", modifiers[0], 1, kMaxStringLength);
     case kNumeric: {
       check_modifier_count(2);
       const std::int32_t precision =

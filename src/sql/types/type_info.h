@@ -16,12 +16,15 @@ namespace holdfast::sql {
 // The values are those of pg_type.typcategory.
 enum class TypeCategory : char {
   kArray = 'A',
+  kBitString = 'V',
   kBoolean = 'B',
   kComposite = 'C',
   kDateTime = 'D',
   kEnum = 'E',
+  kNetwork = 'I',
   kNumeric = 'N',
   kPseudo = 'P',
+  kRange = 'R',
   kString = 'S',
   kTimespan = 'T',
   kUserDefined = 'U',
@@ -40,6 +43,7 @@ enum class TypeFamily : std::uint8_t {
   kJsonb,
   kArray,
   kRecord,
+  kRange,  // Also multiranges. Only those of one subtype are comparable.
 };
 
 struct TypeInfo {

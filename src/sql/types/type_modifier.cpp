@@ -1,6 +1,7 @@
 #include "sql/types/type_modifier.h"
 
 #include "sql/types/ascii.h"
+#include "sql/types/bit_string.h"
 #include "sql/types/datetime.h"
 #include "sql/types/interval.h"
 #include "sql/types/numeric.h"
@@ -55,6 +56,9 @@ Value apply_type_modifier(TypeId type, TypeModifier modifier, const Value& value
     case TypeId::kBpchar:
     case TypeId::kVarchar:
       return apply_length_modifier(type, modifier, value, is_explicit_cast);
+    case TypeId::kBit:
+    case TypeId::kVarbit:
+      return apply_bit_length(type, static_cast<std::size_t>(modifier), value, is_explicit_cast);
     case TypeId::kNumeric:
       return apply_numeric_modifier(unpack_numeric_modifier(modifier), value);
     case TypeId::kTime:

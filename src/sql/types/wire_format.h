@@ -30,5 +30,7 @@ bool is_text_format_session_dependent(TypeId type);
 Value parse_binary_value(TypeId type, std::string_view bytes);
 // Appends the bytes without a length prefix.
 void append_binary_value(std::string& output, TypeId type, const Value& value);
+// Appends the length, which is -1 for NULL, and then the bytes.
+void append_sized_binary_value(std::string& output, TypeId type, const Value& value);
 
 }  // namespace holdfast::sql

@@ -37,3 +37,6 @@ CREATE VIEW kept_collations AS
     FROM steps JOIN codes USING (code), unnest(ARRAY[code]) element, LATERAL (VALUES (code)) list
     WHERE step = 2;
 CREATE TABLE kept_collations_results AS SELECT * FROM kept_collations;
+
+CREATE VIEW zone_text AS SELECT '2026-07-01 12:00 IST'::text AS body;
+CREATE VIEW zone_input AS SELECT ARRAY[body]::timestamptz[] FROM zone_text;

@@ -69,7 +69,7 @@ TEST(FunctionIdTest, FindsTheResultsOfCastResolution) {
 
 TEST(FunctionIdTest, DistinguishesAnAsciiVariant) {
   const FunctionRegistry& registry = get_function_registry();
-  const Function& function = registry.find_functions("lower").front();
+  const Function& function = registry.find_functions("initcap").front();
   EXPECT_EQ(registry.find_function(function.id), &function);
   EXPECT_EQ(registry.find_function(function.ascii_variant->id), function.ascii_variant.get());
   EXPECT_EQ(registry.find_function(FunctionId{}), nullptr);

@@ -98,6 +98,15 @@ class Converter {
   // ddl.cpp
   std::optional<ast::DdlStatement> convert_ddl(const Node& node);
   ast::CreateTableAs convert_create_table_as(const IntoClause& target, const Node& query);
+  ast::PartitionBound convert_partition_bound(const PartitionBoundSpec& bound);
+  void convert_hierarchy_clauses(const CreateStmt& statement, ast::CreateTable& table);
+  [[nodiscard]] ast::LikeClause convert_like_clause(const TableLikeClause& clause,
+                                                    std::size_t column_index) const;
+  std::optional<ast::ChangeHierarchy> convert_hierarchy_change(const AlterTableStmt& statement);
+  ast::CreateTable convert_create_domain(const CreateDomainStmt& statement);
+  ast::AlterTableAction convert_domain_action(const AlterDomainStmt& statement);
+  ast::ExclusionConstraint convert_exclusion_constraint(const Constraint& constraint);
+  void add_index_key(const IndexElem& key, ast::CreateIndex& index);
   ast::CreateIndex convert_create_index(const IndexStmt& statement);
   ast::CreateView convert_create_view(const ViewStmt& statement);
   [[nodiscard]] ast::Rename convert_rename(const RenameStmt& statement) const;
@@ -110,7 +119,7 @@ class Converter {
   static std::optional<ast::DdlStatement> convert_extension_statement(const Node& node);
   // schemas.cpp
   [[nodiscard]] std::optional<ast::DdlStatement> convert_schema_statement(const Node& node) const;
-  static std::optional<ast::DdlStatement> convert_type_statement(const Node& node);
+  std::optional<ast::DdlStatement> convert_type_statement(const Node& node);
 
   // roles.cpp
   [[nodiscard]] std::optional<ast::DdlStatement> convert_role_statement(const Node& node) const;

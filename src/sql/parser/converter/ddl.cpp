@@ -59,10 +59,25 @@ std::optional<ast::DdlStatement> Converter::convert_ddl(const Node& node) {
       return convert_create_table(cast_node<CreateStmt>(&node));
     case T_CreateTableAsStmt: {
       const auto& statement = cast_node<CreateTableAsStmt>(&node);
-      reject_feature_if(statement.objtype != OBJECT_TABLE, "CREATE MATERIALIZED VIEW");
       ast::CreateTableAs converted = convert_create_table_as(*statement.into, *statement.query);
+      converted.is_materialized_view = statement.objtype == OBJECT_MATVIEW;
+      reject_feature_if(converted.is_materialized_view && has_write_or_lock_,
+                        "a materialized view that writes or locks rows");
       converted.if_not_exists = statement.if_not_exists;
       return converted;
+    }
+    case T_RefreshMatViewStmt: {
+      const auto& statement = cast_node<RefreshMatViewStmt>(&node);
+      return ast::RefreshView{convert_relation_name(*statement.relation), statement.concurrent,
+                              !statement.skipData};
+    }
+    case T_ReindexStmt: {
+      const auto& statement = cast_node<ReindexStmt>(&node);
+      reject_feature_if(statement.relation == nullptr, "REINDEX of a schema or a database");
+      reject_feature_if(statement.params != nullptr, "REINDEX with CONCURRENTLY or another option");
+      return ast::Reindex{
+          statement.kind == REINDEX_OBJECT_INDEX ? RelationKind::kIndex : RelationKind::kTable,
+          convert_relation_name(*statement.relation)};
     }
     case T_IndexStmt:
       return convert_create_index(cast_node<IndexStmt>(&node));
@@ -96,6 +111,7 @@ std::optional<ast::DdlStatement> Converter::convert_ddl(const Node& node) {
                            statement.behavior == DROP_CASCADE};
     }
     case T_AlterTableStmt:
+      if (auto change = convert_hierarchy_change(cast_node<AlterTableStmt>(&node))) return *change;
       return convert_alter_table(cast_node<AlterTableStmt>(&node));
     case T_RenameStmt:
       return convert_rename(cast_node<RenameStmt>(&node));
@@ -134,28 +150,35 @@ ast::CreateTableAs Converter::convert_create_table_as(const IntoClause& target, 
           .has_data = !target.skipData};
 }
 
-// A hash index answers a subset of the lookups of a B+tree, so it is built as one.
+void Converter::add_index_key(const IndexElem& key, ast::CreateIndex& index) {
+  index.keys.push_back(convert_index_key(key));
+  std::string& clauses = index.key_clauses.emplace_back();
+  if (key.collation != nullptr)
+    clauses += " COLLATE " + format_identifier(convert_collation(key.collation));
+  if (key.opclass != nullptr) clauses += " " + format_identifier(get_strings(key.opclass).back());
+}
+
 ast::CreateIndex Converter::convert_create_index(const IndexStmt& statement) {
-  const std::string method = statement.accessMethod;
-  reject_feature_if(method != "btree" && method != "hash",
-                    "index access method \"" + method + "\"");
-  reject_feature_if(statement.nulls_not_distinct, "NULLS NOT DISTINCT");
+  const std::string method_name = statement.accessMethod;
+  const auto* method = std::ranges::find(kIndexMethodNames, method_name);
+  if (method == kIndexMethodNames.end()) {
+    throw_sql_error(sqlstate::kUndefinedObject,
+                    "access method \"" + method_name + "\" does not exist");
+  }
   check_tablespace(statement.tableSpace);
   ast::CreateIndex index{.name = copy_string(statement.idxname),
-                         .table = convert_relation_name(*statement.relation),
+                         .table = statement.relation != nullptr
+                                      ? convert_relation_name(*statement.relation)
+                                      : ast::RelationName(),
                          .if_not_exists = statement.if_not_exists,
                          .is_unique = statement.unique,
                          .is_concurrent = statement.concurrent,
                          .predicate = convert_expression(statement.whereClause),
-                         .is_hash = method == "hash",
+                         .method = static_cast<IndexMethod>(method - kIndexMethodNames.begin()),
+                         .has_equal_nulls = statement.nulls_not_distinct,
                          .storage_parameters = convert_storage_parameters(statement.options)};
   for (const IndexElem* key : get_elements<IndexElem>(statement.indexParams)) {
-    index.keys.push_back(convert_index_key(*key));
-    std::string& clauses = index.key_clauses.emplace_back();
-    if (key->collation != nullptr)
-      clauses += " COLLATE " + format_identifier(convert_collation(key->collation));
-    if (key->opclass != nullptr)
-      clauses += " " + format_identifier(get_strings(key->opclass).back());
+    add_index_key(*key, index);
   }
   for (const IndexElem* column : get_elements<IndexElem>(statement.indexIncludingParams)) {
     reject_feature_if(column->name == nullptr, "an expression in INCLUDE");
@@ -180,7 +203,7 @@ ast::Rename Converter::convert_rename(const RenameStmt& statement) const {
   ast::Rename rename{.if_exists = statement.missing_ok,
                      .old_name = copy_string(statement.subname),
                      .new_name = statement.newname};
-  if (statement.renameType == OBJECT_COLUMN) {
+  if (statement.renameType == OBJECT_COLUMN || statement.renameType == OBJECT_ATTRIBUTE) {
     rename.target = Target::kColumn;
     rename.kind = convert_relation_kind(statement.relationType);
   } else if (statement.renameType == OBJECT_TABCONSTRAINT) {
@@ -265,6 +288,10 @@ RelationKind Converter::convert_relation_kind(ObjectType type) const {
       return RelationKind::kIndex;
     case OBJECT_SEQUENCE:
       return RelationKind::kSequence;
+    case OBJECT_MATVIEW:
+      return RelationKind::kMaterializedView;
+    case OBJECT_TYPE:
+      return RelationKind::kCompositeType;
     case OBJECT_VIEW:
       return RelationKind::kView;
     default:

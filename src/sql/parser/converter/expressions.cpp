@@ -41,7 +41,7 @@ ast::Literal convert_literal(const A_Const& constant) {
     case T_String:
       return {Kind::kString, constant.val.sval.sval};
     default:
-      throw_unsupported("a bit string literal");
+      return {Kind::kString, constant.val.bsval.bsval};
   }
 }
 
@@ -133,7 +133,11 @@ ast::ExpressionPtr Converter::convert_expression(const void* node) {
   switch (get_tag(node)) {
     case T_A_Const: {
       const auto& constant = cast_node<A_Const>(node);
-      return make_node(convert_literal(constant), constant.location);
+      if (constant.isnull || constant.val.node.type != T_BitString)
+        return make_node(convert_literal(constant), constant.location);
+      return make_node(
+          ast::Cast{make_node(convert_literal(constant), ast::kNoLocation), {.name = "bit"}},
+          constant.location);
     }
     case T_ParamRef: {
       const auto& parameter = cast_node<ParamRef>(node);

@@ -43,20 +43,21 @@ std::optional<ast::DdlStatement> Converter::convert_extension_statement(const No
   switch (node.type) {
     case T_CreateExtensionStmt: {
       const auto& statement = cast_node<CreateExtensionStmt>(&node);
+      std::string schema;
       for (const DefElem* option : get_elements<DefElem>(statement.options)) {
         const std::string_view name = option->defname;
         const std::string value = get_option_text(*option);
         reject_feature_if(name == "new_version", "CREATE EXTENSION with VERSION");
-        reject_feature_if(name == "schema" && value != "public" && value != "pg_catalog",
-                          "an extension in schema \"" + value + "\"");
+        if (name == "schema") schema = value;
       }
-      return ast::ChangeExtensions{Action::kCreate, {statement.extname}, statement.if_not_exists};
+      return ast::ChangeExtensions{
+          Action::kCreate, {statement.extname}, statement.if_not_exists, schema};
     }
     case T_DropStmt: {
       const auto& statement = cast_node<DropStmt>(&node);
       if (statement.removeType != OBJECT_EXTENSION) return std::nullopt;
       return ast::ChangeExtensions{Action::kDrop, get_strings(statement.objects),
-                                   statement.missing_ok};
+                                   statement.missing_ok, "", statement.behavior == DROP_CASCADE};
     }
     case T_CommentStmt: {
       const auto& statement = cast_node<CommentStmt>(&node);

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "sql/parser/converter/converter.h"
-#include "sql/types/operator_classes.h"
 
 namespace holdfast::sql::converter {
 namespace {
@@ -300,11 +299,7 @@ ast::Join Converter::convert_join(const JoinExpr& join) {
 // Text is ordered by bytes, so the pattern operator classes equal the default ones.
 ast::SortItem Converter::convert_index_key(const IndexElem& element) {
   if (element.collation != nullptr) convert_collation(element.collation);
-  if (element.opclass != nullptr) {
-    const std::string name = get_strings(element.opclass).back();
-    reject_feature_if(find_operator_class(name) == nullptr || element.opclassopts != nullptr,
-                      "operator class \"" + name + "\"");
-  }
+  reject_feature_if(element.opclassopts != nullptr, "a parameter of an operator class");
   return make_sort_item(element.name != nullptr
                             ? ast::make_expression(ast::ColumnReference{{element.name}})
                             : convert_expression(element.expr),
@@ -313,7 +308,8 @@ ast::SortItem Converter::convert_index_key(const IndexElem& element) {
 
 ast::RelationName Converter::convert_relation_name(const RangeVar& relation) const {
   reject_feature_if(relation.catalogname != nullptr, "a database name in a relation name");
-  return {copy_string(relation.schemaname), relation.relname, convert_location(relation.location)};
+  return {copy_string(relation.schemaname), relation.relname, convert_location(relation.location),
+          !relation.inh};
 }
 
 std::vector<ast::RelationName> Converter::convert_relation_names(const List* list) const {

@@ -1,4 +1,4 @@
-// Converts the statements about schemas and enum types.
+// Converts the statements about schemas and types.
 
 #include "sql/parser/converter/converter.h"
 
@@ -11,6 +11,8 @@ ast::RelationName convert_object_name(const void* node) {
   reject_feature_if(cast_node<TypeName>(node).arrayBounds != nullptr, "DDL on an array type");
   return convert_object_name(cast_node<TypeName>(node).names);
 }
+
+bool is_type_or_domain(ObjectType type) { return type == OBJECT_TYPE || type == OBJECT_DOMAIN; }
 
 }  // namespace
 
@@ -52,8 +54,62 @@ std::optional<ast::DdlStatement> Converter::convert_schema_statement(const Node&
   }
 }
 
+ast::CreateTable Converter::convert_create_domain(const CreateDomainStmt& statement) {
+  for (const Constraint* constraint : get_elements<Constraint>(statement.constraints)) {
+    const ConstrType type = constraint->contype;
+    if (type == CONSTR_NULL || type == CONSTR_NOTNULL || type == CONSTR_DEFAULT ||
+        type == CONSTR_CHECK)
+      continue;
+    throw_error_at(constraint->location, sqlstate::kSyntaxError,
+                   "a domain can have only NOT NULL and CHECK constraints");
+  }
+  std::string column_name = "value";
+  ColumnDef column{};
+  column.colname = column_name.data();
+  column.typeName = statement.typeName;
+  column.collClause = statement.collClause;
+  column.constraints = statement.constraints;
+  ast::CreateTable domain{.name = convert_object_name(statement.domainname),
+                          .kind = RelationKind::kDomain};
+  domain.columns.push_back(convert_column(column, domain.constraints));
+  return domain;
+}
+
+ast::AlterTableAction Converter::convert_domain_action(const AlterDomainStmt& statement) {
+  switch (statement.subtype) {
+    case 'T':
+      return ast::SetColumnDefault{"value", convert_expression(statement.def)};
+    case 'C':
+      reject_feature_if(cast_node<Constraint>(statement.def).contype != CONSTR_CHECK,
+                        "this kind of constraint on a domain");
+      return ast::AddConstraint{convert_constraint(cast_node<Constraint>(statement.def), nullptr)};
+    case 'X':
+      return ast::DropConstraint{statement.name, statement.missing_ok};
+    case 'V':
+      return ast::ValidateConstraint{statement.name};
+    default:
+      return ast::SetColumnNullability{"value", statement.subtype == 'O'};
+  }
+}
+
 std::optional<ast::DdlStatement> Converter::convert_type_statement(const Node& node) {
   switch (node.type) {
+    case T_CompositeTypeStmt: {
+      const auto& statement = cast_node<CompositeTypeStmt>(&node);
+      ast::CreateTable type{.name = convert_relation_name(*statement.typevar),
+                            .kind = RelationKind::kCompositeType};
+      for (const ColumnDef* column : get_elements<ColumnDef>(statement.coldeflist))
+        type.columns.push_back(convert_column(*column, type.constraints));
+      return type;
+    }
+    case T_CreateDomainStmt:
+      return convert_create_domain(cast_node<CreateDomainStmt>(&node));
+    case T_AlterDomainStmt: {
+      const auto& statement = cast_node<AlterDomainStmt>(&node);
+      return ast::AlterTable{.kind = RelationKind::kDomain,
+                             .name = convert_object_name(statement.typeName),
+                             .actions = {convert_domain_action(statement)}};
+    }
     case T_CreateEnumStmt: {
       const auto& statement = cast_node<CreateEnumStmt>(&node);
       return ast::CreateEnum{convert_object_name(statement.typeName), get_strings(statement.vals)};
@@ -68,25 +124,40 @@ std::optional<ast::DdlStatement> Converter::convert_type_statement(const Node& n
     }
     case T_RenameStmt: {
       const auto& statement = cast_node<RenameStmt>(&node);
-      if (statement.renameType != OBJECT_TYPE) return std::nullopt;
-      return ast::AlterType{convert_object_name(statement.object), {.name = statement.newname}};
+      if (statement.renameType == OBJECT_DOMCONSTRAINT) {
+        return ast::Rename{.target = ast::Rename::Target::kConstraint,
+                           .kind = RelationKind::kDomain,
+                           .relation = convert_object_name(statement.object),
+                           .old_name = statement.subname,
+                           .new_name = statement.newname};
+      }
+      if (!is_type_or_domain(statement.renameType)) return std::nullopt;
+      return ast::AlterType{convert_object_name(statement.object),
+                            {.name = statement.newname},
+                            {},
+                            statement.renameType == OBJECT_DOMAIN};
     }
     case T_AlterObjectSchemaStmt: {
       const auto& statement = cast_node<AlterObjectSchemaStmt>(&node);
-      if (statement.objectType != OBJECT_TYPE) return std::nullopt;
-      return ast::AlterType{convert_object_name(statement.object), {.schema = statement.newschema}};
+      if (!is_type_or_domain(statement.objectType)) return std::nullopt;
+      return ast::AlterType{convert_object_name(statement.object),
+                            {.schema = statement.newschema},
+                            {},
+                            statement.objectType == OBJECT_DOMAIN};
     }
     case T_AlterOwnerStmt: {
       const auto& statement = cast_node<AlterOwnerStmt>(&node);
-      if (statement.objectType != OBJECT_TYPE) return std::nullopt;
+      if (!is_type_or_domain(statement.objectType)) return std::nullopt;
       return ast::AlterType{.name = convert_object_name(statement.object),
-                            .new_owners = {convert_role_name(*statement.newowner)}};
+                            .new_owners = {convert_role_name(*statement.newowner)},
+                            .is_domain = statement.objectType == OBJECT_DOMAIN};
     }
     case T_DropStmt: {
       const auto& statement = cast_node<DropStmt>(&node);
-      if (statement.removeType != OBJECT_TYPE) return std::nullopt;
+      if (!is_type_or_domain(statement.removeType)) return std::nullopt;
       ast::DropType drop{.if_exists = statement.missing_ok,
-                         .is_cascade = statement.behavior == DROP_CASCADE};
+                         .is_cascade = statement.behavior == DROP_CASCADE,
+                         .is_domain = statement.removeType == OBJECT_DOMAIN};
       for (const Node* name : get_elements(statement.objects)) {
         drop.names.push_back(convert_object_name(name));
       }
@@ -94,7 +165,7 @@ std::optional<ast::DdlStatement> Converter::convert_type_statement(const Node& n
     }
     case T_CommentStmt: {
       const auto& statement = cast_node<CommentStmt>(&node);
-      if (statement.objtype != OBJECT_TYPE) return std::nullopt;
+      if (!is_type_or_domain(statement.objtype)) return std::nullopt;
       return ast::CommentOnType{convert_object_name(statement.object),
                                 copy_string(statement.comment)};
     }

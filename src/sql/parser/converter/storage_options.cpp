@@ -24,8 +24,8 @@ struct TuningParameter {
 };
 
 constexpr auto kBooleanParameters = std::to_array<std::string_view>(
-    {"autovacuum_enabled", "deduplicate_items", "user_catalog_table", "vacuum_index_cleanup",
-     "vacuum_truncate"});
+    {"autovacuum_enabled", "autosummarize", "deduplicate_items", "fastupdate", "user_catalog_table",
+     "vacuum_index_cleanup", "vacuum_truncate"});
 
 constexpr auto kRelationParameters = std::to_array<TuningParameter>({
     {"autovacuum_analyze_scale_factor", 0, 100},
@@ -44,7 +44,9 @@ constexpr auto kRelationParameters = std::to_array<TuningParameter>({
     {"autovacuum_vacuum_scale_factor", 0, 100},
     {"autovacuum_vacuum_threshold"},
     {"fillfactor", 10, 100},
+    {"gin_pending_list_limit", 64},
     {"log_autovacuum_min_duration", -1},
+    {"pages_per_range", 1, 131072},
     {"parallel_workers", 0, 1024},
     {"toast_tuple_target", 128, 8160},
     {"vacuum_cleanup_index_scale_factor", 0, 1e10},

@@ -30,18 +30,15 @@ void make_deferrable(ast::Constraint* constraint, bool is_initially_deferred) {
   if (constraint == nullptr || std::holds_alternative<ast::CheckConstraint>(constraint->node)) {
     throw_sql_error(sqlstate::kSyntaxError, "misplaced DEFERRABLE clause");
   }
-  auto* foreign_key = std::get_if<ast::ForeignKeyConstraint>(&constraint->node);
-  reject_feature_if(foreign_key == nullptr, "a deferrable PRIMARY KEY or UNIQUE constraint");
-  foreign_key->is_deferrable = true;
-  foreign_key->is_initially_deferred |= is_initially_deferred;
+  const auto* key = std::get_if<ast::KeyConstraint>(&constraint->node);
+  reject_feature_if(key != nullptr && key->is_primary, "a deferrable PRIMARY KEY");
+  constraint->is_deferrable = true;
+  constraint->is_initially_deferred |= is_initially_deferred;
 }
 
 }  // namespace
 
 ast::CreateTable Converter::convert_create_table(const CreateStmt& statement) {
-  reject_feature_if(statement.partspec != nullptr || statement.partbound != nullptr,
-                    "table partitioning");
-  reject_feature_if(statement.inhRelations != nullptr, "table inheritance");
   reject_feature_if(statement.ofTypename != nullptr, "a typed table");
   reject_feature_if(statement.oncommit != ONCOMMIT_NOOP, "ON COMMIT");
 
@@ -50,9 +47,12 @@ ast::CreateTable Converter::convert_create_table(const CreateStmt& statement) {
   ast::CreateTable table{.name = convert_new_relation_name(*statement.relation),
                          .if_not_exists = statement.if_not_exists,
                          .storage_parameters = convert_storage_parameters(statement.options)};
+  convert_hierarchy_clauses(statement, table);
   for (const Node* element : get_elements(statement.tableElts)) {
-    reject_feature_if(element->type == T_TableLikeClause, "CREATE TABLE LIKE");
-    if (element->type == T_ColumnDef) {
+    if (element->type == T_TableLikeClause) {
+      table.like_clauses.push_back(
+          convert_like_clause(cast_node<TableLikeClause>(element), table.columns.size()));
+    } else if (element->type == T_ColumnDef) {
       table.columns.push_back(convert_column(cast_node<ColumnDef>(element), table.constraints));
     } else {
       table.constraints.push_back(convert_constraint(cast_node<Constraint>(element), nullptr));
@@ -63,7 +63,8 @@ ast::CreateTable Converter::convert_create_table(const CreateStmt& statement) {
 
 ast::ColumnDeclaration Converter::convert_column(const ColumnDef& column,
                                                  std::vector<ast::Constraint>& constraints) {
-  ast::ColumnDeclaration declaration{column.colname, convert_type_name(*column.typeName)};
+  ast::ColumnDeclaration declaration{column.colname};
+  if (column.typeName != nullptr) declaration.type = convert_type_name(*column.typeName);
   if (column.collClause != nullptr)
     declaration.collation = convert_collation(column.collClause->collname);
   bool is_declared_nullable = false;
@@ -135,17 +136,17 @@ ast::Constraint Converter::convert_constraint(const Constraint& constraint,
                             .location = convert_location(constraint.location)};
   switch (constraint.contype) {
     case CONSTR_CHECK:
-      converted.node = ast::CheckConstraint{convert_expression(constraint.raw_expr)};
+      converted.node =
+          ast::CheckConstraint{convert_expression(constraint.raw_expr), constraint.is_no_inherit};
       break;
     case CONSTR_PRIMARY:
     case CONSTR_UNIQUE:
-      reject_feature_if(constraint.nulls_not_distinct, "NULLS NOT DISTINCT");
-      reject_feature_if(constraint.indexname != nullptr, "ADD CONSTRAINT USING INDEX");
       convert_storage_parameters(constraint.options);
       check_tablespace(constraint.indexspace);
       converted.node =
           ast::KeyConstraint{constraint.contype == CONSTR_PRIMARY,
-                             get_column_names(constraint.keys), get_strings(constraint.including)};
+                             get_column_names(constraint.keys), get_strings(constraint.including),
+                             constraint.nulls_not_distinct, copy_string(constraint.indexname)};
       break;
     case CONSTR_FOREIGN:
       reject_feature_if(constraint.fk_del_set_cols != nullptr,
@@ -159,9 +160,25 @@ ast::Constraint Converter::convert_constraint(const Constraint& constraint,
           .on_delete = convert_referential_action(constraint.fk_del_action)};
       break;
     default:
-      throw_unsupported("an exclusion constraint");
+      converted.node = convert_exclusion_constraint(constraint);
   }
   if (constraint.deferrable) make_deferrable(&converted, constraint.initdeferred);
+  return converted;
+}
+
+ast::ExclusionConstraint Converter::convert_exclusion_constraint(const Constraint& constraint) {
+  IndexStmt statement{};
+  statement.accessMethod = constraint.access_method;
+  statement.tableSpace = constraint.indexspace;
+  statement.options = constraint.options;
+  statement.whereClause = constraint.where_clause;
+  ast::ExclusionConstraint converted{convert_create_index(statement)};
+  converted.index.included_column_names = get_strings(constraint.including);
+  for (const List* element : get_elements<List>(constraint.exclusions)) {
+    add_index_key(*static_cast<const IndexElem*>(linitial(element)), converted.index);
+    converted.operator_names.push_back(
+        get_strings(static_cast<const List*>(lsecond(element))).back());
+  }
   return converted;
 }
 
@@ -245,13 +262,12 @@ ast::AlterTableAction Converter::convert_alter_action(const AlterTableCmd& comma
     case AT_ForceRowSecurity:
     case AT_NoForceRowSecurity:
       throw_unsupported("row-level security");
-    case AT_AttachPartition:
-    case AT_DetachPartition:
     case AT_DetachPartitionFinalize:
-      throw_unsupported("table partitioning");
+      throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
+                      "no detachment of a partition is pending");
     case AT_AddInherit:
     case AT_DropInherit:
-      throw_unsupported("table inheritance");
+      throw_unsupported("INHERIT beside another action");
     default:
       throw_unsupported(
           "ALTER TABLE of triggers, rules, tablespaces, access methods, row types or foreign "

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "sql/binder/binder_state.h"
+
+namespace holdfast::sql {
+
+// Returns `value`, or fails with 23502 or 23514 if that violates a constraint of the domain.
+ExpressionPtr bind_domain_checks(BinderState& state, ObjectId domain_id, ExpressionPtr value);
+// Returns the default of `column`, or else that of its domain.
+StoredExpression find_effective_default(const ColumnDefinition& column, CatalogReader& catalog);
+
+// Returns the internal function that reports a violation.
+const Function& get_domain_check_function();
+
+}  // namespace holdfast::sql
