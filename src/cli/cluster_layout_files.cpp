@@ -133,11 +133,8 @@ cluster_secret_file = "../{4}"
 void ClusterLayout::write_gateway_config(const ProcessLayout& gateway) const {
   const std::size_t thread_count =
       std::max<std::size_t>(1, choose_gateway_thread_count() / gateways_.size());
-  std::string thread_options =
+  const std::string thread_options =
       gateways_.size() > 1 ? fmt::format("threads = {}\n", thread_count) : "";
-  // With fewer, a polling gateway takes a core from the primary; see journal/session-workers.md.
-  constexpr std::size_t kMinPollingCoreCount = 16;
-  if (get_usable_core_count() < kMinPollingCoreCount) thread_options += "polling = \"off\"\n";
   write_private_file(
       gateway.config_path,
       fmt::format(R"(listen_address = "{}"

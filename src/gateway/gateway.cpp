@@ -32,7 +32,6 @@ constexpr Duration kThreadStatusTimeout = std::chrono::milliseconds(250);
 constexpr Duration kSuccessorPollInterval = std::chrono::milliseconds(25);
 constexpr Duration kStatusRetryInterval = std::chrono::milliseconds(250);
 constexpr Duration kUpgradePollInterval = std::chrono::milliseconds(100);
-constexpr std::size_t kMaxDefaultThreadCount = 4;
 
 void check_options(const GatewayOptions& options) {
   if (!SocketAddress(options.listen_address).is_loopback() &&
@@ -343,7 +342,10 @@ class Gateway {
 }  // namespace
 
 std::size_t choose_gateway_thread_count() {
-  return std::clamp<std::size_t>(get_usable_core_count() / 2, 1, kMaxDefaultThreadCount);
+  // One thread serves about 50,000 statements/s, and has its own connections to every node.
+  const std::size_t core_count = get_usable_core_count();
+  return core_count < 12 ? std::clamp<std::size_t>(core_count / 2, 1, 4)
+                         : std::min<std::size_t>(core_count / 3, 10);
 }
 
 void run_gateway(const GatewayOptions& options, const GatewayHandlers& handlers) {
