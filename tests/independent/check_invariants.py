@@ -14,7 +14,7 @@ from check_promises import DEFAULT_BINARY
 from invariant_checker import distributed_workloads, row_workloads
 from invariant_checker.faults import FAULTS, Cluster
 from invariant_checker.runner import run_workload
-from invariant_checker.serial_replay import SerialReplay
+from invariant_checker.serial_replay import IndexReplay, SerialReplay
 from invariant_checker.workload import Workload
 
 WORKLOADS: dict[str, type[Workload]] = {
@@ -23,7 +23,9 @@ WORKLOADS: dict[str, type[Workload]] = {
     "accounts": row_workloads.Accounts,
     "foreign_keys": row_workloads.ForeignKeys,
     "table_locks": row_workloads.TableLocks,
+    "leg_ranges": row_workloads.LegRanges,
     "serial_replay": SerialReplay,
+    "index_replay": IndexReplay,
     "journeys": distributed_workloads.Journeys,
     "distributed_replay": distributed_workloads.DistributedReplay,
 }

@@ -31,7 +31,11 @@ def test_workloads_detect_weaker_statements(
         "LEVEL SERIALIZABLE": "LEVEL READ COMMITTED",
         "events IN SHARE MODE": "events IN ROW SHARE MODE",
         "balance + amount": "balance",
+        "counters.value + 1": "counters.value + 2",
+        "parts.amount + 1": "random() * 99",
+        "items.amount + 1": "random() * 99",
         "RETURNING 'children', id": "RETURNING 'children', id / 2",
+        "SELECT sale FROM deferred_legs": "SELECT sale FROM deferred_legs OFFSET 1",
         "= ANY (%s)": "= (%s::int[])[1]",
         "SELECT * FROM fares WHERE id = %s": "SELECT * FROM fares WHERE id = %s AND random() < 0.5",
     }

@@ -272,3 +272,43 @@ class TableLocks(Workload):
     async def check_final_state(self, session: Session) -> None:
         rows = await session.run_sql("SELECT id, code FROM events")
         self.check_same_rows("events", rows, self.committed_rows)
+
+
+class LegRanges(Workload):
+    """An exclusion constraint sells each leg of a seat once, also when its check is deferred."""
+
+    schema = """
+        CREATE EXTENSION IF NOT EXISTS btree_gist;
+        CREATE TABLE immediate_legs (sale int PRIMARY KEY, seat int, legs int4range,
+            EXCLUDE USING gist (seat WITH =, legs WITH &&));
+        CREATE TABLE deferred_legs (sale int PRIMARY KEY, seat int, legs int4range,
+            EXCLUDE USING gist (seat WITH =, legs WITH &&) DEFERRABLE INITIALLY DEFERRED)"""
+    expected_sqlstates = ("23P01",)
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.sales: dict[str, Rows] = {"immediate_legs": [], "deferred_legs": []}
+
+    async def run_transaction(self, session: Session) -> None:
+        sale, table = next(self.unique_ids), session.random.choice(list(self.sales))
+        seat = sale // 40
+        insert = f"INSERT INTO {table} VALUES ({sale}, {seat}, int4range(%s, %s))"
+        if table == "immediate_legs" and session.random.random() < 0.5:
+            insert += " ON CONFLICT DO NOTHING"
+        update = f"UPDATE {table} SET legs = int4range(%s, %s) WHERE sale = {sale}"
+        async with session.run_block(mode := session.random.choice(MODES)):
+            for statement in [insert, update] if mode and sale % 3 == 0 else [insert]:
+                first_leg = session.random.randrange(30)
+                end_leg = first_leg + session.random.choice((1, 2, 5, 20))
+                rows = await session.run_with_delay(
+                    f"{statement} RETURNING sale", first_leg, end_leg
+                )
+        self.sales[table] += rows
+
+    async def check_final_state(self, session: Session) -> None:
+        for table, sales in self.sales.items():
+            rows = await session.run_sql(f"SELECT sale FROM {table}")
+            self.check_same_rows(f"rows of {table}", rows, sales)
+            query = f"SELECT seat, generate_series(lower(legs), upper(legs) - 1) FROM {table}"
+            legs = await session.run_sql(query)
+            self.check_same_rows(f"sales of one leg in {table}", legs, list(set(legs)))

@@ -105,3 +105,32 @@ class SerialReplay(Workload):
             await session.run_sql("COMMIT")
         for table, rows in final_rows.items():
             self.check_same_rows(f"rows of {table}", rows, await self.read_table(session, table))
+
+
+class IndexReplay(SerialReplay):
+    """Reads through range, GIN and partitioned indexes, and moves rows between partitions."""
+
+    schema = """
+        CREATE EXTENSION IF NOT EXISTS btree_gist;
+        CREATE TABLE stays (id int PRIMARY KEY, room int, days int4range, tags int[],
+            EXCLUDE USING gist (room WITH =, days WITH &&));
+        CREATE INDEX ON stays USING gin (tags);
+        CREATE TABLE parts (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id);
+        CREATE TABLE low_parts PARTITION OF parts FOR VALUES FROM (0) TO (30);
+        CREATE TABLE other_parts PARTITION OF parts DEFAULT"""
+    tables = ("stays", "parts")
+    days = "(SELECT int4range(day, day + 1 + %s %% 20) FROM (SELECT %s::int) first (day))"
+    statements = (
+        f"SELECT id FROM stays WHERE room = %s %% 5 AND days && {days}",
+        "SELECT id FROM stays WHERE room = %s %% 5 AND days @> %s::int FOR UPDATE",
+        "SELECT id, room FROM stays WHERE tags && ARRAY[%s, %s]::int[]",
+        f"INSERT INTO stays VALUES (%s, %s %% 5, {days}, ARRAY[%s, %s])",
+        f"INSERT INTO stays VALUES (%s, %s %% 5, {days}) ON CONFLICT DO NOTHING RETURNING id",
+        f"UPDATE stays SET days = {days}, tags = ARRAY[%s] WHERE id = %s RETURNING room",
+        "DELETE FROM stays WHERE tags @> ARRAY[%s]::int[] RETURNING id",
+        "DELETE FROM stays WHERE room = %s %% 5 AND days @> %s::int RETURNING id",
+        "SELECT * FROM parts WHERE id > %s ORDER BY id LIMIT 2",
+        "INSERT INTO parts VALUES (%s, 0) ON CONFLICT (id) DO UPDATE SET amount = parts.amount + 1",
+        "UPDATE parts SET id = %s WHERE id = %s RETURNING *",
+        "DELETE FROM parts WHERE id = %s RETURNING *",
+    )

@@ -91,7 +91,7 @@ class Workload:
             self.violations.append(f"{subject}: got {actual}, expected {expected}")
 
     def check_same_rows(self, subject: str, actual: Rows, expected: Rows) -> None:
-        actual_counts, expected_counts = Counter(actual), Counter(expected)
+        actual_counts, expected_counts = Counter(map(str, actual)), Counter(map(str, expected))
         self.check_equal(f"surplus {subject}", list(actual_counts - expected_counts)[:5], [])
         self.check_equal(f"missing {subject}", list(expected_counts - actual_counts)[:5], [])
 
