@@ -11,6 +11,9 @@ struct SqlState {
   friend bool operator==(const SqlState&, const SqlState&) = default;
 };
 
+// Returns `code` with static storage. Thread-safe. Throws 54000 past 65,536 different codes.
+SqlState intern_sqlstate(std::string_view code);
+
 // Named after PostgreSQL's condition names, in code order.
 namespace sqlstate {
 
@@ -23,11 +26,13 @@ inline constexpr SqlState kTransactionResolutionUnknown{"08007"};
 inline constexpr SqlState kProtocolViolation{"08P01"};
 inline constexpr SqlState kFeatureNotSupported{"0A000"};
 inline constexpr SqlState kInvalidGrantOperation{"0LP01"};
+inline constexpr SqlState kStackedDiagnosticsAccessedWithoutActiveHandler{"0Z002"};
 inline constexpr SqlState kCardinalityViolation{"21000"};
 inline constexpr SqlState kDataException{"22000"};
 inline constexpr SqlState kStringDataRightTruncation{"22001"};
 inline constexpr SqlState kNumericValueOutOfRange{"22003"};
 inline constexpr SqlState kNullValueNotAllowed{"22004"};
+inline constexpr SqlState kErrorInAssignment{"22005"};
 inline constexpr SqlState kInvalidDatetimeFormat{"22007"};
 inline constexpr SqlState kDatetimeFieldOverflow{"22008"};
 inline constexpr SqlState kInvalidTimeZoneDisplacementValue{"22009"};
@@ -66,9 +71,11 @@ inline constexpr SqlState kNoActiveSqlTransaction{"25P01"};
 inline constexpr SqlState kInFailedSqlTransaction{"25P02"};
 inline constexpr SqlState kIdleInTransactionSessionTimeout{"25P03"};
 inline constexpr SqlState kInvalidSqlStatementName{"26000"};
+inline constexpr SqlState kTriggeredDataChangeViolation{"27000"};
 inline constexpr SqlState kInvalidAuthorizationSpecification{"28000"};
 inline constexpr SqlState kInvalidPassword{"28P01"};
 inline constexpr SqlState kDependentObjectsStillExist{"2BP01"};
+inline constexpr SqlState kInvalidTransactionTermination{"2D000"};
 inline constexpr SqlState kInvalidCursorName{"34000"};
 inline constexpr SqlState kInvalidSavepointSpecification{"3B001"};
 inline constexpr SqlState kInvalidCatalogName{"3D000"};
@@ -88,6 +95,7 @@ inline constexpr SqlState kUndefinedColumn{"42703"};
 inline constexpr SqlState kUndefinedObject{"42704"};
 inline constexpr SqlState kDuplicateObject{"42710"};
 inline constexpr SqlState kDuplicateAlias{"42712"};
+inline constexpr SqlState kDuplicateFunction{"42723"};
 inline constexpr SqlState kAmbiguousFunction{"42725"};
 inline constexpr SqlState kGroupingError{"42803"};
 inline constexpr SqlState kDatatypeMismatch{"42804"};
@@ -107,6 +115,7 @@ inline constexpr SqlState kAmbiguousParameter{"42P08"};
 inline constexpr SqlState kAmbiguousAlias{"42P09"};
 inline constexpr SqlState kInvalidColumnReference{"42P10"};
 inline constexpr SqlState kInvalidCursorDefinition{"42P11"};
+inline constexpr SqlState kInvalidFunctionDefinition{"42P13"};
 inline constexpr SqlState kInvalidTableDefinition{"42P16"};
 inline constexpr SqlState kInvalidObjectDefinition{"42P17"};
 inline constexpr SqlState kIndeterminateDatatype{"42P18"};
@@ -114,6 +123,7 @@ inline constexpr SqlState kInvalidRecursion{"42P19"};
 inline constexpr SqlState kWindowingError{"42P20"};
 inline constexpr SqlState kCollationMismatch{"42P21"};
 inline constexpr SqlState kIndeterminateCollation{"42P22"};
+inline constexpr SqlState kWithCheckOptionViolation{"44000"};
 inline constexpr SqlState kInsufficientResources{"53000"};
 inline constexpr SqlState kDiskFull{"53100"};
 inline constexpr SqlState kOutOfMemory{"53200"};
@@ -132,6 +142,9 @@ inline constexpr SqlState kAdminShutdown{"57P01"};
 inline constexpr SqlState kCannotConnectNow{"57P03"};
 inline constexpr SqlState kIdleSessionTimeout{"57P05"};
 inline constexpr SqlState kSnapshotTooOld{"72000"};
+inline constexpr SqlState kRaiseException{"P0001"};
+inline constexpr SqlState kNoDataFound{"P0002"};
+inline constexpr SqlState kTooManyRows{"P0003"};
 inline constexpr SqlState kInternalError{"XX000"};
 inline constexpr SqlState kDataCorrupted{"XX001"};
 inline constexpr SqlState kIndexCorrupted{"XX002"};

@@ -1,1 +1,1 @@
-holdfast_add_library(engine holdfast_request)
+holdfast_add_library(engine holdfast_request holdfast_routines)

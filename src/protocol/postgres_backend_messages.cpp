@@ -14,7 +14,8 @@ namespace {
 // An error may quote input of any size, but its reply must fit in an envelope.
 constexpr std::size_t kMaxErrorFieldSize = std::size_t{32} << 10;
 
-constexpr std::array<std::string_view, 4> kSeverityNames = {"FATAL", "ERROR", "WARNING", "NOTICE"};
+constexpr std::array<std::string_view, 7> kSeverityNames = {"FATAL", "ERROR", "WARNING", "NOTICE",
+                                                            "INFO",  "LOG",   "DEBUG"};
 
 constexpr auto kErrorFieldCodes = std::to_array<std::pair<char, std::string_view ErrorFields::*>>({
     {'S', &ErrorFields::severity},

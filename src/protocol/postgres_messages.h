@@ -64,7 +64,7 @@ enum class BackendType : char {
 enum class Format : std::uint8_t { kText = 0, kBinary = 1 };
 enum class ObjectKind : char { kStatement = 'S', kPortal = 'P' };
 enum class TransactionStatus : char { kIdle = 'I', kInTransaction = 'T', kFailed = 'E' };
-enum class Severity : std::uint8_t { kFatal, kError, kWarning, kNotice };
+enum class Severity : std::uint8_t { kFatal, kError, kWarning, kNotice, kInfo, kLog, kDebug };
 
 // A parameter or column value. Absent means NULL.
 using FieldValue = std::optional<std::string_view>;

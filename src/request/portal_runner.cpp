@@ -57,16 +57,6 @@ void stage_query(SessionEnvironment& environment, Session& session, const sql::O
   stage_string(environment, session, query.literals);
 }
 
-// A held cursor of an earlier transaction reads no table.
-std::vector<TreeId> list_cursor_objects(const Session& session) {
-  std::vector<TreeId> ids;
-  for (const auto& [name, snapshot] : session.transaction_portals) {
-    const std::vector<TreeId>& portal_ids = session.portals.find(name)->read_object_ids;
-    ids.insert(ids.end(), portal_ids.begin(), portal_ids.end());
-  }
-  return ids;
-}
-
 }  // namespace
 
 bool PortalRunner::can_run(const sql::Statement& statement) {
@@ -133,7 +123,7 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
 
   std::vector<TreeId> cursor_object_ids;
   if (!session_.transaction_portals.empty() && statement.is_ddl()) {
-    cursor_object_ids = list_cursor_objects(session_);
+    cursor_object_ids = scope->list_cursor_objects();
     scope->get_context().cursor_object_ids = cursor_object_ids;
   }
 
@@ -148,12 +138,14 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
   const sql::PauseOptions pause{&segments, consumer.has_row_limit()};
   const auto parameters = decode_stored_values(portal.parameters);
   sql::ExecutionResult execution;
+  std::map<std::string, Portal> routine_cursors;
   try {
     execution = position != nullptr
                     ? environment_.sql.continue_query(statement, portal.query, parameters,
                                                       position->query_state, pause, context, sink)
                     : environment_.sql.execute_statement(statement, source.parameter_types,
                                                          parameters, pause, context, sink);
+    routine_cursors = scope->make_cursor_portals();
     stage_query(environment_, session_, execution.query);
     if (execution.state) stage_string(environment_, session_, execution.state->operator_state);
   } catch (const SqlException&) {
@@ -162,6 +154,7 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
     throw;
   }
   if (fixes_snapshot) scope->finish_step();
+  for (auto& [name, cursor] : routine_cursors) session_.store_portal(name, std::move(cursor));
 
   opened_query_ = std::move(execution.query);
   is_repeatable_ = execution.is_repeatable;

@@ -31,7 +31,16 @@ static_assert(std::max(sql::kMaxDateTimeSize, sql::kMaxSmallNumericSize) <=
 
 void append_notice(Session& session, postgres::Severity severity, const SqlError& notice) {
   const std::string level = *session.settings->find_value("client_min_messages");
-  if (level == "error" || (level == "warning" && severity == postgres::Severity::kNotice)) return;
+  using enum postgres::Severity;
+  postgres::Severity max_severity = kDebug;
+  for (const auto& [name, value] : {std::pair{"error", kError},
+                                    {"warning", kWarning},
+                                    {"notice", kNotice},
+                                    {"info", kInfo},
+                                    {"log", kLog}}) {
+    if (level == name) max_severity = value;
+  }
+  if (severity > max_severity && severity != kInfo) return;
   // A function can raise a notice for each row, and a step cannot pause for them.
   if (session.reply.get_size_with_output() >= 2 * kChunkSize) return;
   std::string message;

@@ -6,6 +6,7 @@
 #include "request/snapshot_phase.h"
 #include "session/session.h"
 #include "sql/executor/snapshot_reads.h"
+#include "sql/routine_runner.h"
 #include "txn/data_access.h"
 
 namespace holdfast {
@@ -45,6 +46,10 @@ class StatementScope final : private sql::SessionServices {
   // Fixes the transaction's snapshot and mode, if this is its first query, and stores what the
   // step has read in the snapshot phase.
   void fix_transaction_view();
+  [[nodiscard]] std::vector<TreeId> list_cursor_objects() const override;
+  // Returns a portal for each cursor that a routine has left open. Suspends.
+  std::map<std::string, Portal> make_cursor_portals();
+
   // These two are called after the step's last suspension. The second does both of the others.
   void apply_settings();  // Throws 40001 if a restart has not repeated the release of a lock.
   void finish_step();
@@ -79,6 +84,20 @@ class StatementScope final : private sql::SessionServices {
   void add_unlocked_reads(std::string_view batch) override;
   void send_notice(std::string_view severity, const SqlError& notice) override;
 
+  // Defined in routine_services.cpp.
+  class StepSavepoint;
+  std::string_view get_search_path() const override;
+  std::optional<std::string> exchange_local_setting(
+      const std::string& name, const std::optional<std::string>& value) override;
+  std::unique_ptr<sql::Subtransaction> begin_subtransaction() override;
+  sql::RoutineCursors& get_routine_cursors() override;
+  bool has_portal(std::string_view name) const override;
+  void expect_writes() override;
+  [[nodiscard]] const Settings& get_present_settings() const {
+    return changed_settings_ ? *changed_settings_ : *session_.settings;
+  }
+  void update_format_settings();
+
   // Returns `function(effects)`, which runs on the write thread.
   template <typename Function>
   auto use_effects(const Function& function);
@@ -97,6 +116,8 @@ class StatementScope final : private sql::SessionServices {
   bool is_read_only_query_ = false;
   std::unique_ptr<Settings> changed_settings_;
   std::optional<SequenceValues> changed_sequences_;
+  std::uint64_t subtransaction_count_ = 0;
+  sql::RoutineCursors routine_cursors_;
 };
 
 }  // namespace holdfast

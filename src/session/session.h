@@ -53,6 +53,7 @@ struct SessionEnvironment {
   Scheduler& scheduler;
   MemoryBudget& memory_budget;
   sql::SqlProcessor& sql;
+  sql::RoutineRunner& routines;
   StatementPool& statement_pool;
   Random& random;
   std::string database_name;

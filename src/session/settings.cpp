@@ -168,6 +168,16 @@ void Settings::set_value(std::string_view name, const std::optional<std::string>
   memory_size.value.reset();
 }
 
+std::optional<std::string> Settings::exchange_local_value(std::string_view name,
+                                                          const std::optional<std::string>& value) {
+  const std::string key = make_key(name);
+  auto previous = assigned.local_values.extract(key);
+  if (value) assigned.local_values[key] = *value;
+  parsed_values.value.reset();
+  memory_size.value.reset();
+  return previous ? std::optional(std::move(previous.mapped())) : std::nullopt;
+}
+
 void Settings::restore_values(AssignedSettings values) {
   assigned = std::move(values);
   has_unreported_changes = true;

@@ -24,6 +24,8 @@ using SettingMap = std::map<std::string, std::string, std::less<>>;
 struct AssignedSettings {
   [[nodiscard]] std::size_t get_memory_size() const;
 
+  bool operator==(const AssignedSettings&) const = default;
+
   SettingMap session_values;
   SettingMap local_values;  // SET LOCAL; they hide session values until the transaction ends.
 };
@@ -70,6 +72,9 @@ struct Settings {
   // An absent `value` means the default. Throws SqlException for an unknown name or invalid value.
   void set_value(std::string_view name, const std::optional<std::string>& value, bool is_local);
   void restore_values(AssignedSettings values);
+  // See SessionServices::exchange_local_setting().
+  std::optional<std::string> exchange_local_value(std::string_view name,
+                                                  const std::optional<std::string>& value);
 
   [[nodiscard]] std::optional<std::string> find_value(std::string_view name) const;
   [[nodiscard]] const ParsedSettings& get_parsed_values() const;

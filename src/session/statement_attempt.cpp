@@ -37,6 +37,10 @@ void StatementAttempt::finish_attempt() {
   if (effects_) effects_->store_lock_counts();
   // An earlier attempt may have taken locks that this one has not.
   if (is_resumed_) release_uncounted_advisory_locks();
+  // It may also hold locks under the numbers of subtransactions that this one has not started. No
+  // later savepoint may release those.
+  constexpr std::uint64_t kMaxSubtransactionCount = std::uint64_t{1} << 36;
+  if (is_resumed_) session_.counters.edit().savepoint_count += kMaxSubtransactionCount;
   const bool keeps_reservations = session_.transaction->keeps_every_lock();
   session_.handle->finish_step(keeps_reservations);
   discard_attempt();

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include <memory>
 #include "common/event_loop.h"
 #include "common/random.h"
 #include "common/sql_error.h"
@@ -63,6 +64,16 @@ struct SequencePosition {
 
 // Performs a setval call. Never suspends.
 using SequenceSetter = absl::FunctionRef<void(bool may_move_back)>;
+
+// A savepoint within one step. Destroying it keeps its changes.
+class Subtransaction {
+ public:
+  virtual ~Subtransaction() = default;
+  virtual void roll_back() = 0;  // May suspend.
+};
+
+struct RoutineCursor;  // Defined in routine_runner.h.
+using RoutineCursors = std::map<std::string, RoutineCursor, std::less<>>;
 
 // Session state that SQL functions read and change. Changes take effect in the session, and are
 // mirrored, only if the statement completes.
@@ -129,13 +140,36 @@ class SessionServices {
     throw_unsupported("a serializable read of a view outside a session");
   }
 
-  // `severity` is "NOTICE" or "WARNING".
+  // The following functions are for routines, which run only in a session.
+
+  // The present value of the setting. It is valid until a setting changes.
+  [[nodiscard]] virtual std::string_view get_search_path() const { HOLDFAST_UNREACHABLE(); }
+  // Replaces or removes the canonical value that SET LOCAL assigns, and returns the previous one.
+  virtual std::optional<std::string> exchange_local_setting(
+      const std::string& /*name*/, const std::optional<std::string>& /*value*/) {
+    HOLDFAST_UNREACHABLE();
+  }
+  // Precondition: the command has no open write set.
+  virtual std::unique_ptr<Subtransaction> begin_subtransaction() { HOLDFAST_UNREACHABLE(); }
+  // Those that are open at the end of the step become portals.
+  virtual RoutineCursors& get_routine_cursors() { HOLDFAST_UNREACHABLE(); }
+  [[nodiscard]] virtual bool has_portal(std::string_view /*name*/) const { return false; }
+  // See ExecutionContext::cursor_object_ids.
+  [[nodiscard]] virtual std::vector<TreeId> list_cursor_objects() const { return {}; }
+  // A query that seemed to only read calls a volatile routine. Updates the ExecutionContext.
+  virtual void expect_writes() {}
+
+  // `severity` is "WARNING", "NOTICE", "INFO", "LOG" or "DEBUG".
   virtual void send_notice(std::string_view severity, const SqlError& notice) = 0;
 };
 
 class Authorizer;
 class DistributionContext;
 class SnapshotReadSet;
+class RoutineRunner;
+class RunningRoutine;
+class VariableSource;
+struct StatementPlan;
 struct FormatSettings;  // Defined in sql/types: the time zone and other output settings.
 
 // Values of kCatalogTree by key. Nothing stands for a key that was absent.
@@ -165,7 +199,7 @@ struct ExecutionContext {
   std::string_view database_name;
   std::string_view search_path = "public";  // The setting, as of the start of the statement.
   // Set while a plan runs. Its functions then resolve names with get_search_path_text().
-  bool is_running_plan = false;
+  const StatementPlan* running_plan = nullptr;
   // Bytes that sorts, hash tables and other buffers of the statement may use; beyond it, 53200.
   std::size_t memory_limit;
   // For DDL: StatementDescription::read_object_ids of the session's open cursors.
@@ -176,6 +210,34 @@ struct ExecutionContext {
   // The statement writes rows whose defaults and triggers have run on another pair.
   bool is_applying_rows = false;
   SnapshotReadSet* snapshot_reads = nullptr;  // Only for a session under two-phase locking.
+
+  RoutineRunner* routines = nullptr;  // Null outside a session.
+  // These two are set within a routine.
+  const ExecutionContext* caller = nullptr;
+  const RunningRoutine* call = nullptr;
+  VariableSource* variables = nullptr;  // Set while a statement of a routine is resolved.
+  bool can_end_transaction = false;  // The statement is a CALL or a DO outside a transaction block.
+
+  [[nodiscard]] RoutineRunner& get_routines() const {
+    if (routines == nullptr) throw_unsupported("a call of a routine outside a session");
+    return *routines;
+  }
+
+  // Returns the context of a routine that this statement calls.
+  [[nodiscard]] ExecutionContext make_nested_context() const {
+    ExecutionContext context = *this;
+    context.caller = this;
+    context.is_sole_ddl = context.allows_write_list = context.can_end_transaction = false;
+    context.running_plan = nullptr;
+    context.literal_settings = nullptr;
+    context.variables = nullptr;
+    return context;
+  }
+
+  // Unlike `user_name`, it does not follow SECURITY DEFINER.
+  [[nodiscard]] std::string_view get_session_user_name() const {
+    return caller != nullptr ? caller->get_session_user_name() : user_name;
+  }
 
   [[nodiscard]] std::optional<std::string> get_time_zone_text() const {
     return session.get_setting("timezone");

@@ -27,6 +27,7 @@ inline constexpr PrivilegeSet kUsagePrivilege = 32;
 inline constexpr PrivilegeSet kReferencesPrivilege = 64;
 inline constexpr PrivilegeSet kTriggerPrivilege = 128;
 inline constexpr PrivilegeSet kMaintainPrivilege = 256;
+inline constexpr PrivilegeSet kExecutePrivilege = 512;
 
 inline constexpr PrivilegeSet kTablePrivileges =
     kSelectPrivilege | kInsertPrivilege | kUpdatePrivilege | kDeletePrivilege | kTruncatePrivilege;
@@ -45,6 +46,7 @@ inline std::optional<PrivilegeSet> find_privilege(std::string_view name) {
   if (name == "update") return kUpdatePrivilege;
   if (name == "delete") return kDeletePrivilege;
   if (name == "truncate") return kTruncatePrivilege;
+  if (name == "execute") return kExecutePrivilege;
   if (name == "usage") return kUsagePrivilege;
   if (name == "references") return kReferencesPrivilege;
   if (name == "trigger") return kTriggerPrivilege;

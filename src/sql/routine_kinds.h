@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 namespace holdfast::sql {
 
@@ -26,6 +27,10 @@ enum class ParallelSafety : std::uint8_t { kUnsafe = 'u', kRestricted = 'r', kSa
 
 // The values are the OIDs in pg_language.
 enum class RoutineLanguage : std::uint16_t { kInternal = 12, kSql = 14, kPlpgsql = 13000 };
+
+constexpr std::string_view get_kind_name(RoutineKind kind) {
+  return kind == RoutineKind::kProcedure ? "procedure" : "function";
+}
 
 constexpr bool is_input_mode(ParameterMode mode) {
   return mode != ParameterMode::kOut && mode != ParameterMode::kTable;

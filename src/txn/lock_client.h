@@ -103,6 +103,7 @@ class LockClient {
   // See LockState. Never suspends.
   [[nodiscard]] bool has_exclusive_table_request() const;
   [[nodiscard]] SavepointNumber get_savepoint_number() const { return savepoint_number_; }
+  void set_savepoint_number(SavepointNumber number) { savepoint_number_ = number; }
   // See LockTable::find_blockers().
   [[nodiscard]] std::vector<SessionId> find_blockers(SessionId session_id) {
     return task_.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {

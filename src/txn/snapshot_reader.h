@@ -86,6 +86,7 @@ class SnapshotReader {
   void check_snapshot() const { resolver_.check_snapshot(kFirstUserTree, ReadMode::kSnapshot); }
 
  private:
+  friend class NestedView;
   friend class Scanner;
 
   // No commit is newer than a released snapshot.

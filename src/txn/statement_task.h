@@ -93,6 +93,7 @@ class StatementTask {
   // Retains the versions of `sequence` instead of the previous ones. A pin that
   // run_on_write_thread() has made ends with that call, and leaves the worker's pin alone.
   void pin_snapshot(CommitSequence sequence);
+  [[nodiscard]] std::optional<Snapshot>& get_snapshot_pin() const { return *thread_.snapshot_pin; }
   void unpin_snapshot() { thread_.snapshot_pin->reset(); }
   [[nodiscard]] bool is_snapshot_expired(CommitSequence sequence) const {
     return manager_.versions.is_snapshot_expired(sequence);

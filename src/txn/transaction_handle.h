@@ -48,6 +48,7 @@ class TransactionHandle {
   // Some of the transaction's locks are remembered, so that a repeated request needs no call.
   [[nodiscard]] bool is_lock_remembered(const LockRequest& request) const;
   void remember_lock(const LockRequest& request);
+  void forget_locks() { remembered_locks_.clear(); }
 
   [[nodiscard]] TransactionSummary get_summary() const {
     return link_.has_thread() ? summary_ : summarize_transaction(link_.get_manager(), session_id_);

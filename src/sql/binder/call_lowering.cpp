@@ -10,6 +10,7 @@
 #include "sql/binder/compared_operands.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/expression_lowering.h"
+#include "sql/binder/function_lowering.h"
 #include "sql/binder/volatile_calls.h"
 
 namespace holdfast::sql {
@@ -178,12 +179,11 @@ ExpressionPtr add_generator(Scope& scope, const ExpressionPtr& call, const Value
 
 }  // namespace
 
-ExpressionPtr lower_call(Scope& scope, const ResolvedExpression& expression,
-                         const resolved::Call& node) {
-  const Function& function = get_function(node.function_id);
-  ExpressionPtr call = build_call(scope.state, function, expression.type.id,
-                                  lower_operands(scope, function, expression.arguments));
-  return function.is_set_returning() ? add_generator(scope, call, expression.type) : call;
+ExpressionPtr lower_call(Scope& scope, const ResolvedExpression& expression) {
+  ExpressionPtr call = build_resolved_call(
+      scope.state, expression,
+      lower_expressions(scope, list_call_inputs(expression, scope.state.context.catalog)));
+  return is_set_returning_call(expression) ? add_generator(scope, call, expression.type) : call;
 }
 
 ExpressionPtr lower_call(Scope& scope, const ResolvedExpression& expression,

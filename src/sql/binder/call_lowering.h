@@ -7,8 +7,8 @@
 namespace holdfast::sql {
 
 // `node` is that of `expression`.
-ExpressionPtr lower_call(Scope& scope, const ResolvedExpression& expression,
-                         const resolved::Call& node);
+ExpressionPtr lower_call(Scope& scope,
+                         const ResolvedExpression& expression);  // A Call or a RoutineCall.
 ExpressionPtr lower_call(Scope& scope, const ResolvedExpression& expression,
                          const resolved::AggregateCall& node);
 ExpressionPtr lower_call(Scope& scope, const ResolvedExpression& expression,

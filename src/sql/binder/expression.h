@@ -116,8 +116,17 @@ struct AggregateCall {
 
 // A call of a set-returning function.
 struct GeneratorCall {
-  ExpressionPtr call;              // A kCall. It is never evaluated directly.
-  std::vector<Slot> result_slots;  // One for each element of the RowGenerator's row.
+  ExpressionPtr call;  // A kCall. It is never evaluated directly.
+  std::vector<Slot>
+      result_slots;  // One for each element of the RowGenerator's row, or of `fields`.
+
+  struct Field {
+    std::uint32_t index = 0;
+    TypeId type_id{};
+  };
+  // If there are any, each row is a record of `record_size` fields, and the results are these.
+  std::vector<Field> fields;
+  std::uint32_t record_size = 0;
 };
 
 struct WindowFrameBound {

@@ -49,8 +49,11 @@ class NodeLowering {
   ExpressionPtr operator()(const resolved::ColumnDefault& node) {
     return get_column_default(scope_, node.number);
   }
-  ExpressionPtr operator()(const resolved::Call& node) {
-    return lower_call(scope_, expression_, node);
+  ExpressionPtr operator()(const resolved::Call& /*node*/) {
+    return lower_call(scope_, expression_);
+  }
+  ExpressionPtr operator()(const resolved::RoutineCall& /*node*/) {
+    return lower_call(scope_, expression_);
   }
   ExpressionPtr operator()(const resolved::AggregateCall& node) {
     return lower_call(scope_, expression_, node);

@@ -9,6 +9,7 @@
 #include "sql/binder/call_builder.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/expression_lowering.h"
+#include "sql/binder/function_lowering.h"
 #include "sql/binder/function_rescans.h"
 #include "sql/binder/hidden_rows.h"
 #include "sql/binder/hierarchy_lowering.h"
@@ -125,8 +126,8 @@ class SourceLowering {
   }
 
   RelationPtr operator()(const resolved::FunctionTable& source) {
-    const auto* call = source.calls[0]->find_node<resolved::Call>();
-    if (call != nullptr && get_function(call->function_id).is_set_returning()) {
+    if (is_set_returning_call(*source.calls[0]) ||
+        (!source.expansions.empty() && !source.expansions[0].fields.empty())) {
       return lower_set_returning_calls(source);
     }
     ValuesNode node{
@@ -210,17 +211,40 @@ class SourceLowering {
     return allocate_columns({}, columns);
   }
 
+  // The result has the right number of slots. `columns` are the fields that become columns.
+  GeneratorCall lower_generator(const ResolvedPtr& call, std::span<const RecordField> columns) {
+    CatalogReader& catalog = state_.context.catalog;
+    const auto lower_inputs = [&](const ResolvedList& inputs) {
+      return keep_volatile_arguments(scope_, lower_expressions(scope_, inputs));
+    };
+    GeneratorCall result{
+        is_set_returning_call(*call)
+            ? build_resolved_call(state_, *call, lower_inputs(list_call_inputs(*call, catalog)))
+            : make_single_row_generator(lower_inputs({call})[0])};
+    // A routine runs once, however often its rows are read.
+    if (call->has_node<resolved::RoutineCall>() && is_set_returning_call(*call))
+      result.call =
+          replace_arguments(*result.call, keep_volatile_arguments(scope_, result.call->arguments));
+    const std::size_t output_count = result.call->function->output_columns.size();
+    result.result_slots.resize(std::max({output_count, columns.size(), std::size_t{1}}));
+    if (output_count > 1 || columns.empty()) return result;
+    const std::vector<RecordField> fields = list_row_fields(*call->type.row_type, catalog);
+    for (const RecordField& column : columns)
+      result.fields.push_back(
+          {static_cast<std::uint32_t>(get_field_index(fields, column.number)), column.type_id});
+    result.record_size = static_cast<std::uint32_t>(fields.size());
+    return result;
+  }
+
   RelationPtr lower_set_returning_calls(const resolved::FunctionTable& source) {
     GenerateNode node;
     for (const ResolvedPtr& call : source.calls) {
-      node.calls.push_back({build_call(
-          state_, get_callee(*call), call->type.id,
-          keep_volatile_arguments(scope_, lower_expressions(scope_, call->arguments)))});
+      node.calls.push_back(lower_generator(
+          call, source.expansions.empty() ? std::span<const RecordField>()
+                                          : source.expansions[node.calls.size()].fields));
     }
     Slot slot = allocate_function_columns().front();
     for (GeneratorCall& call : node.calls) {
-      call.result_slots.resize(
-          std::max<std::size_t>(call.call->function->output_columns.size(), 1));
       for (Slot& result_slot : call.result_slots) result_slot = slot++;
     }
     if (source.has_ordinality) node.ordinality_slot = slot;

@@ -18,7 +18,7 @@ namespace {
 }  // namespace
 
 PrivilegeSet Authorization::get_privileges(ObjectId relation_id) const {
-  if (is_owner) return kGrantableTablePrivileges | kSequencePrivileges;
+  if (is_owner) return kGrantableTablePrivileges | kSequencePrivileges | kExecutePrivilege;
   const auto entry = privileges.find(relation_id);
   return entry == privileges.end() ? 0 : entry->second;
 }

@@ -98,7 +98,7 @@ void CatalogReader::check_schema_usage(std::string_view name) {
 const std::vector<std::string>& CatalogReader::get_search_path() {
   if (search_path_) return *search_path_;
   if (context_ == nullptr) return search_path_.emplace({std::string(kPublicSchema)});
-  if (context_->is_running_plan) read_set_.search_path_ = context_->get_search_path_text();
+  if (context_->running_plan != nullptr) read_set_.search_path_ = context_->get_search_path_text();
   if (!read_set_.search_path_) read_set_.search_path_ = context_->search_path;
   std::vector<std::string> path;
   for (std::string& name : parse_identifier_list(*read_set_.search_path_, ',').value_or(path)) {

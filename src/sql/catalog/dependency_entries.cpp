@@ -25,6 +25,7 @@ void add_entries(const TreeDependencies& dependencies, DependencyEntry dependent
   for (const ObjectId id : dependencies.primary_key_table_ids) add_entry(kPrimaryKey, id);
   for (const ObjectId id : dependencies.enum_ids) add_entry(kEnum, id);
   for (const ObjectId id : dependencies.schema_ids) add_entry(kSchema, id);
+  for (const ObjectId id : dependencies.routine_ids) add_entry(kRoutine, id);
 }
 
 }  // namespace
@@ -63,6 +64,20 @@ std::set<DependencyEntry> list_dependencies(const TableDefinition& table) {
     add_expression(check.expression,
                    {.table_id = table.id, .dependent_kind = kCheck, .dependent_id = check.id});
   }
+  return entries;
+}
+
+std::set<DependencyEntry> list_dependencies(const RoutineDefinition& routine) {
+  const DependencyEntry dependent{.table_id = routine.id,
+                                  .dependent_kind = DependentKind::kRoutine};
+  std::set<DependencyEntry> entries;
+  TreeDependencies types;
+  types.add_type(routine.result_type);
+  for (const RoutineParameter& parameter : routine.parameters) {
+    types.add_type(parameter.type_id);
+    add_entries(collect_dependencies(parameter.default_expression, kNoObject), dependent, entries);
+  }
+  add_entries(types, dependent, entries);
   return entries;
 }
 

@@ -12,6 +12,7 @@
 #include <string>
 
 #include "sql/catalog/definitions.h"
+#include "sql/catalog/routine_definition.h"
 
 namespace holdfast::sql {
 
@@ -21,6 +22,7 @@ enum class ReferencedKind : std::uint8_t {
   kPrimaryKey = 1,  // That of the table `referenced_id`.
   kEnum = 2,
   kSchema = 3,
+  kRoutine = 10,
 };
 enum class DependentKind : std::uint8_t {
   kView = 0,
@@ -28,6 +30,7 @@ enum class DependentKind : std::uint8_t {
   kDefault = 2,
   kIndex = 3,
   kCheck = 4,
+  kRoutine = 10,  // Through its signature. `table_id` is the id of the routine.
 };
 
 // Its positional encoding is its key, so the order of the fields is stored.
@@ -44,6 +47,7 @@ struct DependencyEntry {
 };
 
 std::set<DependencyEntry> list_dependencies(const TableDefinition& table);
+std::set<DependencyEntry> list_dependencies(const RoutineDefinition& routine);
 
 // Returns the prefix of the keys of all entries with `referenced_id`.
 std::string make_dependents_prefix(ObjectId referenced_id);

@@ -23,7 +23,12 @@ struct SessionDefaults {
 };
 
 // The values are those of pg_default_acl.defaclobjtype.
-enum class DefaultAclKind : std::uint8_t { kTables = 'r', kSequences = 'S', kSchemas = 'n' };
+enum class DefaultAclKind : std::uint8_t {
+  kTables = 'r',
+  kSequences = 'S',
+  kSchemas = 'n',
+  kRoutines = 'f'
+};
 
 struct DefaultPrivileges {
   ObjectId id = kNoObject;

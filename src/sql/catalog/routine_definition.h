@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include "sql/catalog/definitions.h"
 #include "sql/functions/function.h"
 #include "sql/routine_kinds.h"
@@ -37,6 +38,10 @@ struct RoutineDefinition {
   // Without it, only a role with a grant in RoleDefinition::privileges may call the routine.
   bool is_executable_by_public = true;
   std::string comment;
+
+  [[nodiscard]] bool has_output_parameter() const {
+    return std::ranges::any_of(parameters, is_output_mode, &RoutineParameter::mode);
+  }
 
   // Returns the types that identify the routine among those of its name.
   [[nodiscard]] std::vector<TypeId> list_input_types() const {

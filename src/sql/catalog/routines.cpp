@@ -7,7 +7,9 @@
 #include "sql/catalog/virtual_tables.h"
 #include "sql/functions/window_functions.h"
 #include "sql/parser/sql_text.h"
+#include "sql/resolved/tree_encoding.h"
 #include "sql/types/type_info.h"
+#include "sql/types/value_errors.h"
 
 namespace holdfast::sql {
 namespace {
@@ -119,6 +121,80 @@ std::vector<RoutinePtr> list_all_routines(CatalogReader& catalog) {
   std::vector<RoutinePtr> routines = get_builtin_routines();
   std::ranges::move(catalog.list_stored_routines(), std::back_inserter(routines));
   return routines;
+}
+
+RoutinePtr get_called_routine(const resolved::RoutineCall& call, CatalogReader& catalog) {
+  RoutinePtr routine = catalog.find_stored_routine(call.routine_id);
+  if (routine && std::ranges::all_of(call.parameter_indexes, [&](std::uint32_t index) {
+        return index < routine->parameters.size();
+      }))
+    return routine;
+  throw_formatted_error(sqlstate::kUndefinedFunction, "function with OID {} does not exist",
+                        to_integer(call.routine_id));
+}
+
+ResolvedList list_routine_inputs(const RoutineDefinition& routine,
+                                 const resolved::RoutineCall& call, const ResolvedList& arguments) {
+  ResolvedList inputs;
+  for (std::uint32_t index = 0; index < routine.parameters.size(); ++index) {
+    const RoutineParameter& parameter = routine.parameters[index];
+    if (!is_input_mode(parameter.mode)) continue;
+    const auto match = std::ranges::find(call.parameter_indexes, index);
+    inputs.push_back(match == call.parameter_indexes.end()
+                         ? decode_expression(parameter.default_expression)
+                         : arguments[match - call.parameter_indexes.begin()]);
+  }
+  return inputs;
+}
+
+bool is_polymorphic_type(TypeId type) {
+  return !is_user_type(type) && type != TypeId::kAny && get_type_info(type).name.starts_with("any");
+}
+
+TypeId instantiate_type(TypeId type, const RoutineDefinition& routine,
+                        std::span<const TypeId> input_types) {
+  if (!is_polymorphic_type(type)) return type;
+  const auto is_compatible = [](TypeId other) {
+    return other == TypeId::kAnyCompatible || other == TypeId::kAnyCompatibleArray;
+  };
+  const auto is_array = [](TypeId other) {
+    return other == TypeId::kAnyArray || other == TypeId::kAnyCompatibleArray;
+  };
+  const std::vector<TypeId> declared_types = routine.list_input_types();
+  for (std::size_t index = 0; index < declared_types.size(); ++index) {
+    const TypeId declared = declared_types[index];
+    if (!is_polymorphic_type(declared) || is_compatible(declared) != is_compatible(type)) continue;
+    if (is_array(declared) == is_array(type) || input_types[index] == declared)
+      return input_types[index];
+    return is_array(type) ? get_array_type(input_types[index])
+                          : get_element_type(input_types[index]);
+  }
+  throw SqlException(
+      {.sqlstate = sqlstate::kInvalidFunctionDefinition,
+       .message = "cannot determine result data type",
+       .detail = fmt::format("A result of type {} requires a polymorphic input of its family.",
+                             format_type_name(type))});
+}
+
+std::vector<RecordField> list_output_fields(const RoutineDefinition& routine,
+                                            std::span<const TypeId> input_types) {
+  std::vector<RecordField> fields;
+  for (const RoutineParameter& parameter : routine.parameters) {
+    if (!is_output_mode(parameter.mode)) continue;
+    const auto number = static_cast<ColumnNumber>(fields.size() + 1);
+    fields.push_back({parameter.name.empty() ? fmt::format("column{}", number) : parameter.name,
+                      number, instantiate_type(parameter.type_id, routine, input_types)});
+  }
+  return fields;
+}
+
+ColumnDefinition get_referenced_column(std::span<const std::string> names, CatalogReader& catalog) {
+  if (names.size() < 2)
+    throw_formatted_error(sqlstate::kUndefinedObject, "variable \"{}\" does not exist",
+                          names.back());
+  return catalog
+      .get_table({names.size() > 2 ? names[names.size() - 3] : "", names[names.size() - 2]})
+      ->get_column(names.back());
 }
 
 bool is_routine_visible(const RoutineDefinition& routine, CatalogReader& catalog) {

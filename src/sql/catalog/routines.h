@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sql/catalog/catalog_reader.h"
+#include "sql/resolved/resolved_expression.h"
 
 namespace holdfast::sql {
 
@@ -14,6 +15,21 @@ std::vector<RoutinePtr> find_routines(std::string_view schema, std::string_view 
                                       CatalogReader& catalog);
 // The read set does not cover this.
 std::vector<RoutinePtr> list_all_routines(CatalogReader& catalog);
+
+// Throws 42883 if the routine has been dropped.
+RoutinePtr get_called_routine(const resolved::RoutineCall& call, CatalogReader& catalog);
+// Returns the value of each input parameter: one of the call's `arguments`, or its default.
+ResolvedList list_routine_inputs(const RoutineDefinition& routine,
+                                 const resolved::RoutineCall& call, const ResolvedList& arguments);
+
+bool is_polymorphic_type(TypeId type);
+// Returns what `type`, which may be polymorphic, stands for if the inputs have `input_types`.
+TypeId instantiate_type(TypeId type, const RoutineDefinition& routine,
+                        std::span<const TypeId> input_types);
+std::vector<RecordField> list_output_fields(const RoutineDefinition& routine,
+                                            std::span<const TypeId> input_types);
+// Returns the column of `table.column%TYPE`.
+ColumnDefinition get_referenced_column(std::span<const std::string> names, CatalogReader& catalog);
 
 bool is_routine_visible(const RoutineDefinition& routine, CatalogReader& catalog);
 // Qualifies the name unless `routine` is visible.

@@ -238,6 +238,8 @@ void CatalogEditor::lock_referenced_object(const DependencyEntry& dependency) co
   const ObjectId id = dependency.referenced_id;
   if (dependency.referenced_kind == ReferencedKind::kEnum) {
     if (!lock_referenced_entry(access, make_enum_key(id))) throw_concurrent_change("an enum type");
+  } else if (dependency.referenced_kind == ReferencedKind::kRoutine) {
+    if (!lock_referenced_entry(access, make_routine_key(id))) throw_concurrent_change("a function");
   } else if (dependency.referenced_kind == ReferencedKind::kSchema) {
     const auto find_name = [&]() -> std::optional<std::string> {
       const auto schemas = CatalogReader(access, ReadMode::kLatest).list_schemas();

@@ -81,6 +81,9 @@ class CatalogEditor {
   // Flushes the changes, and applies check_distribution_rules() to each edited table.
   void check_edited_tables();
 
+  // Blocks DDL on the referenced object, which could not see the uncommitted `dependency`.
+  void lock_referenced_object(const DependencyEntry& dependency) const;
+
   void send_notice(std::string message, SqlState sqlstate = sqlstate::kSuccessfulCompletion) const;
 
  private:
@@ -91,8 +94,6 @@ class CatalogEditor {
     bool is_removed = false;
   };
 
-  // Blocks DDL on the referenced object, which could not see the uncommitted `dependency`.
-  void lock_referenced_object(const DependencyEntry& dependency) const;
   void update_derived_entries(EditedDefinition& edited, CatalogValues entries) const;
   StoredDefinition& edit_definition(ObjectId id, LockMode mode);
   ObjectId register_relation(const ast::RelationName& name, RelationKind kind);

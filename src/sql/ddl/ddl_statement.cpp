@@ -17,6 +17,7 @@
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/partition_ddl.h"
 #include "sql/ddl/role_ddl.h"
+#include "sql/ddl/routine_ddl.h"
 #include "sql/ddl/schema_ddl.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/migration/catalog_migration.h"
@@ -78,7 +79,9 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
           [](const ast::ChangeExtensions& change) {
             return kExtensionTags[to_integer(change.action)];
           },
-          [](const ast::DoBlock&) { return "DO"; },
+          [](const ast::CreateRoutine& node) { return node.command_tag; },
+          [](const ast::AlterRoutine& node) { return node.command_tag; },
+          [](const ast::DropRoutine& node) { return node.command_tag; },
           [](const ast::LockTable&) { return "LOCK TABLE"; },
           [](const ast::Vacuum& vacuum) { return vacuum.is_analyze_only ? "ANALYZE" : "VACUUM"; }},
       statement);
@@ -176,33 +179,6 @@ void check_vacuum_tables(CatalogEditor& editor, const ast::Vacuum& statement) {
   }
 }
 
-// Returns whether `statement` can fail with 42710 only before its first write.
-bool detects_duplicate_before_writing(const ast::DdlStatement& statement) {
-  const auto* alter = std::get_if<ast::AlterTable>(&statement);
-  if (alter == nullptr) return get_command_tag(statement) == "CREATE TYPE";
-  return alter->actions.size() == 1 && alter->storage_parameters.empty() &&
-         std::holds_alternative<ast::AddConstraint>(alter->actions.front());
-}
-
-void execute_do_block(const ast::DoBlock& block, ExecutionContext& context) {
-  try {
-    const std::vector<ParsedStatement> statements = parse_statements(block.statement_text);
-    const auto* statement = statements.size() == 1
-                                ? std::get_if<ast::DdlStatement>(&statements.front().statement.node)
-                                : nullptr;
-    // Any other statement would need a subtransaction.
-    if (statement == nullptr || !detects_duplicate_before_writing(*statement)) {
-      throw_unsupported(ast::DoBlock::kOtherForms);
-    }
-    execute_ddl_statement(*statement, {}, context);
-  } catch (const SqlException& exception) {
-    SqlError error = exception.get_error();
-    if (error.sqlstate == sqlstate::kDuplicateObject) return;
-    error.position = 0;  // It refers to `statement_text`.
-    throw SqlException(std::move(error));
-  }
-}
-
 }  // namespace
 
 ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
@@ -261,7 +237,9 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
       [&](const ast::CommentOnType& node) { set_type_comment(editor, node); },
       [&](const ast::SetSchemaOwner& node) { set_schema_owner(editor, node); },
       [&](const ast::ChangeExtensions& node) { change_extensions(editor, node); },
-      [&](const ast::DoBlock& node) { execute_do_block(node, context); },
+      [&](const ast::CreateRoutine& node) { create_routine(editor, node); },
+      [&](const ast::AlterRoutine& node) { alter_routine(editor, node); },
+      [&](const ast::DropRoutine& node) { drop_routines(editor, node); },
       [&](const ast::LockTable& node) { lock_tables(editor, node); },
       [&](const ast::Vacuum& node) { check_vacuum_tables(editor, node); }};
   call_with_type_names(context, [&] { std::visit(run_node, statement); });

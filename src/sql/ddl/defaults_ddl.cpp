@@ -56,6 +56,7 @@ CheckedSetting check_assignment(const ExecutionContext& context,
 
 DefaultAclKind get_acl_kind(Target target) {
   if (target == Target::kSchema) return DefaultAclKind::kSchemas;
+  if (target == Target::kRoutines) return DefaultAclKind::kRoutines;
   return target == Target::kSequences ? DefaultAclKind::kSequences : DefaultAclKind::kTables;
 }
 
@@ -159,13 +160,16 @@ void alter_default_privileges(CatalogEditor& editor, const ast::AlterDefaultPriv
     throw_sql_error(sqlstate::kInvalidGrantOperation,
                     "cannot use IN SCHEMA clause when using GRANT/REVOKE ON SCHEMAS");
   }
-  const PrivilegeSet privileges =
-      kind == DefaultAclKind::kSchemas
-          ? kUsagePrivilege
-          : get_changed_privileges(
-                action,
-                kind == DefaultAclKind::kTables ? RelationKind::kTable : RelationKind::kSequence,
-                "defaults");
+  if (kind == DefaultAclKind::kRoutines && action.is_revoke && action.container_names.empty() &&
+      std::ranges::count(action.grantees, ast::RoleName(kPublicRoleName)) > 0) {
+    throw_unsupported("revoking the default privilege of PUBLIC on functions");
+  }
+  PrivilegeSet privileges = kind == DefaultAclKind::kSchemas ? kUsagePrivilege : kExecutePrivilege;
+  if (kind == DefaultAclKind::kTables || kind == DefaultAclKind::kSequences) {
+    privileges = get_changed_privileges(
+        action, kind == DefaultAclKind::kTables ? RelationKind::kTable : RelationKind::kSequence,
+        "defaults");
+  }
   for (const ast::RoleName& creator : statement.creators) authorize_role(editor, creator);
   const std::vector<ObjectId> schema_ids = lock_schemas(editor, action.container_names);
   lock_roles(editor);
@@ -191,6 +195,12 @@ void grant_on_created_relations(CatalogEditor& editor) {
     grant_defaults(editor, kNoObject, kind, relation.id);
     grant_defaults(editor, schema_id, kind, relation.id);
   }
+}
+
+void grant_on_created_routine(CatalogEditor& editor, const RoutineDefinition& routine) {
+  grant_defaults(editor, kNoObject, DefaultAclKind::kRoutines, routine.id);
+  grant_defaults(editor, editor.open_reader().find_schema(routine.schema)->id,
+                 DefaultAclKind::kRoutines, routine.id);
 }
 
 void grant_on_created_schema(CatalogEditor& editor, ObjectId schema_id) {

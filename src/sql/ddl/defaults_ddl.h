@@ -12,6 +12,7 @@ void alter_default_privileges(CatalogEditor& editor, const ast::AlterDefaultPriv
 
 // These two apply the default privileges of the statement's role to what it has created.
 void grant_on_created_relations(CatalogEditor& editor);
+void grant_on_created_routine(CatalogEditor& editor, const RoutineDefinition& routine);
 void grant_on_created_schema(CatalogEditor& editor, ObjectId schema_id);
 
 // Precondition of these two: lock_roles() has been called.

@@ -17,6 +17,7 @@
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/partition_ddl.h"
 #include "sql/ddl/pending_checks.h"
+#include "sql/ddl/routine_entries.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/ddl/table_data.h"
 #include "sql/parser/sql_text.h"
@@ -39,6 +40,7 @@ std::string describe_column(const TableDefinition& table, std::string_view name)
 
 std::string describe_dependent(const TableDefinition& table, const DependencyEntry& entry) {
   switch (entry.dependent_kind) {
+    case DependentKind::kRoutine:
     case DependentKind::kView:
       break;
     case DependentKind::kIndex:
@@ -216,6 +218,13 @@ class ObjectDropper {
     }
   }
 
+  void drop_routine(const RoutineDefinition& routine) {
+    check_stack_depth();
+    const std::string description = describe_routine(editor_, routine);
+    store_routine(editor_, &routine, nullptr);
+    drop_dependents(routine.id, description);
+  }
+
   // An object may have been renamed, moved or dropped by the time that its lock is granted.
   void drop_schema_contents(const SchemaDefinition& schema) {
     drop_dependents(schema.id, target_);
@@ -224,6 +233,9 @@ class ObjectDropper {
       if (!installed || installed->schema.id != schema.id) continue;
       require_cascade("extension " + std::string(extension.name), target_);
       drop_extension(extension.name);
+    }
+    for (const RoutinePtr& routine : editor_.open_reader().list_stored_routines()) {
+      if (routine->schema == schema.name) drop_dependent_routine(routine->id, target_);
     }
     for (const RelationEntry& listed : editor_.open_reader().list_relations()) {
       if (listed.schema != schema.name || listed.kind == RelationKind::kIndex) continue;
@@ -277,6 +289,10 @@ class ObjectDropper {
     });
     for (const DependencyEntry& entry : entries) {
       if ((is_selected && !is_selected(entry)) || editor_.is_removed(entry.table_id)) continue;
+      if (entry.dependent_kind == DependentKind::kRoutine) {
+        drop_dependent_routine(entry.table_id, description);
+        continue;
+      }
       if (entry.dependent_kind != DependentKind::kView && named_ids_.contains(entry.table_id))
         continue;
       // Without CASCADE the statement is about to fail, so it need not wait for a lock.
@@ -291,8 +307,17 @@ class ObjectDropper {
     }
   }
 
+  void drop_dependent_routine(ObjectId id, const std::string& dependency) {
+    const RoutinePtr routine = lock_routine(editor_, id, LockMode::kForUpdate);
+    if (!routine) return;
+    require_cascade(describe_routine(editor_, *routine), dependency);
+    drop_routine(*routine);
+  }
+
   void drop_dependent(TableDefinition& table, const DependencyEntry& entry) {
     switch (entry.dependent_kind) {
+      case DependentKind::kRoutine:
+        HOLDFAST_UNREACHABLE();
       case DependentKind::kView:
         return drop_table(table.id);
       case DependentKind::kIndex:
@@ -468,6 +493,10 @@ void drop_schema_contents(CatalogEditor& editor, const SchemaDefinition& schema,
 
 void drop_extension(CatalogEditor& editor, std::string_view name, bool is_cascade) {
   ObjectDropper(editor, is_cascade, "extension " + std::string(name)).drop_extension(name);
+}
+
+void drop_routine(CatalogEditor& editor, const RoutineDefinition& routine, bool is_cascade) {
+  ObjectDropper(editor, is_cascade, describe_routine(editor, routine)).drop_routine(routine);
 }
 
 void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {

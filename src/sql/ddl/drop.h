@@ -22,6 +22,8 @@ void drop_enum(CatalogEditor& editor, const EnumDefinition& definition, bool is_
 void drop_schema_contents(CatalogEditor& editor, const SchemaDefinition& schema, bool is_cascade);
 
 void drop_extension(CatalogEditor& editor, std::string_view name, bool is_cascade);
+// Precondition: the catalog entry of `routine` is locked.
+void drop_routine(CatalogEditor& editor, const RoutineDefinition& routine, bool is_cascade);
 
 void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement);
 

@@ -6,6 +6,7 @@
 #include "protocol/scram.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/ddl/defaults_ddl.h"
+#include "sql/ddl/routine_ddl.h"
 #include "sql/distribution/distribution_context.h"
 
 namespace holdfast::sql {
@@ -83,7 +84,7 @@ void check_containers(const ast::Grant& statement, CatalogEditor& editor) {
 std::vector<RelationEntry> list_granted_relations(CatalogReader& catalog,
                                                   const ast::Grant& statement) {
   std::vector<RelationEntry> relations;
-  if (statement.target == Target::kSchema || statement.target == Target::kDatabase)
+  if (statement.target != Target::kTables && statement.target != Target::kSequences)
     return relations;
   const bool is_on_sequences = statement.target == Target::kSequences;
   if (statement.relations.empty()) {
@@ -115,7 +116,7 @@ void prune_dropped_objects(CatalogReader& catalog, PrivilegesByRelation& privile
   const std::vector<SchemaDefinition> schemas = catalog.list_schemas();
   std::vector<ObjectId> dropped_ids;
   for (const auto& entry : privileges) {
-    if (!catalog.find_relation(entry.first) &&
+    if (!catalog.find_relation(entry.first) && !catalog.find_stored_routine(entry.first) &&
         std::ranges::count(schemas, entry.first, &SchemaDefinition::id) == 0) {
       dropped_ids.push_back(entry.first);
     }
@@ -229,6 +230,10 @@ void change_privileges(CatalogEditor& editor, const ast::Grant& statement) {
   lock_roles(editor);
   check_containers(statement, editor);
   PrivilegesByRelation changes;
+  if (statement.target == Target::kRoutines) {
+    for (const ObjectId id : change_public_execution(editor, statement))
+      changes[id] = kExecutePrivilege;
+  }
   for (const std::string& name : statement.container_names) {
     if (statement.target != Target::kSchema) break;
     const std::optional<SchemaDefinition> schema = editor.open_reader().find_schema(name);

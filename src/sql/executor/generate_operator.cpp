@@ -16,10 +16,11 @@ class RunningCall {
  public:
   RunningCall(const GeneratorCall& call, Evaluator& evaluator)
       : call_(*call.call),
+        source_(call),
         result_slots_(call.result_slots),
         evaluator_(evaluator),
         arguments_(call_.arguments.size()),
-        row_(result_slots_.size()) {}
+        row_(call.fields.empty() ? result_slots_.size() : 1) {}
 
   void start_call() {
     row_count_ = 0;
@@ -34,6 +35,7 @@ class RunningCall {
     Value* slots = evaluator_.get_slots();
     for (std::size_t index = 0; index < row_.size(); ++index)
       slots[result_slots_[index]] = generator_ ? std::move(row_[index]) : Value();
+    if (!source_.fields.empty()) expand_record(Value(std::move(slots[result_slots_[0]])));
     ++row_count_;
     return generator_ != nullptr;
   }
@@ -56,6 +58,19 @@ class RunningCall {
  private:
   [[nodiscard]] absl::TimeZone& get_session_time_zone() const {
     return evaluator_.get_runtime().get_context().format_settings.time_zone;
+  }
+
+  void expand_record(const Value& record) {
+    for (std::size_t index = 0; index < result_slots_.size(); ++index) {
+      const GeneratorCall::Field field = source_.fields[index];
+      if (!record.is_null() && (record.get_elements().size() != source_.record_size ||
+                                record.get_field_types()[field.index] != field.type_id)) {
+        throw_sql_error(sqlstate::kDatatypeMismatch,
+                        "function return row and query-specified return row do not match");
+      }
+      evaluator_.get_slots()[result_slots_[index]] =
+          record.is_null() ? record : record.get_elements()[field.index];
+    }
   }
 
   void create_generator() {
@@ -84,6 +99,7 @@ class RunningCall {
   }
 
   const Expression& call_;
+  const GeneratorCall& source_;
   const std::vector<Slot>& result_slots_;
   Evaluator& evaluator_;
   std::vector<Value> arguments_;

@@ -17,12 +17,6 @@ constexpr std::size_t kMinLargeValueSize = 4096;
 constexpr std::size_t kLoadCostPerSegment = 256;
 
 // A SqlState does not own its code.
-SqlState intern_sqlstate(std::string_view code) {
-  static std::mutex mutex;
-  static std::set<std::string> codes;
-  const std::scoped_lock lock(mutex);
-  return {*codes.emplace(code).first};
-}
 
 SqlError get_error(const std::exception_ptr& failure) try {
   std::rethrow_exception(failure);

@@ -58,8 +58,8 @@ Operator& PlanExecutor::build_collecting_operator(const PlanNode& node, LockColl
 PlanExecutor::StepResult PlanExecutor::run_step(ExecutionContext& context, RowSink& sink,
                                                 const StepOptions& options) {
   runtime_.set_context(context, options.is_repetition);
-  context.is_running_plan = true;
-  const absl::Cleanup end_plan = [&] { context.is_running_plan = false; };
+  context.running_plan = plan_.get();
+  const absl::Cleanup end_plan = [&] { context.running_plan = nullptr; };
   can_pause_ = plan_->can_pause && (options.pause.storage != nullptr || options.is_repetition);
   StepResult result;
   std::exception_ptr failure;
@@ -84,7 +84,7 @@ PlanExecutor::StepResult PlanExecutor::run_step(ExecutionContext& context, RowSi
 void PlanExecutor::produce_rows(RowSink& sink, const StepOptions& options, StepResult& result) {
   start_step(options);
   const std::size_t initial_size = runtime_.get_charged_size();
-  while (result_.read_next()) {
+  while ((result.row_count < options.max_row_count || !plan_->can_pause) && result_.read_next()) {
     ++result.row_count;
     if (!plan_->columns || sink.write_row(result_.get_row()) || !can_pause_) continue;
     if (!options.is_repetition && !result_.is_finished()) {

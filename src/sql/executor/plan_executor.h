@@ -24,6 +24,7 @@ struct StepOptions {
   // The step produces the rows of an earlier one again, for a repeatable plan. That step holds the
   // locks and has passed the memory limits, so this one takes no lock and checks no limit.
   bool is_repetition = false;
+  std::uint64_t max_row_count = UINT64_MAX;  // A query that writes no rows ends after as many.
 };
 
 // The operators, slots and buffers that run one plan. It runs one execution at a time, and can be

@@ -33,6 +33,9 @@ class SnapshotReadSet {
 
   [[nodiscard]] bool is_available() const { return phase_ == Phase::kAvailable; }
   [[nodiscard]] bool is_active() const { return phase_ == Phase::kActive; }
+  void prevent_start() {
+    if (is_available()) phase_ = Phase::kUnavailable;
+  }
   // Starts the phase if it is available, and `plan` makes a large read of about `row_count` rows.
   void start_if_large(double row_count, const StatementPlan& plan, DataAccess& access);
   // Likewise for the sum of `row_count` and that of the step's earlier calls.

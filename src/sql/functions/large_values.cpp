@@ -5,6 +5,7 @@
 #include "common/background_job.h"
 #include "common/large_strings.h"
 #include "sql/execution_context.h"
+#include "sql/functions/routine_calls.h"
 #include "sql/types/format_settings.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/type_info.h"
@@ -66,7 +67,7 @@ Value call_with_large_argument(const Function& function, Arguments arguments,
                               (function.comparison_kind == ComparisonKind::kNone ||
                                context.argument_types[0] == TypeId::kJsonb) &&
                               std::ranges::none_of(arguments, is_large_list);
-  if (std::ranges::none_of(arguments, is_large) ||
+  if (std::ranges::none_of(arguments, is_large) || is_routine_caller(function) ||
       (!is_independent && !prints_without_settings(function, context))) {
     access.check_interrupts();
     return function.evaluate(arguments, context);

@@ -214,7 +214,10 @@ void add_information_functions(FunctionBuilder& builder) {
   builder.add_function("version", {}, kText, get_version, kStable);
   const auto get_user = [](const CallContext& context) { return context.execution->user_name; };
   builder.add_function("current_user", {}, kName, get_user, kStable);
-  builder.add_function("session_user", {}, kName, get_user, kStable);
+  const auto get_session_user = [](const CallContext& context) {
+    return context.execution->get_session_user_name();
+  };
+  builder.add_function("session_user", {}, kName, get_session_user, kStable);
   const auto get_database = [](const CallContext& context) {
     return context.execution->database_name;
   };

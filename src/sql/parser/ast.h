@@ -60,7 +60,8 @@ struct SessionStatement {
 };
 
 struct Statement {
-  std::variant<QueryPtr, DdlStatement, CopyFrom, CopyTo, Explain, SetConstraints, SessionStatement>
+  std::variant<QueryPtr, DdlStatement, CopyFrom, CopyTo, Explain, SetConstraints, SessionStatement,
+               DoBlock, CallProcedure>
       node;
   int parameter_count = 0;  // The highest $n.
   // Whether it contains INSERT, UPDATE, DELETE or a locking clause, at any depth.

@@ -355,22 +355,14 @@ struct ChangeExtensions {
   bool is_cascade = false;
 };
 
-// DO 'BEGIN statement; EXCEPTION WHEN duplicate_object THEN NULL; END', which stands in for the IF
-// NOT EXISTS clause that CREATE TYPE and ADD CONSTRAINT lack.
-struct DoBlock {
-  static constexpr std::string_view kOtherForms =
-      "DO, except to ignore duplicate_object for one CREATE TYPE or ADD CONSTRAINT,";
-  std::string statement_text;  // Not yet parsed.
-};
-
 // The statements that ddl/ddl_statement.h runs.
 using DdlStatement =
     std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSequence, AlterSequence,
                  Drop, Truncate, AlterTable, Rename, Comment, LockTable, Vacuum, ChangeExtensions,
-                 DoBlock, CreateRole, AlterRole, DropRole, Grant, CreateSchema, DropSchema,
-                 CommentOnSchema, CreateEnum, AddEnumLabel, AlterType, DropType, CommentOnType,
-                 SetSchemaOwner, SetSessionDefault, AlterDefaultPrivileges, ChangeHierarchy,
-                 RefreshView, Reindex>;
+                 CreateRoutine, AlterRoutine, DropRoutine, CreateRole, AlterRole, DropRole, Grant,
+                 CreateSchema, DropSchema, CommentOnSchema, CreateEnum, AddEnumLabel, AlterType,
+                 DropType, CommentOnType, SetSchemaOwner, SetSessionDefault, AlterDefaultPrivileges,
+                 ChangeHierarchy, RefreshView, Reindex>;
 
 }  // namespace ast
 }  // namespace holdfast::sql

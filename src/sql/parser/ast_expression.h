@@ -149,7 +149,7 @@ struct Window {
 // Special syntax arrives as in PostgreSQL: EXTRACT is extract('field', x), AT TIME ZONE is
 // timezone(zone, x), TRIM is btrim, ltrim or rtrim, and so on.
 struct FunctionCall {
-  std::string name;  // Without the schema pg_catalog.
+  std::string name;
   ExpressionList arguments;
   bool is_star = false;  // count(*).
   bool is_distinct = false;
@@ -157,6 +157,11 @@ struct FunctionCall {
   ExpressionPtr filter;
   std::optional<Window> window;
   bool has_special_syntax = false;
+  std::string schema;                       // Empty if unqualified.
+  std::vector<std::string> argument_names;  // Those of the last arguments.
+  bool is_variadic = false;                 // VARIADIC precedes the last argument.
+  bool is_procedure = false;                // It is the call of a CALL statement.
+  bool may_be_builtin = true;  // False if its schema or its notation requires a stored routine.
 };
 
 // CURRENT_TIMESTAMP, CURRENT_USER and the other functions that have no parentheses.

@@ -43,6 +43,7 @@ struct DerivedTable {
 struct FunctionTable {
   ExpressionPtr call;
   bool has_ordinality = false;
+  std::vector<std::pair<std::string, TypeName>> column_definitions;
 };
 
 // CROSS JOIN is kInner without a condition.

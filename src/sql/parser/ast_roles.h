@@ -3,6 +3,7 @@
 // The statements about roles and privileges. See ast.h for the conventions.
 
 #include "sql/parser/ast_query.h"
+#include "sql/parser/ast_routines.h"
 #include "sql/privilege.h"
 
 namespace holdfast::sql::ast {
@@ -35,7 +36,7 @@ struct DropRole {
 // GRANT or REVOKE.
 struct Grant {
   // Every role has CONNECT on the database and USAGE on public, so those only check names.
-  enum class Target : std::uint8_t { kTables, kSequences, kSchema, kDatabase };
+  enum class Target : std::uint8_t { kTables, kSequences, kSchema, kDatabase, kRoutines };
   bool is_revoke = false;
   Target target = Target::kTables;
   std::optional<PrivilegeSet> privileges;  // Absent for ALL.
@@ -43,6 +44,8 @@ struct Grant {
   // The schemas or databases. With relations as the target, ALL TABLES or SEQUENCES IN SCHEMA.
   std::vector<std::string> container_names;
   std::vector<RoleName> grantees;
+  std::vector<RoutineName> routines;
+  std::optional<RoutineKind> routine_kind;  // Absent for ROUTINES.
 };
 
 // ALTER ROLE or ALTER DATABASE with SET or RESET.

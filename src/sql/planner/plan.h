@@ -341,6 +341,8 @@ enum class CommandKind : std::uint8_t { kSelect, kInsert, kUpdate, kDelete };
 // What a plan does besides reading.
 struct PlanEffects {
   bool uses_shared_state = false;  // It has a volatile function or a system view.
+  bool calls_routine = false;      // A routine chooses the thread of each of its own statements.
+  bool calls_volatile_routine = false;
   bool locks_rows = false;
   // False if two-phase locking makes at most one request for a key or a range.
   bool may_read_many_ranges = false;

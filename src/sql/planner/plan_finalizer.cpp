@@ -10,6 +10,7 @@
 
 #include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/planner/call_effects.h"
 #include "sql/planner/planner.h"
 #include "sql/planner/query_planner.h"
 #include "sql/planner/side_effects.h"
@@ -218,7 +219,7 @@ class Finalizer {
   void finalize_expression(ExpressionPtr& expression) {
     if (expression == nullptr) return;
     state_.access.check_interrupts();
-    plan_.effects.uses_shared_state |= expression->is_volatile();
+    add_call_effects(*expression, plan_.effects);
     has_effects_ |= expression->is_volatile();
     for (const Slot slot : get_slots(*expression)) record_read(slot);
     expression = lower_expression(expression, is_caching_);

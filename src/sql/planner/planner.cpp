@@ -131,8 +131,8 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
   plan->table_sizes = std::move(state.table_sizes);
   plan->can_pause = !query.has_write() && std::ranges::none_of(statement.ctes, is_data_modifying);
   plan->is_single_scan = find_single_scan(statement, *plan->root.plan) != nullptr;
-  plan->is_repeatable =
-      plan->is_single_scan && !binder.has_regclass_constant && is_plan_repeatable(*plan);
+  plan->is_repeatable = plan->is_single_scan && !binder.has_regclass_constant &&
+                        !plan->effects.calls_routine && is_plan_repeatable(*plan);
   plan->has_session_dependent_literal = binder.has_session_dependent_literal;
   if (options.is_for_explain) {
     for (const SlotDescription& slot : statement.slots) plan->slot_names.push_back(slot.name);

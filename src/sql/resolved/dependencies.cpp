@@ -36,6 +36,8 @@ class DependencyCollector {
       add_column(expression.arguments[0]->type.row_type->table_id, field->number);
     } else if (const auto* cast = expression.find_node<resolved::Cast>()) {
       if (cast->domain_id != kNoObject) dependencies_.relation_ids.insert(cast->domain_id);
+    } else if (const auto* call = expression.find_node<resolved::RoutineCall>()) {
+      dependencies_.routine_ids.insert(call->routine_id);
     } else if (const auto* constant = expression.find_node<resolved::Constant>()) {
       add_constant(expression.type.id, constant->value);
     }

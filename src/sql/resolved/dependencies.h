@@ -19,6 +19,8 @@ struct TreeDependencies {
   // Tables whose grouped primary key makes a reference to another of their columns valid.
   std::set<ObjectId> primary_key_table_ids;
 
+  std::set<ObjectId> routine_ids;
+
   // Adds the definition of `type`, if that is a user type.
   void add_type(TypeId type);
 };

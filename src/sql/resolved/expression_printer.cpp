@@ -7,6 +7,7 @@
 
 #include "common/fiber.h"
 #include "common/scoped_assignment.h"
+#include "sql/catalog/routines.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/function_registry.h"
@@ -154,6 +155,25 @@ class NodePrinter {
       return print_operator(expression_, function.name);
     if (node.syntax == resolved::CallSyntax::kSpecial && print_special_call(function.name)) return;
     print_call(format_identifier(function.name));
+  }
+
+  void operator()(const resolved::RoutineCall& node) {
+    CatalogReader& catalog = printer_.context.catalog;
+    const RoutinePtr routine = get_called_routine(node, catalog);
+    printer_.append_text(format_routine_name(*routine, catalog), "(");
+    bool is_named = false;
+    for (std::size_t index = 0; index < arguments_.size(); ++index) {
+      const auto earlier_parameters =
+          std::span(routine->parameters).first(node.parameter_indexes[index]);
+      const RoutineParameter& parameter = routine->parameters[earlier_parameters.size()];
+      is_named |= std::cmp_not_equal(
+          index, std::ranges::count_if(earlier_parameters, is_input_mode, &RoutineParameter::mode));
+      printer_.append_text(index > 0 ? ", " : "",
+                           parameter.mode == ParameterMode::kVariadic ? "VARIADIC " : "");
+      if (is_named) printer_.append_text(format_identifier(parameter.name), " => ");
+      print_expression(printer_, arguments_[index]);
+    }
+    printer_.append_text(")");
   }
 
   void operator()(const resolved::KeywordCall& node) {
@@ -540,8 +560,8 @@ void print_list_element(TreePrinter& printer, const ResolvedPtr& expression,
 }
 
 bool has_call_syntax(const ResolvedExpression& expression) {
-  return expression
-             .has_node<resolved::KeywordCall, resolved::NullIf, resolved::ConditionalFunction>() ||
+  return expression.has_node<resolved::KeywordCall, resolved::NullIf, resolved::RoutineCall,
+                             resolved::ConditionalFunction>() ||
          (expression.has_node<resolved::Call>() &&
           !has_syntax(expression, resolved::CallSyntax::kOperator));
 }

@@ -354,7 +354,14 @@ class QueryPrinter {
     }
     printer_.append_text(source.has_ordinality ? " WITH ORDINALITY " : " ",
                          format_identifier(names.name));
-    print_identifiers(names.column_names);
+    if (!source.has_column_definitions) return print_identifiers(names.column_names);
+    printer_.append_text("(");
+    printer_.print_list(source.expansions[0].fields, [&](const RecordField& field) {
+      printer_.append_text(
+          format_identifier(field.name), " ",
+          format_value_type({field.type_id, field.type_modifier}, printer_.context.catalog));
+    });
+    printer_.append_text(")");
   }
 
   void print_source(const resolved::Join& source, RelationNames& names) {

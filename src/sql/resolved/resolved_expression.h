@@ -254,13 +254,21 @@ struct ColumnDefault {
   ColumnNumber number = 0;
 };
 
+// A call of a stored routine. An input parameter without an argument gets its present default.
+struct RoutineCall {
+  ObjectId routine_id = kNoObject;
+  bool returns_set = false;
+  std::vector<std::uint32_t>
+      parameter_indexes;  // Of each argument, in RoutineDefinition::parameters.
+};
+
 // The order of the alternatives is stored. Add new ones at the end.
 using ExpressionNode =
     std::variant<Constant, Parameter, Column, WholeRow, Output, Operand, SharedOperands, Call,
                  KeywordCall, AggregateCall, WindowCall, Cast, Collate, BooleanOperation, ValueTest,
                  DistinctTest, NullIf, RowComparison, ArrayComparison, Subquery,
                  ConditionalFunction, Case, ArrayConstructor, RowConstructor, Subscript,
-                 FieldSelection, ColumnDefault>;
+                 FieldSelection, ColumnDefault, RoutineCall>;
 
 }  // namespace resolved
 
@@ -294,6 +302,11 @@ ast::Location get_start_location(const ResolvedExpression& expression);
 const Function& get_function(FunctionId function_id);
 // Precondition: the node of `call` is a resolved::Call.
 const Function& get_callee(const ResolvedExpression& call);
+
+inline bool is_set_returning_call(const ResolvedExpression& expression) {
+  if (const auto* call = expression.find_node<resolved::RoutineCall>()) return call->returns_set;
+  return expression.has_node<resolved::Call>() && get_callee(expression).is_set_returning();
+}
 
 // Gives COLLATE "C" to the first operand of each call that has a locale, except in subqueries.
 ResolvedPtr apply_ascii_locale(const ResolvedPtr& expression);

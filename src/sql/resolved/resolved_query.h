@@ -34,6 +34,10 @@ struct CteReference {
 struct FunctionTable {
   ResolvedList calls;  // Set-returning calls, or one expression of any other kind.
   bool has_ordinality = false;
+  bool has_column_definitions = false;
+  // Parallel to `calls`: the fields of each result that are columns, or none if the result is one.
+  // Empty in a tree of an earlier release.
+  std::vector<RowType> expansions;
 };
 
 // A column of USING or NATURAL.

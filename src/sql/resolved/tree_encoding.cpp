@@ -180,6 +180,10 @@ template <>
 inline constexpr std::tuple kNumberedFields<resolved::ColumnDefault>{
     Field{1, &resolved::ColumnDefault::number}};
 template <>
+inline constexpr std::tuple kNumberedFields<resolved::RoutineCall>{
+    Field{1, &resolved::RoutineCall::routine_id}, Field{2, &resolved::RoutineCall::returns_set},
+    Field{3, &resolved::RoutineCall::parameter_indexes}};
+template <>
 inline constexpr std::tuple kNumberedFields<resolved::Table>{Field{1, &resolved::Table::id},
                                                              Field{2, &resolved::Table::is_only}};
 template <>
@@ -190,7 +194,9 @@ inline constexpr std::tuple kNumberedFields<resolved::CteReference>{
     Field{1, &resolved::CteReference::levels_up}, Field{2, &resolved::CteReference::index}};
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::FunctionTable>{
-    Field{1, &resolved::FunctionTable::calls}, Field{2, &resolved::FunctionTable::has_ordinality}};
+    Field{1, &resolved::FunctionTable::calls}, Field{2, &resolved::FunctionTable::has_ordinality},
+    Field{3, &resolved::FunctionTable::has_column_definitions},
+    Field{4, &resolved::FunctionTable::expansions}};
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::MergedColumn>{
     Field{1, &resolved::MergedColumn::name}, Field{2, &resolved::MergedColumn::left},

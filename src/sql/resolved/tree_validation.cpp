@@ -64,6 +64,7 @@ bool is_node_valid(const ResolvedExpression& expression) {
           [&](const resolved::Call& node) {
             return count > 0 || node.syntax == resolved::CallSyntax::kFunction;
           },
+          [&](const resolved::RoutineCall& node) { return count == node.parameter_indexes.size(); },
           [](const resolved::AggregateCall&) { return true; },
           [](const resolved::WindowCall& node) {
             return node.window != nullptr &&
@@ -104,7 +105,11 @@ bool is_relation_valid(const ResolvedQuery& query, std::size_t index) {
           [](const resolved::Table&) { return true; },
           [](const resolved::CteReference&) { return true; },
           [](const resolved::DerivedTable& source) { return source.query != nullptr; },
-          [](const resolved::FunctionTable& source) { return !source.calls.empty(); },
+          [](const resolved::FunctionTable& source) {
+            return !source.calls.empty() &&
+                   (source.expansions.empty() ? !source.has_column_definitions
+                                              : source.expansions.size() == source.calls.size());
+          },
           [&](const resolved::Join& source) {
             return source.left_index < source.right_index && source.right_index < index;
           },

@@ -10,6 +10,7 @@
 #include "sql/resolver/collation_derivation.h"
 #include "sql/resolver/expression_resolver.h"
 #include "sql/resolver/record_types.h"
+#include "sql/resolver/routine_resolver.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -47,6 +48,8 @@ class CallResolver {
           sqlstate::kTooManyArguments,
           fmt::format("cannot pass more than {} arguments to a function", kMaxArgumentCount));
     }
+    if (ResolvedPtr call = try_resolve_routine_call(scope_, node_, location_))
+      return check_plain_call(std::move(call));
     const auto* window_function =
         std::ranges::find(kWindowFunctions, node_.name, &WindowFunction::name);
     if (window_function != kWindowFunctions.end()) return resolve_window_call(*window_function);
@@ -65,15 +68,19 @@ class CallResolver {
                            ? make_set_returning_call(state_, node_.name, arguments, location_)
                        : overloads.empty() ? make_cast_or_call(arguments)
                                            : make_function_call(arguments);
+    return check_plain_call(std::move(call));
+  }
+
+ private:
+  [[nodiscard]] ResolvedPtr check_plain_call(ResolvedPtr call) const {
     reject_aggregate_syntax();
-    if (is_set_returning && !scope_.clause.allows_generators) {
+    if (is_set_returning_call(*call) && !scope_.clause.allows_generators) {
       throw_error(sqlstate::kFeatureNotSupported,
                   fmt::format("set-returning functions are not allowed in {}", scope_.clause.name));
     }
     return call;
   }
 
- private:
   [[noreturn]] void throw_error(SqlState sqlstate, std::string message) const {
     throw_error_at(location_, sqlstate, std::move(message));
   }

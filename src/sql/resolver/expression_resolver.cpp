@@ -16,6 +16,7 @@
 #include "sql/resolver/literals.h"
 #include "sql/resolver/record_types.h"
 #include "sql/resolver/released_text_rules.h"
+#include "sql/resolver/variable_resolver.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -30,6 +31,13 @@ class NodeResolver {
     return resolve_literal(node, location_);
   }
   ResolvedPtr operator()(const ast::Parameter& node) {
+    if (ResolvedPtr variable =
+            try_resolve_variable(scope_, {{fmt::format("${}", node.number)}}, location_))
+      return variable;
+    // In a routine, the parameters stand for variables.
+    if (state_.context.execution.variables != nullptr)
+      throw_error_at(location_, sqlstate::kUndefinedParameter,
+                     fmt::format("there is no parameter ${}", node.number));
     return resolve_parameter(state_, node.number, location_);
   }
   ResolvedPtr operator()(const ast::OperatorCall& node) {
@@ -65,6 +73,7 @@ class NodeResolver {
       throw_error_at(location_, sqlstate::kFeatureNotSupported,
                      "cannot use column reference in DEFAULT expression");
     }
+    if (ResolvedPtr variable = try_resolve_variable(scope_, node, location_)) return variable;
     return resolve_column(scope_, node, location_);
   }
 
@@ -368,8 +377,11 @@ ResolvedList resolve_expressions(NameScope& scope, const ast::ExpressionList& ex
 
 std::optional<std::vector<resolved::OutputColumn>> try_expand_star(
     NameScope& scope, const ast::Expression& expression) {
-  if (const ast::ColumnReference* star = find_star(expression))
-    return expand_star(scope, *star, expression.location);
+  if (const ast::ColumnReference* star = find_star(expression)) {
+    const ResolvedPtr variable = try_resolve_variable(scope, *star, expression.location);
+    return variable ? expand_record(scope.state, variable, expression.location)
+                    : expand_star(scope, *star, expression.location);
+  }
   const auto* selection = std::get_if<ast::FieldSelection>(&expression.node);
   if (selection == nullptr || !selection->name.empty()) return std::nullopt;
   auto columns = expand_record(scope.state, resolve_expression(scope, *selection->operand),

@@ -12,6 +12,7 @@
 #include "sql/resolver/collation_derivation.h"
 #include "sql/resolver/cte_resolver.h"
 #include "sql/resolver/expression_resolver.h"
+#include "sql/resolver/function_table_resolver.h"
 #include "sql/resolver/query_resolver.h"
 #include "sql/resolver/released_text_rules.h"
 
@@ -116,53 +117,8 @@ FromEntry resolve_node(NameScope& scope, const ast::DerivedTable& node,
   return {.relation_index = index, .columns = make_column_entries(*query, index)};
 }
 
-// Returns nothing unless `expression` calls a set-returning function.
-ResolvedList resolve_set_returning_calls(NameScope& scope, const ast::Expression& expression) {
-  const auto* node = std::get_if<ast::FunctionCall>(&expression.node);
-  if (node == nullptr) return {};
-  const std::span<const Function> overloads =
-      scope.state.context.functions.find_functions(node->name);
-  if (overloads.empty() || !overloads.front().is_set_returning()) return {};
-  ResolvedList arguments = resolve_expressions(scope, node->arguments);
-  if (node->name != "unnest" || arguments.size() < 2) {
-    return {make_set_returning_call(scope.state, node->name, arguments, expression.location)};
-  }
-  for (ResolvedPtr& argument : arguments) {
-    argument = make_set_returning_call(scope.state, node->name, {argument}, expression.location);
-  }
-  return arguments;
-}
-
 FromEntry resolve_node(NameScope& scope, const ast::FunctionTable& node, const ast::Alias& alias) {
-  const ScopedAssignment guard(scope.clause, {"functions in FROM"});
-  FromEntry entry{.name = alias.name.empty() ? derive_column_name(*node.call) : alias.name,
-                  .relation_index = static_cast<std::uint32_t>(scope.query->relations.size())};
-  const auto add_column = [&](std::string_view name, const ValueType& type) {
-    check_output_count(entry.columns.size() + 1);
-    entry.columns.push_back({std::string(name), entry.relation_index,
-                             static_cast<ColumnNumber>(entry.columns.size() + 1),
-                             make_reference_type({type.id, kNoTypeModifier, type.collation})});
-  };
-  ResolvedList calls = resolve_set_returning_calls(scope, *node.call);
-  for (const ResolvedPtr& call : calls) {
-    const Function& function = get_callee(*call);
-    if (call->type.row_type != nullptr) {
-      for (const RecordField& field : call->type.row_type->fields) {
-        add_column(field.name, {.id = field.type_id, .collation = {field.collation}});
-      }
-    } else if (!function.output_columns.empty()) {
-      add_column(function.output_columns[0].name, call->type);
-    } else {
-      add_column(calls.size() == 1 ? entry.name : function.name, call->type);
-    }
-  }
-  if (calls.empty()) {
-    calls = {resolve_unknown_type(scope.state, resolve_expression(scope, *node.call))};
-    add_column(entry.name, calls[0]->type);
-  }
-  if (node.has_ordinality) add_column("ordinality", {TypeId::kInt8});
-  entry.is_scalar = entry.columns.size() == 1;
-  add_relation(scope, {resolved::FunctionTable{std::move(calls), node.has_ordinality}, entry.name});
+  FromEntry entry = resolve_function_table(scope, node, alias.name);
   for (const ColumnEntry& column : entry.columns) store_column_alias(scope, column);
   return entry;
 }

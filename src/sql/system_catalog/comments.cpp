@@ -38,6 +38,8 @@ std::vector<ObjectComment> list_comments(CatalogReader& catalog) {
     for (const TablePtr& type : catalog.list_type_relations(kind))
       comments.push_back({"pg_type", ObjectId{to_integer(make_row_type(type->id))}, type->comment});
   }
+  for (const RoutinePtr& routine : catalog.list_stored_routines())
+    comments.push_back({"pg_proc", routine->id, routine->comment});
   std::erase_if(comments, [](const ObjectComment& comment) { return comment.text.empty(); });
   return comments;
 }

@@ -84,6 +84,8 @@ ObjectAddress make_dependent_address(const TableDefinition& table, const Depende
   switch (entry.dependent_kind) {
     case DependentKind::kView:
       return {"pg_rewrite", get_rule_id(entry.table_id)};
+    case DependentKind::kRoutine:
+      return {"pg_proc", entry.table_id};
     case DependentKind::kIndex:
       return {"pg_class", entry.dependent_id};
     case DependentKind::kCheck:
@@ -102,6 +104,8 @@ std::optional<ObjectAddress> find_referenced_address(CatalogReader& catalog,
   switch (entry.referenced_kind) {
     case ReferencedKind::kEnum:
       return make_enum_address(entry.referenced_id);
+    case ReferencedKind::kRoutine:
+      return ObjectAddress{"pg_proc", entry.referenced_id};
     case ReferencedKind::kSchema:
       return ObjectAddress{"pg_namespace", entry.referenced_id};
     case ReferencedKind::kRelation:
@@ -139,6 +143,13 @@ void emit_stored_dependencies(VirtualScan& scan, const TableDefinition& table) {
 }
 
 void generate_pg_depend(VirtualScan& scan) {
+  for (const RoutinePtr& routine : scan.catalog.list_stored_routines()) {
+    emit_schema_dependency(scan, {"pg_proc", routine->id}, routine->schema);
+    for (const DependencyEntry& entry : list_dependencies(*routine)) {
+      if (const auto target = find_referenced_address(scan.catalog, entry))
+        emit_dependency(scan, {"pg_proc", routine->id}, *target, "n");
+    }
+  }
   for (const EnumDefinition& type : scan.catalog.list_enums()) {
     emit_schema_dependency(scan, make_enum_address(type.id), type.schema);
   }

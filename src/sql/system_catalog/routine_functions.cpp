@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/authorizer.h"
 #include "sql/catalog/oid_input.h"
 #include "sql/catalog/routines.h"
 #include "sql/catalog/standard_functions.h"
@@ -100,6 +101,33 @@ Value is_function_visible(Arguments arguments, const CallContext& context) {
   return routine ? Value::from_bool(is_routine_visible(*routine, catalog)) : Value();
 }
 
+// The arguments are an optional role, a routine and a privilege.
+Value has_function_privilege(Arguments arguments, const CallContext& context) {
+  ExecutionContext& execution = *context.execution;
+  const std::size_t index = arguments.size() - 2;
+  const Value oid =
+      context.argument_types[index] == TypeId::kOid
+          ? arguments[index]
+          : parse_routine_oid(arguments.subspan(index), {{}, TypeId::kRegprocedure, &execution});
+  if (!ascii::equals_ignoring_case(ascii::trim_spaces(arguments.back().get_string()), "execute")) {
+    throw_sql_error(
+        sqlstate::kInvalidParameterValue,
+        fmt::format("unrecognized privilege type: \"{}\"", arguments.back().get_string()));
+  }
+  CatalogReader catalog(execution, ReadMode::kLatest);
+  const RoutinePtr routine = find_routine(static_cast<ObjectId>(oid.get_integer()), catalog);
+  if (routine == nullptr) return {};
+  const std::string_view name = index == 0 ? execution.user_name : arguments[0].get_string();
+  const RoleDefinition role =
+      name == kPublicRoleName ? RoleDefinition{} : execution.authorizer.get_role(catalog, name);
+  return Value::from_bool(
+      routine->is_executable_by_public ||
+      (read_authorization(catalog, role).get_privileges(routine->id) & kExecutePrivilege) != 0);
+}
+
+// Every body is a string.
+Value get_sql_body(Arguments /*arguments*/, const CallContext& /*context*/) { return {}; }
+
 template <auto kFormat>
 Value describe_routine(Arguments arguments, const CallContext& context) {
   CatalogReader catalog(*context.execution);
@@ -115,38 +143,52 @@ Value describe_routine(Arguments arguments, const CallContext& context) {
 FunctionTable make_routine_functions() {
   using enum TypeId;
   constexpr Volatility kStable = Volatility::kStable;
-  return {.functions =
-              {
-                  {"to_regproc", {kText}, kRegproc, find_routine_oid, kStable},
-                  {"to_regprocedure", {kText}, kRegprocedure, find_routine_oid, kStable},
-                  {"pg_function_is_visible", {kOid}, kBool, is_function_visible, kStable},
-                  {"pg_get_functiondef",
-                   {kOid},
-                   kText,
-                   describe_routine<format_routine_definition>,
-                   kStable},
-                  {"pg_get_function_arguments",
-                   {kOid},
-                   kText,
-                   describe_routine<format_routine_parameters>,
-                   kStable},
-                  {"pg_get_function_identity_arguments",
-                   {kOid},
-                   kText,
-                   describe_routine<format_identity_parameters>,
-                   kStable},
-                  {"pg_get_function_result",
-                   {kOid},
-                   kText,
-                   describe_routine<format_routine_result>,
-                   kStable},
-              },
-          .casts = {
-              {kText, kRegproc, CastContext::kExplicit, parse_routine_oid, kStable},
-              {kRegproc, kText, CastContext::kAssignment, format_routine_oid, kStable},
-              {kText, kRegprocedure, CastContext::kExplicit, parse_routine_oid, kStable},
-              {kRegprocedure, kText, CastContext::kAssignment, format_routine_oid, kStable},
-          }};
+  return {
+      .functions =
+          {
+              {"has_function_privilege", {kOid, kText}, kBool, has_function_privilege, kStable},
+              {"has_function_privilege", {kText, kText}, kBool, has_function_privilege, kStable},
+              {"has_function_privilege",
+               {kName, kOid, kText},
+               kBool,
+               has_function_privilege,
+               kStable},
+              {"has_function_privilege",
+               {kName, kText, kText},
+               kBool,
+               has_function_privilege,
+               kStable},
+              {"pg_get_function_sqlbody", {kOid}, kText, get_sql_body, kStable},
+              {"to_regproc", {kText}, kRegproc, find_routine_oid, kStable},
+              {"to_regprocedure", {kText}, kRegprocedure, find_routine_oid, kStable},
+              {"pg_function_is_visible", {kOid}, kBool, is_function_visible, kStable},
+              {"pg_get_functiondef",
+               {kOid},
+               kText,
+               describe_routine<format_routine_definition>,
+               kStable},
+              {"pg_get_function_arguments",
+               {kOid},
+               kText,
+               describe_routine<format_routine_parameters>,
+               kStable},
+              {"pg_get_function_identity_arguments",
+               {kOid},
+               kText,
+               describe_routine<format_identity_parameters>,
+               kStable},
+              {"pg_get_function_result",
+               {kOid},
+               kText,
+               describe_routine<format_routine_result>,
+               kStable},
+          },
+      .casts = {
+          {kText, kRegproc, CastContext::kExplicit, parse_routine_oid, kStable},
+          {kRegproc, kText, CastContext::kAssignment, format_routine_oid, kStable},
+          {kText, kRegprocedure, CastContext::kExplicit, parse_routine_oid, kStable},
+          {kRegprocedure, kText, CastContext::kAssignment, format_routine_oid, kStable},
+      }};
 }
 
 }  // namespace holdfast::sql

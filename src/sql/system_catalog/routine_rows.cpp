@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include "sql/catalog/routines.h"
+#include "sql/system_catalog/acl_text.h"
 #include "sql/system_catalog/routine_text.h"
 #include "sql/system_catalog/virtual_scan.h"
 #include "sql/types/format_settings.h"
@@ -52,6 +53,18 @@ ParameterColumns describe_parameters(VirtualScan& scan, const RoutineDefinition&
   return columns;
 }
 
+Value make_routine_acl(VirtualScan& scan, const RoutineDefinition& routine) {
+  if (routine.language == RoutineLanguage::kInternal) return {};
+  Value acl = scan.make_object_acl("f", routine.id);
+  if (acl.is_null() && routine.is_executable_by_public) return acl;
+  if (acl.is_null()) acl = make_default_acl("f", scan.get_owner().name);
+  // The first item is the default of PUBLIC.
+  std::vector<Value> items(routine.is_executable_by_public ? 1 : 0, acl.get_elements().front());
+  std::ranges::copy_if(acl.get_elements(), std::back_inserter(items),
+                       [](const Value& item) { return !item.get_string().starts_with('='); });
+  return Value::from_array(std::move(items));
+}
+
 void emit_routine(VirtualScan& scan, const RoutineDefinition& routine) {
   constexpr std::array kVolatilityCodes = {"i", "s", "v"};
   const bool is_builtin = routine.language == RoutineLanguage::kInternal;
@@ -84,6 +97,7 @@ void emit_routine(VirtualScan& scan, const RoutineDefinition& routine) {
                  {"proargnames", columns.has_names ? Value::from_array(columns.names) : Value()},
                  {"proargdefaults", make_nullable_text(absl::StrJoin(columns.defaults, ", "))},
                  {"prosrc", routine.body},
+                 {"proacl", make_routine_acl(scan, routine)},
                  {"proconfig", settings.empty() ? Value() : Value::from_array(settings)}});
 }
 

@@ -63,6 +63,7 @@ Value read_list(std::string_view& input, bool is_zero_based) {
   std::vector<Value> elements(read_integer(input));
   for (Value& element : elements) read_stored_value(input, element);
   if (is_zero_based) return Value::from_array(std::move(elements), is_zero_based);
+  if (types.empty()) return Value::from_unbounded_array(std::move(elements));
   return Value::from_record(std::move(elements), std::move(types), std::move(names));
 }
 

@@ -54,6 +54,13 @@ void Value::assign_long_string(std::string_view bytes) {
 
 Value Value::from_record(std::vector<Value> fields, std::vector<TypeId> field_types,
                          Value field_names) {
+  Value record = from_list(std::move(fields), std::move(field_types), std::move(field_names));
+  check_value_size(record.get_heap_size());
+  return record;
+}
+
+Value Value::from_list(std::vector<Value> fields, std::vector<TypeId> field_types,
+                       Value field_names) {
   std::size_t size = fields.size() * sizeof(Value) + field_names.get_heap_size();
   int depth = 1;
   for (const Value& field : fields) {
@@ -62,7 +69,6 @@ Value Value::from_record(std::vector<Value> fields, std::vector<TypeId> field_ty
       depth = std::max(depth, static_cast<HeapList*>(field.get_header())->depth + 1);
     }
   }
-  check_value_size(size);
   if (depth > kMaxListDepth) {
     throw_sql_error(sqlstate::kProgramLimitExceeded,
                     fmt::format("record nesting exceeds the maximum depth of {}", kMaxListDepth));

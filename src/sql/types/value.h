@@ -106,6 +106,10 @@ class Value {
   }
   // An empty array is never zero-based.
   static Value from_array(std::vector<Value> elements, bool is_zero_based = false);
+  // For the rows of a function, whose size the caller limits.
+  static Value from_unbounded_array(std::vector<Value> elements) {
+    return from_list(std::move(elements), {}, Value());
+  }
   static Value from_record(std::vector<Value> fields, std::vector<TypeId> field_types) {
     return from_record(std::move(fields), std::move(field_types), Value());
   }
@@ -186,6 +190,8 @@ class Value {
     data_.kind = kind;
   }
   static Value from_long_string(std::string_view bytes);
+  static Value from_list(std::vector<Value> fields, std::vector<TypeId> field_types,
+                         Value field_names);
   void assign_long_string(std::string_view bytes);
 
   template <typename Payload>

@@ -94,8 +94,6 @@ TEST(ParserTest, FlattensLongConnectiveChains) {
 
 TEST(ParserTest, NamesUnsupportedFeatures) {
   const std::pair<std::string, std::string> test_cases[] = {
-      {"CREATE OR REPLACE FUNCTION f() RETURNS int AS '' LANGUAGE sql",
-       "CREATE OR REPLACE FUNCTION"},
       {"/* comment */ REASSIGN OWNED BY a TO b", "REASSIGN"},
       {"DROP MATERIALIZED VIEW v", "DROP MATERIALIZED VIEW"},
       {"MERGE INTO t USING s ON true WHEN MATCHED THEN DELETE", "MERGE"},

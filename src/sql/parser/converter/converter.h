@@ -117,6 +117,16 @@ class Converter {
 
   // extensions.cpp
   static std::optional<ast::DdlStatement> convert_extension_statement(const Node& node);
+  // routines.cpp
+  std::optional<StatementNode> convert_routine_statement(const Node& node);
+  std::optional<ast::AlterRoutine> convert_alter_routine(const Node& node) const;
+  ast::CreateRoutine convert_create_routine(const CreateFunctionStmt& statement);
+  ast::CallProcedure convert_call(const CallStmt& statement);
+  [[nodiscard]] ast::RoutineType convert_routine_type(const TypeName& type) const;
+  [[nodiscard]] ast::RoutineName convert_routine_name(const void* node, ObjectType type) const;
+  // Returns false unless `statement` is about routines.
+  bool convert_routine_grant(const GrantStmt& statement, ast::Grant& grant) const;
+
   // schemas.cpp
   [[nodiscard]] std::optional<ast::DdlStatement> convert_schema_statement(const Node& node) const;
   std::optional<ast::DdlStatement> convert_type_statement(const Node& node);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include <set>
 #include "common/check.h"
 #include "sql/parser/converter/converter.h"
 
@@ -11,15 +12,19 @@ namespace {
 
 constexpr int kMaxParameterNumber = 65535;
 
-// Returns the name of a built-in function, operator, type or collation without its schema.
-std::string get_builtin_name(const List* list, std::string_view object_kind, SqlState sqlstate) {
-  const std::vector<std::string> names = get_strings(list);
+bool is_builtin_name(const std::vector<std::string>& names) {
   // The helper functions of information_schema are told apart by their prefix.
   const std::string_view schema =
       names.back().starts_with("_pg_") ? "information_schema" : "pg_catalog";
-  if (names.size() == 1 || (names.size() == 2 && names.front() == schema)) return names.back();
   // PostgreSQL's dumps name the schema of the extension uuid-ossp.
-  if (names == std::vector<std::string>{"public", "uuid_generate_v4"}) return names.back();
+  return names.size() == 1 || (names.size() == 2 && names.front() == schema) ||
+         names == std::vector<std::string>{"public", "uuid_generate_v4"};
+}
+
+// Returns the name of a built-in operator or collation without its schema.
+std::string get_builtin_name(const List* list, std::string_view object_kind, SqlState sqlstate) {
+  const std::vector<std::string> names = get_strings(list);
+  if (is_builtin_name(names)) return names.back();
   throw_sql_error(sqlstate, std::string(object_kind) + " " + names[names.size() - 2] + "." +
                                 names.back() + " does not exist");
 }
@@ -111,13 +116,34 @@ ast::FrameBound::Kind get_frame_bound_kind(int options) {
 
 std::string_view get_window_name(const WindowDef* window) { return window->name; }
 
+// Replaces the named arguments of make_interval with positional ones.
+void order_interval_arguments(ast::FunctionCall& call) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"years", "months", "weeks", "days", "hours", "mins", "secs"});
+  const std::size_t positional_count = call.arguments.size() - call.argument_names.size();
+  ast::ExpressionList arguments(
+      call.arguments.begin(),
+      call.arguments.begin() + static_cast<std::ptrdiff_t>(positional_count));
+  arguments.resize(kNames.size(),
+                   ast::make_expression(ast::Literal{ast::Literal::Kind::kInteger, "0"}));
+  for (std::size_t index = 0; index < call.argument_names.size(); ++index) {
+    const auto position = static_cast<std::size_t>(
+        std::ranges::find(kNames, call.argument_names[index]) - kNames.begin());
+    if (position < positional_count || position == kNames.size()) return;
+    arguments[position] = call.arguments[positional_count + index];
+  }
+  call.arguments = std::move(arguments);
+  call.argument_names.clear();
+}
+
 // PostgreSQL prints the path of these functions as an array, also in dumps.
 void expand_variadic_array(ast::FunctionCall& call) {
   const ast::ExpressionPtr last_argument = call.arguments.back();
   const auto* array = std::get_if<ast::ArrayConstructor>(&last_argument->node);
-  reject_feature_if(array == nullptr || array->elements.empty() || call.arguments.size() != 2 ||
-                        call.name.find("_extract_path") == std::string::npos,
-                    "a VARIADIC argument");
+  call.is_variadic = array == nullptr || array->elements.empty() || call.arguments.size() != 2 ||
+                     !call.argument_names.empty() ||
+                     call.name.find("_extract_path") == std::string::npos;
+  if (call.is_variadic) return;
   call.arguments.pop_back();
   call.arguments.insert(call.arguments.end(), array->elements.begin(), array->elements.end());
 }
@@ -220,8 +246,8 @@ ast::ExpressionPtr Converter::convert_expression(const void* node) {
       return convert_indirection(cast_node<A_Indirection>(node));
     case T_SetToDefault:
       return make_node(ast::DefaultValue{}, cast_node<SetToDefault>(node).location);
-    case T_NamedArgExpr:
-      throw_unsupported("a named function argument");
+    case T_NamedArgExpr:  // convert_function_call() takes the name.
+      return convert_expression(cast_node<NamedArgExpr>(node).arg);
     case T_CurrentOfExpr:
       throw_unsupported("WHERE CURRENT OF");
     case T_GroupingSet:
@@ -341,15 +367,30 @@ ast::ExpressionPtr Converter::convert_subquery(const SubLink& link) {
 
 ast::ExpressionPtr Converter::convert_function_call(const FuncCall& call) {
   reject_feature_if(call.agg_within_group, "WITHIN GROUP");
-  ast::FunctionCall converted{
-      .name = get_builtin_name(call.funcname, "function", sqlstate::kUndefinedFunction),
-      .arguments = convert_expressions(call.args),
-      .is_star = call.agg_star,
-      .is_distinct = call.agg_distinct,
-      .order_by = convert_sort_items(call.agg_order),
-      .filter = convert_expression(call.agg_filter),
-      .has_special_syntax = call.funcformat == COERCE_SQL_SYNTAX};
+  const ast::RelationName name = make_relation_name(get_strings(call.funcname));
+  ast::FunctionCall converted{.name = name.name,
+                              .arguments = convert_expressions(call.args),
+                              .is_star = call.agg_star,
+                              .is_distinct = call.agg_distinct,
+                              .order_by = convert_sort_items(call.agg_order),
+                              .filter = convert_expression(call.agg_filter),
+                              .has_special_syntax = call.funcformat == COERCE_SQL_SYNTAX,
+                              .schema = name.schema};
+  std::vector<std::string>& names = converted.argument_names;
+  for (const Node* argument : get_elements(call.args)) {
+    if (argument->type == T_NamedArgExpr) {
+      names.emplace_back(cast_node<NamedArgExpr>(argument).name);
+    } else if (!names.empty()) {
+      throw_error_at(call.location, sqlstate::kSyntaxError,
+                     "positional argument cannot follow named argument");
+    }
+  }
+  if (std::set(names.begin(), names.end()).size() != names.size())
+    throw_error_at(call.location, sqlstate::kSyntaxError, "argument name used more than once");
+  if (!names.empty() && name.name == "make_interval") order_interval_arguments(converted);
   if (call.func_variadic) expand_variadic_array(converted);
+  converted.may_be_builtin =
+      names.empty() && !converted.is_variadic && is_builtin_name(get_strings(call.funcname));
   if (call.over != nullptr) {
     // Hiding the named windows from the window's own expressions rules out a reference cycle.
     const std::vector<const WindowDef*> windows = std::exchange(named_windows_, {});

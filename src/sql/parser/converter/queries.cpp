@@ -265,10 +265,15 @@ ast::FromItemPtr Converter::convert_from_item(const Node& node) {
     case T_RangeFunction: {
       const auto& range = cast_node<RangeFunction>(&node);
       reject_feature_if(range.is_rowsfrom, "ROWS FROM");
-      reject_feature_if(range.coldeflist != nullptr, "a column definition list");
+
       const Node* call = get_elements(get_elements(range.functions).front()).front();
-      *item = {ast::FunctionTable{convert_expression(call), range.ordinality},
-               convert_alias(range.alias)};
+      ast::FunctionTable table{convert_expression(call), range.ordinality};
+      for (const ColumnDef* column : get_elements<ColumnDef>(range.coldeflist)) {
+        reject_feature_if(column->collClause != nullptr, "COLLATE in a column definition list");
+        table.column_definitions.emplace_back(column->colname,
+                                              convert_type_name(*column->typeName));
+      }
+      *item = {std::move(table), convert_alias(range.alias)};
       break;
     }
     case T_JoinExpr: {

@@ -178,6 +178,7 @@ ast::Grant Converter::convert_grant(const GrantStmt& statement) const {
   reject_feature_if(statement.grantor != nullptr, "GRANTED BY");
   ast::Grant grant{.is_revoke = !statement.is_grant,
                    .grantees = convert_role_names(statement.grantees)};
+  if (convert_routine_grant(statement, grant)) return grant;
   if (statement.objtype == OBJECT_SCHEMA || statement.objtype == OBJECT_DATABASE) {
     grant.target = statement.objtype == OBJECT_SCHEMA ? Target::kSchema : Target::kDatabase;
     check_container_privilege(statement, grant.target == Target::kSchema ? "usage" : "connect");

@@ -1,0 +1,132 @@
+// The parts of StatementScope that only routines use.
+
+#include <fmt/format.h>
+
+#include "request/statement_scope.h"
+#include "request/string_staging.h"
+#include "sql/parser/sql_text.h"
+#include "sql/types/storage_encoding.h"
+#include "sql/types/type_info.h"
+
+namespace holdfast {
+namespace {
+
+// Returns a query whose rows are the records of its parameter, which have the fields of `null_row`.
+std::string make_cursor_query(const sql::Value& null_row) {
+  std::string outputs;
+  std::string columns;
+  for (std::size_t index = 0; index < null_row.get_elements().size(); ++index) {
+    const std::string_view separator = index > 0 ? ", " : "";
+    outputs += fmt::format(
+        "{}c{} AS {}", separator, index,
+        sql::format_identifier(null_row.get_field_names().get_elements()[index].get_string()));
+    columns += fmt::format("{}c{} {}", separator, index,
+                           sql::format_type_name(null_row.get_field_types()[index]));
+  }
+  return fmt::format("SELECT {} FROM pg_catalog.unnest($1) AS routine_cursor({})", outputs,
+                     columns);
+}
+
+}  // namespace
+
+class StatementScope::StepSavepoint final : public sql::Subtransaction {
+ public:
+  explicit StepSavepoint(StatementScope& scope)
+      : scope_(scope),
+        first_write_id_(scope.access_.get_next_write_id()),
+        settings_(scope.changed_settings_ ? std::make_unique<Settings>(*scope.changed_settings_)
+                                          : nullptr) {
+    for (const auto& [name, cursor] : scope.routine_cursors_) cursor_names_.push_back(name);
+    const Session& session = scope.session_;
+    if (session.transaction->keeps_every_lock()) return;
+    const SavepointNumber number = session.transaction->get_savepoint_number(
+        session.counters->savepoint_count + ++scope.subtransaction_count_);
+    scope.access_.get_locks().set_savepoint_number(number);
+    // A restart may rely on a lock that an earlier attempt took under a higher number.
+    if (!session.attempt.is_resumed()) first_released_number_ = number;
+  }
+
+  void roll_back() override {
+    DataAccess& access = scope_.access_;
+    Session& session = scope_.session_;
+    session.handle->forget_locks();
+    access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
+      TransactionManager& manager = access.get_manager();
+      if (!session.transaction->keeps_every_lock())
+        return manager.roll_back_to_savepoint(session.id, first_write_id_, first_released_number_);
+      manager.versions.reserve_writes(session.id, first_write_id_);
+      manager.locks.cancel_wait(session.id);
+    });
+    scope_.changed_settings_ = std::move(settings_);
+    scope_.update_format_settings();
+    std::erase_if(scope_.routine_cursors_, [&](const auto& entry) {
+      return !std::ranges::binary_search(cursor_names_, entry.first);
+    });
+  }
+
+ private:
+  StatementScope& scope_;
+  WriteId first_write_id_;
+  SavepointNumber first_released_number_{UINT64_MAX};
+  std::unique_ptr<Settings> settings_;
+  std::vector<std::string> cursor_names_;
+};
+
+std::unique_ptr<sql::Subtransaction> StatementScope::begin_subtransaction() {
+  access_.abandon_write_list();
+  return std::make_unique<StepSavepoint>(*this);
+}
+
+std::string_view StatementScope::get_search_path() const {
+  return get_present_settings().get_parsed_values().search_path;
+}
+
+std::optional<std::string> StatementScope::exchange_local_setting(
+    const std::string& name, const std::optional<std::string>& value) {
+  if (!changed_settings_) changed_settings_ = std::make_unique<Settings>(*session_.settings);
+  std::optional<std::string> previous = changed_settings_->exchange_local_value(name, value);
+  update_format_settings();
+  return previous;
+}
+
+void StatementScope::update_format_settings() {
+  format_settings_ =
+      get_present_settings().get_parsed_values().format.copy_with_time(context_.transaction_time);
+}
+
+sql::RoutineCursors& StatementScope::get_routine_cursors() {
+  access_.abandon_write_list();
+  return routine_cursors_;
+}
+
+bool StatementScope::has_portal(std::string_view name) const {
+  return session_.portals.find(std::string(name)) != nullptr;
+}
+
+// A held cursor of an earlier transaction reads no table.
+std::vector<TreeId> StatementScope::list_cursor_objects() const {
+  std::vector<TreeId> ids;
+  for (const auto& [name, snapshot] : session_.transaction_portals) {
+    const std::vector<TreeId>& portal_ids = session_.portals.find(name)->read_object_ids;
+    ids.insert(ids.end(), portal_ids.begin(), portal_ids.end());
+  }
+  return ids;
+}
+
+std::map<std::string, Portal> StatementScope::make_cursor_portals() {
+  std::map<std::string, Portal> portals;
+  for (const auto& [name, cursor] : routine_cursors_) {
+    session_.check_new_object(session_.portals.get_slots().size() + portals.size(), "portals");
+    std::span<const sql::Value> rows = cursor.rows.get_elements();
+    rows = rows.subspan(std::min(static_cast<std::size_t>(cursor.position), rows.size()));
+    Portal& portal = portals[name];
+    portal.source =
+        environment_.statement_pool.intern_source({.text = make_cursor_query(cursor.null_row),
+                                                   .parameter_types = {sql::TypeId::kRecordArray}});
+    sql::append_stored_value(portal.parameters, sql::Value::from_array({rows.begin(), rows.end()}));
+    stage_portal(environment_, session_, portal);
+  }
+  return portals;
+}
+
+}  // namespace holdfast

@@ -1,0 +1,1 @@
+holdfast_add_library(routines holdfast_sql)

@@ -1,0 +1,111 @@
+#include "routines/compiled_routine.h"
+
+#include "common/overloaded.h"
+#include "routines/program_parser.h"
+#include "sql/catalog/routines.h"
+#include "sql/resolver/binding_context.h"
+#include "sql/types/type_info.h"
+#include "sql/types/value_errors.h"
+
+namespace holdfast::routines {
+namespace {
+
+using sql::ResolvedType;
+
+ResolvedType resolve_reference(const TypeReference& reference, const CompiledRoutine& routine,
+                               sql::CatalogReader& catalog) {
+  const std::vector<std::string>& names = reference.names;
+  if (reference.is_row) {
+    return {sql::make_row_type(
+        catalog.get_table({names.size() > 1 ? names[names.size() - 2] : "", names.back()})->id)};
+  }
+  if (const auto match = routine.program.find_variable(reference.scope, names)) {
+    const VariableType& type = routine.variable_types[match->variable];
+    if (match->name_count == names.size()) return {type.id, type.modifier};
+    if (const auto index = type.layout ? type.layout->find_field(names.back()) : std::nullopt) {
+      return {type.layout->fields[*index].type_id, type.layout->fields[*index].type_modifier};
+    }
+  }
+  const sql::ColumnDefinition column = sql::get_referenced_column(names, catalog);
+  return {column.type_id, column.type_modifier};
+}
+
+ResolvedType resolve_declared_type(const VariableDeclaration& declaration,
+                                   const CompiledRoutine& routine, sql::CatalogReader& catalog) {
+  return std::visit(
+      Overloaded{
+          [](TypeId type) { return ResolvedType{type}; },
+          [&](const sql::ast::TypeName& name) {
+            const ResolvedType type = sql::resolve_type_name(name, catalog);
+            if (type.type_id == TypeId::kRecord ||
+                sql::get_type_info(type.type_id).category != sql::TypeCategory::kPseudo)
+              return type;
+            sql::throw_formatted_error(sqlstate::kFeatureNotSupported,
+                                       "variable \"{}\" has pseudo-type {}", declaration.name,
+                                       sql::format_type_name(type.type_id));
+          },
+          [&](const TypeReference& reference) {
+            ResolvedType type = resolve_reference(reference, routine, catalog);
+            if (reference.is_array && !sql::is_array_type(type.type_id))
+              type.type_id = sql::get_array_type(type.type_id);
+            return type;
+          },
+          [&](ParameterType type) -> ResolvedType {
+            if (routine.trigger_table_id != sql::kNoObject)
+              return {sql::make_row_type(routine.trigger_table_id)};
+            if (!type.parameter_index) return {routine.result_type.id};
+            const sql::RoutineDefinition& definition = *routine.definition;
+            return {sql::instantiate_type(definition.parameters[*type.parameter_index].type_id,
+                                          definition, routine.argument_types)};
+          }},
+      declaration.type);
+}
+
+VariableType describe_type(ResolvedType type, sql::CatalogReader& catalog) {
+  return {type.type_id, type.type_modifier,
+          sql::is_row_type(type.type_id) ? read_layout(type.type_id, catalog) : nullptr};
+}
+
+std::string describe_routine(const sql::RoutineDefinition& definition,
+                             sql::CatalogReader& catalog) {
+  if (definition.language == sql::RoutineLanguage::kSql)
+    return fmt::format("SQL function \"{}\"", definition.name);
+  return "PL/pgSQL function " + (definition.id == sql::kNoObject
+                                     ? definition.name
+                                     : sql::format_routine_signature(definition, catalog));
+}
+
+}  // namespace
+
+CompiledPtr compile_routine(sql::RoutinePtr definition, const CallSignature& signature,
+                            sql::CatalogReader& catalog, ExecutionContext& context) {
+  const auto routine = std::make_shared<CompiledRoutine>(CompiledRoutine{
+      .definition = std::move(definition),
+      .argument_types = {signature.argument_types.begin(), signature.argument_types.end()},
+      .trigger_table_id = signature.trigger_table_id});
+  const sql::RoutineDefinition& source = *routine->definition;
+  routine->program = parse_program(source, [&] { context.access.check_interrupts(); });
+  routine->description = describe_routine(source, catalog);
+  routine->result_type = describe_type(
+      {sql::instantiate_type(source.result_type, source, routine->argument_types)}, catalog);
+  if (source.result_type == TypeId::kRecord && source.has_output_parameter()) {
+    routine->result_type.layout = std::make_shared<const RowLayout>(
+        TypeId::kRecord, sql::list_output_fields(source, routine->argument_types));
+  }
+  for (VariableIndex index = 0; index < source.parameters.size(); ++index) {
+    if (sql::is_input_mode(source.parameters[index].mode))
+      routine->input_variables.push_back(index);
+    if (sql::is_output_mode(source.parameters[index].mode))
+      routine->output_variables.push_back(index);
+  }
+  for (const VariableDeclaration& declaration : routine->program.variables) {
+    routine->variable_types.push_back(
+        describe_type(resolve_declared_type(declaration, *routine, catalog), catalog));
+  }
+  for (const EmbeddedSql& statement : routine->program.statements)
+    routine->statements.emplace_back(statement);
+  routine->read_set = catalog.get_read_set();
+  return routine;
+}
+
+}  // namespace holdfast::routines

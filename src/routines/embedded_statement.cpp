@@ -1,0 +1,310 @@
+#include "routines/embedded_statement.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "common/scoped_assignment.h"
+#include "routines/routine_runtime.h"
+#include "sql/cache/plan_cache.h"
+#include "sql/executor/evaluator.h"
+#include "sql/nested_execution.h"
+#include "sql/planner/planner.h"
+#include "sql/resolver/collation_derivation.h"
+#include "sql/types/ascii.h"
+#include "sql/types/type_info.h"
+
+namespace holdfast::routines {
+namespace {
+
+constexpr std::size_t kMaxPlanCount = 4;
+constexpr std::size_t kMaxIdleEvaluatorCount = 16;
+
+}  // namespace
+
+// The variable, or the field of one, that a parameter stands for.
+struct VariableUse {
+  VariableIndex variable;
+  TypeId variable_type;
+  LayoutPtr layout;
+  std::optional<std::size_t> field_index;
+
+  [[nodiscard]] bool matches_scope(const VariableScope& scope) const {
+    if (variable >= scope.values.size()) return false;
+    const TypedValue& current = scope.values[variable];
+    return current.type == variable_type &&
+           (current.layout && layout ? *current.layout == *layout : current.layout == layout);
+  }
+
+  [[nodiscard]] const Value& get_value(const VariableScope& scope) const {
+    const Value& value = scope.values[variable].value;
+    return field_index && !value.is_null() ? value.get_elements()[*field_index] : value;
+  }
+};
+
+struct SimpleEvaluator {
+  SimpleEvaluator(const sql::StatementPlan& plan, ExecutionContext& context)
+      : runtime(context),
+        evaluator(runtime, plan.slot_count, plan.parameter_types.size(), plan.cache_count) {}
+
+  sql::StatementRuntime runtime;
+  sql::Evaluator evaluator;
+};
+
+struct EmbeddedStatement::Plan {
+  sql::PreparedPlanPtr prepared;
+  std::vector<VariableUse> uses;  // Parallel to the parameters.
+  std::vector<VariableIndex> call_targets;
+  LayoutPtr layout;
+  bool is_simple = false;
+  std::vector<std::unique_ptr<SimpleEvaluator>> idle_evaluators;
+};
+
+namespace {
+
+class ScopeResolver final : public sql::VariableSource {
+ public:
+  // Without a `plan` in which to record the uses, variables resolve to their values.
+  ScopeResolver(const VariableScope& scope, NameIndex name_scope, EmbeddedStatement::Plan* plan)
+      : scope_(scope), name_scope_(name_scope), plan_(plan) {}
+
+  [[nodiscard]] sql::NameConflictRule get_conflict_rule() const override {
+    return scope_.program != nullptr ? scope_.program->conflict_rule
+                                     : sql::NameConflictRule::kUseColumn;
+  }
+
+  [[nodiscard]] bool has_variable(std::span<const std::string> names) const override {
+    return find_variable(names).has_value();
+  }
+
+  Reference resolve_variable(std::span<const std::string> names,
+                             std::vector<TypeId>& parameter_types) override {
+    auto [variable, name_count] = *find_variable(names);
+    const TypedValue& current = scope_.values[variable];
+    VariableUse use{variable, current.type, current.layout};
+    sql::ValueType type = sql::make_value_type({current.type});
+    if (name_count < names.size()) {
+      use.field_index = get_field_index(current, names[name_count - 1], names[name_count]);
+      type = sql::make_value_type({current.layout->field_types[*use.field_index]});
+      ++name_count;
+    } else if (current.type == TypeId::kRecord && current.layout) {
+      type.row_type =
+          std::make_shared<const sql::RowType>(sql::RowType{.fields = current.layout->fields});
+    }
+    if (plan_ == nullptr)
+      return {sql::make_resolved(sql::resolved::Constant{use.get_value(scope_)}, type), name_count};
+    std::vector<VariableUse>& uses = plan_->uses;
+    uses.resize(parameter_types.size());  // A statement is resolved again after concurrent DDL.
+    const auto index = static_cast<std::uint32_t>(
+        std::ranges::find_if(uses,
+                             [&](const VariableUse& other) {
+                               return other.variable == use.variable &&
+                                      other.field_index == use.field_index;
+                             }) -
+        uses.begin());
+    if (index == uses.size()) {
+      uses.push_back(std::move(use));
+      parameter_types.push_back(type.id);
+    }
+    return {sql::make_resolved(sql::resolved::Parameter{index}, type), name_count};
+  }
+
+  void set_call_targets(std::span<const sql::ast::ExpressionPtr> arguments) override {
+    if (scope_.program == nullptr) return;
+    plan_->call_targets.clear();
+    for (const sql::ast::ExpressionPtr& argument : arguments) {
+      const auto* reference =
+          argument ? std::get_if<sql::ast::ColumnReference>(&argument->node) : nullptr;
+      const auto match = reference != nullptr ? find_variable(reference->names) : std::nullopt;
+      if (!match || match->name_count != reference->names.size() ||
+          scope_.program->variables[match->variable].is_constant) {
+        throw_sql_error(sqlstate::kSyntaxError,
+                        "a procedure parameter is an output parameter but corresponding argument "
+                        "is not writable");
+      }
+      plan_->call_targets.push_back(match->variable);
+    }
+  }
+
+ private:
+  [[nodiscard]] std::optional<Program::NameMatch> find_variable(
+      std::span<const std::string> names) const {
+    if (names.empty()) return std::nullopt;
+    if (scope_.program == nullptr) {
+      const auto number = names[0].starts_with('$')
+                              ? sql::ascii::parse_number<VariableIndex>(names[0].substr(1))
+                              : std::nullopt;
+      if (!number || *number - 1 >= scope_.values.size()) return std::nullopt;
+      return Program::NameMatch{*number - 1, 1};
+    }
+    const auto match = scope_.program->find_variable(name_scope_, names);
+    // A scalar variable does not hide a table of its name.
+    if (match && match->name_count < names.size() &&
+        !sql::is_record_type(scope_.values[match->variable].type))
+      return std::nullopt;
+    return match;
+  }
+
+  const VariableScope& scope_;
+  NameIndex name_scope_;
+  EmbeddedStatement::Plan* plan_;
+};
+
+class CollectingSink final : public sql::RowSink {
+ public:
+  CollectingSink(ValueBuffer& values, std::uint64_t max_row_count, ExecutionContext& context)
+      : values_(values), remaining_count_(max_row_count), context_(context) {}
+
+  void start_result(
+      const std::shared_ptr<const sql::StatementDescription>& /*description*/) override {}
+
+  bool write_row(std::span<const Value> row) override {
+    if (remaining_count_ == 0) return true;
+    --remaining_count_;
+    for (const Value& value : row) values_.append_value(value, context_);
+    return true;
+  }
+
+ private:
+  ValueBuffer& values_;
+  std::uint64_t remaining_count_;
+  ExecutionContext& context_;
+};
+
+bool is_one_expression(const sql::ast::Statement& syntax, const sql::StatementPlan& plan) {
+  const auto* query = std::get_if<sql::ast::QueryPtr>(&syntax.node);
+  const auto* select = query != nullptr ? std::get_if<sql::ast::Select>(&(*query)->body) : nullptr;
+  if (select == nullptr || !select->from.empty() || select->where || select->having ||
+      (*query)->limit || (*query)->offset || !(*query)->ctes.empty())
+    return false;
+  return plan.root.outputs.size() == 1 && !plan.root.outputs[0]->has_slot &&
+         plan.subqueries.empty() && !plan.effects.uses_shared_state;
+}
+
+}  // namespace
+
+void ValueBuffer::append_value(Value value, ExecutionContext& context) {
+  constexpr std::size_t kChargeStep = std::size_t{64} << 10;
+  uncharged_size_ += sizeof(Value) + value.get_heap_size();
+  values_.push_back(std::move(value));
+  if (uncharged_size_ < kChargeStep) return;
+  if (!account_) account_ = std::make_unique<sql::StatementRuntime>(context);
+  account_->charge_memory(std::exchange(uncharged_size_, 0));
+}
+
+EmbeddedStatement::EmbeddedStatement(const EmbeddedSql& source)
+    : data_{.shape = std::make_shared<const sql::StatementShape>(
+                sql::StatementShape{.syntax = source.syntax}),
+            .has_shape_syntax = true,
+            .text = source.text},
+      name_scope_(source.scope) {}
+
+EmbeddedStatement::PlanPtr EmbeddedStatement::get_plan(const VariableScope& scope,
+                                                       ExecutionContext& context) {
+  const auto match = std::ranges::find_if(plans_, [&](const PlanPtr& plan) {
+    return plan->prepared->get_read_set().matches_session(context) &&
+           std::ranges::all_of(plan->uses,
+                               [&](const VariableUse& use) { return use.matches_scope(scope); });
+  });
+  if (match != plans_.end()) {
+    PlanPtr plan = *match;
+    if (plan->prepared->get_read_set().is_current(
+            context.access, sql::get_catalog_read_mode(context.concurrency_mode)) &&
+        (plan->is_simple || !sql::is_plan_outdated(plan->prepared->get_plan(), context.access))) {
+      return plan;
+    }
+    std::erase(plans_, plan);
+  }
+  PlanPtr plan = make_plan(scope, context);
+  if (plans_.size() == kMaxPlanCount) plans_.erase(plans_.begin());
+  return plans_.emplace_back(std::move(plan));
+}
+
+EmbeddedStatement::PlanPtr EmbeddedStatement::make_plan(const VariableScope& scope,
+                                                        ExecutionContext& context) const {
+  auto plan = std::make_shared<Plan>();
+  ScopeResolver resolver(scope, name_scope_, plan.get());
+  const ScopedAssignment<sql::VariableSource*> use_variables(context.variables, &resolver);
+  plan->prepared = std::make_shared<sql::PreparedPlan>(
+      data_,
+      sql::PreparedPlan::Options{
+          {}, static_cast<RoutineRuntime&>(context.get_routines()).get_samples()},
+      context);
+  const sql::StatementPlan& planned = plan->prepared->get_plan();
+  plan->is_simple = is_one_expression(get_syntax(), planned);
+  if (planned.columns && !sql::is_call_without_result(get_syntax(), planned)) {
+    std::vector<sql::RecordField> fields;
+    for (const sql::ResultColumn& column : *planned.columns) {
+      fields.push_back({column.name, static_cast<sql::ColumnNumber>(fields.size() + 1),
+                        column.type_id, column.type_modifier});
+    }
+    plan->layout = std::make_shared<const RowLayout>(TypeId::kRecord, std::move(fields));
+  }
+  return plan;
+}
+
+const LayoutPtr& EmbeddedStatement::get_layout(const Plan& plan) { return plan.layout; }
+const std::vector<VariableIndex>& EmbeddedStatement::get_call_targets(const Plan& plan) {
+  return plan.call_targets;
+}
+bool EmbeddedStatement::is_simple(const Plan& plan) { return plan.is_simple; }
+bool EmbeddedStatement::calls_routine(const Plan& plan) {
+  return plan.prepared->get_plan().effects.calls_routine;
+}
+
+TypedValue EmbeddedStatement::evaluate_simple_plan(Plan& plan, const VariableScope& scope,
+                                                   ExecutionContext& context) {
+  const sql::StatementPlan& planned = plan.prepared->get_plan();
+  auto& pool = plan.idle_evaluators;
+  if (pool.empty()) pool.push_back(std::make_unique<SimpleEvaluator>(planned, context));
+  std::unique_ptr<SimpleEvaluator> state = std::move(pool.back());
+  pool.pop_back();
+  state->runtime.replace_context(context);
+  const std::span<Value> parameters = state->evaluator.get_parameters();
+  for (std::size_t index = 0; index < parameters.size(); ++index)
+    parameters[index] = plan.uses[index].get_value(scope);
+  TypedValue result{state->evaluator.evaluate_expression(*planned.root.outputs[0]),
+                    plan.layout->field_types[0]};
+  state->evaluator.clear_values();
+  state->runtime.release_all_memory();
+  if (pool.size() < kMaxIdleEvaluatorCount) pool.push_back(std::move(state));
+  return result;
+}
+
+QueryResult EmbeddedStatement::run_query(const VariableScope& scope, RowLimits limits,
+                                         ExecutionContext& context) {
+  while (true) {
+    const PlanPtr plan = get_plan(scope, context);
+    absl::InlinedVector<Value, 8> parameters;
+    for (const VariableUse& use : plan->uses) parameters.push_back(use.get_value(scope));
+    QueryResult result{plan->layout};
+    CollectingSink sink(result.values, limits.max_kept_count, context);
+    const auto execution = sql::run_nested_plan(*plan->prepared, get_syntax(), parameters,
+                                                limits.max_read_count, context, sink);
+    if (!execution) continue;
+    if (std::holds_alternative<sql::ast::Explain>(get_syntax().node)) {
+      result.layout = std::make_shared<const RowLayout>(
+          TypeId::kRecord, std::vector<sql::RecordField>{{"QUERY PLAN", 1, TypeId::kText}});
+    }
+    result.has_row_count = execution->row_count.has_value();
+    if (result.has_row_count) {
+      result.row_count = *execution->row_count;
+    } else if (result.layout) {
+      result.row_count = result.values.get_values().size() / result.layout->fields.size();
+    }
+    return result;
+  }
+}
+
+std::uint64_t EmbeddedStatement::run_utility(const VariableScope& scope,
+                                             ExecutionContext& context) const {
+  // As in PostgreSQL, no other utility statement sees the variables.
+  ScopeResolver resolver(scope, name_scope_, nullptr);
+  const bool has_query = std::get_if<sql::ast::CreateTableAs>(
+                             std::get_if<sql::ast::DdlStatement>(&get_syntax().node)) != nullptr;
+  const ScopedAssignment<sql::VariableSource*> use_variables(context.variables,
+                                                             has_query ? &resolver : nullptr);
+  return sql::run_nested_utility(get_syntax(), context).row_count.value_or(0);
+}
+
+}  // namespace holdfast::routines

@@ -1,0 +1,259 @@
+#include "routines/interpreter.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "common/fiber.h"
+#include "routines/routine_runtime.h"
+#include "sql/types/type_info.h"
+#include "sql/types/value_errors.h"
+
+namespace holdfast::routines {
+namespace {
+
+using sql::throw_formatted_error;
+
+NestedView::Mode choose_view_mode(const sql::RoutineDefinition& routine,
+                                  sql::ConcurrencyMode mode) {
+  if (routine.volatility != sql::Volatility::kVolatile) return NestedView::Mode::kFixed;
+  return mode == sql::ConcurrencyMode::kTransactionSnapshot ? NestedView::Mode::kOwnWrites
+                                                            : NestedView::Mode::kLatest;
+}
+
+}  // namespace
+
+Interpreter::Interpreter(RoutineRuntime& runtime, CompiledPtr routine, ExecutionContext& caller)
+    : runtime_(runtime),
+      routine_(std::move(routine)),
+      program_(routine_->program),
+      definition_(*routine_->definition),
+      can_end_transaction_(caller.can_end_transaction &&
+                           definition_.kind == sql::RoutineKind::kProcedure &&
+                           !definition_.is_security_definer && definition_.settings.empty()),
+      context_(caller.make_nested_context()),
+      view_(caller.access, choose_view_mode(definition_, caller.concurrency_mode)) {
+  context_.call = this;
+  if (routine_->definer) {
+    context_.role_id = routine_->definer->id;
+    context_.user_name = routine_->definer->name;
+  }
+  frame_.variables.reserve(routine_->variable_types.size());
+  for (const VariableType& type : routine_->variable_types)
+    frame_.variables.push_back({{}, type.id, type.layout});
+  frame_.loops.resize(program_.loop_count);
+}
+
+void Interpreter::set_arguments(sql::Arguments arguments) {
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    assign_target({routine_->input_variables[index]},
+                  {arguments[index], routine_->argument_types[index]});
+  }
+}
+
+Value Interpreter::resume_program(Frame frame, std::string_view callee) {
+  frame_ = std::move(frame);
+  instruction_ = &program_.instructions[frame_.next_instruction - 1];
+  return continue_program(callee);
+}
+
+Value Interpreter::continue_program(std::string_view callee) {
+  check_stack_depth();
+  while (!result_) {
+    // A handler of a C++ exception must not suspend.
+    std::optional<SqlError> error;
+    try {
+      if (!callee.empty()) {
+        const Value outputs = runtime_.resume_call(std::exchange(callee, {}), context_);
+        if (!frame_.call_targets.empty())
+          assign_call_targets(outputs.get_elements(), outputs.get_field_types());
+      }
+      run_instructions();
+    } catch (SqlException& exception) {
+      error = std::move(exception.get_error());
+    } catch (sql::TransactionEnd& end) {
+      end.suspended_call =
+          encode_suspended_call({routine_->definition, routine_->argument_types, std::move(frame_),
+                                 std::move(end.suspended_call)});
+      throw;
+    }
+    if (error) handle_error(std::move(*error));
+  }
+  return definition_.returns_set ? Value::from_unbounded_array(result_rows_.take_values())
+                                 : std::move(*result_);
+}
+
+void Interpreter::run_instructions() {
+  while (!result_) {
+    instruction_ = &program_.instructions[frame_.next_instruction++];
+    while (open_blocks_.size() > instruction_->block_depth) open_blocks_.pop_back();
+    context_.access.check_interrupts();
+    std::visit([this](const auto& operation) { execute_operation(operation); },
+               instruction_->operation);
+  }
+}
+
+void Interpreter::execute_operation(const Assign& assign) {
+  if (assign.value) return assign_target(assign.target, evaluate_expression(*assign.value));
+  const VariableType& type = routine_->variable_types[assign.target.variable];
+  frame_.variables[assign.target.variable] = {{}, type.id, type.layout};
+}
+
+void Interpreter::execute_operation(const Jump& jump) {
+  if (!jump.condition ||
+      evaluate_expression(*jump.condition, TypeId::kBool).is_true() != jump.is_negated)
+    frame_.next_instruction = jump.destination;
+}
+
+void Interpreter::execute_operation(const StartIntegerLoop& start) {
+  const auto evaluate_bound = [&](SqlIndex index, std::string_view name) {
+    const Value value = evaluate_expression(index, TypeId::kInt4);
+    if (!value.is_null()) return value.get_integer();
+    throw_formatted_error(sqlstate::kNullValueNotAllowed, "{} of FOR loop cannot be null", name);
+  };
+  LoopState loop{evaluate_bound(start.first, "lower bound"),
+                 evaluate_bound(start.last, "upper bound"),
+                 start.step ? evaluate_bound(*start.step, "BY value") : 1};
+  if (loop.step <= 0)
+    throw_sql_error(sqlstate::kInvalidParameterValue,
+                    "BY value of FOR loop must be greater than zero");
+  if (start.is_reverse) loop.step = -loop.step;
+  frame_.loops[start.loop] = std::move(loop);
+}
+
+void Interpreter::execute_operation(const StartRowLoop& start) {
+  QueryResult rows = read_all_rows(start.query);
+  frame_.loops[start.loop] = {.last = static_cast<std::int64_t>(rows.row_count) - 1,
+                              .rows = std::move(rows)};
+}
+
+void Interpreter::execute_operation(const StartArrayLoop& start) {
+  const TypedValue array = evaluate_expression(start.array);
+  if (array.value.is_null())
+    throw_sql_error(sqlstate::kNullValueNotAllowed, "FOREACH expression must not be null");
+  if (!sql::is_array_type(array.type)) {
+    throw_formatted_error(sqlstate::kDatatypeMismatch,
+                          "FOREACH expression must yield an array, not type {}",
+                          sql::format_type_name(array.type));
+  }
+  const bool is_slice = start.slice_dimension_count > 0;
+  const std::span<const Value> items =
+      is_slice ? std::span(&array.value, 1) : array.value.get_elements();
+  const sql::RecordField field{.type_id =
+                                   is_slice ? array.type : sql::get_element_type(array.type)};
+  LoopState loop{.last = std::ssize(items) - 1,
+                 .is_over_array = true,
+                 .rows = {std::make_shared<const RowLayout>(TypeId::kRecord, std::vector{field})}};
+  for (const Value& item : items) loop.rows.values.append_value(item, context_);
+  frame_.loops[start.loop] = std::move(loop);
+}
+
+void Interpreter::execute_operation(const Iterate& iterate) {
+  LoopState& loop = frame_.loops[iterate.loop];
+  if (loop.step > 0 ? loop.next > loop.last : loop.next < loop.last) {
+    frame_.next_instruction = iterate.destination;
+    return;
+  }
+  const std::int64_t current = std::exchange(loop.next, loop.next + loop.step);
+  loop.has_iterated = true;
+  const LayoutPtr& layout = loop.rows.layout;
+  if (!layout) return frame_.variables[iterate.targets[0].variable].value.assign_integer(current);
+  if (!loop.is_over_array) return assign_row(iterate.targets, loop.rows.get_row(current), layout);
+  TypedValue element{loop.rows.get_row(current)[0], layout->field_types[0]};
+  if (iterate.targets.size() == 1) return assign_target(iterate.targets[0], std::move(element));
+  element = convert_to_type(element, {TypeId::kRecord}, context_);
+  assign_row(iterate.targets, element.layout ? element.value.get_elements() : sql::Arguments(),
+             element.layout);
+}
+
+void Interpreter::execute_operation(const EndLoop& end) {
+  set_found(std::exchange(frame_.loops[end.loop], {}).has_iterated);
+}
+
+void Interpreter::execute_operation(const Return& result) {
+  Value value = result.value ? convert_result(evaluate_expression(*result.value))
+                             : collect_output_parameters();
+  if (result.is_next) return result_rows_.append_value(std::move(value), context_);
+  result_ = std::move(value);
+}
+
+void Interpreter::execute_operation(const EndTransaction& end) {
+  if (!can_end_transaction_)
+    throw_sql_error(sqlstate::kInvalidTransactionTermination, "invalid transaction termination");
+  if (!open_blocks_.empty()) {
+    throw_formatted_error(sqlstate::kInvalidTransactionTermination,
+                          "cannot {} while a subtransaction is active",
+                          end.is_commit ? "commit" : "roll back");
+  }
+  throw sql::TransactionEnd{end.is_commit, end.is_chained};
+}
+
+void Interpreter::assign_target(const Target& target, TypedValue source) {
+  const VariableDeclaration& declaration = program_.variables[target.variable];
+  const VariableType& type = routine_->variable_types[target.variable];
+  TypedValue& variable = frame_.variables[target.variable];
+  if (!target.path.empty()) {
+    absl::InlinedVector<PathStep, 2> path;
+    for (const auto& step : target.path) {
+      const auto* name = std::get_if<std::string>(&step);
+      path.push_back(name != nullptr
+                         ? PathStep(std::string_view(*name))
+                         : evaluate_expression(std::get<SqlIndex>(step), TypeId::kInt4));
+    }
+    variable.value =
+        replace_part(variable, type.modifier, path, source, declaration.name, context_);
+  } else if (declaration.is_not_null && source.value.is_null()) {
+    throw_formatted_error(sqlstate::kNullValueNotAllowed,
+                          "null value cannot be assigned to variable \"{}\" declared NOT NULL",
+                          declaration.name);
+  } else {
+    variable = convert_to_type(std::move(source), type, context_);
+  }
+}
+
+void Interpreter::assign_row(std::span<const Target> targets, std::span<const Value> row,
+                             const LayoutPtr& layout) {
+  const VariableType& type = routine_->variable_types[targets[0].variable];
+  if (targets.size() == 1 && targets[0].path.empty() && sql::is_record_type(type.id)) {
+    const LayoutPtr& target_layout = type.layout ? type.layout : layout;
+    frame_.variables[targets[0].variable] = {
+        target_layout->convert_row(row, layout->field_types, context_), type.id, target_layout};
+    return;
+  }
+  for (std::size_t index = 0; index < targets.size(); ++index) {
+    assign_target(targets[index], index < row.size()
+                                      ? TypedValue{row[index], layout->field_types[index]}
+                                      : TypedValue{.type = TypeId::kUnknown});
+  }
+}
+
+Value Interpreter::convert_result(TypedValue source) {
+  const bool is_trigger = definition_.result_type == TypeId::kTrigger;
+  const VariableType& type = is_trigger
+                                 ? routine_->variable_types[to_integer(TriggerVariable::kNew)]
+                                 : routine_->result_type;
+  if (!source.value.is_null() && sql::is_record_type(type.id)) {
+    if (!sql::is_record_type(source.type)) {
+      throw_sql_error(sqlstate::kDatatypeMismatch,
+                      "cannot return non-composite value from function returning composite type");
+    }
+    // The caller of a trigger function checks the result if it uses it.
+    if (is_trigger || !type.layout) return std::move(source.value);
+    if (source.value.get_elements().size() != type.layout->fields.size()) {
+      throw_sql_error(sqlstate::kDatatypeMismatch,
+                      "returned record type does not match expected record type");
+    }
+  }
+  return convert_to_type(std::move(source), type, context_).value;
+}
+
+Value Interpreter::collect_output_parameters() const {
+  if (routine_->output_variables.empty()) return Value::from_string("");
+  std::vector<Value> values;
+  values.reserve(routine_->output_variables.size());
+  for (const VariableIndex variable : routine_->output_variables)
+    values.push_back(frame_.variables[variable].value);
+  return definition_.result_type == TypeId::kRecord
+             ? routine_->result_type.layout->make_record(std::move(values))
+             : values[0];
+}
+
+}  // namespace holdfast::routines

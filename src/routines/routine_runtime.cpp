@@ -1,0 +1,159 @@
+#include "routines/routine_runtime.h"
+
+#include <algorithm>
+
+#include "common/scoped_assignment.h"
+#include "routines/interpreter.h"
+#include "routines/program_parser.h"
+#include "sql/catalog/authorizer.h"
+#include "sql/catalog/routines.h"
+#include "sql/types/value_errors.h"
+
+namespace holdfast::routines {
+namespace {
+
+constexpr std::size_t kMaxCompilationCount = 8;  // Of one routine for one table.
+
+// Covers syntax trees and plans.
+std::size_t estimate_size(std::string_view text) {
+  return (std::size_t{16} << 10) + 128 * text.size();
+}
+
+// Applies the SET clauses of a routine during its lifetime.
+class SettingScope {
+ public:
+  SettingScope(const sql::RoutineDefinition& routine, sql::SessionServices& session)
+      : session_(session) {
+    for (const auto& [name, value] : routine.settings)
+      replaced_values_.emplace_back(name, session.exchange_local_setting(name, value));
+  }
+  SettingScope(const SettingScope&) = delete;
+  SettingScope& operator=(const SettingScope&) = delete;
+  ~SettingScope() {
+    for (auto& [name, value] : replaced_values_)
+      session_.exchange_local_setting(name, std::move(value));
+  }
+
+ private:
+  sql::SessionServices& session_;
+  std::vector<std::pair<std::string, std::optional<std::string>>> replaced_values_;
+};
+
+// Looks up the types of the variables with the role and the search path of the body.
+CompiledPtr compile_as_callee(const sql::RoutinePtr& definition, const CallSignature& signature,
+                              ExecutionContext& caller) {
+  ExecutionContext context = caller.make_nested_context();
+  const auto setting = std::ranges::find(definition->settings, "search_path",
+                                         &std::pair<std::string, std::string>::first);
+  const bool has_own_path = setting != definition->settings.end();
+  const std::string search_path(has_own_path ? setting->second : caller.session.get_search_path());
+  context.search_path = search_path;
+  sql::CatalogReader catalog(context, ReadMode::kLatest);
+  std::optional<sql::RoleDefinition> definer;
+  if (definition->is_security_definer) {
+    definer = context.authorizer.get_schema_owner(catalog);
+    context.role_id = definer->id;
+    context.user_name = definer->name;
+  }
+  CompiledPtr routine = compile_routine(definition, signature, catalog, context);
+  routine->definer = std::move(definer);
+  routine->caller_role_id = caller.role_id;
+  routine->caller_search_path = caller.session.get_search_path();
+  return routine;
+}
+
+}  // namespace
+
+CompiledPtr RoutineRuntime::get_compiled_routine(sql::ObjectId routine_id,
+                                                 const CallSignature& signature,
+                                                 ExecutionContext& context) {
+  auto& cache = get_cache(context).routines;
+  const std::array ids = {routine_id, signature.trigger_table_id};
+  const std::string_view key(reinterpret_cast<const char*>(ids.data()), sizeof(ids));
+  const auto is_match = [&](const CompiledPtr& routine) {
+    return routine->caller_role_id == context.role_id &&
+           routine->caller_search_path == context.session.get_search_path() &&
+           std::ranges::equal(routine->argument_types, signature.argument_types);
+  };
+  if (const std::vector<CompiledPtr>* routines = cache.find_value(key)) {
+    const auto match = std::ranges::find_if(*routines, is_match);
+    CompiledPtr routine = match != routines->end() ? *match : nullptr;
+    if (routine && routine->read_set.is_current(context.access, ReadMode::kLatest)) return routine;
+  }
+  // As in PostgreSQL, a call runs the latest definition under any snapshot.
+  sql::CatalogReader catalog(context.access, ReadMode::kLatest);
+  const sql::RoutinePtr definition = catalog.find_stored_routine(routine_id);
+  if (!definition)
+    sql::throw_formatted_error(sqlstate::kUndefinedFunction, "function with OID {} does not exist",
+                               to_integer(routine_id));
+  std::vector<CompiledPtr> routines = {compile_as_callee(definition, signature, context)};
+  routines[0]->read_set.merge_entries(catalog.get_read_set());
+  if (const std::vector<CompiledPtr>* others = cache.find_value(key))
+    std::ranges::remove_copy_if(*others, std::back_inserter(routines), is_match);
+  routines.resize(std::min(routines.size(), kMaxCompilationCount));
+  cache.insert_value(key, routines,
+                     std::min(routines.size() * estimate_size(definition->body), kCacheCapacity));
+  return routines[0];
+}
+
+Value RoutineRuntime::call_routine(sql::ObjectId routine_id, sql::Arguments arguments,
+                                   std::span<const TypeId> argument_types,
+                                   ExecutionContext& context) {
+  const CompiledPtr routine = get_compiled_routine(routine_id, {argument_types}, context);
+  const sql::RoutineDefinition& definition = *routine->definition;
+  if (!definition.is_executable_by_public &&
+      !sql::has_any_privilege(context, routine_id, sql::kExecutePrivilege)) {
+    sql::throw_formatted_error(sqlstate::kInsufficientPrivilege, "permission denied for {} {}",
+                               sql::get_kind_name(definition.kind), definition.name);
+  }
+  if (definition.is_strict && std::ranges::any_of(arguments, &Value::is_null)) return {};
+  const SettingScope settings(definition, context.session);
+  Interpreter interpreter(*this, routine, context);
+  interpreter.set_arguments(arguments);
+  return interpreter.run_program();
+}
+
+void RoutineRuntime::run_block(std::string_view body, ExecutionContext& context) {
+  const auto definition = std::make_shared<const sql::RoutineDefinition>(
+      sql::RoutineDefinition{.name = "inline_code_block",
+                             .kind = sql::RoutineKind::kProcedure,
+                             .language = sql::RoutineLanguage::kPlpgsql,
+                             .result_type = TypeId::kVoid,
+                             .body = std::string(body)});
+  Interpreter(*this, compile_as_callee(definition, {}, context), context).run_program();
+}
+
+Value RoutineRuntime::resume_call(std::string_view suspended_call, ExecutionContext& context) {
+  const ScopedAssignment allow_end(context.can_end_transaction, true);
+  SuspendedCall call = decode_suspended_call(suspended_call, context);
+  return Interpreter(*this, compile_as_callee(call.definition, {call.argument_types}, context),
+                     context)
+      .resume_program(std::move(call.frame), call.callee);
+}
+
+void RoutineRuntime::check_body(const sql::RoutineDefinition& routine, ExecutionContext& context) {
+  const std::vector<TypeId> argument_types = routine.list_input_types();
+  if (std::ranges::any_of(argument_types, sql::is_polymorphic_type)) {
+    parse_program(routine, [&] { context.access.check_interrupts(); });
+    return;
+  }
+  const SettingScope settings(routine, context.session);
+  const CompiledPtr compiled = compile_as_callee(
+      std::make_shared<const sql::RoutineDefinition>(routine), {argument_types}, context);
+  if (routine.language == sql::RoutineLanguage::kSql)
+    Interpreter(*this, compiled, context).check_sql_body();
+}
+
+RoutineRuntime::StatementList RoutineRuntime::get_dynamic_statements(
+    std::string_view text, const ExecutionContext& context) {
+  auto& cache = get_cache(context).dynamic_statements;
+  if (const StatementList* statements = cache.find_value(text)) return *statements;
+  const auto statements = std::make_shared<std::vector<EmbeddedStatement>>();
+  for (const EmbeddedSql& statement : parse_embedded_sql(text, 0))
+    statements->emplace_back(statement);
+  if (text.size() <= sql::kMaxCachedTextSize)
+    cache.insert_value(text, statements, estimate_size(text));
+  return statements;
+}
+
+}  // namespace holdfast::routines

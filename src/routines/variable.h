@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "sql/catalog/catalog_reader.h"
+#include "sql/resolved/resolved_expression.h"
+
+namespace holdfast::routines {
+
+using sql::ExecutionContext;
+using sql::TypeId;
+using sql::Value;
+
+// The fields of a row type, of a query's result or of an anonymous record.
+struct RowLayout {
+  RowLayout(TypeId record_type, std::vector<sql::RecordField> record_fields);
+
+  [[nodiscard]] bool operator==(const RowLayout& other) const;
+  [[nodiscard]] std::optional<std::size_t> find_field(std::string_view name) const;
+  // Precondition: `values` have the types of the fields.
+  [[nodiscard]] Value make_record(std::vector<Value> values) const {
+    return Value::from_record(std::move(values), field_types, field_names);
+  }
+  // Converts `values`, which have `types`, by position. Ignores further values, and makes further
+  // fields NULL.
+  [[nodiscard]] Value convert_row(std::span<const Value> values, std::span<const TypeId> types,
+                                  ExecutionContext& context) const;
+
+  TypeId type;
+  std::vector<sql::RecordField> fields;
+  std::vector<TypeId> field_types;
+  Value field_names;
+};
+using LayoutPtr = std::shared_ptr<const RowLayout>;
+
+LayoutPtr read_layout(TypeId row_type, sql::CatalogReader& catalog);
+
+struct VariableType {
+  TypeId id = TypeId::kUnspecified;
+  sql::TypeModifier modifier = sql::kNoTypeModifier;
+  LayoutPtr layout;  // Set for a row type.
+};
+
+// The value of a variable or an expression.
+struct TypedValue {
+  Value value;
+  TypeId type = TypeId::kUnspecified;
+  LayoutPtr layout;  // Set for a variable of a row type, and an assigned one of type `record`.
+};
+
+// Applies PL/pgSQL's rules of assignment. May suspend.
+TypedValue convert_to_type(TypedValue source, const VariableType& target,
+                           ExecutionContext& context);
+
+// A field name, or the value of a subscript.
+using PathStep = std::variant<std::string_view, Value>;
+
+// Returns `container` with `part` at `path`. A NULL container counts as empty. `name` is that of
+// the variable, and `modifier` that of the container's type. May suspend.
+Value replace_part(const TypedValue& container, sql::TypeModifier modifier,
+                   std::span<const PathStep> path, const TypedValue& part, std::string_view name,
+                   ExecutionContext& context);
+
+// Returns the index of `field_name` in the variable `name`. Throws 55000 or 42703.
+std::size_t get_field_index(const TypedValue& record, std::string_view name,
+                            std::string_view field_name);
+
+}  // namespace holdfast::routines

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "sql/binder/scope.h"
+
+namespace holdfast::sql {
+
+// Calls of stored routines, and calls that return sets or records.
+
+// Returns the arguments that `call`, a Call or a RoutineCall, passes. They include defaults.
+ResolvedList list_call_inputs(const ResolvedExpression& call, CatalogReader& catalog);
+
+// `inputs` are the lowered list_call_inputs(). A set-returning call gives a GeneratorCall::call.
+ExpressionPtr build_resolved_call(BinderState& state, const ResolvedExpression& call,
+                                  ExpressionList inputs);
+
+// Returns a GeneratorCall::call whose only row is `value`.
+ExpressionPtr make_single_row_generator(const ExpressionPtr& value);
+
+}  // namespace holdfast::sql

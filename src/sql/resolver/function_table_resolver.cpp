@@ -1,0 +1,106 @@
+#include "sql/resolver/function_table_resolver.h"
+
+#include "common/scoped_assignment.h"
+#include "sql/parser/error_location.h"
+#include "sql/resolved/row_types.h"
+#include "sql/resolver/call_resolver.h"
+#include "sql/resolver/coercion.h"
+#include "sql/resolver/collation_derivation.h"
+#include "sql/resolver/expression_resolver.h"
+#include "sql/resolver/record_types.h"
+#include "sql/resolver/routine_resolver.h"
+#include "sql/resolver/syntax_properties.h"
+
+namespace holdfast::sql {
+namespace {
+
+// Only unnest gives several calls.
+ResolvedList resolve_calls(NameScope& scope, const ast::Expression& expression) {
+  const auto* node = std::get_if<ast::FunctionCall>(&expression.node);
+  std::span<const Function> overloads;
+  if (node != nullptr) {
+    if (ResolvedPtr call = try_resolve_routine_call(scope, *node, expression.location))
+      return {call};
+    overloads = scope.state.context.functions.find_functions(node->name);
+  }
+  if (overloads.empty() || !overloads.front().is_set_returning())
+    return {resolve_unknown_type(scope.state, resolve_expression(scope, expression))};
+  ResolvedList arguments = resolve_expressions(scope, node->arguments);
+  if (node->name != "unnest" || arguments.size() < 2) {
+    return {make_set_returning_call(scope.state, node->name, arguments, expression.location)};
+  }
+  for (ResolvedPtr& argument : arguments) {
+    argument = make_set_returning_call(scope.state, node->name, {argument}, expression.location);
+  }
+  return arguments;
+}
+
+// Gives an anonymous record the fields of the column definition list.
+ResolvedPtr define_columns(ResolverState& state, const ResolvedPtr& call,
+                           const ast::FunctionTable& node) {
+  const bool needs_columns = call->type.id == TypeId::kRecord && call->type.row_type == nullptr;
+  if (needs_columns == node.column_definitions.empty()) {
+    throw_error_at(
+        call->location, sqlstate::kSyntaxError,
+        needs_columns
+            ? "a column definition list is required for functions returning \"record\""
+            : "a column definition list is only allowed for functions returning \"record\"");
+  }
+  if (!needs_columns) return call;
+  RowType row_type;
+  for (const auto& [name, type] : node.column_definitions)
+    append_field(row_type, name, make_value_type(resolve_type_name(type, state.context.catalog)));
+  return make_resolved(call->node, make_record_type(std::move(row_type)), call->arguments,
+                       call->location);
+}
+
+// Returns the name of the only output parameter of `call`, which may be empty.
+std::string find_output_name(const ResolvedExpression& call, CatalogReader& catalog) {
+  if (const auto* node = call.find_node<resolved::RoutineCall>()) {
+    for (const RoutineParameter& parameter :
+         catalog.find_stored_routine(node->routine_id)->parameters) {
+      if (is_output_mode(parameter.mode)) return parameter.name;
+    }
+  } else if (call.has_node<resolved::Call>() && !get_callee(call).output_columns.empty()) {
+    return std::string(get_callee(call).output_columns[0].name);
+  }
+  return {};
+}
+
+}  // namespace
+
+FromEntry resolve_function_table(NameScope& scope, const ast::FunctionTable& node,
+                                 const std::string& alias) {
+  const ScopedAssignment guard(scope.clause, {"functions in FROM"});
+  CatalogReader& catalog = scope.state.context.catalog;
+  FromEntry entry{.name = alias.empty() ? derive_column_name(*node.call) : alias,
+                  .relation_index = static_cast<std::uint32_t>(scope.query->relations.size())};
+  const auto add_column = [&](std::string_view name, const ValueType& type) {
+    check_output_count(entry.columns.size() + 1);
+    entry.columns.push_back({std::string(name), entry.relation_index,
+                             static_cast<ColumnNumber>(entry.columns.size() + 1),
+                             make_reference_type(type)});
+  };
+  resolved::FunctionTable table{resolve_calls(scope, *node.call), node.has_ordinality,
+                                !node.column_definitions.empty()};
+  for (ResolvedPtr& call : table.calls) {
+    call = define_columns(scope.state, call, node);
+    RowType& expansion = table.expansions.emplace_back();
+    if (call->type.row_type == nullptr) {
+      std::string name = find_output_name(*call, catalog);
+      if (name.empty()) name = table.calls.size() == 1 ? entry.name : "unnest";
+      add_column(name, {.id = call->type.id, .collation = call->type.collation});
+      continue;
+    }
+    expansion.fields = list_row_fields(*call->type.row_type, catalog);
+    if (expansion.fields.empty()) throw_unsupported("a function in FROM without columns");
+    for (const RecordField& field : expansion.fields)
+      add_column(field.name, make_value_type({field.type_id}, DerivedCollation{field.collation}));
+  }
+  if (node.has_ordinality) add_column("ordinality", {TypeId::kInt8});
+  entry.is_scalar = entry.columns.size() == 1 && table.expansions[0].fields.empty();
+  add_relation(scope, {std::move(table), entry.name});
+  return entry;
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "sql/resolver/name_scope.h"
+
+namespace holdfast::sql {
+
+// Adds a function in FROM to scope.query. `alias` may be empty.
+FromEntry resolve_function_table(NameScope& scope, const ast::FunctionTable& node,
+                                 const std::string& alias);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,193 @@
+#include "sql/resolver/routine_resolver.h"
+
+#include <fmt/format.h>
+
+#include "sql/catalog/routines.h"
+#include "sql/functions/overload_resolution.h"
+#include "sql/parser/error_location.h"
+#include "sql/resolver/coercion.h"
+#include "sql/resolver/collation_derivation.h"
+#include "sql/resolver/expression_resolver.h"
+#include "sql/resolver/record_types.h"
+#include "sql/resolver/variable_source.h"
+#include "sql/types/type_info.h"
+
+namespace holdfast::sql {
+namespace {
+
+// A routine that accepts the number and the names of a call's arguments.
+struct Candidate {
+  RoutinePtr routine;
+  // Both are parallel to the arguments.
+  std::vector<std::uint32_t> parameter_indexes;
+  std::vector<TypeId> parameter_types;
+  bool packs_arguments = false;  // The last ones are the elements of a VARIADIC parameter.
+};
+
+TypeId get_variadic_element_type(TypeId type) {
+  if (type == TypeId::kAnyArray) return TypeId::kAnyElement;
+  if (type == TypeId::kAnyCompatibleArray) return TypeId::kAnyCompatible;
+  return is_array_type(type) ? get_element_type(type) : type;
+}
+
+std::optional<Candidate> match_arguments(const RoutinePtr& routine, const ast::FunctionCall& node,
+                                         std::size_t argument_count) {
+  const std::size_t positional_count = argument_count - node.argument_names.size();
+  Candidate candidate{routine, std::vector<std::uint32_t>(argument_count),
+                      std::vector<TypeId>(argument_count)};
+  std::size_t matched_count = 0;
+  for (std::uint32_t index = 0; index < routine->parameters.size(); ++index) {
+    const RoutineParameter& parameter = routine->parameters[index];
+    if (!is_input_mode(parameter.mode) && routine->kind != RoutineKind::kProcedure) continue;
+    const auto match_argument = [&](std::size_t argument_index, TypeId type) {
+      candidate.parameter_indexes[argument_index] = index;
+      candidate.parameter_types[argument_index] = type;
+      ++matched_count;
+    };
+    const auto name = std::ranges::find(node.argument_names, parameter.name);
+    if (matched_count < positional_count) {
+      candidate.packs_arguments = parameter.mode == ParameterMode::kVariadic && !node.is_variadic;
+      if (!candidate.packs_arguments) match_argument(matched_count, parameter.type_id);
+      while (candidate.packs_arguments && matched_count < positional_count)
+        match_argument(matched_count, get_variadic_element_type(parameter.type_id));
+    } else if (name != node.argument_names.end()) {
+      match_argument(positional_count + (name - node.argument_names.begin()), parameter.type_id);
+    } else if (parameter.default_expression.is_empty()) {
+      return std::nullopt;
+    }
+  }
+  return matched_count == argument_count ? std::optional(std::move(candidate)) : std::nullopt;
+}
+
+[[noreturn]] void throw_call_error(SqlState state, std::string_view problem,
+                                   const ast::FunctionCall& node, const ResolvedList& arguments,
+                                   ast::Location location) {
+  std::string types;
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    if (index > 0) types += ", ";
+    if (const std::size_t rest = arguments.size() - index; rest <= node.argument_names.size())
+      types += node.argument_names[node.argument_names.size() - rest] + " => ";
+    types += format_type_name(arguments[index]->type.id);
+  }
+  throw_error_at(
+      location, state,
+      fmt::format("{} {}{}{}({}) {}", node.is_procedure ? "procedure" : "function", node.schema,
+                  node.schema.empty() ? "" : ".", node.name, types, problem));
+}
+
+// Sets the parameter types of the result to those of the call.
+std::optional<Candidate> select_candidate(const ResolverState& state,
+                                          const std::vector<RoutinePtr>& routines,
+                                          const ast::FunctionCall& node,
+                                          const ResolvedList& arguments, ast::Location location) {
+  std::vector<Candidate> candidates;
+  for (const RoutinePtr& routine : routines) {
+    if (auto candidate = match_arguments(routine, node, arguments.size()))
+      candidates.push_back(std::move(*candidate));
+  }
+  std::vector<Function> overloads;
+  for (const Candidate& candidate : candidates) {
+    if (std::ranges::count(overloads, candidate.parameter_types, &Function::parameter_types) == 0)
+      overloads.push_back({node.name, candidate.parameter_types, TypeId::kVoid});
+  }
+  const std::vector<ResolvedCall> calls =
+      select_overloads(state.context.functions, overloads, get_types(arguments));
+  if (calls.empty()) return std::nullopt;
+  if (calls.size() == 1) {
+    // Among equal ones, the first schema of the search path wins, and then one without VARIADIC.
+    std::erase_if(candidates, [&](const Candidate& other) {
+      return other.parameter_types != calls[0].function->parameter_types;
+    });
+    std::erase_if(candidates, [schema = candidates[0].routine->schema](const Candidate& other) {
+      return other.routine->schema != schema;
+    });
+    if (!std::ranges::all_of(candidates, &Candidate::packs_arguments))
+      std::erase_if(candidates, std::mem_fn(&Candidate::packs_arguments));
+  }
+  if (candidates.size() > 1)
+    throw_call_error(sqlstate::kAmbiguousFunction, "is not unique", node, arguments, location);
+  candidates[0].parameter_types = calls[0].argument_types;
+  return std::move(candidates[0]);
+}
+
+void report_call_targets(const Candidate& candidate, const ast::FunctionCall& node,
+                         VariableSource& variables) {
+  ast::ExpressionList targets;
+  for (std::uint32_t index = 0; index < candidate.routine->parameters.size(); ++index) {
+    if (!is_output_mode(candidate.routine->parameters[index].mode)) continue;
+    const auto match = std::ranges::find(candidate.parameter_indexes, index);
+    targets.push_back(match == candidate.parameter_indexes.end()
+                          ? nullptr
+                          : node.arguments[match - candidate.parameter_indexes.begin()]);
+  }
+  variables.set_call_targets(targets);
+}
+
+ResolvedPtr make_routine_call(ResolverState& state, Candidate candidate, ResolvedList arguments,
+                              ast::Location location) {
+  const RoutineDefinition& routine = *candidate.routine;
+  std::vector<std::uint32_t>& indexes = candidate.parameter_indexes;
+  for (std::size_t index = 0; index < arguments.size(); ++index)
+    arguments[index] = coerce_implicitly(state, arguments[index], candidate.parameter_types[index]);
+  if (candidate.packs_arguments) {
+    const auto first = arguments.end() - std::ranges::count(indexes, indexes.back());
+    *first = make_resolved(resolved::ArrayConstructor{},
+                           {get_array_type(candidate.parameter_types.back())},
+                           {first, arguments.end()}, location);
+    arguments.erase(first + 1, arguments.end());
+    indexes.resize(arguments.size());
+  }
+  const resolved::RoutineCall node{routine.id, routine.returns_set, std::move(indexes)};
+  const std::vector<TypeId> input_types = get_types(list_routine_inputs(routine, node, arguments));
+  const ValueType type =
+      routine.result_type == TypeId::kRecord && routine.has_output_parameter()
+          ? make_record_type({.fields = list_output_fields(routine, input_types)})
+          : make_value_type({instantiate_type(routine.result_type, routine, input_types)});
+  return make_resolved(node, type, std::move(arguments), location);
+}
+
+}  // namespace
+
+ResolvedPtr try_resolve_routine_call(NameScope& scope, const ast::FunctionCall& node,
+                                     ast::Location location) {
+  ResolverState& state = scope.state;
+  if (state.is_released_text()) return nullptr;
+  CatalogReader& catalog = state.context.catalog;
+  catalog.check_schema_usage(node.schema);
+  const std::vector<RoutinePtr> routines = find_routines(node.schema, node.name, catalog);
+  const auto is_builtin = [](const RoutinePtr& routine) {
+    return routine->language == RoutineLanguage::kInternal;
+  };
+  if (node.may_be_builtin && std::ranges::all_of(routines, is_builtin)) return nullptr;
+  catalog.check_schema_exists(node.schema);
+
+  ResolvedList arguments = resolve_expressions(scope, node.arguments);
+  // JDBC passes a parameter of type void for each result of a function.
+  if (node.argument_names.empty() && !node.is_procedure) {
+    std::erase_if(arguments, [](const ResolvedPtr& argument) {
+      return argument->has_node<resolved::Parameter>() && argument->type.id == TypeId::kVoid;
+    });
+  }
+  std::optional<Candidate> candidate = select_candidate(state, routines, node, arguments, location);
+  if (!candidate || is_builtin(candidate->routine)) {
+    if (std::ranges::none_of(routines, is_builtin) || node.is_procedure)
+      throw_call_error(candidate ? sqlstate::kWrongObjectType : sqlstate::kUndefinedFunction,
+                       "does not exist", node, arguments, location);
+    if (node.may_be_builtin) return nullptr;
+    throw_unsupported("a named or VARIADIC argument of this built-in function");
+  }
+  if ((candidate->routine->kind == RoutineKind::kProcedure) != node.is_procedure) {
+    throw_call_error(sqlstate::kWrongObjectType,
+                     node.is_procedure ? "is a function" : "is a procedure", node, arguments,
+                     location);
+  }
+  if (candidate->routine->result_type == TypeId::kTrigger)
+    throw_error_at(location, sqlstate::kFeatureNotSupported,
+                   "trigger functions can only be called as triggers");
+  if (VariableSource* variables = state.context.execution.variables;
+      variables != nullptr && node.is_procedure)
+    report_call_targets(*candidate, node, *variables);
+  return make_routine_call(state, std::move(*candidate), std::move(arguments), location);
+}
+
+}  // namespace holdfast::sql

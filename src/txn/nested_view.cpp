@@ -1,0 +1,36 @@
+#include "txn/nested_view.h"
+
+namespace holdfast {
+
+void NestedView::start_statement() {
+  SnapshotReader& reader = access_.get_reader();
+  if (!caller_) {
+    caller_ = {reader.resolver_.get_snapshot_sequence(), reader.get_write_id_limit(),
+               reader.owns_snapshot_, reader.keeps_snapshot_, access_.get_snapshot_pin()};
+  }
+  if (mode_ == Mode::kFixed) {
+    // Two-phase locking has no snapshot, but takes one for SKIP LOCKED.
+    if (caller_->snapshot_sequence != SnapshotReader::kNoSnapshot) reader.owns_snapshot_ = false;
+    return;
+  }
+  access_.abandon_write_list();
+  access_.advance_command();
+  if (mode_ == Mode::kOwnWrites) return;
+  reader.owns_snapshot_ = true;
+  reader.keeps_snapshot_ = false;
+  reader.refresh_snapshot();
+}
+
+NestedView::~NestedView() {
+  if (!caller_) return;
+  SnapshotReader& reader = access_.get_reader();
+  // The caller's further writes follow those of the routine.
+  if (mode_ != Mode::kFixed) access_.advance_command();
+  reader.resolver_.set_snapshot_sequence(caller_->snapshot_sequence);
+  reader.resolver_.set_write_id_limit(caller_->write_id_limit);
+  reader.owns_snapshot_ = caller_->owns_snapshot;
+  reader.keeps_snapshot_ = caller_->keeps_snapshot;
+  access_.get_snapshot_pin() = std::move(caller_->pin);
+}
+
+}  // namespace holdfast

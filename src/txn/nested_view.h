@@ -1,0 +1,40 @@
+#pragma once
+
+#include "txn/data_access.h"
+
+namespace holdfast {
+
+// Gives the statements of a routine their own views, through the DataAccess of the calling
+// statement. The destructor returns to the caller's view, whose snapshot stays pinned meanwhile and
+// which does not include the routine's writes. No function suspends, and all run on one thread.
+class NestedView {
+ public:
+  // What each statement sees beyond the caller's view.
+  enum class Mode : std::uint8_t {
+    kFixed,      // Nothing.
+    kOwnWrites,  // All writes of the transaction.
+    kLatest,     // Also all published commits.
+  };
+
+  NestedView(DataAccess& access, Mode mode) : access_(access), mode_(mode) {}
+  NestedView(const NestedView&) = delete;
+  NestedView& operator=(const NestedView&) = delete;
+  ~NestedView();
+
+  void start_statement();
+
+ private:
+  struct CallerView {
+    CommitSequence snapshot_sequence;
+    WriteId write_id_limit;
+    bool owns_snapshot;
+    bool keeps_snapshot;
+    std::optional<Snapshot> pin;
+  };
+
+  DataAccess& access_;
+  Mode mode_;
+  std::optional<CallerView> caller_;  // Absent before the first statement.
+};
+
+}  // namespace holdfast
