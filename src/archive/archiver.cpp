@@ -25,6 +25,8 @@ constexpr std::size_t kMinPartSize = std::size_t{8} << 20;
 constexpr std::uint64_t kMaxReplaySize = std::uint64_t{4} << 30;
 constexpr Duration kMaxBaseInterval = 24h;
 
+WallTime get_wall_time() { return std::chrono::floor<Duration>(std::chrono::system_clock::now()); }
+
 // Returns the lag from which a node in `role` starts to write.
 Duration get_writer_delay(Role role) {
   if (role == Role::kSpare) return {};
@@ -63,17 +65,6 @@ bool is_base_recent(const std::optional<BaseHeader>& base, const LogHeader& head
              std::min(kMaxBaseInterval, retention / 2);
 }
 
-void expire_timelines(const Timeline& current, WallTime min_time) {
-  current.expire_objects(min_time);
-  for (const Timeline& timeline : Timeline::list_timelines(current.get_archive())) {
-    if (timeline.get_id().data_id == current.get_id().data_id &&
-        timeline.get_id() < current.get_id() &&
-        timeline.find_last_header().value_or(LogHeader{}).last_commit.time < min_time) {
-      timeline.remove_all_objects();
-    }
-  }
-}
-
 }  // namespace
 
 void Archiver::set_input(std::optional<ArchiverInput> input) {
@@ -82,6 +73,7 @@ void Archiver::set_input(std::optional<ArchiverInput> input) {
     unarchived_samples_.clear();
   }
   input_ = std::move(input);
+  if (!statistics_.start_time) statistics_.start_time = get_wall_time();
   if (input_ && unarchived_samples_.size() < kMaxSampleCount) {
     unarchived_samples_.push_back({input_->published_position.lsn, Clock::now()});
   }
@@ -89,10 +81,10 @@ void Archiver::set_input(std::optional<ArchiverInput> input) {
 
 ArchiverStatus Archiver::get_status() const {
   const std::scoped_lock lock(mutex_);
-  if (!input_) return {};
-  ArchiverStatus status{
-      .url = input_->record.archive->location.url,
-      .error = log_worker_.error.empty() ? base_worker_.error : log_worker_.error};
+  if (!input_) return {.statistics = statistics_};
+  ArchiverStatus status{.url = input_->record.archive->location.url,
+                        .error = log_worker_.error.empty() ? base_worker_.error : log_worker_.error,
+                        .statistics = statistics_};
   if (!unarchived_samples_.empty()) {
     status.lag = std::chrono::floor<Duration>(Clock::now() - unarchived_samples_.front().time);
   }
@@ -128,6 +120,10 @@ Duration Archiver::run_step(Worker& worker, Duration (Archiver::*function)(const
   lock.lock();
   if (!error.empty() && worker.error.empty()) spdlog::error("archiving has failed: {}", error);
   if (error.empty() && !worker.error.empty()) spdlog::info("archiving continues");
+  if (!error.empty() && &worker == &log_worker_) {
+    ++statistics_.failed_count;
+    statistics_.last_failed = {head_.end_position.lsn, get_wall_time()};
+  }
   worker.error = std::move(error);
   return pause;
 }
@@ -166,8 +162,9 @@ Duration Archiver::continue_log(const Step& step) {
     loss_time_.reset();
     const LogObject object{make_next_header(head_, piece, step.input.record.name),
                            std::move(piece.entries)};
+    timeline.write_named_points(piece.named_points);
     const bool is_written = timeline.write_log_object(object);
-    if (is_written) head_ = object.header;
+    if (is_written) advance_head(object.header);
     // The primary leaves the rest of a chain that it has started, and so its base, to the spare.
     publish_progress(is_written && head_.start_position.lsn != head_.chain_start_lsn);
     if (is_written && head_.end_position.lsn < step.input.published_position.lsn) return {};
@@ -177,8 +174,15 @@ Duration Archiver::continue_log(const Step& step) {
 
 bool Archiver::follow_other_writers(const Timeline& timeline) {
   const Lsn previous_lsn = head_.end_position.lsn;
-  while (auto header = timeline.find_log_header(head_.end_position.lsn)) head_ = std::move(*header);
+  while (auto header = timeline.find_log_header(head_.end_position.lsn))
+    advance_head(std::move(*header));
   return head_.end_position.lsn != previous_lsn;
+}
+
+void Archiver::advance_head(LogHeader header) {
+  head_ = std::move(header);
+  const std::scoped_lock lock(mutex_);
+  ++statistics_.archived_count;
 }
 
 void Archiver::handle_lost_entries(const Step& step) {
@@ -207,6 +211,8 @@ void Archiver::publish_progress(bool is_writer) {
   const std::scoped_lock lock(mutex_);
   if (is_writer && has_object && !written_head_) base_thread_.request_step();
   written_head_ = is_writer && has_object ? std::optional(head_) : std::nullopt;
+  if (has_object && head_.last_commit.lsn != Lsn{})
+    statistics_.last_archived = {head_.start_position.lsn, head_.last_commit.time};
   while (!unarchived_samples_.empty() &&
          unarchived_samples_.front().lsn <= head_.end_position.lsn) {
     unarchived_samples_.pop_front();
@@ -234,7 +240,7 @@ Duration Archiver::continue_bases(const Step& step) {
   if (!is_base_recent(last_base_, *head, retention) &&
       step.timeline.find_log_header(head->start_position.lsn)) {
     // First, because a full archive may need that space.
-    expire_timelines(step.timeline, head->last_commit.time - retention);
+    step.timeline.expire_objects(head->last_commit.time - retention);
     write_base(step, *head);
   }
   return kStepInterval;

@@ -11,6 +11,7 @@
 #include "archive/timeline.h"
 #include "coordination/periodic_thread.h"
 #include "failover/admin_messages.h"
+#include "sql/node_services.h"
 
 namespace holdfast::archive {
 
@@ -24,6 +25,7 @@ struct ArchiverStatus {
   std::string url;    // Empty unless the pair is archived.
   Duration lag{};     // The age of the oldest commit that this node has, and the archive lacks.
   std::string error;  // Empty if the last attempts succeeded.
+  ArchiverStatistics statistics;
 };
 
 // Sends a request to the archiver's own node, and blocks for the reply.
@@ -77,6 +79,8 @@ class Archiver {
   // Advances `head_` over the objects that other nodes have written. Returns whether there were
   // any.
   bool follow_other_writers(const Timeline& timeline);
+  // `header` is that of the stored object after `head_`.
+  void advance_head(LogHeader header);
   // Starts a new chain on the primary, if no node has continued `head_` for a while.
   void handle_lost_entries(const Step& step);
   void write_base(const Step& step, const LogHeader& head);
@@ -85,8 +89,9 @@ class Archiver {
   std::function<RequestSender()> create_sender_;
   std::stop_source stop_source_;
 
-  mutable std::mutex mutex_;  // Guards the next three.
+  mutable std::mutex mutex_;  // Guards the next four.
   std::optional<ArchiverInput> input_;
+  ArchiverStatistics statistics_;
   std::deque<PublicationSample> unarchived_samples_;
   std::optional<LogHeader> written_head_;  // The last log object, if this node has written it.
 

@@ -7,6 +7,7 @@
 #include <boost/range/adaptor/reversed.hpp>
 #include <iterator>
 #include <numeric>
+#include <set>
 #include <stdexcept>
 
 #include "common/encoding.h"
@@ -93,6 +94,32 @@ std::optional<RestorePlan> plan_on_timeline(const Timeline& timeline, const Rest
   return plan_with_object(timeline, target, header->start_position.lsn);
 }
 
+struct PointLocation {
+  const Timeline* timeline;
+  Lsn lsn;
+
+  friend auto operator<=>(const PointLocation&, const PointLocation&) = default;
+};
+
+PointLocation find_named_point(const ArchivedPair& pair, const std::string& name) {
+  std::set<PointLocation> locations;
+  std::vector<std::uint64_t> lsns;
+  for (const Timeline& timeline : pair.timelines) {
+    for (const NamedPoint& point : timeline.list_named_points()) {
+      if (point.name == name && locations.insert({&timeline, point.lsn}).second)
+        lsns.push_back(to_integer(point.lsn));
+    }
+  }
+  if (locations.size() == 1) return *locations.begin();
+  throw std::runtime_error(locations.empty()
+                               ? fmt::format("pair {} has no archived restore point {:?}; "
+                                             "`holdfast archive status` lists them",
+                                             pair.name, name)
+                               : fmt::format("pair {} has several restore points {:?}; pass one "
+                                             "of their LSNs to --target-lsn: {}",
+                                             pair.name, name, fmt::join(lsns, ", ")));
+}
+
 }  // namespace
 
 std::string format_commit_time(WallTime time) {
@@ -153,6 +180,12 @@ std::vector<RestorableInterval> list_restorable_intervals(const Timeline& timeli
 }
 
 RestorePlan plan_restore(const ArchivedPair& pair, const RestoreTarget& target) {
+  if (target.name) {
+    // On another timeline, the same LSN may follow other commits.
+    const auto [timeline, lsn] = find_named_point(pair, *target.name);
+    return plan_restore({pair.name, {*timeline}},
+                        {target.time, std::min(lsn, target.lsn.value_or(lsn))});
+  }
   for (const Timeline& timeline : boost::adaptors::reverse(pair.timelines)) {
     if (auto plan = plan_on_timeline(timeline, target)) return std::move(*plan);
     // The end of an earlier timeline may have commits that a forced promotion gave up.

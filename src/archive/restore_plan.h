@@ -35,12 +35,13 @@ struct RestorableInterval {
 // In ascending order. It reads a few headers only, so it does not notice damage.
 std::vector<RestorableInterval> list_restorable_intervals(const Timeline& timeline);
 
-// A restore includes the commits up to both limits. Without any, it includes all.
+// A restore includes the commits up to all limits. Without any, it includes all commits.
 struct RestoreTarget {
-  [[nodiscard]] bool has_limit() const { return time || lsn; }
+  [[nodiscard]] bool has_limit() const { return time || lsn || name; }
 
   std::optional<WallTime> time;
   std::optional<Lsn> lsn;
+  std::optional<std::string> name;  // Of a NamedPoint.
 };
 
 struct RestorePlan {
@@ -50,7 +51,7 @@ struct RestorePlan {
 };
 
 // Uses the newest timeline that has `target`. Throws std::runtime_error, with the restorable
-// intervals, if it is in none of them.
+// intervals, if it is in none of them, and unless exactly one point has its name.
 RestorePlan plan_restore(const ArchivedPair& pair, const RestoreTarget& target);
 
 }  // namespace holdfast::archive

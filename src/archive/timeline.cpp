@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/range/adaptor/reversed.hpp>
+#include <map>
 #include <utility>
 
 #include "common/encoding.h"
@@ -102,6 +103,22 @@ bool Timeline::visit_log_objects(const std::string& prefix, std::size_t level_co
 
 std::vector<Lsn> Timeline::list_bases() const { return list_lsns(prefix_ + "base/"); }
 
+std::vector<NamedPoint> Timeline::list_named_points() const {
+  std::vector<NamedPoint> points;
+  for (const Lsn lsn : list_lsns(prefix_ + "points/")) {
+    const std::string key = make_key(prefix_ + "points/", lsn);
+    const std::optional<ObjectContent> content = archive_.find_object(key);
+    if (!content) continue;  // It has expired since the listing.
+    try {
+      for (std::string& name : decode_value<std::vector<std::string>>(content->body))
+        points.push_back({std::move(name), lsn});
+    } catch (const DecodeError& error) {
+      archive_.throw_damage(key, error.what());
+    }
+  }
+  return points;
+}
+
 std::optional<LogHeader> Timeline::find_last_header(Lsn max_start_lsn) const {
   std::optional<LogHeader> header;
   visit_log_objects(prefix_ + "log/", kLevelBitCounts.size(), max_start_lsn, [&](Lsn lsn) {
@@ -181,6 +198,14 @@ bool Timeline::write_log_object(const LogObject& object) const {
                                 encode_value(object.header), object.entries);
 }
 
+void Timeline::write_named_points(const std::vector<NamedPoint>& points) const {
+  std::map<Lsn, std::vector<std::string>> names_by_lsn;
+  for (const auto& [name, lsn] : points) names_by_lsn[lsn].push_back(name);
+  for (const auto& [lsn, names] : names_by_lsn)
+    std::ignore =
+        archive_.create_object(make_key(prefix_ + "points/", lsn), {}, encode_value(names));
+}
+
 void Timeline::append_base_part(BaseHeader& base, std::string_view bytes) const {
   std::ignore = archive_.create_object(get_part_prefix(base) + format_number(base.size), {}, bytes);
   base.size += bytes.size();
@@ -200,6 +225,12 @@ void Timeline::remove_children(const std::string& prefix) const {
 
 void Timeline::expire_objects(WallTime min_time) const {
   const std::vector<Lsn> base_lsns = list_bases();
+  for (const Timeline& timeline : list_timelines(archive_)) {
+    if (!base_lsns.empty() && timeline.id_.data_id == id_.data_id && timeline.id_ < id_ &&
+        timeline.find_last_header().value_or(LogHeader{}).last_commit.time < min_time) {
+      timeline.remove_all_objects();
+    }
+  }
   for (const Lsn base_lsn : boost::adaptors::reverse(base_lsns)) {
     const std::optional<LogHeader> header = find_last_header(base_lsn);
     if (header && header->end_position.lsn > base_lsn && header->last_commit.time <= min_time) {
@@ -223,6 +254,9 @@ void Timeline::remove_objects_before(Lsn base_lsn, Lsn log_lsn) const {
     if (name < make_key("", parts_lsn)) remove_children(fmt::format("{}parts/{}/", prefix_, name));
   }
   std::vector<std::string> keys;
+  for (const Lsn lsn : list_lsns(prefix_ + "points/")) {
+    if (lsn < base_lsn) keys.push_back(make_key(prefix_ + "points/", lsn));
+  }
   for (const Lsn lsn : list_log_objects(log_lsn)) {
     if (lsn < log_lsn) keys.push_back(get_log_key(lsn));
   }

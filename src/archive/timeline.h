@@ -51,6 +51,7 @@ struct BaseHeader {
 //   DATA_ID-FORCED_EPOCH/base/PUBLISHED_LSN
 //                        parts/HEAD_LSN-BACKUP_ID/OFFSET
 //                        log/LSN_PREFIX/LSN_PREFIX/LSN_PREFIX/START_LSN
+//                        points/LSN
 //
 // Objects are created only if absent and never change, so several nodes may write at once. The
 // functions block and throw as those of Archive do.
@@ -70,9 +71,10 @@ class Timeline {
   }
   [[nodiscard]] std::string get_base_key(Lsn published_lsn) const;
 
-  // Both ascending.
+  // These three are ascending.
   [[nodiscard]] std::vector<Lsn> list_log_objects(Lsn max_start_lsn = kMaxLsn) const;
   [[nodiscard]] std::vector<Lsn> list_bases() const;
+  [[nodiscard]] std::vector<NamedPoint> list_named_points() const;
   [[nodiscard]] std::optional<LogHeader> find_log_header(Lsn start_lsn) const;
   // Returns the header of the last log object that starts at or before `max_start_lsn`.
   [[nodiscard]] std::optional<LogHeader> find_last_header(Lsn max_start_lsn = kMaxLsn) const;
@@ -87,11 +89,14 @@ class Timeline {
 
   // Returns false if another object has that start position.
   [[nodiscard]] bool write_log_object(const LogObject& object) const;
+  // `points` are those of one log object, which must be written afterwards.
+  void write_named_points(const std::vector<NamedPoint>& points) const;
   void append_base_part(BaseHeader& base, std::string_view bytes) const;
   void publish_base(const BaseHeader& base, Lsn published_lsn) const;
   // Precondition: publish_base() was not called for it, because a failed request may take effect.
   void remove_base_parts(const BaseHeader& base) const { remove_children(get_part_prefix(base)); }
-  // Removes the objects that no restore to `min_time` or later needs. The last base stays.
+  // Removes the objects that no restore to `min_time` or later needs, also from the earlier
+  // timelines of its data. The last base stays.
   void expire_objects(WallTime min_time) const;
   void remove_all_objects() const { remove_objects_before(kMaxLsn, kMaxLsn); }
 

@@ -16,6 +16,7 @@
 #include "common/sql_error.h"
 #include "io/directory.h"
 #include "sql/types/datetime.h"
+#include "sql/types/pg_lsn.h"
 
 namespace holdfast::cli {
 namespace {
@@ -27,7 +28,7 @@ constexpr std::uint64_t kMaxRetentionDayCount = 36500;
 constexpr std::chrono::seconds kProgressTimeout = 20s;
 
 // The interval of heartbeats, and the time to archive one.
-constexpr std::chrono::seconds kMaxExpectedLag = 3s;
+constexpr std::chrono::seconds kMaxExpectedLag = 5s;
 
 struct ArchiveCommand {
   std::string pair_name;
@@ -40,6 +41,12 @@ struct ArchiveCommand {
 
 std::string make_absolute_path(const std::string& path) { return fs::absolute(path); }
 
+WallTime get_wall_time() { return std::chrono::floor<Duration>(std::chrono::system_clock::now()); }
+
+WallTime get_end_time(const archive::Timeline& timeline) {
+  return timeline.find_last_header().value_or(archive::LogHeader{}).last_commit.time;
+}
+
 Duration parse_retention(const std::string& text) {
   if (!text.ends_with('d')) return parse_duration(text);
   return std::chrono::days(
@@ -47,13 +54,20 @@ Duration parse_retention(const std::string& text) {
 }
 
 WallTime parse_target_time(const std::string& text) try {
-  const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
-  const std::int64_t timestamp = sql::parse_datetime(sql::TypeId::kTimestampTz, text,
-                                                     sql::FormatSettings().copy_with_time(now));
+  const std::int64_t timestamp = sql::parse_datetime(
+      sql::TypeId::kTimestampTz, text, sql::FormatSettings().copy_with_time(get_wall_time()));
   const std::int64_t unix_epoch = sql::convert_wall_time_to_timestamp(WallTime{});
   // The epoch is negative, so this saturates 'infinity'.
   return WallTime(Duration(
       std::min(timestamp, std::numeric_limits<std::int64_t>::max() + unix_epoch) - unix_epoch));
+} catch (SqlException& exception) {
+  throw std::invalid_argument(exception.get_error().message);
+}
+
+// `text` is a decimal number or a pg_lsn.
+Lsn parse_target_lsn(const std::string& text) try {
+  if (text.find('/') != std::string::npos) return sql::parse_lsn(text);
+  return Lsn{parse_integer(text, 1, std::numeric_limits<std::uint64_t>::max())};
 } catch (SqlException& exception) {
   throw std::invalid_argument(exception.get_error().message);
 }
@@ -64,16 +78,14 @@ std::string describe_commit(const CommitPoint& commit) {
 }
 
 // A target that has only just passed may be on its way to the archive.
-void wait_for_recent_target(const archive::Timeline& timeline, WallTime target_time) {
-  const auto is_recent = [&] {
-    const WallTime now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
-    return target_time <= now && target_time > now - kMaxExpectedLag;
+void wait_for_recent_target(const archive::Timeline& timeline,
+                            const archive::RestoreTarget& target) {
+  const WallTime max_target_time = std::min(target.time.value_or(WallTime::max()), get_wall_time());
+  const auto is_pending = [&] {
+    const WallTime end_time = get_end_time(timeline);
+    return end_time < max_target_time && end_time > get_wall_time() - kMaxExpectedLag;
   };
-  while (is_recent() &&
-         timeline.find_last_header().value_or(archive::LogHeader{}).last_commit.time <
-             target_time) {
-    std::this_thread::sleep_for(100ms);
-  }
+  while (target.has_limit() && is_pending()) std::this_thread::sleep_for(100ms);
 }
 
 std::string fetch_archiver_errors(FleetClient& fleet, const PairAccess& pair) {
@@ -150,7 +162,20 @@ bool print_intervals(const archive::ArchivedPair& pair) {
   }
   fmt::print("pair {} (id {}) is {}\n{}", pair.name, pair.format_id(),
              lines.empty() ? "not restorable, for lack of a base backup" : "restorable", lines);
+  for (const archive::Timeline& timeline : pair.timelines) {
+    for (const auto& [name, lsn] : timeline.list_named_points())
+      fmt::print("  restore point {:?} at LSN {}\n", name, to_integer(lsn));
+  }
   return !lines.empty();
+}
+
+// The period ends with the archive, so a pair that no longer exists keeps its last days.
+void expire_archive(const ArchiveCommand& command) {
+  for (archive::ArchivedPair& pair : list_selected_pairs(command)) {
+    const archive::Timeline& timeline = pair.timelines.back();
+    timeline.expire_objects(get_end_time(timeline) - command.retention);
+    print_intervals(pair);
+  }
 }
 
 void verify_archive(const ArchiveCommand& command) {
@@ -191,16 +216,18 @@ OptionDefinition define_target_time(archive::RestoreTarget& target) {
 }
 
 OptionDefinition define_target_lsn(archive::RestoreTarget& target) {
-  const auto parse_lsn = [](const std::string& text) {
-    return Lsn{parse_integer(text, 1, std::numeric_limits<std::uint64_t>::max())};
-  };
   return define_scalar("target_lsn", "LSN", "Restore the commits up to this LSN", target.lsn,
-                       parse_lsn);
+                       parse_target_lsn);
+}
+
+OptionDefinition define_target_name(archive::RestoreTarget& target) {
+  return define_scalar("target_name", "NAME", "Restore the commits up to this restore point",
+                       target.name, [](const std::string& text) { return text; });
 }
 
 void restore_from_archive(const archive::ArchivedPair& pair, const archive::RestoreTarget& target,
                           const fs::path& node_directory) {
-  if (target.time) wait_for_recent_target(pair.timelines.back(), *target.time);
+  wait_for_recent_target(pair.timelines.back(), target);
   restore_node_directory(*archive::open_planned_backup(archive::plan_restore(pair, target)),
                          node_directory);
 }
@@ -233,17 +260,24 @@ void add_archive_commands(CLI::App& parent) {
   add_command(group, "verify", "Read and check every object of an archive",
               {url_option, key_option, s3_option, source_option},
               [command] { verify_archive(*command); });
-  add_command(group, "restore", "Create the data directory of a new pair's first node",
-              {url_option, key_option, s3_option, source_option,
-               define_target_time(command->target), define_target_lsn(command->target),
-               mark_required(define_path("node_dir", "The node's data_dir; absent or empty",
-                                         command->node_directory))},
-              [command] {
-                const auto pairs =
-                    archive::list_archived_pairs(archive::Archive(command->location));
-                restore_from_archive(archive::select_archived_pair(pairs, command->source),
-                                     command->target, command->node_directory);
-              });
+  add_command(
+      group, "expire", "Remove the objects that only restores to older times need",
+      {url_option, key_option, s3_option, source_option,
+       mark_required(define_scalar("retention", "DURATION",
+                                   "The period to keep, up to each pair's last archived commit",
+                                   command->retention, parse_retention))},
+      [command] { expire_archive(*command); });
+  add_command(
+      group, "restore", "Create the data directory of a new pair's first node",
+      {url_option, key_option, s3_option, source_option, define_target_time(command->target),
+       define_target_lsn(command->target), define_target_name(command->target),
+       mark_required(define_path("node_dir", "The node's data_dir; absent or empty",
+                                 command->node_directory))},
+      [command] {
+        const auto pairs = archive::list_archived_pairs(archive::Archive(command->location));
+        restore_from_archive(archive::select_archived_pair(pairs, command->source), command->target,
+                             command->node_directory);
+      });
 }
 
 }  // namespace holdfast::cli

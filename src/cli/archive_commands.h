@@ -18,6 +18,7 @@ OptionDefinition define_key_file(ArchiveLocation& location);
 OptionDefinition define_s3_config_file(ArchiveLocation& location);
 OptionDefinition define_target_time(archive::RestoreTarget& target);
 OptionDefinition define_target_lsn(archive::RestoreTarget& target);
+OptionDefinition define_target_name(archive::RestoreTarget& target);
 
 // Like restore_node_directory(), for the state of `pair` at `target`.
 void restore_from_archive(const archive::ArchivedPair& pair, const archive::RestoreTarget& target,

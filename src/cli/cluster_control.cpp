@@ -81,9 +81,8 @@ ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options
             ? std::max<std::size_t>(
                   archive::list_archived_pairs(archive::Archive(flags.archive_location)).size(), 1)
             : flags.archive_sources.size();
-  } else if (flags.restore_target.time || flags.restore_target.lsn ||
-             !flags.archive_sources.empty()) {
-    throw std::runtime_error("--source, --target-time and --target-lsn need --from-archive");
+  } else if (flags.restore_target.has_limit() || !flags.archive_sources.empty()) {
+    throw std::runtime_error("--source and the --target options need --from-archive");
   }
   const auto apply_fixed_flag = [&](std::string_view flag, std::optional<std::uint64_t> value,
                                     std::uint64_t& target) {

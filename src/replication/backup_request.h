@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/event_loop.h"
 #include "common/ids.h"
@@ -33,6 +34,12 @@ struct CommitPoint {
   WallTime time;
 };
 
+// A call to pg_create_restore_point().
+struct NamedPoint {
+  std::string name;
+  Lsn lsn{};
+};
+
 struct TimedEntry {
   WalEntry entry;
   std::optional<WallTime> commit_time;  // See SettledEntry::timestamp.
@@ -52,6 +59,7 @@ struct LogPiece {
   std::string entries;         // Encoded TimedEntries.
   Position end_position;
   std::optional<CommitPoint> last_commit;
+  std::vector<NamedPoint> named_points;
 };
 
 }  // namespace holdfast

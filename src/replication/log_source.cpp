@@ -71,6 +71,8 @@ LogPiece LogSource::read_piece(Lsn start_lsn) {
     if (settled->entry.position.lsn <= start_lsn) continue;
     end_lsn = settled->entry.position.lsn;
     append_encoded(piece.entries, TimedEntry{settled->entry, settled->timestamp});
+    for (const std::string_view name : settled->restore_point_names)
+      piece.named_points.push_back({std::string(name), get_predecessor(end_lsn)});
     if (settled->timestamp) piece.last_commit = {end_lsn, *settled->timestamp};
   }
   piece.end_position = get_position(end_lsn);

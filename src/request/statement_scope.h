@@ -80,6 +80,10 @@ class StatementScope final : private sql::SessionServices {
   bool release_advisory_lock(std::string_view key, LockMode mode) override;
   void release_all_advisory_locks() override;
   bool signal_session(SessionId session_id, sql::SessionSignal signal) override;
+  Lsn create_restore_point(std::string_view name) override;
+  [[nodiscard]] const NodeServices& get_node_services() const override {
+    return environment_.node_services;
+  }
   void visit_sessions(const std::function<void(const sql::SessionActivity&)>& visit) override;
   void add_unlocked_reads(std::string_view batch) override;
   void send_notice(std::string_view severity, const SqlError& notice) override;

@@ -61,7 +61,7 @@ EffectResult AttemptEffects::run_effect(DataAccess& access, const EffectCall& ca
     access.get_quota().account_for_record(sizeof(EffectResult));
   const EffectResult result = perform();
   append_effect({call, result});
-  is_mirrored_ |= is_call_of<UnlockCall, SetvalCall, SignalCall>(call) ||
+  is_mirrored_ |= is_call_of<UnlockCall, SetvalCall, SignalCall, RestorePointCall>(call) ||
                   log_.get_bytes().size() > kMaxUnmirroredLogSize;
   if (is_mirrored_) {
     access.get_manager().attempts.set_effect_log(
@@ -133,6 +133,16 @@ void AttemptEffects::set_sequence(DataAccess& access, SetvalCall call,
     if (may_move_back) last = {call_number, call.position};
     return EffectResult{call_number, may_move_back};
   });
+}
+
+Lsn AttemptEffects::create_restore_point(DataAccess& access, std::string_view name) {
+  VersionStore& versions = access.get_manager().versions;
+  const EffectResult result = run_effect(access, RestorePointCall{std::string(name)}, [&] {
+    const Lsn lsn = versions.get_sealed_lsn();
+    versions.append_annotation({.kind = AnnotationKind::kRestorePoint, .bytes = name});
+    return EffectResult{static_cast<std::int64_t>(lsn)};
+  });
+  return static_cast<Lsn>(result.number);
 }
 
 std::optional<SequenceNumber> AttemptEffects::address_signal(

@@ -16,7 +16,8 @@ namespace holdfast {
 struct Session;
 
 // The calls of one attempt whose effects no rollback undoes: those to session-level advisory locks
-// and sequences, and signals. Each goes through run_effect(), which logs it with its result.
+// and sequences, signals and restore points. Each goes through run_effect(), which logs it with its
+// result.
 //
 // A restart *replays* the log: while it makes the same calls, it gets the same results and has no
 // effect. handle_divergence() decides what happens once it does not.
@@ -33,7 +34,7 @@ class AttemptEffects {
   // Starts the replay of the earlier attempts' log. For the session's worker.
   void start_replay(std::string log_bytes);
 
-  // These five are described in sql::SessionServices.
+  // These six are described in sql::SessionServices.
   bool acquire_advisory_lock(DataAccess& access, const AdvisoryLock& lock,
                              WaitPolicy policy) HOLDFAST_ON_WRITE_THREAD;
   bool release_advisory_lock(DataAccess& access, const AdvisoryLock& lock) HOLDFAST_ON_WRITE_THREAD;
@@ -44,6 +45,7 @@ class AttemptEffects {
   void set_sequence(DataAccess& access, SetvalCall call,
                     absl::FunctionRef<sql::SequencePosition()> read,
                     sql::SequenceSetter set) HOLDFAST_ON_WRITE_THREAD;
+  Lsn create_restore_point(DataAccess& access, std::string_view name) HOLDFAST_ON_WRITE_THREAD;
   // Returns the request that the signal is for, or nothing if its session does not exist. The
   // caller delivers the signal also in a replay, because the earlier attempt may not have done so.
   std::optional<SequenceNumber> address_signal(

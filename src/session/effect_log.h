@@ -45,7 +45,13 @@ struct SignalCall {
   friend auto operator<=>(const SignalCall&, const SignalCall&) = default;
 };
 
-using EffectCall = std::variant<LockCall, UnlockCall, SequenceReadCall, SetvalCall, SignalCall>;
+struct RestorePointCall {
+  std::string name;
+  friend bool operator==(const RestorePointCall&, const RestorePointCall&) = default;
+};
+
+using EffectCall =
+    std::variant<LockCall, UnlockCall, SequenceReadCall, SetvalCall, SignalCall, RestorePointCall>;
 
 // | call             | `number`                               | `flag`                       |
 // |------------------|----------------------------------------|------------------------------|
@@ -53,6 +59,7 @@ using EffectCall = std::variant<LockCall, UnlockCall, SequenceReadCall, SetvalCa
 // | SequenceReadCall | SequencePosition::value                | SequencePosition::is_called  |
 // | SetvalCall       | Counts the calls for the counter.      | It could move the value back.|
 // | SignalCall       | The request that the target was in.    | The target existed.          |
+// | RestorePointCall | The LSN.                               |                              |
 struct EffectResult {
   std::int64_t number = 0;
   bool flag = false;

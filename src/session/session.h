@@ -61,6 +61,7 @@ struct SessionEnvironment {
   // Schedules the session's changes for the batch that is being built.
   std::function<void(Session&)> mark_changed;
   SessionDirectory& directory;
+  const NodeServices& node_services;
   spdlog::logger* logger = nullptr;  // For slow statements and deadlocks. May be null.
   LogRateLimit deadlock_log_limit;
   RequestStatistics statistics;

@@ -17,6 +17,10 @@
 #include "sql/session_command.h"
 #include "txn/data_access.h"
 
+namespace holdfast {
+struct NodeServices;
+}
+
 namespace holdfast::sql {
 
 // How a statement reads, derived by the session from its transaction's isolation level.
@@ -133,6 +137,14 @@ class SessionServices {
   virtual bool signal_session(SessionId session_id, SessionSignal signal) = 0;
   // Calls `visit`, which may suspend, for every session of the pair.
   virtual void visit_sessions(const std::function<void(const SessionActivity&)>& /*visit*/) {}
+
+  // Names the end of the log at once, and returns it.
+  virtual Lsn create_restore_point(std::string_view /*name*/) {
+    throw_unsupported("a restore point outside a session");
+  }
+  [[nodiscard]] virtual const NodeServices& get_node_services() const {
+    throw_unsupported("access to the node outside a session");
+  }
 
   // Keeps `batch` until the transaction ends, also if the statement fails. May suspend, and throws
   // 53200. See executor/unlocked_reads.h.

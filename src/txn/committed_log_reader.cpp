@@ -80,6 +80,10 @@ SettledEntry CommittedLogReader::follow_transactions(const WalEntry& entry, bool
       [&](const TimestampRecord& record) {
         if (!is_voided) result.timestamp = record.time;
       },
+      [&](const AnnotationRecord& record) {
+        if (record.kind == AnnotationKind::kRestorePoint)
+          result.restore_point_names.push_back(record.bytes);
+      },
       [&](const WriteSetRecord& record) {
         get_or_open_transaction(record.session_id, lsn).write_ids.push_back(record.write_id);
       },

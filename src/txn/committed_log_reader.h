@@ -20,7 +20,8 @@ struct SettledEntry {
   std::optional<WallTime> timestamp;  // Of its commits, or of a heartbeat, unless they are voided.
   // In commit order. A prepared transaction commits with its decision.
   std::vector<CommittedTransaction> transactions;
-  std::vector<WriteId> undone_write_ids;  // No transaction will commit these.
+  std::vector<WriteId> undone_write_ids;              // No transaction will commit these.
+  std::vector<std::string_view> restore_point_names;  // They name the LSN before this entry.
 };
 
 // Where a consumer continues.

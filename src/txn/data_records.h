@@ -181,11 +181,15 @@ struct DecisionRecord {
   Decision decision;
 };
 
-// Tells readers of the log what a write set's writes cannot, such as a row's old key. It shares the
-// outcome of that write set. Nodes ignore it, so a new `kind` needs no new format version.
+enum class AnnotationKind : std::uint32_t {
+  kRestorePoint = 1,  // The bytes name the end of the previous frame.
+};
+
+// Tells readers of the log what writes cannot. It shares the outcome of its write set, unless
+// `write_id` is 0. Nodes ignore it, so a new `kind` needs no new format version.
 struct AnnotationRecord {
   WriteId write_id;
-  std::uint32_t kind;
+  AnnotationKind kind;
   std::string_view bytes;
 };
 

@@ -89,6 +89,9 @@ class VersionStore {
   void append_prepare(const PrepareRecord& record) { emit_record(record); }
   void append_prepared_locks(const PreparedLocksRecord& record) { emit_record(record); }
   void append_decision(const DecisionRecord& record) { emit_record(record); }
+  void append_annotation(const AnnotationRecord& record) { emit_record(record); }
+  // Returns the LSN before that of the frame being built.
+  [[nodiscard]] Lsn get_sealed_lsn() const { return get_predecessor(writer_->get_lsn()); }
   // Precondition: the transaction has a write set.
   void append_commit(SessionId session_id);
   // Gives the frame a commit time, and requires its sync. Without a commit, the frame is a

@@ -290,6 +290,78 @@ def test_open_and_prepared_transactions_span_a_base_and_a_restart(cluster, archi
         assert list_sales(restored) == [1, 2]
 
 
+def test_restore_point_excludes_the_rest_of_its_transaction(cluster, archive):
+    archive.create_key()
+    archive.enable_for(cluster)
+    commit_sale(cluster, 1)
+    connection = cluster.open_connection()
+    name = "before 2/\n"
+    query = f"SELECT pg_create_restore_point('{name}'); INSERT INTO sales VALUES (2)"
+    [lsn] = query_column(connection, query)
+    for argument in f"--target-name={name}", f"--target-lsn={lsn}":
+        with archive.run_restored_cluster(arguments=[argument]) as restored:
+            assert list_sales(restored) == [1]
+    assert r'restore point "before 2/\n"' in archive.run_command("status").stdout
+    [point_path] = archive.list_objects("points")
+    assert b"before" not in point_path.read_bytes()
+
+    for _ in range(2):
+        connection.execute("BEGIN; SELECT pg_create_restore_point('nightly'); ROLLBACK")
+    assert "several restore points" in archive.get_restore_error("--target-name=nightly")
+    assert "no archived restore point" in archive.get_restore_error("--target-name=absent")
+    os.truncate(point_path, point_path.stat().st_size - 1)
+    assert str(point_path) in archive.run_command("verify").stderr
+
+
+def test_restarted_statement_creates_one_restore_point(cluster, archive):
+    archive.enable_for(cluster)
+    commit_sale(cluster, 1)
+    holder = cluster.open_connection()
+    holder.execute("SELECT pg_advisory_lock(1)")
+    query = "SELECT pg_create_restore_point('once'), pg_advisory_lock(1)"
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(cluster.open_connection().execute, query)
+        wait_until(lambda: query_column(holder, "SELECT pid FROM pg_lock_waits"))
+        commit_sale(cluster, 2)
+        kill_and_restart(cluster, "primary")
+        holder.close()
+        future.result()
+    with archive.run_restored_cluster(arguments=["--target-name=once"]) as restored:
+        assert list_sales(restored) == [1]
+
+
+def test_pg_stat_archiver_follows_an_outage(cluster, archive):
+    archive.enable_for(cluster)
+    connection = cluster.open_connection()
+
+    def wait_for_condition(condition):
+        wait_until(lambda: query_column(connection, f"SELECT {condition} FROM pg_stat_archiver")[0])
+
+    wait_for_condition("archived_count > 0 AND failed_count = 0")
+    [name] = query_column(connection, "SELECT last_archived_wal FROM pg_stat_archiver")
+    assert name in [path.name for path in archive.list_objects("log")]
+    with disconnect_archive(cluster, archive):
+        wait_for_condition("failed_count > 0 AND last_failed_time > last_archived_time")
+    wait_for_condition("last_archived_time > last_failed_time")
+
+
+def test_expire_keeps_the_last_base(cluster, archive):
+    commit_sale(cluster, 1)
+    archive.enable_for(cluster, "--retention=6s")
+    cluster.open_connection().execute("SELECT pg_create_restore_point('old')")
+    wait_until(lambda: len(archive.list_objects("base")) > 1)
+    archive.enable_for(cluster)
+    for _ in range(2):
+        archive.wait_until_current()
+    cluster.stop_processes()
+    paths = archive.list_objects("*")
+    assert "restore point" in archive.run_command("expire", "--retention=1d").stdout
+    assert archive.list_objects("*") == paths
+    assert "restore point" not in archive.run_command("expire", "--retention=1ms").stdout
+    assert len(archive.list_objects("base")) == 1
+    assert archive.restore_sales() == [1]
+
+
 def test_damaged_objects_are_named(cluster, archive):
     archive.enable_for(cluster)
     for sale_id in range(3):

@@ -53,6 +53,17 @@ def test_secrets_are_rotated_under_load(cluster):
     run_command(cluster, *arguments, expected_error="different cluster secret")
 
 
+def test_administration_functions_need_an_administrator(cluster):
+    connection = cluster.open_connection()
+    with expect_log_text(cluster, cluster.find_node("primary"), RELOAD_MESSAGE):
+        assert connection.execute("SELECT pg_reload_conf()").fetchone() == (True,)
+    connection.execute("CREATE USER clerk PASSWORD 'secret'")
+    with cluster.open_connection(user="clerk", password="secret") as connection:
+        for call in "pg_reload_conf()", "pg_create_restore_point('name')":
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                connection.execute(f"SELECT {call}")
+
+
 @pytest.mark.parametrize(
     "path, line",
     [

@@ -30,7 +30,6 @@ bool is_absent_system_relation(std::string_view name) {
       "pg_shdescription",
       "pg_shmem_allocations",
       "pg_shmem_allocations_numa",
-      "pg_stat_archiver",
       "pg_stat_bgwriter",
       "pg_stat_checkpointer",
       "pg_stat_database",

@@ -256,9 +256,9 @@ void add_aggregate_functions(FunctionBuilder& builder) {
     builder.add_aggregate<AverageAccumulator>("avg", {type}, type == kFloat4 ? kFloat8 : type);
   }
   for (const TypeId type :
-       {kInt2, kInt4,     kInt8,    kOid,   kFloat4,    kFloat8,      kNumeric,
-        kText, kBpchar,   kDate,    kTime,  kTimestamp, kTimestampTz, kInterval,
-        kXid8, kAnyArray, kAnyEnum, kBytea, kInet,      kRowId,       kRecord}) {
+       {kInt2,     kInt4,    kInt8,  kOid,       kFloat4,      kFloat8,   kNumeric, kText,
+        kBpchar,   kDate,    kTime,  kTimestamp, kTimestampTz, kInterval, kXid8,    kPgLsn,
+        kAnyArray, kAnyEnum, kBytea, kInet,      kRowId,       kRecord}) {
     builder.add_aggregate<ExtremeAccumulator<std::less<>>>("min", {type}, type);
     builder.add_aggregate<ExtremeAccumulator<std::greater<>>>("max", {type}, type);
   }

@@ -6,6 +6,7 @@ namespace holdfast::sql {
 
 FunctionTable make_builtin_functions() {
   FunctionBuilder builder;
+  add_administration_functions(builder);
   add_aggregate_functions(builder);
   add_arithmetic_operators(builder);
   add_array_functions(builder);

@@ -7,6 +7,7 @@
 // The parts of make_builtin_functions, one for each source file.
 namespace holdfast::sql {
 
+void add_administration_functions(FunctionBuilder& builder);
 void add_aggregate_functions(FunctionBuilder& builder);
 void add_arithmetic_operators(FunctionBuilder& builder);
 void add_array_functions(FunctionBuilder& builder);

@@ -39,7 +39,7 @@ void add_comparison(FunctionBuilder& builder, std::string_view name, ComparisonK
     add_pairs({type}, compare_integers);
   }
   for (const TypeId type :
-       {kChar, kBytea, kUuid, kAnyEnum, kInet, kMacAddress, kRowId, kBit, kVarbit})
+       {kChar, kBytea, kUuid, kPgLsn, kAnyEnum, kInet, kMacAddress, kRowId, kBit, kVarbit})
     add_pairs({type}, compare_strings);
   for (const TypeId type :
        {kNumeric, kBpchar, kInterval, kJsonb, kRecord, kAnyArray, kAnyRange, kAnyMultirange}) {

@@ -119,6 +119,8 @@ class BinaryReader : private BinaryInput {
       }
       case kBytea:
         return Value::from_string(read_bytes(input_.size()));
+      case kPgLsn:
+        return Value::from_string(read_bytes(8));
       case kUuid:
         return Value::from_string(read_bytes(16));
       case kDate: {

@@ -37,6 +37,7 @@ constexpr auto kClasses = std::to_array<OperatorClass>({
     {"timestamp_ops", kTimestamp},
     {"timestamptz_ops", kTimestampTz},
     {"uuid_ops", kUuid},
+    {"pg_lsn_ops", kPgLsn},
     {"xid8_ops", kXid8},
     {"bpchar_pattern_ops", kBpchar, false},
     {"text_pattern_ops", kText, false},

@@ -8,6 +8,7 @@
 #include "sql/types/json.h"
 #include "sql/types/number_format.h"
 #include "sql/types/numeric.h"
+#include "sql/types/pg_lsn.h"
 #include "sql/types/range.h"
 #include "sql/types/type_codec.h"
 #include "sql/types/type_info.h"
@@ -236,6 +237,8 @@ Value parse_text_value(TypeId type, std::string_view text, const FormatSettings&
                                                         : decode_octal_escapes(text));
     case kUuid:
       return parse_uuid(text);
+    case kPgLsn:
+      return make_lsn_value(parse_lsn(text));
     case kDate:
     case kTime:
     case kTimestamp:
@@ -286,6 +289,9 @@ void append_text_value(std::string& output, TypeId type, const Value& value,
       return ascii::append_hex(output.append("\\x"), value.get_string());
     case kUuid:
       return append_uuid(output, value.get_string());
+    case kPgLsn:
+      output += format_lsn(get_lsn(value));
+      return;
     case kDate:
     case kTime:
     case kTimestamp:

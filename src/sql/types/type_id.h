@@ -85,6 +85,8 @@ enum class TypeId : std::uint32_t {
   kAnyNonArray = 2776,
   kUuid = 2950,
   kUuidArray = 2951,
+  kPgLsn = 3220,
+  kPgLsnArray = 3221,
   kAnyEnum = 3500,
   kJsonb = 3802,
   kJsonbArray = 3807,

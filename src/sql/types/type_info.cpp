@@ -64,6 +64,7 @@ constexpr auto kTypes = std::to_array<TypeInfo>({
   {kRegtype, "regtype", "regtype", 4, Category::kNumeric, Family::kInteger, false, kRegtypeArray},
   {kRecord, "record", "record", -1, Category::kPseudo, Family::kRecord, false, kRecordArray},
   {kUuid, "uuid", "uuid", 16, Category::kUserDefined, Family::kString, false, kUuidArray},
+  {kPgLsn, "pg_lsn", "pg_lsn", 8, Category::kUserDefined, Family::kString, false, kPgLsnArray},
   {kJsonb, "jsonb", "jsonb", -1, Category::kUserDefined, Family::kJsonb, false, kJsonbArray},
   {kRegnamespace, "regnamespace", "regnamespace", 4, Category::kNumeric, Family::kInteger, false,
    kRegnamespaceArray},
@@ -139,6 +140,7 @@ constexpr auto kTypes = std::to_array<TypeInfo>({
   make_array_info(kRegtypeArray, "_regtype", "regtype[]", kRegtype),
   make_array_info(kRecordArray, "_record", "record[]", kRecord),
   make_array_info(kUuidArray, "_uuid", "uuid[]", kUuid),
+  make_array_info(kPgLsnArray, "_pg_lsn", "pg_lsn[]", kPgLsn),
   make_array_info(kJsonbArray, "_jsonb", "jsonb[]", kJsonb),
   make_array_info(kRegnamespaceArray, "_regnamespace", "regnamespace[]", kRegnamespace),
   make_array_info(kCidrArray, "_cidr", "cidr[]", kCidr),
@@ -182,8 +184,8 @@ constexpr auto kTypeIndexes = [] {
 }();
 
 constexpr auto kUnsupportedTypeNames = std::to_array<std::string_view>(
-    {"box", "circle", "jsonpath", "line", "lseg", "macaddr8", "money", "path", "pg_lsn", "point",
-     "polygon", "regrole", "timetz", "tsquery", "tsvector", "xid", "xml"});
+    {"box", "circle", "jsonpath", "line", "lseg", "macaddr8", "money", "path", "point", "polygon",
+     "regrole", "timetz", "tsquery", "tsvector", "xid", "xml"});
 
 // PostgreSQL adds the size of its length header to length and numeric modifiers.
 constexpr std::int32_t kModifierOffset = 4;

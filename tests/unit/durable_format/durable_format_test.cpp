@@ -117,7 +117,8 @@ TEST(DurableFormatTest, PinsWalRecords) {
       {"decision",
        DecisionRecord{
            .session_id = kSessionId, .holder_id = kFirstHolderId, .decision = Decision::kRollback}},
-      {"annotation", AnnotationRecord{.write_id = kWriteId, .kind = 3, .bytes = "old key"}},
+      {"annotation",
+       AnnotationRecord{.write_id = kWriteId, .kind = AnnotationKind{3}, .bytes = "old key"}},
   };
   for (const auto& [name, record] : records) {
     expect_golden_encoding(fmt::format("wal/{}", name), record);
