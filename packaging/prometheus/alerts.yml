@@ -142,6 +142,14 @@ groups:
           summary: "A transaction of pair {{ $labels.pair }} has been open for {{ $value | humanizeDuration }}"
           description: "It holds locks or old row versions. Find it by xact_start in pg_stat_activity."
 
+      - alert: HoldfastTransactionsInDoubt
+        expr: max by (pair) (holdfast_in_doubt_transactions) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} transactions of pair {{ $labels.pair }} await the decision of another pair"
+          description: "Their rows are locked. Each name in pg_prepared_xacts has the number of the deciding pair."
+
       - alert: HoldfastOldPreparedTransaction
         expr: max by (pair) (holdfast_oldest_prepared_transaction_seconds) > 60
         labels: {severity: warning}

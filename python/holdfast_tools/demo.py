@@ -1,4 +1,4 @@
-"""Kills the primary under four open bookings, and verifies that all of them continue."""
+"""Kills the primary under four open bookings, and then both primaries of a journey."""
 
 import signal
 import sys
@@ -11,6 +11,8 @@ from pathlib import Path
 import psycopg
 
 from holdfast_tools.cluster import Cluster, Connection, run_cluster
+from holdfast_tools.demo_checks import DemoError, get_sqlstate, query_column, verify_value
+from holdfast_tools.journey_demo import run_journey_demo
 
 WAITER_NAMES = ["B", "C", "D"]
 RESULT_TIMEOUT_S = 30
@@ -19,28 +21,6 @@ NEXT_STEPS = """
 To get a cluster for psql:
   psql "$(build/holdfast cluster start --data-dir ~/holdfast-data)"
   build/holdfast cluster stop --data-dir ~/holdfast-data"""
-
-
-class DemoError(Exception):
-    """An observed value differs from the expected one."""
-
-
-def verify_value(description: str, actual: object, expected: object) -> None:
-    if actual != expected:
-        raise DemoError(f"{description}: expected {expected}, got {actual}")
-    print(f"  ok  {description}: {actual}")
-
-
-def query_column(connection: Connection, statement: str) -> list[object]:
-    return [row[0] for row in connection.execute(statement.encode())]
-
-
-def get_sqlstate(connection: Connection, statement: str) -> str | None:
-    try:
-        connection.execute(statement.encode())
-    except psycopg.Error as error:
-        return error.sqlstate
-    return None
 
 
 def create_seats(connection: Connection) -> None:
@@ -125,10 +105,16 @@ def run_program() -> int:
             run_cluster(Path(directory)) as cluster,
         ):
             run_demo(cluster, executor, connections)
+        print("\nStarting one database on two pairs")
+        with (
+            tempfile.TemporaryDirectory(prefix="holdfast-demo-") as directory,
+            run_cluster(Path(directory), pairs=2, arguments=["--database=rail"]) as cluster,
+        ):
+            run_journey_demo(cluster)
     except (DemoError, psycopg.Error, RuntimeError, TimeoutError) as error:
         print(f"FAILED: {error}", file=sys.stderr)
         return 1
-    print("\nThe cluster is stopped and its files are removed.")
+    print("\nThe clusters are stopped and their files are removed.")
     print(NEXT_STEPS)
     return 0
 

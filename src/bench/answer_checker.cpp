@@ -14,8 +14,6 @@ using enum StatementKind;
 
 // load.sql sells legs 1 to 5 of each even seat, and gives each customer 4 of these bookings.
 constexpr int kLastLoadedLeg = 5;
-constexpr int kLoadedBookingsPerCoach = kSeatCount / 2;
-constexpr int kLoadedBookingsPerService = kCoachCount * kLoadedBookingsPerCoach;
 constexpr int kLoadedBookingsPerCustomer = kLoadedBookingsPerService / kCustomersPerService;
 constexpr int kFetchSize = 100;
 constexpr int kLookupLimit = 5;
@@ -33,6 +31,7 @@ std::int64_t get_expected_row_count(StatementKind kind, const Answer& answer) {
   switch (kind) {
     case kSelectService:
     case kInsertBooking:
+    case kTicketLookup:
     case kSearch:
       return 1;
     case kFetchFirst:
@@ -157,6 +156,13 @@ void AnswerChecker::check_row(const Transaction& transaction, std::string_view b
     case kSearch:
       row.read_integer("count", 0, answer.max_free_seat_count);
       break;
+    case kTicketLookup:
+      row.expect_integer("customer_id", transaction.variables.customer_id);
+      row.expect_integer("total", kLastLoadedLeg * get_base_fare(service_id), ".00");
+      row.expect_integer("coach", transaction.variables.coach);
+      row.expect_integer("seat", transaction.variables.seat);
+      row.expect_text("passenger", fmt::format("Passenger {}", transaction.variables.customer_id));
+      break;
     case kLookup:
       check_lookup_row(transaction.variables.customer_id, row, answer);
       break;
@@ -188,7 +194,7 @@ void AnswerChecker::check_tag(const Transaction& transaction, std::string_view b
 void AnswerChecker::finish_answer(const Transaction& transaction,
                                   postgres::TransactionStatus status, Answer& answer) {
   if (!answer.has_tag) report_defect(answer, "CommandComplete is missing");
-  const auto expected_status = transaction.statement < kCommit
+  const auto expected_status = transaction.statement < kCommit || transaction.statement == kClose
                                    ? postgres::TransactionStatus::kInTransaction
                                    : postgres::TransactionStatus::kIdle;
   if (status != expected_status) {
@@ -196,10 +202,11 @@ void AnswerChecker::finish_answer(const Transaction& transaction,
         answer, fmt::format("the transaction status is {}, expected {}", static_cast<char>(status),
                             static_cast<char>(expected_status)));
   }
-  if (transaction.statement != kCommit || !answer.defect.empty()) return;
-  const Variables& booking = transaction.variables;
-  for (std::int64_t leg = booking.first_leg; leg <= booking.last_leg; ++leg) {
-    sold_seats_[get_leg_index(booking, leg)].set(booking.seat - 1);
+  if (!answer.defect.empty()) return;
+  for (const Variables& booking : list_committed_bookings(transaction)) {
+    for (std::int64_t leg = booking.first_leg; leg <= booking.last_leg; ++leg) {
+      sold_seats_[get_leg_index(booking, leg)].set(booking.seat - 1);
+    }
   }
 }
 

@@ -27,6 +27,7 @@ struct BenchmarkOptions {
   std::vector<WeightedDatabase> databases;  // Empty means the database of `uri`.
   std::uint64_t session_count = 16;
   std::uint64_t buyer_count = 0;
+  std::optional<std::uint64_t> journey_percent;
   std::optional<std::uint64_t> worker_count;
   std::optional<std::uint64_t> statements_per_second;  // Absent means saturation.
   std::optional<std::uint64_t> start_unix_time;        // In seconds.

@@ -55,7 +55,8 @@ class GroupDriver {
         progress_(progress),
         statistics_(statistics),
         on_finished_(std::move(on_finished)),
-        generator_(target.service_count, derive_seed(options.seed, 2 * group.group_index)),
+        generator_(target.service_count, derive_seed(options.seed, 2 * group.group_index),
+                   options.journey_percent),
         encoder_(options.protocol, options.isolation),
         checker_(target.service_count) {
     while (sessions_.size() < std::min(group_.session_count, kMaxConcurrentLogins)) open_session();
@@ -93,10 +94,12 @@ class GroupDriver {
     if (options_.statements_per_second) {
       const double share =
           static_cast<double>(group_.session_count) / static_cast<double>(options_.session_count);
-      schedule_.emplace(
-          start_time_,
-          share * static_cast<double>(*options_.statements_per_second) / kStatementsPerTransaction,
-          derive_seed(options_.seed, 2 * group_.group_index + 1));
+      schedule_.emplace(start_time_,
+                        share * static_cast<double>(*options_.statements_per_second) /
+                            (kStatementsPerTransaction +
+                             kStatementsPerJourneyPercent *
+                                 static_cast<double>(options_.journey_percent.value_or(0))),
+                        derive_seed(options_.seed, 2 * group_.group_index + 1));
     }
     timeout_timer_.start_at(end_time_ + 3 * options_.think_time + options_.timeout);
     send_timer_.start_by(start_time_);
@@ -185,10 +188,7 @@ class GroupDriver {
     } else if (kind == kInsertBooking) {
       transaction.variables.booking_id = session.answer.booking_id;
     }
-    const bool is_rollback_next =
-        kind == kInsertTicket && options_.booking_end == BookingEnd::kRollback;
-    transaction.statement =
-        is_rollback_next ? kRollback : static_cast<StatementKind>(static_cast<int>(kind) + 1);
+    advance_booking(transaction);
     // Once no arrival can start any more, think times would only prolong the lock queues.
     if (get_definition(kind).is_followed_by_think_time && options_.think_time > Duration::zero() &&
         now < end_time_ + kLateStartLimit) {
@@ -197,6 +197,23 @@ class GroupDriver {
       thinking_sessions_.push_back(&session);
     } else {
       send_statement(session, now, now);
+    }
+  }
+
+  void advance_booking(Transaction& transaction) const {
+    StatementKind& kind = transaction.statement;
+    if (kind == kClose) {
+      std::swap(transaction.variables, *transaction.other_booking);
+      transaction.is_second_booking = true;
+      kind = kSelectService;
+    } else if (kind != kInsertTicket) {
+      kind = static_cast<StatementKind>(static_cast<int>(kind) + 1);
+    } else if (transaction.other_booking && !transaction.is_second_booking) {
+      kind = kClose;
+    } else if (options_.booking_end == BookingEnd::kRollback) {
+      kind = kRollback;
+    } else {
+      kind = transaction.other_booking ? kJourneyCommit : kCommit;
     }
   }
 
@@ -273,10 +290,11 @@ class GroupDriver {
     ++entry.statement_count;
     ++progress_.statement_count;
     if (is_measured(now)) ++statistics_.statement_count;
-    if (kind == kCommit) {
+    if (kind == kCommit || kind == kJourneyCommit) {
       ++entry.commit_count;
       ++statistics_.commit_count;
-      if (const Variables& booking = session.transaction.variables; !options_.result_path.empty())
+      if (options_.result_path.empty()) return;
+      for (const Variables& booking : list_committed_bookings(session.transaction))
         statistics_.acknowledged_bookings.push_back({booking.booking_id, booking.customer_id});
     }
   }

@@ -3,6 +3,7 @@
 #include <array>
 #include <numbers>
 #include <numeric>
+#include <utility>
 
 namespace holdfast::bench {
 namespace {
@@ -51,6 +52,12 @@ constexpr std::array<StatementDefinition, kStatementKindCount> kDefinitions{{
      "t.last_leg, t.passenger FROM bookings b JOIN tickets t ON t.booking_id = b.booking_id "
      "WHERE b.customer_id = :customer_id ORDER BY b.booking_id DESC LIMIT 5",
      "SELECT"},
+    {"ticket lookup",
+     "SELECT b.customer_id, b.total, t.coach, t.seat, t.passenger FROM bookings b JOIN tickets t "
+     "USING (booking_id, service_id) WHERE service_id = :service_id AND booking_id = :booking_id",
+     "SELECT"},
+    {"close", "CLOSE seat_map", "CLOSE CURSOR"},
+    {"journey commit", "COMMIT", "COMMIT"},
 }};
 
 std::int64_t find_rank_stride(std::int64_t service_count) {
@@ -65,22 +72,49 @@ const StatementDefinition& get_definition(StatementKind kind) {
   return kDefinitions[static_cast<std::size_t>(kind)];
 }
 
-TransactionGenerator::TransactionGenerator(std::int64_t service_count, std::uint64_t seed)
+std::vector<Variables> list_committed_bookings(const Transaction& transaction) {
+  if (transaction.statement == StatementKind::kCommit) return {transaction.variables};
+  if (transaction.statement != StatementKind::kJourneyCommit) return {};
+  return {*transaction.other_booking, transaction.variables};
+}
+
+TransactionGenerator::TransactionGenerator(std::int64_t service_count, std::uint64_t seed,
+                                           std::optional<std::uint64_t> journey_percent)
     : service_count_(service_count),
+      journey_percent_(journey_percent),
       rank_stride_(find_rank_stride(service_count)),
       random_(seed),
       search_ranks_(service_count - 1, kZipfExponent) {}
 
 Transaction TransactionGenerator::generate_transaction() {
   switch (generate_integer(1, 6)) {
-    case 1:
-      return {StatementKind::kBegin, generate_booking()};
+    case 1: {
+      Transaction transaction{StatementKind::kBegin, generate_booking()};
+      if (!journey_percent_ || std::cmp_greater(generate_integer(1, 100), *journey_percent_))
+        return transaction;
+      Variables& second = transaction.other_booking.emplace(transaction.variables);
+      while (second.service_id == transaction.variables.service_id) second = generate_booking();
+      // Journeys that lock their services in one order cannot deadlock.
+      if (second.service_id < transaction.variables.service_id)
+        std::swap(second, transaction.variables);
+      return transaction;
+    }
     case 2:
       return {StatementKind::kSearch,
               {.service_id = get_service_id(search_ranks_(random_)),
                .coach = generate_integer(1, kCoachCount),
                .leg = generate_integer(1, kLegCount)}};
     default:
+      if (journey_percent_) {
+        const std::int64_t index =
+            generate_integer(0, kLoadedBookingsPerService * service_count_ - 1);
+        return {StatementKind::kTicketLookup,
+                {.service_id = 1 + index / kLoadedBookingsPerService,
+                 .coach = 1 + index / kLoadedBookingsPerCoach % kCoachCount,
+                 .seat = 2 + index % kLoadedBookingsPerCoach * 2,
+                 .customer_id = 1 + index % (kCustomersPerService * service_count_),
+                 .booking_id = 1 + index}};
+      }
       return {StatementKind::kLookup,
               {.customer_id = generate_integer(1, kCustomersPerService * service_count_)}};
   }

@@ -6,8 +6,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <random>
 #include <string_view>
+#include <vector>
 
 namespace holdfast::bench {
 
@@ -17,8 +19,12 @@ inline constexpr int kSeatCount = 100;
 inline constexpr int kLegCount = 10;
 inline constexpr int kSeatsPerBlock = 25;
 inline constexpr int kCustomersPerService = 100;
+inline constexpr int kLoadedBookingsPerCoach = kSeatCount / 2;
+inline constexpr int kLoadedBookingsPerService = kCoachCount * kLoadedBookingsPerCoach;
 // A booking, a search and four lookups are 15 statements.
 inline constexpr double kStatementsPerTransaction = 2.5;
+// One transaction in six is a booking, and the second booking of a journey has 9 statements.
+inline constexpr double kStatementsPerJourneyPercent = 9.0 / 6 / 100;
 
 // A booking runs kBegin to kInsertTicket in this order, and then kCommit or kRollback.
 enum class StatementKind : std::uint8_t {
@@ -35,9 +41,13 @@ enum class StatementKind : std::uint8_t {
   kRollback,
   kSearch,
   kLookup,
+  // Only with --journeys.
+  kTicketLookup,  // Replaces kLookup, which has no shard key.
+  kClose,         // Between the two bookings of a journey.
+  kJourneyCommit,
 };
 inline constexpr std::size_t kStatementKindCount =
-    static_cast<std::size_t>(StatementKind::kLookup) + 1;
+    static_cast<std::size_t>(StatementKind::kJourneyCommit) + 1;
 
 struct StatementDefinition {
   std::string_view name;
@@ -69,7 +79,13 @@ struct Variables {
 struct Transaction {
   StatementKind statement = StatementKind::kBegin;  // The one in progress, or the next.
   Variables variables;
+  // Of a journey: the booking that follows, or once that has started, the one before it.
+  std::optional<Variables> other_booking;
+  bool is_second_booking = false;
 };
+
+// Returns the bookings that the success of the current statement commits.
+std::vector<Variables> list_committed_bookings(const Transaction& transaction);
 
 // As assigned by load.sql.
 inline std::int64_t get_base_fare(std::int64_t service_id) { return 10 + service_id % 50; }
@@ -78,7 +94,8 @@ inline std::int64_t get_base_fare(std::int64_t service_id) { return 10 + service
 class TransactionGenerator {
  public:
   // Precondition: `service_count` is at least kMinServiceCount.
-  TransactionGenerator(std::int64_t service_count, std::uint64_t seed);
+  TransactionGenerator(std::int64_t service_count, std::uint64_t seed,
+                       std::optional<std::uint64_t> journey_percent = std::nullopt);
 
   Transaction generate_transaction();
 
@@ -89,6 +106,7 @@ class TransactionGenerator {
   [[nodiscard]] std::int64_t get_service_id(std::int64_t rank) const;
 
   std::int64_t service_count_;
+  std::optional<std::uint64_t> journey_percent_;
   std::int64_t rank_stride_;  // Coprime to service_count_.
   std::mt19937_64 random_;
   absl::zipf_distribution<std::int64_t> search_ranks_;

@@ -113,6 +113,11 @@ ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options
 void create_cluster(const ClusterLayout& layout, const std::filesystem::path& directory,
                     const ClusterStartFlags& flags) {
   if (flags.backups.empty() && flags.archive_location.url.empty()) return layout.create_files();
+  if (!flags.database_name.empty() && (!flags.restore_target.time || flags.restore_target.lsn)) {
+    throw std::runtime_error(
+        "restoring a distributed database needs --from-archive and --target-time, "
+        "because the pairs must stand at one point in time");
+  }
   std::vector<std::string> pair_names;
   std::ranges::transform(layout.get_pairs(), std::back_inserter(pair_names), &PairLayout::name);
 
@@ -380,9 +385,10 @@ ClusterStatus wait_until_ready(const ClusterLayout& layout,
   }
 }
 
-void create_cluster_database(const ClusterLayout& layout, const std::string& name) {
-  DatabaseCreation creation{.name = name,
-                            .password = read_secret_file(layout.get_password_path(), 1).front()};
+void create_cluster_database(const ClusterLayout& layout, const ClusterStartFlags& flags) {
+  DatabaseCreation creation{.name = flags.database_name,
+                            .password = read_secret_file(layout.get_password_path(), 1).front(),
+                            .is_restored = flags.restore_target.time.has_value()};
   for (const PairLayout& pair : layout.get_pairs()) creation.pair_names.push_back(pair.name);
   AdminOptions options;
   apply_options(define_options(options), {}, layout.get_admin_config_path());
@@ -443,7 +449,7 @@ std::vector<std::string> start_cluster(const std::filesystem::path& directory,
     started_processes.push_back({process, start_process(layout, *process)});
   }
   const ClusterStatus status = wait_until_ready(layout, started_processes);
-  if (!flags.database_name.empty()) create_cluster_database(layout, flags.database_name);
+  if (!flags.database_name.empty()) create_cluster_database(layout, flags);
 
   // `holdfast pair` may have changed the pairs with which the cluster was created.
   const std::vector<std::string> names = list_database_names(layout, status);

@@ -50,9 +50,9 @@ void join_pairs(const AdminOptions& options, const FleetDirectory& directory,
     AdminSession session(options, directory, pair_ids[index]);
     session.log_in(creation.user, creation.password.get_current());
     signing_key = session.run_query(
-        fmt::format("BEGIN; SELECT holdfast_join_database('{}', '{{{}}}', {}, '{}'); {}",
+        fmt::format("BEGIN; SELECT holdfast_join_database('{}', '{{{}}}', {}, '{}', {}); {}",
                     creation.name, fmt::join(pair_ids | std::views::transform(to_bigint), ","),
-                    index + 1, signing_key, end_statement));
+                    index + 1, signing_key, creation.is_restored, end_statement));
     // The first login afterwards ends the sessions that know nothing of the database.
     session.log_in(creation.user, creation.password.get_current());
   }
@@ -93,16 +93,17 @@ void add_database_commands(CLI::App& parent) {
   const auto creation = std::make_shared<DatabaseCreation>();
   CLI::App& database = *parent.add_subcommand("database", "Manage the databases that span pairs");
   database.require_subcommand(1);
-  add_admin_command(
+  CLI::App& create = add_admin_command(
       database, "create", "Join new pairs into one database",
       {mark_required(
            define_list("pairs", "NAME", "The pairs of the database", creation->pair_names)),
        define_scalar("user", "NAME", append_default("An administrator", creation->user),
                      creation->user, [](const std::string& text) { return text; }),
        define_secret("password_file", "that user's password", creation->password, 1)},
-      [creation](const AdminOptions& options) { create_database(options, *creation); })
-      .add_option("NAME", creation->name, "Name of the database")
-      ->required();
+      [creation](const AdminOptions& options) { create_database(options, *creation); });
+  create.add_flag("--restored", creation->is_restored,
+                  "The pairs hold a database that was restored with one --target-time");
+  create.add_option("NAME", creation->name, "Name of the database")->required();
   add_admin_command(database, "list", "List the pairs of each database", {}, list_databases);
 }
 

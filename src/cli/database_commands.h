@@ -13,6 +13,7 @@ struct DatabaseCreation {
   std::vector<std::string> pair_names;  // Their order decides which shards each owns.
   std::string user = "holdfast";        // An administrator of every pair.
   SecretRing password;
+  bool is_restored = false;  // The pairs are those of one database, each restored to the same time.
 };
 
 // Joins new pairs into one distributed database, and returns once the gateways serve it. A call

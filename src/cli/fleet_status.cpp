@@ -114,6 +114,8 @@ ordered_json summarize_pair_nodes(const FleetDirectory& directory, PairId pair_i
                       {"critical_zones", list_critical_zones(directory, pair_id)},
                       {"differing_settings", list_differing_settings(nodes, statuses)},
                       {"pending_voters", list_pending_voters(primary_status)},
+                      {"in_doubt_transaction_count",
+                       get_field(primary_status, "/engine/in_doubt_transaction_count")},
                       {"nodes", ordered_json::array()},
                       {"arbiters", ordered_json::array()}};
   for (std::size_t index = 0; index < nodes.size(); ++index) {
@@ -250,6 +252,10 @@ std::string format_fleet_table(const ordered_json& fleet) {
   for (const ordered_json& pair : fleet.at("pairs")) {
     const bool is_in_sync = pair.at("in_sync");
     notes += format_pair_notes(pair);
+    if (const ordered_json& count = pair.at("in_doubt_transaction_count"); count > 0) {
+      notes += fmt::format("pair {}: {} transactions are in doubt; see pg_prepared_xacts\n",
+                           format_cell(pair.at("name")), format_cell(count));
+    }
     in_sync_count += is_in_sync ? 1 : 0;
     const std::string sync_state = is_in_sync ? "yes" : "NO";
     for (const ordered_json& node : pair.at("nodes")) {

@@ -150,9 +150,10 @@ inline constexpr SqlState kDataCorrupted{"XX001"};
 inline constexpr SqlState kIndexCorrupted{"XX002"};
 
 // No client sees these. They restart a step of a distributed database:
-inline constexpr SqlState kWrongPair{"HF001"};      // on another pair,
-inline constexpr SqlState kLocksRequired{"HF002"};  // under two-phase locking,
-inline constexpr SqlState kRowsRequired{"HF003"};   // or with rows from the other pairs.
+inline constexpr SqlState kWrongPair{"HF001"};         // on another pair,
+inline constexpr SqlState kLocksRequired{"HF002"};     // under two-phase locking,
+inline constexpr SqlState kRowsRequired{"HF003"};      // with rows from the other pairs,
+inline constexpr SqlState kSnapshotRequired{"HF004"};  // or with a snapshot of all pairs.
 
 }  // namespace sqlstate
 

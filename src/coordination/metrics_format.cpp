@@ -50,6 +50,8 @@ constexpr auto kNodeMetrics = std::to_array<Metric>({
      "Prepared transactions that await their decision."},
     {"oldest_prepared_transaction_seconds", "/engine/oldest_prepared_age_s",
      "Time since the oldest of them was prepared."},
+    {"in_doubt_transactions", "/engine/in_doubt_transaction_count",
+     "Those of them that have awaited the decision of another pair for over a second."},
     {"archive_lag_seconds", "/archive/lag_s", "Age of the oldest commit that the archive lacks."},
     {"disk_available_bytes", "/disk/available_size",
      "Free disk space, less the unwritten changes."},

@@ -11,6 +11,8 @@ namespace {
 // A branch is normally prepared for about a millisecond.
 constexpr Duration kResolutionInterval = std::chrono::milliseconds(100);
 constexpr Duration kErasureInterval = std::chrono::seconds(20);
+// An erasure has no timestamp, and a restore may include the frames just after its last commit.
+constexpr Duration kErasureDelay = std::chrono::seconds(2);
 constexpr Duration kWarningInterval = std::chrono::minutes(1);
 constexpr Duration kAnswerTimeout = std::chrono::seconds(1);
 constexpr std::size_t kMaxErasureCount = 65536;
@@ -48,7 +50,8 @@ void BranchResolver::resolve_branches(const std::vector<CommitReference>& refere
         .references.push_back(reference);
   }
   for (const auto& [pair, answer] : resolution_peers_.send_work(queries, kAnswerTimeout)) {
-    const auto statuses = decode_value<std::vector<TransactionStatus>>(answer);
+    const auto [statuses, timestamp] =
+        decode_value<std::pair<std::vector<TransactionStatus>, WallTime>>(answer);
     for (std::size_t index = 0; index < statuses.size(); ++index) {
       const std::string name =
           std::get<OutcomeQuery>(queries[pair]).references[index].format_name();
@@ -63,7 +66,8 @@ void BranchResolver::resolve_branches(const std::vector<CommitReference>& refere
       }
       const bool is_committed = statuses[index] == TransactionStatus::kCommitted;
       if (!is_committed && statuses[index] != TransactionStatus::kAborted) continue;
-      const FinishWork work{name, is_committed ? Decision::kCommit : Decision::kRollback};
+      const FinishWork work{name, is_committed ? Decision::kCommit : Decision::kRollback,
+                            timestamp};
       // Without a standby, this pair can finish none of them.
       if (resolution_peers_.send_work({{own_pair_, work}}, kVoteTimeout).empty()) return;
     }
@@ -88,12 +92,16 @@ void BranchResolver::erase_finished_decisions() {
         erasure_peers_.send_work(queries, kAnswerTimeout);
     std::set<TransactionId> prepared_ids;
     for (const auto& [pair, answer] : answers) {
-      for (const CommitReference& reference : decode_value<std::vector<CommitReference>>(answer)) {
+      const auto [references, timestamp] =
+          decode_value<std::pair<std::vector<CommitReference>, WallTime>>(answer);
+      transactions_.versions.keep_timestamps_after(timestamp);
+      for (const CommitReference& reference : references) {
         if (reference.coordinator == own_pair_) prepared_ids.insert(reference.transaction_id);
       }
     }
+    transactions_.scheduler.sleep_for(kErasureDelay);
     const auto has_answered = [&](PairIndex pair) { return answers.contains(pair); };
-    for (const auto& [transaction_id, participants] : decisions) {
+    for (const auto& [transaction_id, global_id, participants] : decisions) {
       if (!prepared_ids.contains(transaction_id) &&
           std::ranges::all_of(participants, has_answered)) {
         expire_commit_decision(transactions_, transaction_id);

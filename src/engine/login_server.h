@@ -42,7 +42,8 @@ class LoginServer {
   // A task answers them, because reading a role may suspend.
   std::deque<std::pair<ClientId, std::variant<SaltRequest, OpenRequest>>> calls_;
   Signal call_queued_;
-  // These three are present once the pair is known to be part of a distributed database.
+  // Present once the pair is known to be part of a distributed database. Restored data has only the
+  // first.
   std::optional<sql::Membership> membership_;
   std::optional<BranchResolver> branch_resolver_;
   std::optional<WaitReporter> wait_reporter_;

@@ -10,7 +10,7 @@
 namespace holdfast {
 namespace {
 
-constexpr Duration kReportInterval = std::chrono::milliseconds(20);
+constexpr Duration kReportInterval = std::chrono::milliseconds(10);
 constexpr Duration kConfirmationInterval = std::chrono::milliseconds(2);
 // Most waits are for a commit, and end sooner.
 constexpr Duration kMinWaitTime = std::chrono::milliseconds(5);

@@ -14,6 +14,7 @@ struct NodeMeasurements {
   Duration oldest_transaction_age{};
   std::uint64_t prepared_transaction_count = 0;
   Duration oldest_prepared_age{};
+  std::uint64_t in_doubt_transaction_count = 0;
   std::uint64_t resident_memory_size = 0;
   std::map<std::string, double> busy_seconds_by_thread;
 };

@@ -41,6 +41,18 @@ bool changes_catalog(const AddressedOperation& entry) {
                               : std::holds_alternative<sql::TableDistribution>(entry.operation);
 }
 
+void append_operation(std::vector<sql::RemoteOperation>& operations,
+                      const sql::RemoteOperation& operation) {
+  const auto* batch = std::get_if<sql::RowBatch>(&operation);
+  auto* last_batch = operations.empty() ? nullptr : std::get_if<sql::RowBatch>(&operations.back());
+  if (batch != nullptr && last_batch != nullptr &&
+      batch->statement_number == last_batch->statement_number) {
+    last_batch->changes += batch->changes;
+  } else {
+    operations.push_back(operation);
+  }
+}
+
 bool may_write(const AddressedOperation& entry) {
   const auto* statement = std::get_if<sql::RepeatedStatement>(&entry.operation);
   return statement == nullptr || statement->kind != sql::RepeatedStatement::Kind::kRead;
@@ -95,6 +107,7 @@ void BranchCoordinator::redirect_request(PairIndex pair, bool has_run_statement)
   const RemoteBranch own_branch{
       .pair = session_.distribution->get_own_pair(),
       .is_in_transaction = has_run_statement && (summary.has_locks || summary.has_writes ||
+                                                 session_.transaction->has_global_snapshot ||
                                                  !session_.portal_positions.get_slots().empty()),
       .has_writes = has_run_statement && summary.has_writes,
       .has_session_state = has_session_state(session_)};
@@ -129,9 +142,11 @@ void BranchCoordinator::send_operations(const std::vector<AddressedOperation>& o
   std::vector<std::string> works;
   std::size_t total_size = 0;
   for (const auto& [address, targets] : targets_by_address) {
-    OperationWork work;
+    OperationWork work{.statement_time = session_.progress->arrival_time};
+    if (session_.latest_statement)
+      work.literal_analysis = session_.latest_statement->literal_analysis;
     for (const auto& [pair, operation] : operations) {
-      if (!pair || pair == address) work.operations.push_back(operation);
+      if (!pair || pair == address) append_operation(work.operations, operation);
     }
     works.push_back(make_signer(session_).sign_message(SignedKind::kWork,
                                                        encode_value(BranchWork(std::move(work)))));
@@ -155,6 +170,22 @@ void BranchCoordinator::send_operations(const std::vector<AddressedOperation>& o
       branch.rolled_back_serial.reset();
     }
   }
+}
+
+void BranchCoordinator::request_snapshot_stage(const SnapshotWork& work) {
+  assign_transaction_id();
+  RoutingState& routing = session_.routing.edit();
+  routing.awaited_calls = AwaitedCalls::kSnapshot;
+  routing.snapshot_stage = work.stage;
+  const std::string context = export_context(session_);
+  BranchCall call{.mode = CallMode::kAwaited, .context = context};
+  for (std::size_t index = 0; index < session_.distribution->get_pair_count(); ++index) {
+    const auto pair = static_cast<PairIndex>(index);
+    if (pair == session_.distribution->get_own_pair()) continue;
+    call.targets.push_back({pair});
+    edit_branch(pair).is_in_transaction = true;
+  }
+  append_call(std::move(call), work);
 }
 
 void BranchCoordinator::request_votes() {
@@ -223,10 +254,14 @@ void BranchCoordinator::finish_branches(Decision decision) {
     }
   }
   if (!call.targets.empty()) {
-    append_call(std::move(call), FinishWork{routing.prepared_name, decision});
+    append_call(
+        std::move(call),
+        FinishWork{routing.prepared_name, decision,
+                   session_.handle->get_link().get_manager().versions.get_last_timestamp()});
     session_.has_unsent_notification = true;
   }
   routing = {.branches = std::move(kept_branches),
+             .is_voting = routing.is_voting,
              .is_profile_changed = routing.is_profile_changed};
 }
 

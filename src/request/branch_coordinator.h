@@ -23,8 +23,9 @@ class BranchCoordinator {
   // locks.
   void redirect_request(PairIndex pair, bool has_run_statement);
 
-  // The request then waits for the results, after either of these two.
+  // The request then waits for the results, after each of these three.
   void send_operations(const std::vector<sql::DistributionContext::AddressedOperation>& operations);
+  void request_snapshot_stage(const SnapshotWork& work);
   void request_votes();  // Suspends before it changes the session.
   // Returns the WorkAnswers among the results. Throws the first error, which refers to
   // SessionState::call_results.

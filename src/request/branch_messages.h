@@ -12,6 +12,7 @@
 #include "distributed/message_signer.h"
 #include "distributed/routing_messages.h"
 #include "distributed/wait_graph.h"
+#include "request/global_snapshot.h"
 #include "session/session.h"
 #include "sql/distribution/remote_operation.h"
 #include "txn/commit_decisions.h"
@@ -28,10 +29,12 @@ struct ContinueWork {
 // The answer is a sql::OperationResult.
 struct OperationWork {
   std::vector<sql::RemoteOperation> operations;
+  WallTime statement_time;
+  std::optional<LiteralAnalysis> literal_analysis;  // Of the statement.
 };
 
 // Ends the branch with PREPARE TRANSACTION or, if no branch has writes, with COMMIT. A reply
-// without an error is a vote to commit.
+// without an error is a vote to commit, and its answer is the pair's last timestamp.
 struct VoteWork {
   std::optional<CommitReference> reference;
 };
@@ -40,9 +43,11 @@ struct VoteWork {
 struct FinishWork {
   std::string_view prepared_name;
   Decision decision{};
+  WallTime timestamp;  // No earlier than that of the decision.
 };
 
-// Primaries send the remaining ones to each other.
+// Primaries send the remaining ones to each other. The answer to a query is in a pair with the last
+// timestamp.
 
 // To the coordinator. The answer is a vector of TransactionStatus.
 struct OutcomeQuery {
@@ -52,9 +57,9 @@ struct OutcomeQuery {
 // The answer is the result of list_prepared_branches().
 struct PreparedQuery {};
 
-// The answer to a WaitReport is a WaitVerdict.
+// The answer to a WaitReport is a WaitVerdict, and that to a SnapshotWork a SnapshotAnswer.
 using BranchWork = std::variant<ContinueWork, OperationWork, VoteWork, FinishWork, OutcomeQuery,
-                                PreparedQuery, WaitReport>;
+                                PreparedQuery, WaitReport, SnapshotWork>;
 
 inline MessageSigner make_signer(const sql::DatabaseMember& member, sql::RoleId role_id) {
   return {member.signing_key, to_integer(role_id)};
@@ -62,6 +67,11 @@ inline MessageSigner make_signer(const sql::DatabaseMember& member, sql::RoleId 
 // Precondition: the session belongs to a distributed database.
 inline MessageSigner make_signer(const SessionState& session) {
   return make_signer(*session.identity->database, session.identity->role_id);
+}
+
+void append_work_answer(Session& session, const auto& answer) {
+  append_directive(session.reply.get_output(), WorkAnswer{make_signer(session).sign_message(
+                                                   SignedKind::kAnswer, encode_value(answer))});
 }
 
 }  // namespace holdfast

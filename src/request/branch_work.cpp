@@ -9,8 +9,10 @@ namespace {
 
 class WorkVisitor {
  public:
-  WorkVisitor(SessionEnvironment& environment, Session& session, std::size_t next_offset)
+  WorkVisitor(SessionEnvironment& environment, CommitCoordinator& commits, Session& session,
+              std::size_t next_offset)
       : environment_(environment),
+        commits_(commits),
         session_(session),
         block_(environment, session),
         next_offset_(next_offset) {}
@@ -32,6 +34,8 @@ class WorkVisitor {
   WorkOutcome operator()(const OperationWork& work) {
     session_.distribution->become_participant();
     StatementScope scope(environment_, session_, StatementScope::Purpose::kQuery);
+    scope.get_context().statement_time = work.statement_time;
+    scope.use_literal_analysis({.literal_analysis = work.literal_analysis});
     const sql::OperationResult result =
         environment_.sql.run_remote_operations(work.operations, scope.get_context());
     scope.finish_step();
@@ -39,6 +43,7 @@ class WorkVisitor {
   }
 
   WorkOutcome operator()(const VoteWork& work) {
+    session_.routing.edit().is_voting = true;
     if (!work.reference) return WorkOutcome::kNeedsCommit;
     const PreparedDescription description{work.reference->format_name(), session_.identity->role_id,
                                           environment_.scheduler.get_loop().get_wall_time(),
@@ -56,6 +61,7 @@ class WorkVisitor {
     }
     block_.start_if_idle();
     if (work.prepared_name.empty()) return WorkOutcome::kNeedsCommit;
+    session_.routing.edit().timestamp_floor = work.timestamp;
     return call_write_thread([&](TransactionManager& manager) {
       const PreparedTransactionTable& table = manager.versions.get_prepared_transactions();
       // The gateway and this pair's own resolver may both bring the decision.
@@ -74,23 +80,33 @@ class WorkVisitor {
 
   WorkOutcome operator()(const OutcomeQuery& query) {
     return send_answer(call_write_thread([&](TransactionManager& manager) {
+      Interrupts interrupts(manager.scheduler);
+      DataAccess access(manager, SessionId{}, interrupts);
+      const HistoryId restored_history_id =
+          sql::read_membership(access).value().restored_history_id;
       std::vector<TransactionStatus> statuses;
       statuses.reserve(query.references.size());
       for (const CommitReference& reference : query.references) {
-        statuses.push_back(find_commit_status(manager, reference));
+        statuses.push_back(find_commit_status(manager, reference, restored_history_id));
       }
-      return statuses;
+      return std::pair(statuses, manager.versions.get_last_timestamp());
     }));
   }
 
   WorkOutcome operator()(const PreparedQuery& /*query*/) {
-    return send_answer(call_write_thread(list_prepared_branches));
+    return send_answer(call_write_thread([](TransactionManager& manager) {
+      return std::pair(list_prepared_branches(manager), manager.versions.get_last_timestamp());
+    }));
   }
 
   WorkOutcome operator()(const WaitReport& report) {
     return send_answer(call_write_thread([&](TransactionManager& manager) {
       return manager.global_waits.apply_report(report, manager.scheduler.get_loop().get_time());
     }));
+  }
+
+  WorkOutcome operator()(const SnapshotWork& work) {
+    return send_answer(run_snapshot_stage(commits_, session_, work));
   }
 
  private:
@@ -104,12 +120,12 @@ class WorkVisitor {
 
   template <typename Answer>
   WorkOutcome send_answer(const Answer& answer) {
-    append_directive(session_.reply.get_output(), WorkAnswer{make_signer(session_).sign_message(
-                                                      SignedKind::kAnswer, encode_value(answer))});
+    append_work_answer(session_, answer);
     return WorkOutcome::kFinished;
   }
 
   SessionEnvironment& environment_;
+  CommitCoordinator& commits_;
   Session& session_;
   TransactionBlock block_;
   std::size_t next_offset_;
@@ -117,9 +133,9 @@ class WorkVisitor {
 
 }  // namespace
 
-WorkOutcome run_branch_work(SessionEnvironment& environment, Session& session,
-                            const BranchWork& work, std::size_t next_offset) {
-  return std::visit(WorkVisitor(environment, session, next_offset), work);
+WorkOutcome run_branch_work(SessionEnvironment& environment, CommitCoordinator& commits,
+                            Session& session, const BranchWork& work, std::size_t next_offset) {
+  return std::visit(WorkVisitor(environment, commits, session, next_offset), work);
 }
 
 }  // namespace holdfast

@@ -23,6 +23,13 @@ class CommitCoordinator final : public ListCommitter {
   void postpone_refusals();
   [[nodiscard]] bool are_commits_enabled() const { return is_enabled_; }
 
+  // Delays new commit records, except those that prepare a transaction or end a prepared one, until
+  // resume_commits() but for at most kMaxPauseTime. See global_snapshot.h.
+  static constexpr Duration kMaxPauseTime = std::chrono::milliseconds(100);
+  void pause_commits(SessionId session_id);
+  void resume_commits(SessionId session_id);
+  [[nodiscard]] bool is_paused_by(SessionId session_id) const;
+
   // Write thread. Calls `prepare` unless the transaction is prepared, and ends the transaction.
   // Returns whether it had writes.
   //
@@ -49,11 +56,14 @@ class CommitCoordinator final : public ListCommitter {
   };
 
   void finish_list_commits();
+  // Forgets the pauses that have expired. Returns the end of the first remaining one.
+  std::optional<TimePoint> find_pause_end();
 
   TransactionManager& transactions_;
   Duration standby_wait_timeout_;
   bool is_enabled_ = false;
   TimePoint earliest_refusal_time_;
+  absl::btree_map<SessionId, TimePoint> pause_end_times_;
   absl::btree_map<SessionId, Signal*> waiters_;
   std::deque<ListCommit> list_commits_;  // In the order of their commit records.
   Timer list_timer_{transactions_.scheduler.get_loop(), [this] { finish_list_commits(); }};

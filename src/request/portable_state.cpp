@@ -176,6 +176,7 @@ class StateImporter {
     }
     if (context.transaction.block_state == BlockState::kIdle) return;
     context.transaction.restarted_write_size = session_.transaction->restarted_write_size;
+    context.transaction.snapshot_sequence = session_.transaction->snapshot_sequence;
     session_.transaction.edit() = std::move(context.transaction);
 
     const auto& own_savepoints = session_.savepoints.get_slots();

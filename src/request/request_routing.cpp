@@ -11,6 +11,12 @@ namespace {
 // From the session's pair to the one that the plan prefers, and on to the one that a function
 // needs.
 constexpr std::uint8_t kMaxRedirectCount = 2;
+// The delays between that many attempts add up to more than a takeover may take.
+constexpr std::uint8_t kMaxSnapshotAttemptCount = 7;
+
+VersionStore& get_versions(const Session& session) {
+  return session.handle->get_link().get_manager().versions;
+}
 
 }  // namespace
 
@@ -18,9 +24,12 @@ void RequestRunner::run_routed_step() {
   const RoutingState& routing = *session_.routing;
   sql::DistributionContext& distribution = *session_.distribution;
   distribution.start_step(/*is_redirected=*/routing.redirect_count > 0);
-  has_run_statement_ =
-      session_.transaction->concurrency_mode == sql::ConcurrencyMode::kTwoPhaseLocking ||
-      routing.transaction_id != GlobalTransactionId{};
+  was_locking_ = session_.transaction->concurrency_mode == sql::ConcurrencyMode::kTwoPhaseLocking;
+  distribution.needs_global_snapshot = needs_global_snapshot(session_);
+  distribution.has_global_snapshot = session_.transaction->has_global_snapshot;
+  if (routing.timestamp_floor != WallTime{})
+    get_versions(session_).keep_timestamps_after(routing.timestamp_floor);
+  if (routing.awaited_calls == AwaitedCalls::kSnapshot) return continue_snapshot();
   if (routing.awaited_calls == AwaitedCalls::kRows) {
     distribution.set_gathered_results(BranchCoordinator(environment_, session_).read_answers());
   } else if (routing.awaited_calls != AwaitedCalls::kNone) {
@@ -63,8 +72,8 @@ void RequestRunner::run_routing_input(std::string_view body) {
     session_.routing.edit().branches.clear();
   }
   if (std::holds_alternative<OperationWork>(work)) admit_work();
-  if (run_branch_work(environment_, session_, work, progress.message_offset + command_size_) ==
-      WorkOutcome::kNeedsCommit) {
+  if (run_branch_work(environment_, commits_, session_, work,
+                      progress.message_offset + command_size_) == WorkOutcome::kNeedsCommit) {
     start_commit({.is_implicit = true});
   }
 }
@@ -76,18 +85,62 @@ bool RequestRunner::defer_completion(std::string_view tag, std::optional<std::ui
 }
 
 void RequestRunner::finish_calls() {
-  std::uint64_t row_count = 0;
-  for (const std::string_view answer : BranchCoordinator(environment_, session_).read_answers()) {
-    row_count += decode_value<sql::OperationResult>(answer).row_count;
-  }
+  const auto answers = BranchCoordinator(environment_, session_).read_answers();
   RoutingState& routing = session_.routing.edit();
   routing.has_votes = routing.awaited_calls == AwaitedCalls::kVotes;
+  std::uint64_t row_count = 0;
+  for (const std::string_view answer : answers) {
+    if (routing.has_votes) {
+      routing.timestamp_floor = std::max(routing.timestamp_floor, decode_value<WallTime>(answer));
+    } else {
+      row_count += decode_value<sql::OperationResult>(answer).row_count;
+    }
+  }
   forget_step_route();
   if (std::optional<StatementCompletion> completion = std::exchange(routing.completion, {})) {
     if (completion->row_count) *completion->row_count += row_count;
     // A new primary lacks it.
     if (!session_.latest_statement) session_.latest_statement = binder_.intern_placeholder();
     complete_statement(completion->command_tag, completion->row_count);
+  }
+}
+
+void RequestRunner::continue_snapshot() {
+  BranchCoordinator coordinator(environment_, session_);
+  const RoutingState& routing = *session_.routing;
+  const SnapshotStage stage = routing.snapshot_stage;
+  SnapshotWork next_work{stage == SnapshotStage::kPause ? SnapshotStage::kTake
+                                                        : SnapshotStage::kResume};
+  bool is_paused = stage != SnapshotStage::kAbandon;
+  const auto add_answer = [&](SnapshotAnswer answer) {
+    is_paused &= answer.is_paused;
+    next_work.undecided_ids.merge(answer.undecided_ids);
+  };
+  for (const std::string_view bytes : coordinator.read_answers())
+    add_answer(decode_value<SnapshotAnswer>(bytes));
+  // This pair is the last to pause and the first to take its snapshot.
+  if (stage != SnapshotStage::kTake) add_answer(run_snapshot_stage(commits_, session_, {stage}));
+  if (stage == SnapshotStage::kPause && is_paused)
+    add_answer(run_snapshot_stage(commits_, session_, next_work));
+
+  if (stage < SnapshotStage::kResume) {
+    coordinator.request_snapshot_stage(is_paused ? next_work
+                                                 : SnapshotWork{SnapshotStage::kAbandon});
+  } else if (is_paused) {
+    session_.transaction.edit().has_global_snapshot = true;
+    session_.transaction.edit().concurrency_mode = sql::ConcurrencyMode::kTransactionSnapshot;
+    forget_step_route();
+  } else if (routing.failed_snapshot_count + 1 < kMaxSnapshotAttemptCount) {
+    environment_.scheduler.sleep_for(CommitCoordinator::kMaxPauseTime *
+                                     (1 << routing.failed_snapshot_count) / 2);
+    admit_work();
+    session_.handle->get_interrupts().throw_if_raised();
+    ++session_.routing.edit().failed_snapshot_count;
+    coordinator.request_snapshot_stage({SnapshotStage::kPause});
+  } else {
+    throw SqlException({.sqlstate = sqlstate::kSerializationFailure,
+                        .message = "could not take a snapshot of every pair of the database",
+                        .detail = "In each attempt, some pair was too slow."});
   }
 }
 
@@ -122,13 +175,25 @@ void RequestRunner::handle_routed_error(SqlError error) {
   undo_step();
   BranchCoordinator coordinator(environment_, session_);
   TransactionState& transaction = session_.transaction.edit();
-  transaction.concurrency_mode = sql::ConcurrencyMode::kTwoPhaseLocking;
-  if (error.sqlstate == sqlstate::kRowsRequired) {
+  if (!transaction.has_global_snapshot) {
+    transaction.snapshot_sequence.reset();
+    session_.snapshot_pin.reset();
+    transaction.concurrency_mode.reset();
+    if (was_locking_ || error.sqlstate == sqlstate::kLocksRequired ||
+        error.sqlstate == sqlstate::kRowsRequired) {
+      transaction.concurrency_mode = sql::ConcurrencyMode::kTwoPhaseLocking;
+    }
+  }
+  if (error.sqlstate == sqlstate::kSnapshotRequired) {
+    session_.routing.edit().failed_snapshot_count = 0;
+    coordinator.request_snapshot_stage({SnapshotStage::kPause});
+  } else if (error.sqlstate == sqlstate::kRowsRequired) {
     coordinator.send_operations(session_.distribution->take_operations());
     session_.routing.edit().awaited_calls = AwaitedCalls::kRows;
   } else if (error.sqlstate == sqlstate::kWrongPair) {
-    if (!has_run_statement_) transaction.concurrency_mode.reset();
-    coordinator.redirect_request(session_.distribution->get_required_pair(), has_run_statement_);
+    coordinator.redirect_request(
+        session_.distribution->get_required_pair(),
+        was_locking_ || session_.routing->transaction_id != GlobalTransactionId{});
     forget_step_route();
     is_active_session_ = false;
   }
@@ -142,8 +207,6 @@ void RequestRunner::undo_step() {
   if (session_.handle->get_summary().has_writes) {
     session_.handle->reserve_writes(session_.progress->first_write_id);
   }
-  session_.transaction.edit().snapshot_sequence.reset();
-  session_.snapshot_pin.reset();
 }
 
 bool RequestRunner::needs_gateway() const {
@@ -154,6 +217,10 @@ bool RequestRunner::needs_gateway() const {
 
 void RequestRunner::finish_routed_reply(ReplyStatus status) {
   session_.has_unsent_notification = false;
+  if (status == ReplyStatus::kComplete && session_.routing->is_voting) {
+    session_.routing.edit().is_voting = false;
+    append_work_answer(session_, get_versions(session_).get_last_timestamp());
+  }
   if (status == ReplyStatus::kComplete && is_active_session_ && session_.identity->is_routed) {
     report_if_movable(session_);
   }

@@ -106,6 +106,7 @@ class RequestRunner {
   // Returns whether other pairs have work to do first.
   bool defer_completion(std::string_view tag, std::optional<std::uint64_t> row_count);
   void finish_calls();
+  void continue_snapshot();
   // Returns whether the commit must wait for other pairs.
   bool request_missing_votes();
   void handle_routed_error(SqlError error);
@@ -145,8 +146,8 @@ class RequestRunner {
   bool has_run_final_commit_ = false;
   bool is_reply_implied_by_commit_ = false;
   bool is_work_refused_ = false;
-  bool has_run_statement_ = false;  // In this transaction, before the unfinished step.
-  bool is_active_session_ = true;   // See RoutedSession.
+  bool was_locking_ = false;  // The transaction used two-phase locking before the unfinished step.
+  bool is_active_session_ = true;  // See RoutedSession.
 };
 
 SqlError make_cancel_error();

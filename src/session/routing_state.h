@@ -28,6 +28,15 @@ enum class AwaitedCalls : std::uint8_t {
   kOperations,  // They complete the previous step.
   kRows,        // The unfinished step starts again with them.
   kVotes,
+  kSnapshot,  // The unfinished step starts again once the last stage has ended.
+};
+
+// See request/global_snapshot.h.
+enum class SnapshotStage : std::uint8_t {
+  kPause,   // No commit point follows on this pair.
+  kTake,    // After the branches of all earlier commit points are published.
+  kResume,  // Also confirms that the pause has lasted until now.
+  kAbandon,
 };
 
 // The CommandComplete of a statement whose operations other pairs are still running.
@@ -47,6 +56,10 @@ struct RoutingState {
   std::string prepared_name;
   bool has_votes = false;
   std::uint8_t redirect_count = 0;  // Of the unfinished step.
+  SnapshotStage snapshot_stage{};
+  std::uint8_t failed_snapshot_count = 0;
+  WallTime timestamp_floor;         // The commit gets a later timestamp.
+  bool is_voting = false;           // The reply ends with the timestamp of the commit.
   bool is_profile_changed = false;  // The gateway has an older SessionProfile.
 };
 

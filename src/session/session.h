@@ -104,6 +104,11 @@ struct Session : SessionState {
     row_segments.erase_from({counters->query_count + 1, {}});
   }
 
+  // READ ONLY ends with the savepoint in which it was set.
+  [[nodiscard]] bool is_permanently_read_only() const {
+    const auto& slots = savepoints.get_slots();
+    return slots.empty() ? transaction->is_read_only : slots.begin()->second.value.is_read_only;
+  }
   [[nodiscard]] bool is_request_in_progress() const { return !reply.get_status(); }
   // Returns whether a simple Query with several statements is running.
   [[nodiscard]] bool is_in_script() const {

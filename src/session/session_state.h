@@ -67,6 +67,7 @@ struct TransactionState {
   bool is_deferrable = false;
   // In a distributed database, which runs every isolation level as SERIALIZABLE.
   bool is_distributed = false;
+  bool has_global_snapshot = false;  // Each pair has its own `snapshot_sequence`.
   bool is_pipelined = false;  // It is implicit, and no Sync has followed one of its Executes.
   WallTime start_time;
   // Under two-phase locking: it has written or locked rows, and so cannot be serialized at a

@@ -23,6 +23,7 @@ enum class StatementKind : std::uint8_t {
   kOther,  // DML, locking queries, DDL, LOCK TABLE, SET CONSTRAINTS, VACUUM and so on.
 };
 
+struct BoundPlan;
 class PlanCache;
 class StatementCache;
 struct StatementData;
@@ -162,6 +163,15 @@ class SqlProcessor {
                                       std::span<const TypeId> parameter_types,
                                       std::span<const Value> parameters, const PauseOptions& pause,
                                       ExecutionContext& context, RowSink& sink);
+
+  // For a distributed database; see route_statement(). Replaces `bound` if the query is split.
+  void route_plan(const Statement& statement, std::span<const TypeId> parameter_types,
+                  std::span<const Value> parameters, BoundPlan& bound, ExecutionContext& context);
+  // Locks the tables of a query, and calls SplitPlan::run_fragments().
+  std::vector<std::string> run_fragments(const Statement& statement,
+                                         std::span<const TypeId> parameter_types,
+                                         std::span<const Value> parameters,
+                                         ExecutionContext& context);
 
   CacheStatistics statistics_;
   std::unique_ptr<StatementCache> statements_;

@@ -30,28 +30,35 @@ std::vector<CommitReference> list_prepared_branches(const TransactionManager& tr
   return references;
 }
 
-void store_commit_decision(DataAccess& access, const std::vector<PairIndex>& participants) {
+void store_commit_decision(DataAccess& access, CommitDecision decision) {
   access.assert_write_thread();
-  const TransactionId transaction_id =
+  decision.transaction_id =
       access.get_manager().versions.get_transaction_ids().find_id(access.get_session_id()).value();
-  access.get_writer().put_entry(kDecisionTree, make_decision_key(transaction_id),
-                                encode_value(participants));
+  access.get_writer().put_entry(kDecisionTree, make_decision_key(decision.transaction_id),
+                                encode_value(decision));
 }
 
 TransactionStatus find_commit_status(TransactionManager& transactions,
-                                     const CommitReference& reference) {
+                                     const CommitReference& reference,
+                                     HistoryId restored_history_id) {
   const TransactionIdTable& ids = transactions.versions.get_transaction_ids();
-  const TransactionStatus status = ids.get_status(reference.transaction_id);
-  if (status != TransactionStatus::kUnknown) return status;
+  const bool has_every_commit = ids.get_state().history_id == reference.history_id;
   // The table forgets old outcomes.
+  if (const TransactionStatus status = ids.get_status(reference.transaction_id);
+      has_every_commit && status != TransactionStatus::kUnknown) {
+    return status;
+  }
   Interrupts interrupts(transactions.scheduler);
   DataAccess access(transactions, SessionId{}, interrupts);
-  if (access.get_reader().read_entry(kDecisionTree, make_decision_key(reference.transaction_id),
-                                     ReadMode::kLatest)) {
+  const std::string key = make_decision_key(reference.transaction_id);
+  const std::optional<Entry> entry =
+      access.get_reader().read_entry(kDecisionTree, key, ReadMode::kLatest);
+  if (entry && decode_value<CommitDecision>(entry->value).global_id == reference.global_id) {
     return TransactionStatus::kCommitted;
   }
-  return ids.get_state().history_id == reference.history_id ? TransactionStatus::kAborted
-                                                            : TransactionStatus::kUnknown;
+  return has_every_commit || ids.get_state().history_id == restored_history_id
+             ? TransactionStatus::kAborted
+             : TransactionStatus::kUnknown;
 }
 
 std::vector<CommitDecision> list_commit_decisions(TransactionManager& transactions,
@@ -62,9 +69,7 @@ std::vector<CommitDecision> list_commit_decisions(TransactionManager& transactio
                   ScanDirection::kForward, ReadMode::kLatest);
   std::vector<CommitDecision> decisions;
   while (const Entry* entry = decisions.size() < max_count ? scanner.read_next() : nullptr) {
-    decisions.push_back({TransactionId{boost::endian::load_big_u64(
-                             reinterpret_cast<const unsigned char*>(entry->key.data()))},
-                         decode_value<std::vector<PairIndex>>(entry->value)});
+    decisions.push_back(decode_value<CommitDecision>(entry->value));
   }
   return decisions;
 }

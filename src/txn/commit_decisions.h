@@ -28,8 +28,10 @@ struct CommitReference {
   [[nodiscard]] std::string format_name() const;
 };
 
+// Its field order is part of the data format.
 struct CommitDecision {
   TransactionId transaction_id{};
+  GlobalTransactionId global_id{};
   std::vector<PairIndex> participants;
 };
 
@@ -38,11 +40,13 @@ std::vector<CommitReference> list_prepared_branches(const TransactionManager& tr
 
 // The remaining functions may suspend.
 
-// Precondition: the transaction of `access` has an id.
-void store_commit_decision(DataAccess& access, const std::vector<PairIndex>& participants);
-// kUnknown means that a forced promotion or a restore may have lost the decision.
+// Sets the `transaction_id`. Precondition: the transaction of `access` has one.
+void store_commit_decision(DataAccess& access, CommitDecision decision);
+// kUnknown means that a forced promotion or a restore may have lost the decision. That excludes the
+// restore that has started `restored_history_id`.
 TransactionStatus find_commit_status(TransactionManager& transactions,
-                                     const CommitReference& reference);
+                                     const CommitReference& reference,
+                                     HistoryId restored_history_id);
 // Returns up to `max_count` published decisions, in the order of their ids from `first_id` on.
 std::vector<CommitDecision> list_commit_decisions(TransactionManager& transactions,
                                                   TransactionId first_id, std::size_t max_count);

@@ -81,7 +81,7 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
             if (slot.get_value()) slot.erase_entry();
           },
           [&](const TimestampRecord& timestamp) {
-            last_timestamp_ = timestamp.time;
+            store_relaxed(last_timestamp_, timestamp.time);
             timestamp_lsn_ = lsn;
           },
           [&](const TransactionIdRecord& assignment) { transaction_ids_.assign_id(assignment); },
@@ -380,11 +380,17 @@ void VersionStore::abort_transaction(SessionId session_id) {
 }
 
 void VersionStore::append_timestamp() {
-  if (timestamp_lsn_ != writer_->get_lsn()) {
-    emit_record(TimestampRecord{std::max(scheduler_.get_loop().get_wall_time() - clock_lead_,
-                                         last_timestamp_ + std::chrono::microseconds(1))});
+  if (timestamp_lsn_ != writer_->get_lsn() || last_timestamp_ <= timestamp_floor_.load()) {
+    emit_record(TimestampRecord{std::max(
+        scheduler_.get_loop().get_wall_time() - clock_lead_,
+        std::max(last_timestamp_, timestamp_floor_.load()) + std::chrono::microseconds(1))});
   }
   writer_->require_sync();
+}
+
+void VersionStore::keep_timestamps_after(WallTime time) {
+  for (WallTime floor = timestamp_floor_; floor < time;)
+    timestamp_floor_.compare_exchange_weak(floor, time);
 }
 
 void VersionStore::append_commit(SessionId session_id) {

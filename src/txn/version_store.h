@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include <array>
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -97,6 +98,10 @@ class VersionStore {
   // Gives the frame a commit time, and requires its sync. Without a commit, the frame is a
   // *heartbeat*: its publication proves to an archive that it has every commit up to that time.
   void append_timestamp();
+  // These two are thread-safe. They order the timestamps of a commit across pairs, so that a
+  // restore of every pair to one time has all of it or none.
+  [[nodiscard]] WallTime get_last_timestamp() const { return load_relaxed(last_timestamp_); }
+  void keep_timestamps_after(WallTime time);
   // Timestamps follow this node's wall clock, less `lead`.
   void set_clock_lead(Duration lead) { clock_lead_ = lead; }
   void publish_commits(Lsn lsn);
@@ -238,6 +243,7 @@ class VersionStore {
   HolderObserver holder_observer_;
   ScalarState state_;
   WallTime last_timestamp_;
+  std::atomic<WallTime> timestamp_floor_;
   Lsn timestamp_lsn_{};  // Of this epoch's last frame that has a TimestampRecord.
   Duration clock_lead_{};
   TransactionIdTable transaction_ids_;

@@ -72,6 +72,7 @@ def test_copied_table_is_equal_on_every_pair_and_cascades_there(database):
         connection.execute(f"UPDATE seats SET owner = 'C' WHERE service_id = {database.keys[2]}")
         with pytest.raises(errors.ForeignKeyViolation):
             connection.execute("DELETE FROM stations WHERE code = 'C'")
+        connection.execute("ALTER TABLE notes ADD seen timestamptz DEFAULT statement_timestamp()")
         assert query_column(connection, "SELECT code FROM notes ORDER BY 1") == ["C", "Z"]
     for table in ("stations", "notes"):
         copies = database.query_each_pair(
@@ -91,6 +92,16 @@ def test_pairs_never_return_the_same_sequence_value(database, connection):
         )
     ]
     assert sorted(numbers) == list(range(1005, 1155, 5))
+    assert query_value(connection, "SELECT last_value FROM numbers") == 1150
+
+
+def test_statement_checks_foreign_keys_after_all_of_its_rows(connection):
+    connection.execute("ALTER TABLE seats ADD FOREIGN KEY (owner) REFERENCES stations")
+    connection.execute(
+        """WITH station AS (INSERT INTO stations VALUES ('A'))
+           INSERT INTO seats SELECT generate_series(1, 9), 9, 'A'"""
+    )
+    assert query_value(connection, "SELECT count(owner) FROM seats") == 9
 
 
 def test_ddl_gives_every_pair_the_same_catalog_or_none(database):
@@ -122,13 +133,18 @@ def test_unsupported_statements_are_refused(database):
     update = f"UPDATE seats SET service_id = {second}, seat = 9 WHERE service_id = {first}"
     upsert = f"INSERT INTO seats VALUES ({first}, 9), ({second}, 9) ON CONFLICT DO NOTHING"
     messages_by_statement = {
-        "SELECT 1 FROM seats a JOIN seats b USING (seat)": 'equality on shard key "service_id"',
+        "DELETE FROM seats RETURNING seat": 'equality on shard key "service_id"',
         update: "changing the shard key",
         upsert: "needs several pairs",
         "CREATE UNIQUE INDEX ON seats (owner)": "lacks shard key",
         "ALTER TABLE seats DROP service_id": "dropping the shard key",
         "ALTER TABLE seats ALTER service_id TYPE numeric": "shard key",
         "CREATE TABLE t (a int, b int, FOREIGN KEY (a, b) REFERENCES seats)": "from copied table",
+        "ALTER TABLE seats ALTER service_id TYPE text": "changing the shard key",
+        "ALTER TABLE seats ALTER service_id TYPE int USING -service_id": "changing the shard key",
+        "SELECT txid_current()": "txid_current",
+        "SELECT (SELECT count(*) FROM pg_locks)": "pg_locks",
+        "SELECT last_value FROM pg_sequences": "last_value",
         "CREATE TABLE t AS SELECT random()": "CREATE TABLE AS",
         "INSERT INTO stations VALUES ('A'); ALTER TABLE stations ADD id serial": "volatile values",
         "BEGIN; PREPARE TRANSACTION 'sale'": "PREPARE TRANSACTION",

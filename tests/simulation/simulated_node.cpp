@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/pair_client.h"
 #include "engine/engine.h"
 #include "simulation/random_policy.h"
 #include "simulation/simulated_heartbeats.h"
@@ -14,14 +15,22 @@
 namespace holdfast::testing {
 namespace {
 
-EngineOptions make_engine_options(std::vector<WorkerThread*> worker_threads) {
+EngineOptions make_engine_options(SimulatedWorld& world, SimulatedProcess& process,
+                                  Network& network, PairId own_pair_id,
+                                  std::vector<WorkerThread*> worker_threads) {
   static const scram::Verifier verifier = scram::make_verifier(kPassword, "simulated salt", 1);
-  // Sessions outlive every simulated cut, so only a recovery may end one.
   return {.database_name = kPairName,
           .initial_role_name = kUserName,
           .initial_role_verifier = verifier,
-          .session_grace_period = std::chrono::hours(1),
-          .worker_threads = std::move(worker_threads)};
+          .session_grace_period = world.session_grace_period,
+          .worker_threads = std::move(worker_threads),
+          .pair_id = own_pair_id,
+          .connect_to_pair =
+              [&](PairId pair_id) {
+                return std::make_unique<PairClient>(process.loop, network, process.random,
+                                                    world.client_options_by_pair.at(pair_id));
+              },
+          .on_database_found = [](const auto&, const auto&) {}};
 }
 
 ReplicaOptions generate_pair_options(SimulatedWorld& world) {
@@ -60,7 +69,8 @@ struct SimulatedNode::Process : SimulatedProcess {
   ReplicaOptions make_voter_options() {
     ReplicaOptions options = node.options_;
     options.on_mark = [this](CoverageMark mark) {
-      if (mark == CoverageMark::kBallotStarted) world.records.add_ballot(report_record().get_id());
+      if (mark == CoverageMark::kBallotStarted)
+        world.get_records(node.options_.pair_id).add_ballot(report_record().get_id());
       if (mark == CoverageMark::kRecordChosen) replaced_record = report_record();
       node.options_.on_mark(mark);
     };
@@ -69,7 +79,8 @@ struct SimulatedNode::Process : SimulatedProcess {
 
   Configuration report_record() {
     Configuration record = voter_host.list_records().at(0);
-    if (const auto violation = world.records.add_record(record)) world.report_violation(*violation);
+    if (const auto violation = world.get_records(record.pair_id).add_record(record))
+      world.report_violation(*violation);
     // This holds even after the history of records has been forgotten.
     if (const std::optional<Configuration> previous =
             std::exchange(replaced_record, std::nullopt)) {
@@ -89,11 +100,14 @@ struct SimulatedNode::Process : SimulatedProcess {
     }
     if (needs_replica && !replica) {
       replica.emplace(
-          ReplicaEnvironment{
-              scheduler, *faulty_network, disk, random, voter_host,
-              make_engine_factory(scheduler, random, make_engine_options(workers.list_threads())),
-              [this](const std::string& message) { exit_with_error(message); },
-              make_heartbeat_factory(world, loop, node.get_host()), make_random_policy(world)},
+          ReplicaEnvironment{scheduler, *faulty_network, disk, random, voter_host,
+                             make_engine_factory(scheduler, random,
+                                                 make_engine_options(world, *this, *faulty_network,
+                                                                     node.options_.pair_id,
+                                                                     workers.list_threads())),
+                             [this](const std::string& message) { exit_with_error(message); },
+                             make_heartbeat_factory(world, loop, node.get_host()),
+                             make_random_policy(world)},
           node.options_);
       replica->set_witness_pending(true);
       etcd_task = scheduler.start_task([this] { exchange_with_etcd(); });
@@ -103,7 +117,7 @@ struct SimulatedNode::Process : SimulatedProcess {
   void exchange_with_etcd() {
     for (;; scheduler.sleep_for(std::chrono::seconds(1))) {
       if (world.etcd.is_down) continue;
-      EtcdCopy& copy = world.etcd.copy;
+      EtcdCopy& copy = world.get_etcd_copy(node.options_.pair_id);
       replica->add_witnessed_commit({copy.record.data_id, copy.last_commit, "etcd"});
       replica->add_witnessed_promotion(copy.record.data_id, copy.record.forced_epoch);
       replica->set_witness_pending(false);
@@ -272,15 +286,24 @@ std::optional<ReplicaStatus> SimulatedNode::get_status() const {
                                   : ReplicaStatus{.activity = "no replica"};
 }
 
-SimulatedPair::SimulatedPair(SimulatedWorld& world, std::size_t node_count, std::size_t voter_count)
+SimulatedPair::SimulatedPair(SimulatedWorld& world, std::size_t node_count, std::size_t voter_count,
+                             std::size_t pair_index)
     : world_(world) {
+  const std::string prefix = pair_index == 0 ? "" : fmt::format("pair{}-", pair_index + 1);
+  first_record_.pair_id = PairId{to_integer(kPairId) + pair_index};
+  first_record_.name.insert(0, prefix);
+  ClientOptions& client_options = world.client_options_by_pair[first_record_.pair_id] = {
+      .pair_name = first_record_.name, .cluster_secret = kClusterSecret};
   for (std::size_t index = 0; index < std::max(node_count, voter_count); ++index) {
     const bool is_arbiter = index >= node_count;
-    const std::string name = fmt::format("{}{}", is_arbiter ? "arbiter" : "node", index);
+    const std::string name = fmt::format("{}{}{}", prefix, is_arbiter ? "arbiter" : "node", index);
     first_record_.voters.push_back({name, name + ":2", is_arbiter});
+    if (!is_arbiter) client_options.node_addresses.push_back(name + ":1");
   }
-  world.records.add_record(first_record_);
+  world.get_records(first_record_.pair_id).add_record(first_record_);
   ReplicaOptions options = generate_pair_options(world);
+  options.pair_id = first_record_.pair_id;
+  options.pair_name = first_record_.name;
   for (const Voter& voter : first_record_.voters) {
     options.node_name = voter.node_name;
     options.client_address = voter.node_name + ":1";
@@ -299,7 +322,7 @@ std::vector<SimulatedNode*> SimulatedPair::list_voters() const {
 }
 
 SimulatedNode* SimulatedPair::find_node(Role role) const {
-  const Configuration& configuration = world_.records.get_latest();
+  const Configuration& configuration = world_.get_records(first_record_.pair_id).get_latest();
   for (const auto& node : nodes) {
     const bool is_primary = configuration.primary.node_name == node->get_name();
     const bool is_standby =
@@ -312,7 +335,7 @@ SimulatedNode* SimulatedPair::find_node(Role role) const {
 }
 
 bool SimulatedPair::is_healthy() const {
-  const Configuration& configuration = world_.records.get_latest();
+  const Configuration& configuration = world_.get_records(first_record_.pair_id).get_latest();
   if (!configuration.standby) return false;
   std::size_t member_count = 0;
   std::vector<Epoch> log_epochs;

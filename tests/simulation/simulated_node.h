@@ -82,7 +82,8 @@ class SimulatedNode {
 // checkpoints, WAL recycling, page eviction and data copies all happen within seconds.
 class SimulatedPair {
  public:
-  SimulatedPair(SimulatedWorld& world, std::size_t node_count, std::size_t voter_count = 5);
+  SimulatedPair(SimulatedWorld& world, std::size_t node_count, std::size_t voter_count = 5,
+                std::size_t pair_index = 0);
 
   // Returns the node that the latest record names in `role`, or for kSpare the first that it does
   // not name.

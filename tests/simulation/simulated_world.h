@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "client/client_options.h"
 #include "common/scheduler.h"
 #include "replication/coverage_mark.h"
 #include "simulation/process_loop.h"
@@ -52,6 +53,14 @@ struct SimulatedWorld {
     return Duration(generate_magnitude(minimum.count(), maximum.count()));
   }
 
+  // For the first pair, these two return `records` and `etcd.copy`.
+  RecordHistory& get_records(PairId pair_id) {
+    return pair_id == kPairId ? records : further_records_[pair_id];
+  }
+  EtcdCopy& get_etcd_copy(PairId pair_id) {
+    return pair_id == kPairId ? etcd.copy : further_etcd_copies_[pair_id];
+  }
+
   SeededRandom random;
   VirtualEventLoop clock;
   Scheduler scheduler;  // For the tasks that drive the simulation.
@@ -70,11 +79,16 @@ struct SimulatedWorld {
   Duration max_disk_latency = std::chrono::milliseconds(2);
   std::function<void(const std::string& host, std::string_view line)> on_log_line;
   std::function<void(const std::string& host, CoverageMark mark)> on_mark;
+  std::map<PairId, ClientOptions> client_options_by_pair;
+  // By default, sessions outlive every simulated cut, so only a recovery may end one.
+  Duration session_grace_period = std::chrono::hours(1);
   std::vector<std::string> violations;
   // The number of epochs that began without the volatile state, and so ended every session.
   std::uint64_t recovery_count = 0;
 
  private:
+  std::map<PairId, RecordHistory> further_records_;
+  std::map<PairId, EtcdCopy> further_etcd_copies_;
   // The client library logs through the default logger, which this world replaces while it exists.
   std::shared_ptr<spdlog::logger> previous_default_logger_;
 };

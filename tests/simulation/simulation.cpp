@@ -10,6 +10,7 @@
 #include "common/digest.h"
 #include "simulation/fault_injector.h"
 #include "simulation/invariant_monitor.h"
+#include "simulation/journey_simulation.h"
 #include "simulation/restore_injector.h"
 #include "simulation/simulated_fleet.h"
 #include "simulation/stepwise_failure.h"
@@ -127,6 +128,9 @@ class Simulation {
       case Scenario::kOverlappingFaults:
         run_overlapping_faults(seconds(15));
         break;
+      case Scenario::kJourneyTakeovers:
+      case Scenario::kJourneyFaults:
+        HOLDFAST_UNREACHABLE();
       case Scenario::kRandomPolicy:
         world_.has_random_policy = true;
         run_overlapping_faults(seconds(10));
@@ -556,6 +560,9 @@ class Simulation {
 }  // namespace
 
 SimulationResult run_simulation(const SimulationOptions& options) {
+  if (options.scenario == Scenario::kJourneyTakeovers ||
+      options.scenario == Scenario::kJourneyFaults)
+    return run_journey_simulation(options);
   return Simulation(options).run_scenario();
 }
 

@@ -41,6 +41,13 @@ enum class Scenario : std::uint8_t {
   kRestores,
   // The members change roles at random, while faults of every kind overlap.
   kRandomPolicy,
+  // In a database of three pairs, primaries die together or in quick succession. Transactions fail
+  // only by deadlock, and their history is strictly serializable.
+  kJourneyTakeovers,
+  // The history stays so, and no lock remains, if primaries and gateways are also paused or cut
+  // off,
+  // gateways die, and pairs lose their standby or all their nodes.
+  kJourneyFaults,
 };
 
 struct SimulationOptions {

@@ -126,6 +126,7 @@ void PreparedPlan::plan_query(const StatementData& statement, const ast::Stateme
        .parameter_types = parameter_types,
        .literal_locations = locations,
        .route = context.distribution != nullptr ? &route_ : nullptr,
+       .part = options.part,
        .is_for_cursor = session_statement != nullptr &&
                         std::holds_alternative<DeclareCursorCommand>(session_statement->command),
        .is_for_explain = std::holds_alternative<ast::Explain>(syntax.node),

@@ -23,6 +23,8 @@ struct PlanParameters {
   // Absent if the statement is only described, so that any plan will do.
   std::optional<std::span<const Value>> values;
 };
+struct QueryPart;
+struct SplitPlan;
 
 // The plan of a statement, and the conditions under which it may be reused.
 class PreparedPlan : public ExecutablePlan {
@@ -32,6 +34,7 @@ class PreparedPlan : public ExecutablePlan {
     SampleCache& samples;
     // Binds the statement's literals as parameters where the planner can.
     bool is_shared = false;
+    QueryPart* part = nullptr;  // Null: the whole query.
   };
 
   // Plans the query of `statement`, which is a query, EXPLAIN, COPY TO, DECLARE or PREPARE. It
@@ -39,6 +42,7 @@ class PreparedPlan : public ExecutablePlan {
   PreparedPlan(const StatementData& statement, const Options& options, ExecutionContext& context);
 
   [[nodiscard]] const CatalogReadSet& get_read_set() const { return read_set_; }
+  [[nodiscard]] std::span<const TypeId> get_requested_types() const { return requested_types_; }
   // Empty unless the database is distributed.
   [[nodiscard]] const StatementRoute& get_route() const { return route_; }
   // The tables that the plan may write, and that had an outdated index when it was made.
@@ -63,6 +67,8 @@ class PreparedPlan : public ExecutablePlan {
                                   ExecutionContext& context);
   // Returns whether it was made without the values of parameters on which its cost depends.
   [[nodiscard]] bool lacks_parameters() const { return lacks_parameters_; }
+
+  std::shared_ptr<const SplitPlan> split_plan;  // See get_split_plan().
 
  private:
   // How the plan uses one LiteralToken.
@@ -111,6 +117,7 @@ class PlanCache {
   // Decodes the plan of `query`, unless an equal one is cached. May suspend.
   ExecutablePlanPtr get_plan(const OpenQuery& query, DataAccess& access);
 
+  [[nodiscard]] SampleCache& get_samples() { return samples_; }
   [[nodiscard]] std::size_t get_size_bytes() const {
     return plans_.get_size_bytes() + decoded_plans_.get_size_bytes();
   }

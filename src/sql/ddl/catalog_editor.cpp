@@ -272,7 +272,13 @@ void CatalogEditor::check_edited_tables() {
   CatalogReader& catalog = open_reader();
   for (const auto& [id, edited] : definitions_by_id_) {
     const auto* table = std::get_if<TableDefinition>(&edited.definition);
-    if (table != nullptr && !edited.is_removed) check_distribution_rules(*table, catalog);
+    if (table == nullptr || edited.is_removed) continue;
+    check_distribution_rules(*table, catalog);
+    if (table->shard_column != 0) continue;
+    for (const ColumnDefinition& column : table->columns) {
+      if (column.missing_value)
+        context_.distribution->add_copied_value(column.name, *column.missing_value);
+    }
   }
 }
 

@@ -8,7 +8,7 @@
 #include "sql/catalog/index_versions.h"
 #include "sql/ddl/index_rebuild.h"
 #include "sql/ddl/writer_throttle.h"
-#include "sql/distribution/distribution_context.h"
+#include "sql/distribution/distributed_tables.h"
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/run_plan.h"
@@ -104,6 +104,7 @@ WritePlanPtr bind_storage_plan(CatalogEditor& editor, const TableDefinition& tab
                                const IndexDefinition* secondary_index) {
   TableDefinition storage{table.id,   table.schema,  table.name,
                           table.kind, table.tree_id, table.columns};
+  storage.shard_column = table.shard_column;
   for (ColumnDefinition& column : storage.columns) {
     column.default_expression = column.generation_expression = {};
   }
@@ -285,6 +286,7 @@ void build_index_concurrently(CatalogEditor& editor, const TableDefinition& tabl
 
 void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, TableDefinition& table,
                    std::span<const ColumnConversion> conversions) {
+  if (table.shard_column != 0) check_shard_key(table);
   const auto is_volatile = [](const ColumnConversion& conversion) {
     return conversion.value.expression->is_volatile();
   };

@@ -37,33 +37,50 @@ std::optional<Kind> classify_utility(const ast::Statement& syntax) {
   return std::holds_alternative<ast::LockTable>(*ddl) ? Kind::kRead : Kind::kDdl;
 }
 
+bool reads_local_snapshot(const ExecutionContext& context) {
+  return context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking &&
+         !context.distribution->has_global_snapshot;
+}
+
 // The snapshot lacks a commit that another pair may already have acknowledged.
 void check_snapshot(const ExecutionContext& context) {
-  if (context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking &&
-      context.access.has_hidden_prepared_version()) {
+  if (reads_local_snapshot(context) && context.access.has_hidden_prepared_version()) {
     DistributionContext::require_locks();
   }
 }
 
 }  // namespace
 
-void route_statement(const StatementCall& call, const PreparedPlan& plan,
-                     std::span<const Value> literals, ExecutionContext& context) {
+std::span<const std::string_view> route_statement(const StatementCall& call,
+                                                  const PreparedPlan& plan,
+                                                  std::span<const Value> literals,
+                                                  ExecutionContext& context) {
   DistributionContext& distribution = *context.distribution;
   const StatementRoute& route = plan.get_route();
+  if (!route.local_object_name.empty() && distribution.is_origin()) {
+    throw_not_distributable(route.local_object_name,
+                            "It describes one pair. Connect to that pair by its name.");
+  }
+  if (distribution.needs_global_snapshot && !distribution.has_global_snapshot) {
+    throw_sql_error(sqlstate::kSnapshotRequired, "statement needs a snapshot of every pair");
+  }
   // A second run under locks would repeat the effects of its functions.
-  if (context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking && route.is_volatile) {
+  if (reads_local_snapshot(context) && route.is_volatile) {
     DistributionContext::require_locks();
   }
   const bool is_nested = distribution.statement_depth > 1;
   if (distribution.get_role() == DistributionContext::Role::kInspector ||
       (!distribution.is_origin() && !is_nested) ||
       require_key_owner(route, plan.get_plan(), call.parameters, literals, context)) {
-    return;
+    return {};
+  }
+  if (plan.get_plan().can_pause && !is_nested) {
+    return distribution.require_rows(make_repetition(call, Kind::kRead, context));
   }
   if (!route.is_partitionable_write || is_nested) throw_missing_key(route);
   distribution.require_pair(kFirstPair);  // Two such statements then queue there.
   distribution.add_operation(make_repetition(call, Kind::kWrite, context));
+  return {};
 }
 
 ExecutionResult SqlProcessor::execute_distributed(const Statement& statement,
@@ -100,7 +117,7 @@ ExecutionResult SqlProcessor::execute_distributed(const Statement& statement,
   }
   check_snapshot(context);
   // Once rows have been sent, the query could no longer start again.
-  if (result.state && context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking) {
+  if (result.state && reads_local_snapshot(context)) {
     DistributionContext::require_locks();
   }
   return result;
@@ -118,14 +135,25 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
       read_stored_value(bytes, parameters.emplace_back());
     }
     DdlChoices choices = repetition.choices;
+    choices.copied_value_hash = 0;
     const ScopedAssignment ddl_choices(context.distribution->ddl_choices,
                                        statement.is_ddl() ? &choices : nullptr);
     const ScopedAssignment search_path(context.search_path,
                                        std::string_view(repetition.search_path));
     context.is_sole_ddl = repetition.is_sole_ddl;
+    if (repetition.kind == Kind::kRead && !statement.is_ddl()) {
+      result.fragment_rows =
+          run_fragments(statement, repetition.parameter_types, parameters, context);
+      return;
+    }
     DiscardingSink sink;
     const ExecutionResult execution =
         execute_statement(statement, repetition.parameter_types, parameters, {}, context, sink);
+    if (choices.copied_value_hash != repetition.choices.copied_value_hash) {
+      throw_not_distributable(
+          "filling a column of a copied table with values that differ between pairs",
+          "Add the column without a default, and fill it with UPDATE.");
+    }
     if (repetition.kind == Kind::kWrite) result.row_count += execution.row_count.value_or(0);
   };
   const Overloaded run_operation{
@@ -135,6 +163,9 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
       },
       [&](const TableDistribution& change) {
         access.run_on_write_thread([&] { distribute_table(change, context); });
+      },
+      [&](const SequenceRead& read) {
+        result.sequence = {read.sequence_id, read_sequence_position(read.sequence_id, context)};
       },
       [&](const SequenceAssignment& assignment) {
         set_sequence_position(assignment.sequence_id, assignment.position.value,

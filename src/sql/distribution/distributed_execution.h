@@ -13,9 +13,12 @@ struct StatementCall {
 };
 
 // Precedes each execution of `plan` in a distributed database. Returns if this pair can run it, and
-// leaves the other pairs' part, if any, in the DistributionContext. Otherwise throws a routing
-// signal or 0A000.
-void route_statement(const StatementCall& call, const PreparedPlan& plan,
-                     std::span<const Value> literals, ExecutionContext& context);
+// leaves the other pairs' writes, if any, in the DistributionContext. Otherwise throws a routing
+// signal or 0A000. The result is empty unless the query must be split, and then has the other
+// pairs' encoded OperationResults.
+std::span<const std::string_view> route_statement(const StatementCall& call,
+                                                  const PreparedPlan& plan,
+                                                  std::span<const Value> literals,
+                                                  ExecutionContext& context);
 
 }  // namespace holdfast::sql

@@ -6,6 +6,7 @@
 
 #include "distributed/message_signer.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/distribution/query_splitter.h"
 #include "sql/executor/table_scanner.h"
 #include "sql/executor/table_writer.h"
 #include "sql/functions/function_builder.h"
@@ -53,30 +54,6 @@ void check_foreign_key(const TableDefinition& table, const ForeignKeyDefinition&
                   key.name, table.name, referenced_table.name));
 }
 
-void check_shard_key(const TableDefinition& table) {
-  const ColumnDefinition& column = table.get_column(table.shard_column);
-  if (column.is_dropped) {
-    throw_not_distributable(fmt::format("dropping the shard key of table \"{}\"", table.name));
-  }
-  if (!find_shard_key_kind(column.type_id) || !column.is_not_null) {
-    throw_not_distributable(
-        fmt::format(R"(shard key "{}" of table "{}")", column.name, table.name),
-        "A shard key is NOT NULL, and has type smallint, integer, bigint, text, varchar or uuid.");
-  }
-  for (const IndexDefinition& index : table.indexes) {
-    const auto compares_shard_key = [&](const IndexKey& key) {
-      return key.column_number == column.number &&
-             key.exclusion_operator <= ExclusionOperator::kEqual;
-    };
-    if ((!index.is_unique && !index.has_exclusion()) ||
-        std::ranges::any_of(index.keys, compares_shard_key))
-      continue;
-    throw_not_distributable(
-        fmt::format(R"(unique index "{}", which lacks shard key "{}",)", index.name, column.name),
-        "Add the shard key to each primary key, unique and exclusion constraint of the table.");
-  }
-}
-
 Value create_distributed_table(std::int64_t oid, std::string_view column_name,
                                const CallContext& call) {
   ExecutionContext& context = *call.execution;
@@ -115,8 +92,9 @@ std::int64_t find_key_pair(const Value& key, const CallContext& call) {
                       .message = "the pair cannot join the database: " + std::move(detail)});
 }
 
-// Arguments: the database name, its pair ids, this pair's number from 1, and the signing key, which
-// is empty for the first pair. Returns the key. A repetition has no effect.
+// Arguments: the database name, its pair ids, this pair's number from 1, the signing key, which
+// is empty for the first pair, and whether the pairs were restored. Returns the key. A repetition
+// has no effect.
 Value join_database(Arguments arguments, const CallContext& call) {
   ExecutionContext& context = *call.execution;
   if (!is_administrator(context)) {
@@ -126,6 +104,7 @@ Value join_database(Arguments arguments, const CallContext& call) {
   const std::span<const Value> ids = arguments[1].get_elements();
   const std::int64_t number = arguments[2].get_integer();
   const std::string_view key = arguments[3].get_string();
+  const bool is_restored = arguments[4].get_bool();
   if (ids.size() > kMaxPairCount || std::ranges::any_of(ids, &Value::is_null) || number < 1 ||
       number > std::ssize(ids) || key.size() != (number == 1 ? 0 : kSigningKeySize)) {
     throw_sql_error(sqlstate::kInvalidParameterValue,
@@ -140,15 +119,27 @@ Value join_database(Arguments arguments, const CallContext& call) {
     access.get_locks().lock_key(kCatalogTree, make_catalog_key(CatalogKeyKind::kMembership),
                                 LockMode::kForUpdate);
     if (const std::optional<Membership> stored = read_membership(access)) {
-      if (stored->member.database_name != membership.member.database_name ||
-          stored->member.own_pair != membership.member.own_pair ||
-          stored->pair_ids != membership.pair_ids) {
+      const bool is_unchanged = stored->member.database_name == membership.member.database_name &&
+                                stored->pair_ids == membership.pair_ids;
+      const bool is_new_pair =
+          std::ranges::count(stored->pair_ids, membership.pair_ids[number - 1]) == 0;
+      if (stored->member.own_pair != membership.member.own_pair ||
+          stored->member.pair_count != membership.member.pair_count ||
+          (!key.empty() && key != stored->member.signing_key) ||
+          !(is_unchanged || (is_restored && is_new_pair))) {
         throw_cannot_join(fmt::format("it is pair {} of {} of another database, named \"{}\"",
                                       to_integer(stored->member.own_pair) + 1,
                                       stored->member.pair_count, stored->member.database_name));
       }
+      if (!is_unchanged) {
+        membership.member.signing_key = stored->member.signing_key;
+        membership.restored_history_id =
+            access.get_manager().versions.get_transaction_ids().get_state().history_id;
+        store_membership(access, membership);
+      }
       return Value::from_string(stored->member.signing_key);
     }
+    if (is_restored) throw_cannot_join("its data is not that of a distributed database");
     if (access.get_manager().versions.get_next_object_id() != kFirstUserTree) {
       throw_cannot_join("objects have been created on it");
     }
@@ -162,6 +153,30 @@ Value join_database(Arguments arguments, const CallContext& call) {
 }
 
 }  // namespace
+
+void check_shard_key(const TableDefinition& table) {
+  const ColumnDefinition& column = table.get_column(table.shard_column);
+  if (column.is_dropped) {
+    throw_not_distributable(fmt::format("dropping the shard key of table \"{}\"", table.name));
+  }
+  if (!find_shard_key_kind(column.type_id) || !column.is_not_null) {
+    throw_not_distributable(
+        fmt::format(R"(shard key "{}" of table "{}")", column.name, table.name),
+        "A shard key is NOT NULL, and has type smallint, integer, bigint, text, varchar or uuid.");
+  }
+  for (const IndexDefinition& index : table.indexes) {
+    const auto compares_shard_key = [&](const IndexKey& key) {
+      return key.column_number == column.number &&
+             key.exclusion_operator <= ExclusionOperator::kEqual;
+    };
+    if ((!index.is_unique && !index.has_exclusion()) ||
+        std::ranges::any_of(index.keys, compares_shard_key))
+      continue;
+    throw_not_distributable(
+        fmt::format(R"(unique index "{}", which lacks shard key "{}",)", index.name, column.name),
+        "Add the shard key to each primary key, unique and exclusion constraint of the table.");
+  }
+}
 
 void check_distribution_rules(const TableDefinition& table, CatalogReader& catalog) {
   if (table.is_materialized_view()) throw_not_distributable("a materialized view");
@@ -212,9 +227,11 @@ FunctionTable make_distribution_functions() {
     builder.add_function("holdfast_key_pair", {type}, kInt4, call_adapted<find_key_pair>,
                          Volatility::kStable);
   }
-  builder.add_function("holdfast_join_database", {kText, kInt8Array, kInt4, kBytea}, kBytea,
+  builder.add_function("holdfast_join_database", {kText, kInt8Array, kInt4, kBytea, kBool}, kBytea,
                        join_database, Volatility::kVolatile);
-  return builder.take_table();
+  FunctionTable table = builder.take_table();
+  table.internal_functions = list_merge_functions();
+  return table;
 }
 
 }  // namespace holdfast::sql

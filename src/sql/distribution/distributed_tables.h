@@ -8,6 +8,9 @@
 
 namespace holdfast::sql {
 
+// Throws 0A000 unless the shard key of the distributed `table` can be hashed, and is part of each
+// unique key.
+void check_shard_key(const TableDefinition& table);
 // Throws 0A000 if one pair could not enforce a constraint of `table` or one that references it.
 void check_distribution_rules(const TableDefinition& table, CatalogReader& catalog);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/digest.h"
 #include "distributed/routing_messages.h"
 
 namespace holdfast::sql {
@@ -59,6 +60,12 @@ void DistributionContext::require_locks() {
   throw_sql_error(sqlstate::kLocksRequired, "statement must run under two-phase locking");
 }
 
+std::span<const std::string_view> DistributionContext::require_rows(RemoteOperation query) {
+  if (gathered_results_) return *gathered_results_;
+  operations_ = {{std::nullopt, std::move(query)}};
+  throw_sql_error(sqlstate::kRowsRequired, "statement needs the rows of other pairs");
+}
+
 void DistributionContext::add_operation(RemoteOperation operation) {
   if (!is_origin() || pair_count_ == 1) return;
   operations_.push_back({std::nullopt, std::move(operation)});
@@ -70,9 +77,10 @@ void DistributionContext::add_row_change(std::optional<PairIndex> pair, const Ro
   if (pair_count_ == 1) return;
   const std::span open_batches = std::span(operations_).subspan(first_open_index_);
   const auto batch = std::ranges::find(open_batches, pair, &AddressedOperation::pair);
-  AddressedOperation& target = batch != open_batches.end()
-                                   ? *batch
-                                   : operations_.emplace_back(AddressedOperation{pair, RowBatch{}});
+  AddressedOperation& target =
+      batch != open_batches.end()
+          ? *batch
+          : operations_.emplace_back(AddressedOperation{pair, RowBatch{first_open_index_}});
   std::string& changes = std::get<RowBatch>(target.operation).changes;
   const std::size_t earlier_size = changes.size();
   append_encoded(changes, change);
@@ -89,6 +97,12 @@ Choice DistributionContext::record_or_repeat(std::vector<Choice>& choices, Choic
   Choice choice = std::move(choices.front());
   choices.erase(choices.begin());
   return choice;
+}
+
+void DistributionContext::add_copied_value(std::string_view key, std::string_view value) const {
+  Digest digest;
+  digest.add_values(key, value);
+  ddl_choices->copied_value_hash += digest.get_hash();
 }
 
 std::string DistributionContext::choose_salt(std::string random_salt) {

@@ -66,6 +66,9 @@ class DistributionContext final : public IdSource {
   void require_pair(PairIndex pair);
   // Throws kLocksRequired, and the step starts again under two-phase locking.
   [[noreturn]] static void require_locks();
+  // Returns the other pairs' encoded OperationResults of `query`. The first time, it throws
+  // kRowsRequired instead, and the step starts again once they have arrived.
+  std::span<const std::string_view> require_rows(RemoteOperation query);
   // Has no effect unless is_origin().
   void add_operation(RemoteOperation operation);
   void add_row_change(std::optional<PairIndex> pair, const RowChange& change);
@@ -73,9 +76,12 @@ class DistributionContext final : public IdSource {
   void end_row_batches() { first_open_index_ = operations_.size(); }
 
   [[nodiscard]] bool is_in_ddl() const { return ddl_choices != nullptr; }
+  void add_copied_value(std::string_view key, std::string_view value) const;
   std::string choose_salt(std::string random_salt);
   TreeId choose_id(TreeId next_id) override;
 
+  bool needs_global_snapshot = false;  // Both describe the transaction.
+  bool has_global_snapshot = false;
   // The number of running statements, of which all but the first are nested.
   int statement_depth = 0;
   // Set while DDL runs. The origin records its choices, and a participant repeats them.

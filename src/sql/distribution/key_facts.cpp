@@ -76,6 +76,12 @@ std::optional<KeyExpression> find_key(const ExpressionPtr& value, const KeyFacts
   return fact != facts.end() ? std::optional(fact->second) : std::nullopt;
 }
 
+bool has_key_of_row(const TableRelation& table, const KeyFacts& facts) {
+  if (table.table->shard_column == 0) return true;
+  const auto fact = facts.find(table.get_column_slot(table.table->shard_column));
+  return fact != facts.end() && fact->second.value == nullptr;
+}
+
 void KeyFactWalker::walk_statement(const KeyFacts& facts) {
   for (const BoundCtePtr& cte : statement_.ctes) walk_query(*cte->query, {});
   walk_query(*statement_.query, facts);
@@ -136,7 +142,9 @@ void KeyFactWalker::walk_relation(Relation& relation, const KeyFacts& facts) {
       },
       [](ValuesNode&) {},
       [](GenerateNode&) {},
-      [](CteRelation&) {}};
+      [&](CteRelation&) {
+        if (visitor_.visit_cte) visitor_.visit_cte();
+      }};
   std::visit(walk_node, relation.node);
 }
 

@@ -17,11 +17,15 @@ using KeyFacts = std::map<Slot, KeyExpression>;
 // Returns the key that `value` equals, if any.
 std::optional<KeyExpression> find_key(const ExpressionPtr& value, const KeyFacts& facts);
 
+// Returns whether `table` is copied, or its shard key is the one without a value.
+bool has_key_of_row(const TableRelation& table, const KeyFacts& facts);
+
 class KeyFactWalker {
  public:
   struct Visitor {
     std::function<void(const TableRelation&, const KeyFacts&)> visit_table;
     std::function<void(const BoundQuery&, const KeyFacts&)> visit_query;  // May be empty.
+    std::function<void()> visit_cte;  // For each reference to one. May be empty.
   };
 
   KeyFactWalker(BoundStatement& statement, DataAccess& access, Visitor visitor)

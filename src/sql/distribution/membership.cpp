@@ -11,8 +11,9 @@ constexpr std::tuple kNumberedFields<sql::DatabaseMember>{
     Field{3, &sql::DatabaseMember::pair_count}, Field{4, &sql::DatabaseMember::signing_key}};
 
 template <>
-constexpr std::tuple kNumberedFields<sql::Membership>{Field{1, &sql::Membership::member},
-                                                      Field{2, &sql::Membership::pair_ids}};
+constexpr std::tuple kNumberedFields<sql::Membership>{
+    Field{1, &sql::Membership::member}, Field{2, &sql::Membership::pair_ids},
+    Field{3, &sql::Membership::restored_history_id}};
 
 namespace sql {
 

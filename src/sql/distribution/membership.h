@@ -19,10 +19,11 @@ struct DatabaseMember {
   std::string signing_key;  // See distributed/message_signer.h.
 };
 
-// The catalog entry that makes a pair part of a distributed database. It never changes.
+// The catalog entry that makes a pair part of a distributed database.
 struct Membership {
   DatabaseMember member;
-  std::vector<PairId> pair_ids;  // In the order of PairIndex.
+  std::vector<PairId> pair_ids;     // In the order of PairIndex.
+  HistoryId restored_history_id{};  // It began with a restore of all pairs to one time.
 };
 
 // Both may suspend.

@@ -24,13 +24,15 @@ struct RowChange {
 
 // Its foreign keys are checked after its last change.
 struct RowBatch {
-  std::string changes;  // Encoded RowChanges.
+  std::size_t statement_number = 0;  // A pair gets the batches of one statement as one.
+  std::string changes;               // Encoded RowChanges.
 };
 
 // What the first pair has chosen for a DDL statement, so that all pairs get equal catalogs.
 struct DdlChoices {
   std::vector<TreeId> object_ids;
   std::vector<std::string> password_salts;
+  std::uint64_t copied_value_hash = 0;  // Of what it has stored in copied tables, for a comparison.
 };
 
 // A statement that each pair runs for its own catalog or rows.
@@ -61,12 +63,17 @@ struct SequenceAssignment {
   SequencePosition position{};
 };
 
+struct SequenceRead {
+  ObjectId sequence_id{};
+};
+
 using RemoteOperation =
-    std::variant<RowBatch, RepeatedStatement, TableDistribution, SequenceAssignment>;
+    std::variant<RowBatch, RepeatedStatement, TableDistribution, SequenceAssignment, SequenceRead>;
 
 struct OperationResult {
   std::uint64_t row_count = 0;  // What a RepeatedStatement adds to the count of its command tag.
-  std::string rows;             // Those of a query, in types/storage_encoding.h.
+  std::vector<std::string> fragment_rows;      // See SplitPlan::run_fragments().
+  std::optional<SequenceAssignment> sequence;  // Answers a SequenceRead.
 };
 
 }  // namespace holdfast::sql

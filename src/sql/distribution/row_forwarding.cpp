@@ -87,7 +87,9 @@ void forward_change(const TableDefinition& table, std::span<const Value> new_row
         "Delete the row, and insert it with the new key.");
   }
   // Each pair runs DDL itself.
-  if (distribution.is_in_ddl() || context.is_applying_rows) return;
+  if (distribution.is_in_ddl())
+    return distribution.add_copied_value(change.new_key.value_or(""), change.new_value);
+  if (context.is_applying_rows) return;
   if (!distribution.is_origin()) {
     throw_not_distributable("a write to a copied table by a statement without a shard key");
   }

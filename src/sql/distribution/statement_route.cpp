@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/distribution/key_facts.h"
+#include "sql/distribution/local_objects.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/row_format.h"
 #include "sql/planner/plan.h"
@@ -48,9 +49,7 @@ bool is_partitionable_write(BoundStatement& statement, DataAccess& access) {
   }
   bool has_only_own_keys = true;
   const auto visit_table = [&](const TableRelation& relation, const KeyFacts& facts) {
-    if (relation.table->shard_column == 0) return;
-    const auto fact = facts.find(relation.get_column_slot(relation.table->shard_column));
-    has_only_own_keys &= fact != facts.end() && fact->second.value == nullptr;
+    has_only_own_keys &= has_key_of_row(relation, facts);
   };
   const Slot key_slot = (update != nullptr ? update->old_row_slot : deletion->old_row_slot) +
                         static_cast<Slot>(find_written_table(query)->shard_column - 1);
@@ -87,7 +86,8 @@ class KeyEvaluator {
 }  // namespace
 
 StatementRoute analyze_route(BoundStatement& statement, DataAccess& access) {
-  StatementRoute route{.is_volatile = statement.query->is_volatile};
+  StatementRoute route{.local_object_name = find_local_object(statement, access),
+                       .is_volatile = statement.query->is_volatile};
   const auto visit_table = [&](const TableRelation& relation, const KeyFacts& facts) {
     const TablePtr& table = relation.table;
     if (table->shard_column == 0) return;

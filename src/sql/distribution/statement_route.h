@@ -25,6 +25,7 @@ struct StatementRoute {
   TablePtr first_table;             // Null unless it reads a distributed table.
   // The key of an INSERT's first row. Any pair can send a row to its owner, at a higher cost.
   ExpressionPtr inserted_key;
+  std::string local_object_name;  // See find_local_object().
   bool writes_copied_table = false;
   bool is_volatile = false;
   // An UPDATE or DELETE that each pair can run for its own rows.

@@ -7,6 +7,7 @@
 
 #include "sql/binder/query_lowering.h"
 #include "sql/catalog/user_types.h"
+#include "sql/distribution/query_splitter.h"
 #include "sql/distribution/statement_route.h"
 #include "sql/planner/implied_bounds.h"
 #include "sql/planner/plan_finalizer.h"
@@ -163,6 +164,7 @@ StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& opti
   while (true) {
     BinderState binder{context, statement.parameter_types, literals};
     if (try_lower_statement(binder, *statement.query)) {
+      if (options.part != nullptr) select_query_part(binder, *options.part);
       if (options.route != nullptr)
         *options.route = analyze_route(binder.statement, context.execution.access);
       StatementPlanPtr plan = plan_bound_statement(binder, options);

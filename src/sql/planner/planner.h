@@ -14,6 +14,7 @@
 
 namespace holdfast::sql {
 
+struct QueryPart;
 struct StatementRoute;
 
 struct PlanOptions {
@@ -26,6 +27,7 @@ struct PlanOptions {
   std::span<const ast::Location> literal_locations;
   // Prefers a plan that returns its first rows early.
   StatementRoute* route = nullptr;  // If not null, it receives the route of the statement.
+  QueryPart* part = nullptr;        // Null: the whole query.
   bool is_for_cursor = false;
   bool is_for_explain = false;
   StatisticsSource* statistics = nullptr;  // May be null.

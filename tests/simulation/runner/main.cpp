@@ -65,17 +65,20 @@ std::uint64_t run_seeds(SimulationOptions options, std::uint64_t seed_count, std
 }
 
 int run_command(int argument_count, char** arguments) {
-  const std::map<std::string, Scenario> scenarios = {{"primary-crash", Scenario::kPrimaryCrash},
-                                                     {"single", Scenario::kSingleFaults},
-                                                     {"stepwise", Scenario::kStepwiseFailures},
-                                                     {"lasting", Scenario::kLastingFaults},
-                                                     {"no-standby", Scenario::kNoStandby},
-                                                     {"switchover", Scenario::kSwitchovers},
-                                                     {"restores", Scenario::kRestores},
-                                                     {"degraded", Scenario::kDegradedLinks},
-                                                     {"random-policy", Scenario::kRandomPolicy},
-                                                     {"lossy", Scenario::kPacketLoss},
-                                                     {"overlapping", Scenario::kOverlappingFaults}};
+  const std::map<std::string, Scenario> scenarios = {
+      {"primary-crash", Scenario::kPrimaryCrash},
+      {"single", Scenario::kSingleFaults},
+      {"stepwise", Scenario::kStepwiseFailures},
+      {"lasting", Scenario::kLastingFaults},
+      {"no-standby", Scenario::kNoStandby},
+      {"switchover", Scenario::kSwitchovers},
+      {"restores", Scenario::kRestores},
+      {"degraded", Scenario::kDegradedLinks},
+      {"random-policy", Scenario::kRandomPolicy},
+      {"journey-takeovers", Scenario::kJourneyTakeovers},
+      {"journey-faults", Scenario::kJourneyFaults},
+      {"lossy", Scenario::kPacketLoss},
+      {"overlapping", Scenario::kOverlappingFaults}};
   SimulationOptions options{.seed = 1};
   std::string scenario_name = "overlapping";
   std::uint64_t seed_count = 1;

@@ -69,6 +69,14 @@ TEST(SimulationTest, PromisesHoldUnderARandomPolicy) {
   expect_no_violations(Scenario::kRandomPolicy, 30);
 }
 
+TEST(SimulationTest, JourneysSurviveTakeovers) {
+  expect_no_violations(Scenario::kJourneyTakeovers, 8);
+}
+
+TEST(SimulationTest, JourneysAreAtomicUnderAllFaults) {
+  expect_no_violations(Scenario::kJourneyFaults, 12);
+}
+
 TEST(SimulationTest, SeedDeterminesTheRun) {
   const std::uint64_t log_hash = run_simulation({.seed = 1}).log_hash;
   EXPECT_EQ(run_simulation({.seed = 1}).log_hash, log_hash);

@@ -54,7 +54,8 @@ TEST(WorkloadTest, HasTheWeightsAndSkewOfThePgbenchScripts) {
   std::map<std::int64_t, int> search_counts;
   int lookup_count = 0;
   for (int index = 0; index < 600'000; ++index) {
-    const auto [statement, variables] = generator.generate_transaction();
+    const auto [statement, variables, other_booking, is_second_booking] =
+        generator.generate_transaction();
     if (statement == StatementKind::kBegin) ++booking_counts[variables.service_id];
     if (statement == StatementKind::kSearch) ++search_counts[variables.service_id];
     if (statement == StatementKind::kLookup) ++lookup_count;

@@ -1,0 +1,243 @@
+"""Measures a distributed database: CPU time, commits, deadlocks and the loss of all primaries."""
+
+import argparse
+import json
+import os
+import signal
+import statistics
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+
+import psycopg
+
+from holdfast_tools.benchmark_cluster import run_benchmark, start_cluster
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, Cluster, Connection
+
+WORKLOAD_DIRECTORY = REPOSITORY_ROOT / "bench/workload"
+# One statement may send only 48 MiB of rows to other pairs.
+SERVICES_PER_INSERT = 50
+INCREMENT = "UPDATE counters SET value = value + 1 WHERE key = %s"
+
+Arguments = argparse.Namespace
+ClusterFactory = Callable[[str], Cluster]
+
+
+def load_workload(uri: str, service_count: int, is_distributed: bool) -> None:
+    names = ["schema", "distribute", "load"] if is_distributed else ["schema", "load"]
+    script = "".join((WORKLOAD_DIRECTORY / f"{name}.sql").read_text() for name in names)
+    head, separator, tail = script.partition("INSERT INTO seat_legs")
+    with psycopg.connect(uri, autocommit=True) as connection:
+        connection.execute(head.replace(":service_count", str(service_count)).encode())
+        for first_index in range(0, service_count, SERVICES_PER_INSERT):
+            end_index = min(first_index + SERVICES_PER_INSERT, service_count)
+            bounds = f"{8000 * first_index}, {8000 * end_index}"
+            connection.execute(
+                (separator + tail.replace("0, 8000 * :service_count", bounds)).encode()
+            )
+
+
+def start_load(
+    cluster: Cluster, arguments: Arguments, journey_percent: int
+) -> subprocess.Popen[str]:
+    names = [uri.rpartition("/")[2] for uri in cluster.uris]
+    command = [
+        str(HOLDFAST_PROGRAM),
+        "bench",
+        f"--uri={cluster.uri}",
+        *(f"--databases={name}" for name in names),
+        f"--journeys={journey_percent}",
+        f"--sessions={arguments.sessions}",
+        f"--duration={arguments.duration}s",
+        f"--think-time={arguments.think_time}",
+        f"--result={cluster.directory / 'result.json'}",
+        *([f"--rate={arguments.rate}"] if arguments.rate else []),
+    ]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+
+def sum_result_field(cluster: Cluster, name: str) -> int:
+    databases = json.loads((cluster.directory / "result.json").read_text())["databases"]
+    return sum(int(database[name]) for database in databases.values())
+
+
+def measure_cpu_time(cluster: Cluster) -> float:
+    """Return the CPU seconds of the nodes and the gateways."""
+    status = cluster.fetch_status()
+    processes = [node for pair in status["pairs"] for node in pair["nodes"]] + status["gateways"]
+    fields = [Path(f"/proc/{process['pid']}/stat").read_text().split() for process in processes]
+    return sum(int(field[13]) + int(field[14]) for field in fields) / os.sysconf("SC_CLK_TCK")
+
+
+def compare_cpu_time(create_cluster: ClusterFactory, arguments: Arguments) -> bool:
+    distributed, separate = create_cluster("distributed"), create_cluster("separate")
+    for cluster in (distributed, separate):
+        for path in cluster.directory.glob("config/gateway*.toml"):
+            path.write_text(path.read_text() + 'polling = "off"\n')
+        cluster.restart_with_node_options(polling="off")
+    load_workload(distributed.uri, arguments.services * arguments.pairs, is_distributed=True)
+    for uri in separate.uris:
+        load_workload(uri, arguments.services, is_distributed=False)
+    for _ in range(arguments.rounds):
+        for cluster, percent in [(separate, 0), (distributed, 0), (distributed, 20)]:
+            start_time = measure_cpu_time(cluster)
+            load = start_load(cluster, arguments, percent)
+            report = load.communicate()[0]
+            if load.returncode != 0:
+                raise RuntimeError(report)
+            count = sum_result_field(cluster, "statement_count")
+            cost = (measure_cpu_time(cluster) - start_time) / count * 1e6
+            print(
+                f"{cluster.directory.name:11} {percent:2}% journeys: "
+                f"{count / arguments.duration:6.0f} statements/s, {cost:.1f} µs of CPU time each"
+            )
+    return True
+
+
+def create_counters(connection: Connection) -> list[int]:
+    """Return one key of each pair."""
+    connection.execute(
+        """CREATE TABLE counters (key int PRIMARY KEY, value int DEFAULT 0);
+           SELECT create_distributed_table('counters', 'key');
+           INSERT INTO counters SELECT generate_series(1, 10000)"""
+    )
+    rows = connection.execute("SELECT min(key) FROM counters GROUP BY holdfast_key_pair(key)")
+    return [key for (key,) in rows]
+
+
+def print_latencies(label: str, seconds: list[float]) -> None:
+    print(
+        f"{label}: median {statistics.median(seconds) * 1e3:.2f} ms, "
+        f"maximum {max(seconds) * 1e3:.2f} ms"
+    )
+
+
+def measure_commits(create_cluster: ClusterFactory, arguments: Arguments) -> bool:
+    with create_cluster("distributed").open_connection() as connection:
+        keys = create_counters(connection)
+        for _ in range(arguments.rounds):
+            seconds_by_count: dict[int, list[float]] = {1: [], 2: [], len(keys): []}
+            for pair_count, seconds in list(seconds_by_count.items()) * 500:
+                connection.execute("BEGIN")
+                for key in keys[:pair_count]:
+                    connection.execute(INCREMENT, [key])
+                start_time = time.perf_counter()
+                connection.pgconn.exec_(b"COMMIT")
+                seconds.append(time.perf_counter() - start_time)
+            for pair_count, seconds in seconds_by_count.items():
+                print_latencies(f"COMMIT on {pair_count} pairs", seconds)
+        [(total,)] = connection.execute("SELECT sum(value) FROM counters")
+    return bool(total == arguments.rounds * 500 * sum(seconds_by_count))
+
+
+def close_cycle(connection: Connection, key: int) -> float | None:
+    """Return the time of the deadlock error, if there is one."""
+    try:
+        connection.execute(INCREMENT, [key])
+        return None
+    except psycopg.errors.DeadlockDetected:
+        return time.perf_counter()
+    finally:
+        connection.execute("ROLLBACK")
+
+
+def measure_deadlocks(create_cluster: ClusterFactory, arguments: Arguments) -> bool:
+    cluster = create_cluster("distributed")
+    connections = [cluster.open_connection() for _ in range(arguments.pairs)]
+    keys = create_counters(connections[0])
+    for length in range(2, arguments.pairs + 1):
+        seconds = []
+        for _ in range(10 * arguments.rounds):
+            for connection, key in zip(connections, keys[:length]):
+                connection.execute("BEGIN")
+                connection.execute(INCREMENT, [key])
+            start_time = time.perf_counter()
+            with ThreadPoolExecutor(length) as executor:
+                times = list(
+                    filter(None, executor.map(close_cycle, connections, keys[1:length] + keys[:1]))
+                )
+            if len(times) != 1:
+                raise RuntimeError(f"a cycle over {length} pairs had {len(times)} victims")
+            seconds.append(times[0] - start_time)
+        print_latencies(f"deadlock over {length} pairs", seconds)
+    return True
+
+
+def kill_primaries(create_cluster: ClusterFactory, arguments: Arguments) -> bool:
+    cluster = create_cluster("distributed")
+    service_count = arguments.services * arguments.pairs
+    load_workload(cluster.uri, service_count, is_distributed=True)
+    nodes = [node for pair in cluster.fetch_status()["pairs"] for node in pair["nodes"]]
+    load = start_load(cluster, arguments, journey_percent=20)
+    for line in load.stdout or []:
+        print(line, end="")
+        if line.startswith(f"{arguments.duration // 2} s:"):
+            print("killing every primary")
+            for node in nodes:
+                if node["role"] == "primary":
+                    os.kill(node["pid"], signal.SIGKILL)
+    with cluster.open_connection() as connection:
+        [(booking_count, ticket_count, unticketed_count)] = connection.execute(
+            """SELECT (SELECT count(*) FROM bookings), count(*),
+                      (SELECT sum(sale_count) FROM seat_legs) - sum(last_leg - first_leg + 1)
+               FROM tickets"""
+        )
+    [result] = json.loads((cluster.directory / "result.json").read_text())["databases"].values()
+    expected_count = 400 * service_count + len(result["acknowledged_bookings"])
+    print(f"{booking_count} bookings and {ticket_count} tickets, expected {expected_count}")
+    is_whole = booking_count == ticket_count == expected_count and unticketed_count == 0
+    return load.wait() == 0 and bool(is_whole)
+
+
+MEASUREMENTS = {
+    "cost": compare_cpu_time,
+    "commit": measure_commits,
+    "deadlock": measure_deadlocks,
+    "takeover": kill_primaries,
+}
+
+
+def parse_arguments() -> Arguments:
+    parser = argparse.ArgumentParser("bench/journeys", description=__doc__)
+    parser.add_argument("measurement", choices=MEASUREMENTS)
+    parser.add_argument("--pairs", type=int, default=4)
+    parser.add_argument("--services", type=int, default=100, help="for each pair")
+    parser.add_argument("--sessions", type=int, default=512)
+    parser.add_argument("--rate", type=int, help="statements/s (default: saturation)")
+    parser.add_argument("--think-time", default="0s")
+    parser.add_argument("--duration", type=int, default=10, help="seconds")
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--gateways", type=int, default=1)
+    parser.add_argument("--buffer-pool", default="256MB")
+    parser.add_argument("--port", type=int, default=18000)
+    return parser.parse_args()
+
+
+def run_measurement(directory: Path, arguments: Arguments) -> bool:
+    with ExitStack() as clusters:
+
+        def create_cluster(name: str) -> Cluster:
+            flags = [
+                f"--pairs={arguments.pairs}",
+                f"--gateways={arguments.gateways}",
+                f"--buffer-pool={arguments.buffer_pool}",
+            ]
+            port = arguments.port
+            if name == "distributed":
+                flags.append("--database=rail")
+            else:
+                port += 10 * (arguments.pairs + 1)
+            cluster = clusters.enter_context(start_cluster(directory / "data" / name, port, *flags))
+            clusters.callback((cluster.directory / "logs").rename, directory / f"{name}-logs")
+            return cluster
+
+        return MEASUREMENTS[arguments.measurement](create_cluster, arguments)
+
+
+if __name__ == "__main__":
+    options = parse_arguments()
+    sys.exit(run_benchmark("journeys", lambda directory: run_measurement(directory, options)))

@@ -1,0 +1,296 @@
+#include "sql/distribution/query_splitter.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <set>
+
+#include "common/fiber.h"
+#include "common/overloaded.h"
+#include "sql/binder/call_builder.h"
+#include "sql/binder/expression_builder.h"
+#include "sql/distribution/key_facts.h"
+#include "sql/types/storage_encoding.h"
+
+namespace holdfast::sql {
+namespace {
+
+class GatheredRows final : public RowGenerator {
+ public:
+  explicit GatheredRows(Value bytes) : bytes_(std::move(bytes)) {}
+
+  bool read_next(std::span<Value> row) override {
+    if (unread_bytes_.empty()) return false;
+    for (Value& value : row) read_stored_value(unread_bytes_, value);
+    return true;
+  }
+
+ private:
+  Value bytes_;
+  std::string_view unread_bytes_ = bytes_.get_string();
+};
+
+const Function& get_gather_function() {
+  static const Function kFunction = make_internal_function(
+      "gathered rows",
+      {.name = "gathered_rows",
+       .parameter_types = {TypeId::kBytea},
+       .result_type = TypeId::kRecord,
+       .volatility = Volatility::kStable,
+       .create_generator = [](Arguments arguments,
+                              const CallContext&) -> std::unique_ptr<RowGenerator> {
+         return std::make_unique<GatheredRows>(arguments[0]);
+       }});
+  return kFunction;
+}
+
+// Returns the aggregate that combines the pairs' results of `aggregate`, or an empty name.
+std::string_view find_combining_name(const AggregateCall& aggregate) {
+  constexpr std::array<std::string_view, 8> kNames{"sum",     "min",   "max",     "bool_and",
+                                                   "bool_or", "every", "bit_and", "bit_or"};
+  const std::string_view name = aggregate.call->function->name;
+  if (aggregate.is_distinct || !aggregate.order_by.empty()) return {};
+  if (name == "count") return "sum";
+  return std::ranges::count(kNames, name) > 0 ? name : std::string_view();
+}
+
+void collect_slot_references(const ExpressionPtr& expression,
+                             std::map<Slot, ExpressionPtr>& references) {
+  if (!expression->has_slot) return;
+  check_stack_depth();
+  if (expression->kind == ExpressionKind::kSlot) references.emplace(expression->index, expression);
+  for (const ExpressionPtr& argument : expression->arguments)
+    collect_slot_references(argument, references);
+}
+
+// Returns a distributed table of which each row of `relation` has exactly one row.
+const TableRelation* find_driving_table(const Relation& relation) {
+  check_stack_depth();
+  if (const auto* table = std::get_if<TableRelation>(&relation.node)) {
+    return table->table->shard_column != 0 ? table : nullptr;
+  }
+  if (const auto* join = std::get_if<OuterJoin>(&relation.node)) {
+    return join->kind != JoinKind::kFull ? find_driving_table(*join->left) : nullptr;
+  }
+  if (const auto* join = std::get_if<InnerJoin>(&relation.node)) {
+    for (const RelationPtr& input : join->inputs) {
+      if (const TableRelation* table = find_driving_table(*input)) return table;
+    }
+  }
+  return nullptr;
+}
+
+class QuerySplitter {
+ public:
+  explicit QuerySplitter(BinderState& binder) : binder_(binder), statement_(binder.statement) {}
+
+  std::vector<BoundQueryPtr> split_statement() {
+    for (const BoundCtePtr& cte : statement_.ctes) split_query(*cte->query);
+    split_query(*statement_.query);
+    return std::move(fragments_);
+  }
+
+ private:
+  void split_query(BoundQuery& query) {
+    binder_.check_interrupts();
+    ExpressionList conjuncts;
+    for (const ExpressionPtr& condition : query.conditions) append_conjuncts(condition, conjuncts);
+    query.conditions = std::move(conjuncts);
+    BoundQuery fragment = make_fragment(query, query.from, query.conditions);
+    if (!is_partitionable(fragment)) {
+      split_relation(query, query.from, /*is_filtered=*/true);
+    } else if (!split_aggregation(query, fragment)) {
+      query.conditions.clear();
+      gather_rows(query, query.from, add_limit(query, fragment));
+    }
+    visit_expressions(query, [this](ExpressionPtr& value) { split_subqueries(*value); });
+  }
+
+  void split_subqueries(const Expression& expression) {
+    if (!expression.has_subquery) return;
+    check_stack_depth();
+    for (const ExpressionPtr& argument : expression.arguments) split_subqueries(*argument);
+    if (expression.kind == ExpressionKind::kSubquery &&
+        split_subquery_indexes_.insert(expression.index).second) {
+      split_query(*statement_.subqueries[expression.index].query);
+    }
+  }
+
+  // `is_filtered`: a row of `relation` that fails a condition of `query` affects nothing.
+  void split_relation(BoundQuery& query, RelationPtr& relation, bool is_filtered) {
+    check_stack_depth();
+    if (BoundQuery fragment = make_fragment(query, relation, {}); is_partitionable(fragment)) {
+      std::erase_if(query.conditions, [&](const ExpressionPtr& condition) {
+        BoundQuery filtered = make_fragment(query, relation, {condition});
+        const bool is_moved = is_filtered && is_partitionable(filtered);
+        if (is_moved) fragment.conditions.push_back(condition);
+        return is_moved;
+      });
+      return gather_rows(query, relation, std::move(fragment));
+    }
+    const Overloaded split_node{[&](QueryRelation& node) { split_query(*node.query); },
+                                [&](SetRelation& node) {
+                                  split_query(*node.left);
+                                  split_query(*node.right);
+                                },
+                                [&](InnerJoin& node) {
+                                  for (RelationPtr& input : node.inputs)
+                                    split_relation(query, input, is_filtered);
+                                },
+                                [&](OuterJoin& node) {
+                                  split_relation(query, node.left,
+                                                 is_filtered && node.kind != JoinKind::kFull);
+                                  split_relation(query, node.right, /*is_filtered=*/false);
+                                },
+                                [](auto&) {}};
+    std::visit(split_node, relation->node);
+  }
+
+  static BoundQuery make_fragment(const BoundQuery& query, RelationPtr from,
+                                  ExpressionList conditions) {
+    return {.from = std::move(from),
+            .conditions = std::move(conditions),
+            .has_locking_clause = query.has_locking_clause,
+            .has_view_rows = query.has_view_rows};
+  }
+
+  // Returns whether the union of the results of `fragment` on each pair is its result on all rows.
+  bool is_partitionable(BoundQuery& fragment) {
+    const TableRelation* driver = find_driving_table(*fragment.from);
+    if (driver == nullptr || !get_outer_slots(fragment).empty()) return false;
+    bool is_local = true;
+    visit_expressions(fragment, [&](ExpressionPtr& value) { is_local &= !value->is_volatile(); });
+    const KeyFactWalker::Visitor visitor{
+        .visit_table =
+            [&](const TableRelation& table, const KeyFacts& facts) {
+              is_local &= table.table->tree_id != TreeId{} && has_key_of_row(table, facts);
+            },
+        .visit_cte = [&] { is_local = false; }};
+    KeyFactWalker(statement_, binder_.context.execution.access, visitor)
+        .walk_query(fragment, {{driver->get_column_slot(driver->table->shard_column), {}}});
+    return is_local;
+  }
+
+  // No pair need send more rows than the query returns.
+  BoundQuery add_limit(const BoundQuery& query, const BoundQuery& fragment) {
+    if (!query.limit || query.offset || query.is_aggregated || !query.windows.empty() ||
+        !query.generator_levels.empty() || !query.distinct_keys.empty()) {
+      return fragment;
+    }
+    const auto has_subquery = [](const SortExpression& key) {
+      return key.expression->has_subquery;
+    };
+    if (query.limit->has_subquery || std::ranges::any_of(query.order_by, has_subquery))
+      return fragment;
+    BoundQuery limited = fragment;
+    limited.order_by = query.order_by;
+    limited.limit = query.limit;
+    return is_partitionable(limited) ? limited : fragment;
+  }
+
+  // Replaces `relation`, a part of `query`, with the rows of `fragment`.
+  void gather_rows(BoundQuery& query, RelationPtr& relation, BoundQuery fragment) {
+    const SlotSet assigned_slots =
+        get_assigned_slots(*std::exchange(relation, make_single_row_relation()));
+    std::map<Slot, ExpressionPtr> references;
+    visit_expressions(query,
+                      [&](ExpressionPtr& value) { collect_slot_references(value, references); });
+    std::vector<Slot> slots;
+    for (const auto& [slot, reference] : references) {
+      if (!assigned_slots.contains(slot)) continue;
+      slots.push_back(slot);
+      fragment.outputs.push_back(reference);
+    }
+    relation = add_fragment(std::move(fragment), std::move(slots));
+  }
+
+  // Makes each pair aggregate its own rows. `query` then reads the combined groups.
+  bool split_aggregation(BoundQuery& query, BoundQuery fragment) {
+    if (!query.is_aggregated ||
+        std::ranges::any_of(query.aggregates, &std::string_view::empty, find_combining_name)) {
+      return false;
+    }
+    fragment.is_aggregated = true;
+    fragment.group_keys = query.group_keys;
+    fragment.dependent_values = query.dependent_values;
+    fragment.aggregates = query.aggregates;
+    if (!is_partitionable(fragment)) return false;
+
+    QueryRelation groups{std::make_shared<BoundQuery>(BoundQuery{.is_aggregated = true})};
+    BoundQuery& combination = *groups.query;
+    std::vector<Slot> gathered_slots;
+    // Returns the gathered value of `slot`, and a new slot for its combination.
+    const auto add_column = [&](Slot slot, const Expression& value) {
+      fragment.outputs.push_back(make_slot_like(slot, value));
+      groups.slots.push_back(slot);
+      gathered_slots.push_back(statement_.allocate_slot());
+      return SlotAssignment{statement_.allocate_slot(),
+                            make_slot_like(gathered_slots.back(), value)};
+    };
+    for (const auto list : {&BoundQuery::group_keys, &BoundQuery::dependent_values}) {
+      for (const SlotAssignment& key : std::exchange(query.*list, {})) {
+        (combination.*list).push_back(add_column(key.slot, *key.value));
+        combination.outputs.push_back(make_slot_like((combination.*list).back().slot, *key.value));
+      }
+    }
+    for (const AggregateCall& aggregate : std::exchange(query.aggregates, {})) {
+      const auto [slot, value] = add_column(aggregate.result_slot, *aggregate.call);
+      const ExpressionPtr call = find_combining_name(aggregate) == "sum"
+                                     ? build_function_call(binder_, "sum", {value})
+                                     : replace_arguments(*aggregate.call, {value});
+      combination.aggregates.push_back({.call = call, .result_slot = slot});
+      combination.outputs.push_back(
+          build_cast(binder_, make_slot_like(slot, *call), {value->type_id}));
+    }
+    name_columns(combination);
+    combination.from = add_fragment(std::move(fragment), std::move(gathered_slots));
+    query.from = make_relation(std::move(groups));
+    query.conditions = std::exchange(query.having, {});
+    query.is_aggregated = false;
+    return true;
+  }
+
+  static void name_columns(BoundQuery& query) {
+    for (const ExpressionPtr& output : query.outputs)
+      query.columns.push_back({{}, output->type_id});
+  }
+
+  // Returns a relation that assigns the gathered outputs of `fragment` to `slots`.
+  RelationPtr add_fragment(BoundQuery fragment, std::vector<Slot> slots) {
+    if (slots.empty()) {
+      fragment.outputs.push_back(make_boolean(true));
+      slots.push_back(statement_.allocate_slot());
+    }
+    name_columns(fragment);
+    const ExpressionPtr rows = make_expression(
+        {.kind = ExpressionKind::kParameter,
+         .type_id = TypeId::kBytea,
+         .index = static_cast<std::uint32_t>(binder_.parameter_types.size() + fragments_.size()),
+         .volatility = Volatility::kStable});
+    fragments_.push_back(std::make_shared<BoundQuery>(std::move(fragment)));
+    const ExpressionPtr call = build_call(binder_, get_gather_function(), TypeId::kRecord, {rows});
+    return make_relation(GenerateNode{.calls = {{call, std::move(slots)}}});
+  }
+
+  BinderState& binder_;
+  BoundStatement& statement_;
+  std::vector<BoundQueryPtr> fragments_;
+  std::set<std::uint32_t> split_subquery_indexes_;
+};
+
+}  // namespace
+
+void select_query_part(BinderState& binder, QueryPart& part) {
+  const std::vector<BoundQueryPtr> fragments = QuerySplitter(binder).split_statement();
+  part.fragment_count = fragments.size();
+  if (part.fragment_index) {
+    binder.statement.query = fragments.at(*part.fragment_index);
+    binder.statement.ctes.clear();
+  } else {
+    binder.literals.resize(fragments.size(), {.type_id = TypeId::kBytea});
+  }
+}
+
+std::vector<const Function*> list_merge_functions() { return {&get_gather_function()}; }
+
+}  // namespace holdfast::sql

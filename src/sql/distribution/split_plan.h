@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/cache/plan_cache.h"
+
+namespace holdfast::sql {
+
+// The plans of the parts of one query; see query_splitter.h.
+struct SplitPlan {
+  std::string text;  // They hold its literals as constants.
+  PreparedPlanPtr merge_plan;
+  std::vector<PreparedPlanPtr> fragment_plans;
+
+  // Returns this pair's encoded rows of each fragment. Precondition: the query's tables are locked.
+  [[nodiscard]] std::vector<std::string> run_fragments(std::span<const Value> parameters,
+                                                       ExecutionContext& context) const;
+};
+
+// `whole_plan`, which serves `statement`, keeps the latest result. May suspend.
+std::shared_ptr<const SplitPlan> get_split_plan(const StatementData& statement,
+                                                PreparedPlan& whole_plan,
+                                                std::span<const Value> parameters,
+                                                SampleCache& samples, ExecutionContext& context);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "distributed/routed_session.h"
+#include "simulation/simulated_node.h"
+#include "simulation/sql_driver.h"
+
+namespace holdfast::testing {
+
+inline constexpr const char* kDatabaseName = "rail";
+
+// A gateway's thread, without the applications' sockets.
+struct SimulatedGateway : SimulatedProcess {
+  SimulatedGateway(SimulatedWorld& world, const std::string& host);
+
+  std::deque<PairClient> clients;  // One for each pair of the world.
+  std::optional<DatabaseClient> database;
+};
+
+// A connection whose calls suspend a task of its gateway.
+class DatabaseConnection final : private SessionObserver {
+ public:
+  // Without `only_pair`, it is a connection to the distributed database.
+  DatabaseConnection(SimulatedWorld& world, SimulatedGateway& gateway, std::string name,
+                     std::optional<PairIndex> only_pair = std::nullopt);
+
+  // Opens a session if there is none. Reports a violation if a reply breaks the protocol.
+  QueryResult run_pipeline(const std::vector<SqlStatement>& statements);
+  QueryResult run_query(const std::string& text, std::vector<SqlParameter> parameters = {}) {
+    return run_pipeline({{text, std::move(parameters)}});
+  }
+  [[nodiscard]] bool is_open() const {
+    return routed_session_ ? routed_session_->is_open() : pair_session_ && pair_session_->is_open();
+  }
+
+ private:
+  void open_session();
+  std::string exchange_messages(auto& session, std::string_view payload);
+  void handle_open_reply(const OpenReply& reply) override;
+  void handle_reply(ReplyStatus status, std::string_view payload) override;
+  ReplyStatus wait_for_reply();
+
+  SimulatedWorld& world_;
+  SimulatedGateway& gateway_;
+  std::string name_;
+  std::optional<PairIndex> only_pair_;
+  std::optional<SqlDriver> driver_;
+  std::optional<ReplyStatus> status_;
+  std::string received_payload_;
+  Signal answered_;
+  std::optional<ClientSession> pair_session_;
+  std::optional<RoutedSession> routed_session_;
+};
+
+}  // namespace holdfast::testing
