@@ -26,3 +26,13 @@ The heartbeats' intervals are fractions of `failure_timeout`, so a local cluster
 cut are slower by the same amount. A fleet has a few nodes on each machine, and is not affected.
 
 Later, at a load average of 42, an idle node used 17 ms a second on its main threads, 12 ms for datagrams and 7 ms on seven watchdog threads. Those are now one.
+
+## Start, loss of a zone, and recovery
+
+One run each of idle pairs with one open transaction, on a 32-core machine. The zone was a third of the nodes, an arbiter and etcd, stopped with SIGSTOP. Every transaction committed.
+
+| Pairs | Cores | Load average | `failure_timeout` | Start, s | Longest COMMIT after the loss, ms | Recovery from SIGKILL of every node, s |
+|---|---|---|---|---|---|---|
+| 32 | 32 | 71 | 250 ms | 7 | 118 | 4 |
+| 64 | 32 | 95 | 250 ms | 15 | 483 | 9 |
+| 64 | 3 | 122 | 2 s | 29 | 2,168 | 12 |

@@ -28,7 +28,13 @@ byte count of each read and write into shared memory (`recvmmsg`, `sendmmsg`), s
 ## New client ids
 
 Continuing under the old client ids would need their call ids and connection numbers too, and a session whose closure was lost in the crash would live for ever.
-So the next process has new ids, and sends each session its unanswered request or an empty one. Whatever it does not claim ends with the grace period.
+So the next process has new ids, and sends each session its unanswered request, or claims it with sequence number 0. Any other session ends with the grace period.
+The first version claimed with an empty request. That restarted idle timeouts, and in a distributed database it means "continue".
+
+## Distributed databases
+
+A connection there has several sessions, pending calls and a profile with its prepared statements. All of that is stored after each reply of any pair, at once, because a pooled
+session may pass to another connection in the next event. The profile can be large, so it is stored once, and each later state is appended behind it.
 
 ## Measurements
 
@@ -36,4 +42,4 @@ So the next process has new ids, and sends each session its unanswered request o
 
 ## Not built
 
-TLS sessions end in a crash, because OpenSSL cannot export a connection. So do the sessions of a distributed database, whose routing state is only in the gateway's heap.
+TLS sessions end in a crash, because OpenSSL cannot export a connection.

@@ -57,3 +57,10 @@ waiters. Postponing the task is not enough: if waiters hold all stacks, the COMM
 never starts. Each thread now keeps 16 idle stacks. A request that runs on one of them fails with 53200
 instead of waiting for a lock, so those stacks always return. Stacks also stop growing 256 MiB before
 the address space limit, since otherwise the next `malloc` would fail instead.
+
+## A bound on the queue
+
+New transactions do nearly all of the queueing, without a limit. One that has waited for `queue_timeout` now gets 53000 instead of running. The wait counts only time in
+which its worker kept starting other requests, so a pause or one long step refuses nothing.
+
+The default is 2 s and not 1 s. 40,000 sessions that saturate a primary at 100,000 statements/s queue their new transactions, 6 of 14 statements, for about 0.9 s without any fault.

@@ -43,6 +43,13 @@ def find_serving_process(gateway_pid: int) -> int:
     return int(wait_until(path.read_text).split()[-1])
 
 
+def kill_serving_process(gateway_pid: int) -> None:
+    process_id = find_serving_process(gateway_pid)
+    os.kill(process_id, signal.SIGKILL)
+    while Path(f"/proc/{process_id}").exists():
+        time.sleep(0.001)
+
+
 def run_holdfast(*arguments: object, timeout_s: float = 120) -> subprocess.CompletedProcess[str]:
     command = [str(argument) for argument in (HOLDFAST_PROGRAM, *arguments)]
     return subprocess.run(command, capture_output=True, text=True, timeout=timeout_s)

@@ -79,7 +79,7 @@ void Statistics::add_timeline_latency(Duration offset, Duration latency) {
 
 FailureKind classify_error(std::string_view sqlstate) {
   if (sqlstate == "40001" || sqlstate == "40P01") return FailureKind::kAbort;
-  return sqlstate == "40000" ? FailureKind::kRefusal : FailureKind::kError;
+  return sqlstate == "40000" || sqlstate == "53000" ? FailureKind::kRefusal : FailureKind::kError;
 }
 
 void SaleStatistics::add_statistics(const SaleStatistics& other) {

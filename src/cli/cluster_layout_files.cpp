@@ -124,7 +124,7 @@ cluster_secret_file = "../{4}"
   if (factor > 1) {
     config += fmt::format(
         "failure_timeout = \"{}\"\n",
-        format_duration(ReplicaOptions().failure_timeout * static_cast<int>(2 * factor)));
+        format_duration(ReplicaOptions().failure_timeout * static_cast<int>(factor * 3 / 2)));
   }
   write_private_file(voter.config_path, config);
 }

@@ -80,6 +80,7 @@ class PairClient {
   CallId open_session(OpenRequest request, CallCallback on_answer);
   void cancel_request(const CancelRequest& request);
   void start_request(ClientSession& session, std::string_view payload);
+  void claim_session(const SessionToken& token);
   void finish_request(ClientSession& session);
   const scram::ClientKeys& derive_keys(const std::string& password, const SaltReply& salt);
 
@@ -98,6 +99,7 @@ class PairClient {
   Random& random_;
   ClientOptions options_;
   CallId last_call_id_{};
+  std::vector<SessionToken> claimed_tokens_;  // Of sessions that may have had no reply since.
   absl::btree_map<CallId, Call> calls_;
   absl::flat_hash_map<SessionToken, ClientSession*> sessions_by_token_;
   // Sessions with an unanswered request, oldest first.

@@ -71,13 +71,15 @@ void BranchSession::cancel_request() {
 void BranchSession::handle_open_reply(const OpenReply& reply) {
   if (!reply.token) return report_end(reply.payload);
   send_first_request();
+  observer_->handle_branch_change();
 }
 
 void BranchSession::handle_reply(ReplyStatus status, std::string_view payload) {
   if (status == ReplyStatus::kSessionEnded || status == ReplyStatus::kRejected) {
     session_.close_session();
     if (is_replaceable_ && !queue_.empty() && is_rollback_report(payload)) {
-      return send_first_request();
+      send_first_request();
+      return observer_->handle_branch_change();
     }
     return report_end(std::string(payload));
   }
@@ -88,7 +90,8 @@ void BranchSession::handle_reply(ReplyStatus status, std::string_view payload) {
     queue_.erase(queue_.begin());
     if (!queue_.empty()) send_first_request();
   }
-  if (use == ReplyUse::kReported) observer_->handle_branch_reply(*this, status, payload);
+  if (use != ReplyUse::kReported) return observer_->handle_branch_change();
+  observer_->handle_branch_reply(*this, status, payload);
 }
 
 // The observer may destroy this session, so it gets a copy of the payload.

@@ -10,6 +10,7 @@
 
 namespace holdfast {
 
+struct BranchImage;
 class BranchSession;
 
 using ProfilePointer = std::shared_ptr<const SessionProfile>;
@@ -29,6 +30,8 @@ class BranchObserver {
   // Like SessionObserver::handle_reply().
   virtual void handle_branch_reply(BranchSession& branch, ReplyStatus status,
                                    std::string_view payload) = 0;
+  // The branch has changed without a reply for the observer.
+  virtual void handle_branch_change() {}
 };
 
 // A session on one pair of a distributed database, which serves one connection at a time. It opens
@@ -59,8 +62,16 @@ class BranchSession final : private SessionObserver {
   void cancel_request();
   // Closes the session, which then reports `error` as its end.
   void abandon_session(const SqlError& error);
+  // Leaves the session open on the pair. Only destruction may follow.
+  void detach_session() {
+    if (session_.is_open()) session_.detach_session();
+  }
   // Makes the reply to the last request reach the observer.
   void report_last_reply() { queue_.back().use = ReplyUse::kReported; }
+
+  // See session_image.cpp, which must cover every member.
+  [[nodiscard]] BranchImage make_image(const ProfilePointer& connection_profile) const;
+  void restore_image(const BranchImage& image, const ProfilePointer& connection_profile);
 
   [[nodiscard]] PairIndex get_pair() const { return pair_; }
   [[nodiscard]] const BranchLogin& get_login() const { return login_; }

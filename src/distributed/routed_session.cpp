@@ -41,6 +41,11 @@ RoutedSession::RoutedSession(DatabaseClient& database, SessionObserver& observer
   for (Directive& directive : directives) apply_directive(directive);
 }
 
+RoutedSession::~RoutedSession() {
+  close_session();
+  if (is_destroyed_ != nullptr) *is_destroyed_ = true;
+}
+
 void RoutedSession::close_session() {
   for (auto& branch : std::exchange(branches_, {})) database_.close_session(std::move(branch));
   active_ = nullptr;
@@ -48,7 +53,13 @@ void RoutedSession::close_session() {
   call_.reset();
 }
 
+void RoutedSession::detach_session() {
+  for (const auto& branch : std::exchange(branches_, {})) branch->detach_session();
+  close_session();
+}
+
 void RoutedSession::send_request(std::string_view payload) {
+  record_change();
   HOLDFAST_CHECK(is_open() && !has_request_);
   has_request_ = true;
   is_cancelled_ = false;
@@ -92,6 +103,7 @@ std::optional<PairIndex> RoutedSession::find_key_owner(std::string_view payload)
 }
 
 void RoutedSession::fetch_partial_reply() {
+  record_change();
   HOLDFAST_CHECK(is_open() && !has_request_);
   has_request_ = true;
   request_size_ = 0;
@@ -118,6 +130,7 @@ void RoutedSession::continue_request() {
 }
 
 void RoutedSession::cancel_request() {
+  record_change();
   if (!is_open()) return;
   is_cancelled_ = true;
   if (!call_) return active_->cancel_request();
@@ -125,8 +138,24 @@ void RoutedSession::cancel_request() {
   for (const PairIndex pair : call_->unanswered_pairs) get_branch(pair).cancel_request();
 }
 
+void RoutedSession::handle_branch_change() {
+  record_change();
+  observer_.handle_session_change();
+}
+
 void RoutedSession::handle_branch_reply(BranchSession& branch, ReplyStatus status,
                                         std::string_view payload) {
+  bool is_destroyed = false;
+  is_destroyed_ = &is_destroyed;
+  record_change();
+  dispatch_branch_reply(branch, status, payload);
+  if (is_destroyed) return;
+  is_destroyed_ = nullptr;
+  if (change_ != Change::kNone) observer_.handle_session_change();
+}
+
+void RoutedSession::dispatch_branch_reply(BranchSession& branch, ReplyStatus status,
+                                          std::string_view payload) {
   if (call_ && std::ranges::count(call_->unanswered_pairs, branch.get_pair()) > 0) {
     handle_call_reply(branch, status, payload);
   } else if (status != ReplyStatus::kSessionEnded) {
@@ -171,6 +200,7 @@ void RoutedSession::apply_directive(Directive& directive) {
   const Overloaded apply{[this](SessionProfile& profile) {
                            profile_ = database_.intern_profile(std::move(profile));
                            active_->set_profile(profile_);
+                           change_ = Change::kLoginAndProgress;
                          },
                          [this](MovableNotice& notice) {
                            is_movable_ = true;
@@ -233,6 +263,7 @@ void RoutedSession::expire_votes() {
          fmt::format("no primary answered within {} ms",
                      std::chrono::ceil<std::chrono::milliseconds>(kVoteTimeout).count())});
   }
+  handle_branch_change();
 }
 
 void RoutedSession::finish_call() {

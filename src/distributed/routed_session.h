@@ -20,6 +20,12 @@ struct FirstSession {
   std::string login_payload;  // Of its OpenReply.
 };
 
+// The two parts of a session's state as bytes. The first changes only with the profile.
+struct RoutedSessionImage {
+  std::string_view login;
+  std::string_view progress;
+};
+
 // One connection to a distributed database. It behaves like a ClientSession, but has a session on
 // each pair that holds state of the connection. One of them is *active*, and runs the request.
 //
@@ -28,20 +34,32 @@ struct FirstSession {
 class RoutedSession final : private BranchObserver {
  public:
   RoutedSession(DatabaseClient& database, SessionObserver& observer, const FirstSession& first);
+  // Continues the session of another process.
+  RoutedSession(DatabaseClient& database, SessionObserver& observer,
+                const RoutedSessionImage& bytes);
   RoutedSession(const RoutedSession&) = delete;
   RoutedSession& operator=(const RoutedSession&) = delete;
-  ~RoutedSession() override { close_session(); }
+  ~RoutedSession() override;
 
   // See ClientSession for all of these.
   void send_request(std::string_view payload);
   void fetch_partial_reply();
   void cancel_request();
   void close_session();
+  void detach_session();
   [[nodiscard]] bool is_open() const { return active_ != nullptr; }
   [[nodiscard]] bool has_request() const { return has_request_; }
   [[nodiscard]] std::size_t get_request_size() const { return request_size_; }
 
   [[nodiscard]] const DatabaseClient& get_database() const { return database_; }
+
+  // See session_image.cpp, which must cover every member.
+  enum class Change : std::uint8_t { kNone, kProgress, kLoginAndProgress };
+  [[nodiscard]] Change take_change() { return std::exchange(change_, Change::kNone); }
+  [[nodiscard]] std::string make_login_image() const;
+  void append_progress_image(std::string& output) const;
+  // Returns the size of the outputs that it is collecting from other pairs.
+  [[nodiscard]] std::size_t get_collected_size() const { return call_ ? call_->output_size : 0; }
 
  private:
   struct PendingRedirect {
@@ -68,6 +86,9 @@ class RoutedSession final : private BranchObserver {
 
   void handle_branch_reply(BranchSession& branch, ReplyStatus status,
                            std::string_view payload) override;
+  void handle_branch_change() override;
+  void dispatch_branch_reply(BranchSession& branch, ReplyStatus status, std::string_view payload);
+  void record_change() { change_ = std::max(change_, Change::kProgress); }
   void handle_active_reply(ReplyStatus status, std::string_view payload);
   void apply_directive(Directive& directive);
   void start_call(const BranchCall& call);
@@ -87,8 +108,10 @@ class RoutedSession final : private BranchObserver {
   const BranchLogin* login_ = nullptr;
   BranchSession* active_ = nullptr;
   bool has_request_ = false;
-  bool is_movable_ = false;    // See MovableNotice.
-  bool is_cancelled_ = false;  // Each pair that continues the request gets the cancel.
+  Change change_ = Change::kLoginAndProgress;
+  bool* is_destroyed_ = nullptr;  // During handle_branch_reply().
+  bool is_movable_ = false;       // See MovableNotice.
+  bool is_cancelled_ = false;     // Each pair that continues the request gets the cancel.
   std::size_t request_size_ = 0;
   ProfilePointer profile_;
   std::string context_;  // Of the latest MovableNotice.

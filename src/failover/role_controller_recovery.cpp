@@ -101,6 +101,14 @@ void RoleController::execute_transition(const transition::Follow& follow) {
 }
 
 void RoleController::execute_transition(const transition::CopyData& copy) {
+  // After the loss of a zone, many copies at once would slow the members on this machine.
+  const std::shared_ptr<void> slot = context_.options.try_acquire_copy_slot();
+  if (!slot && configuration_.standby && !configuration_.has_member(context_.self.node_name)) {
+    report_step({.activity = "waiting for other nodes of this machine to finish copying",
+                 .is_waiting = true});
+    context_.scheduler.sleep_for(context_.timeouts.late_message);
+    return;
+  }
   context_.record_mark(copy.mark);
   report_step({.activity = fmt::format("copying the data from node {}, because {}",
                                        copy.source.node_name, copy.cause),

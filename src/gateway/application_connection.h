@@ -68,6 +68,7 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   [[nodiscard]] bool admit_request(std::size_t size);
   void finish_admitted_request();
 
+  [[nodiscard]] std::size_t get_input_size() { return input_.get_bytes().size(); }
   void restore_input(std::string_view bytes) {
     input_.borrow_bytes(bytes);
     input_.retain_bytes();

@@ -6,7 +6,15 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "distributed/routed_session.h"
+
 namespace holdfast {
+namespace {
+
+// Each reply of another pair would copy all earlier ones again.
+constexpr std::size_t kMaxCollectedSize = std::size_t{1} << 20;
+
+}  // namespace
 
 JournalContext::JournalContext(BlockPool& pool, std::size_t thread_index)
     : state(pool.get_state()), thread(state.threads.at(thread_index)), blocks(pool) {
@@ -82,6 +90,27 @@ void ConnectionJournal::record_input(std::string_view bytes) {
   append_bytes(checkpoint_.input, last_input_block_, bytes);
 }
 
+bool ConnectionJournal::record_routing(RoutedSession& session) {
+  const RoutedSession::Change change = session.take_change();
+  if (change == RoutedSession::Change::kNone) return checkpoint_.is_resumable;
+  std::string& progress = context_.image_buffer;
+  if (session.get_collected_size() <= kMaxCollectedSize) session.append_progress_image(progress);
+  StreamRange& range = checkpoint_.routing;
+  const std::size_t max_size =
+      std::max(StreamBlock::kCapacity, std::size_t{checkpoint_.login_size} * 3 / 2);
+  if (change == RoutedSession::Change::kLoginAndProgress ||
+      range.get_size() + progress.size() > max_size) {
+    const std::string login = session.make_login_image();
+    discard_prefix(range, range.get_size());
+    append_bytes(range, last_routing_block_, login);
+    checkpoint_.login_size = login.size();
+  }
+  append_bytes(range, last_routing_block_, progress);
+  checkpoint_.progress_size = progress.size();
+  clear_encode_buffer(progress);
+  return checkpoint_.is_resumable;
+}
+
 void ConnectionJournal::save_session(const SavedSession& session,
                                      std::uint64_t input_start_offset) {
   if (mode_ == Mode::kResumable || checkpoint_number_ == 0) {
@@ -128,7 +157,7 @@ void ConnectionJournal::discard_prefix(StreamRange& range, std::uint64_t size) {
 
 void ConnectionJournal::discard_blocks() {
   if (!std::exchange(checkpoint_.is_resumable, false)) return;
-  for (StreamRange* range : {&checkpoint_.input, &checkpoint_.output}) {
+  for (StreamRange* range : {&checkpoint_.input, &checkpoint_.output, &checkpoint_.routing}) {
     const std::uint64_t start_offset = range->start_offset;
     context_.blocks.discard_prefix(*range, range->get_size());
     range->start_offset = start_offset;
@@ -171,7 +200,7 @@ InheritedConnections recover_connections(BlockPool& pool) {
     const bool is_suspect =
         state.has_crashed && std::ranges::count(served_numbers, slot.connection_number) > 0;
     const bool is_culprit = std::exchange(slot.is_crash_suspect, is_suspect) && is_suspect;
-    if (checkpoint->is_resumable && !is_culprit) {
+    if (checkpoint->is_complete() && !is_culprit) {
       connections.descriptors.push_back(descriptor);
       continue;
     }

@@ -10,6 +10,8 @@
 
 namespace holdfast {
 
+class RoutedSession;
+
 // One thread's part of the shared memory.
 struct JournalContext {
   // Call on the main thread.
@@ -18,6 +20,7 @@ struct JournalContext {
   SharedGatewayState& state;
   ThreadState& thread;
   StreamBlocks blocks;
+  std::string image_buffer;
 };
 
 // Keeps in shared memory what the next serving process needs to continue a connection: its session,
@@ -49,6 +52,8 @@ class ConnectionJournal final : public SocketRecorder {
   }
   // Also marks the connection as being served, until save_session().
   void record_input(std::string_view bytes);
+  // Call before save_session(). Returns false if the journal has become useless.
+  [[nodiscard]] bool record_routing(RoutedSession& session);
   // Stores a checkpoint, without the input before `input_start_offset`.
   void save_session(const SavedSession& session, std::uint64_t input_start_offset);
   // Leaves the checkpoint to the next process. Only destruction may follow.
@@ -57,6 +62,9 @@ class ConnectionJournal final : public SocketRecorder {
   [[nodiscard]] const ConnectionCheckpoint& get_checkpoint() const { return checkpoint_; }
   [[nodiscard]] std::string read_input() const {
     return context_.blocks.read_bytes(checkpoint_.input);
+  }
+  [[nodiscard]] std::string read_routing() const {
+    return context_.blocks.read_bytes(checkpoint_.routing);
   }
   [[nodiscard]] std::string read_output() const {
     return context_.blocks.read_bytes(checkpoint_.output);
@@ -81,6 +89,7 @@ class ConnectionJournal final : public SocketRecorder {
   std::uint64_t connection_number_ = slot_.connection_number;
   BlockIndex last_input_block_{};
   BlockIndex last_output_block_{};
+  BlockIndex last_routing_block_{};
   ConnectionCheckpoint checkpoint_;
 };
 

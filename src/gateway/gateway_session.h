@@ -16,6 +16,15 @@ struct DatabaseLogin {
   postgres::BackendKeyData cancel_key;  // The application's, which no session has.
 };
 
+// A session of a distributed database that the former serving process has left.
+struct InheritedLogin {
+  DatabaseClient& database;
+  CancelRegistry& cancels;
+  SystemEventLoop& loop;
+  RoutedSessionImage image;
+  postgres::BackendKeyData cancel_key;
+};
+
 // The session of an application's connection: on one pair, or in a distributed database. See
 // ClientSession for the functions.
 class GatewaySession {
@@ -25,7 +34,11 @@ class GatewaySession {
     pair_session_.resume_session(handle);
   }
   GatewaySession(PairClient& client, SessionObserver& observer, const DatabaseLogin& login)
-      : pair_session_(client, observer), routed_(std::make_unique<Routed>(observer, login)) {}
+      : pair_session_(client, observer),
+        routed_(std::make_unique<Routed>(observer, login, login.first_session)) {}
+  GatewaySession(PairClient& client, SessionObserver& observer, const InheritedLogin& login)
+      : pair_session_(client, observer),
+        routed_(std::make_unique<Routed>(observer, login, login.image)) {}
 
   void send_request(std::string_view payload) {
     has_been_used_ = true;
@@ -40,8 +53,22 @@ class GatewaySession {
     routed_ ? routed_->session.fetch_partial_reply() : pair_session_.fetch_partial_reply();
   }
 
+  void detach_session() {
+    if (routed_) return routed_->session.detach_session();
+    pair_session_.detach_session();
+  }
+
   // Returns null in a distributed database.
   [[nodiscard]] ClientSession* find_pair_session() { return routed_ ? nullptr : &pair_session_; }
+  [[nodiscard]] RoutedSession* find_routed_session() {
+    return routed_ ? &routed_->session : nullptr;
+  }
+  // In a distributed database, these three return a pair of it, no handle, and the gateway's key.
+  [[nodiscard]] PairId get_pair_id() const { return pair_session_.get_client().get_pair_id(); }
+  [[nodiscard]] const SessionHandle& get_handle() const { return pair_session_.get_handle(); }
+  [[nodiscard]] postgres::BackendKeyData get_cancel_key() const {
+    return routed_ ? routed_->cancel_key : postgres::BackendKeyData{};
+  }
   [[nodiscard]] bool has_been_used() const { return has_been_used_; }
   [[nodiscard]] bool is_open() const {
     return routed_ ? routed_->session.is_open() : pair_session_.is_open();
@@ -59,8 +86,8 @@ class GatewaySession {
 
  private:
   struct Routed {
-    Routed(SessionObserver& observer, const DatabaseLogin& login)
-        : session(login.database, observer, login.first_session),
+    Routed(SessionObserver& observer, const auto& login, const auto& origin)
+        : session(login.database, observer, origin),
           cancels(login.cancels),
           cancel_key(login.cancel_key) {
       cancels.add_session(cancel_key, login.loop, session);

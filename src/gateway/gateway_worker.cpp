@@ -98,7 +98,7 @@ void GatewayWorker::start_journals(JournalContext& context, const InheritedConne
     auto journal = std::make_unique<ConnectionJournal>(context, number);
     if (PairClient* client = find_client(journal->get_checkpoint().session.pair_id))
       SessionConnection::resume_connection(connections_, std::move(descriptor), std::move(journal),
-                                           *client);
+                                           *client, targets_);
   }
 }
 

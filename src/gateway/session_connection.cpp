@@ -8,6 +8,8 @@
 #include "protocol/postgres_messages.h"
 #include "protocol/session_errors.h"
 
+#include "gateway/startup_connection.h"
+
 namespace holdfast {
 namespace {
 
@@ -48,23 +50,37 @@ bool starts_with_lost_session_error(std::string_view payload) {
 
 void SessionConnection::resume_connection(ConnectionSet& owner, FileDescriptor descriptor,
                                           std::unique_ptr<ConnectionJournal> journal,
-                                          PairClient& client) {
-  const SavedSession saved = journal->get_checkpoint().session;
+                                          PairClient& client, LoginTargets& targets) {
+  const ConnectionCheckpoint checkpoint = journal->get_checkpoint();
+  const SavedSession& saved = checkpoint.session;
+  const std::string routing = journal->read_routing();
   const std::string input = journal->read_input();
   auto socket = std::make_unique<TcpSocket>(owner.get_loop(), std::move(descriptor));
   socket->send_large_bytes(journal->read_output());
   socket->set_recorder(std::move(journal));
-  owner.add_connection<SessionConnection>(std::move(socket), client, saved.handle)
-      .restore_session(saved, input);
+  if (routing.empty()) {
+    return owner.add_connection<SessionConnection>(std::move(socket), client, saved.handle)
+        .restore_session(saved, input);
+  }
+  const RoutedSessionImage image{
+      std::string_view(routing).substr(0, checkpoint.login_size),
+      std::string_view(routing).substr(routing.size() - checkpoint.progress_size)};
+  for (auto& [name, database] : targets.databases) {
+    if (!database.has_pair(client)) continue;
+    const InheritedLogin login{database, targets.cancels, targets.loop, image, saved.cancel_key};
+    return owner.add_connection<SessionConnection>(std::move(socket), client, login)
+        .restore_session(saved, input);
+  }
 }
 
-// Any request makes the session that of this process's client. The node would otherwise end it.
 void SessionConnection::restore_session(const SavedSession& saved, std::string_view input) {
   state_ = saved.conversation;
-  if (!saved.has_request) state_.is_reporting_activity = !state_.has_partial_reply;
-  request_offset_ = find_journal()->get_checkpoint().input.start_offset;
-  is_request_copy_data_ = saved.is_request_copy_data;
-  send_payload(input.substr(0, saved.request_size));
+  if (ClientSession* session = session_.find_pair_session()) {
+    request_offset_ = find_journal()->get_checkpoint().input.start_offset;
+    is_request_copy_data_ = saved.is_request_copy_data;
+    saved.has_request ? send_payload(input.substr(0, saved.request_size))
+                      : session->claim_session();
+  }
   restore_input(input.substr(input.size() - saved.unsplit_size));
   splitter_ = RequestSplitter(saved.copy_data_size);
   process_events();
@@ -73,12 +89,12 @@ void SessionConnection::restore_session(const SavedSession& saved, std::string_v
 FileDescriptor SessionConnection::release_to_successor() {
   ConnectionJournal* journal = find_journal();
   if (journal == nullptr) return {};
-  if (!journal->get_checkpoint().is_resumable) {
+  if (!journal->get_checkpoint().is_complete()) {
     get_socket().set_recorder(nullptr);
     return {};
   }
   journal->release_slot();
-  session_.find_pair_session()->detach_session();
+  session_.detach_session();
   return release_socket()->release_descriptor();
 }
 
@@ -89,8 +105,7 @@ ConnectionJournal* SessionConnection::find_journal() const {
 
 void SessionConnection::start_journal() {
   JournalContext* context = get_owner().get_journal_context();
-  if (context == nullptr || find_journal() != nullptr || session_.find_pair_session() == nullptr)
-    return;
+  if (context == nullptr || find_journal() != nullptr) return;
   TcpSocket& socket = get_socket();
   using enum ConnectionJournal::Mode;
   const auto mode = socket.get_tls_stream() != nullptr ? kEncrypted : kResumable;
@@ -106,12 +121,15 @@ void SessionConnection::record_input(std::string_view bytes) {
 void SessionConnection::save_session(std::size_t unsplit_size) {
   ConnectionJournal* journal = find_journal();
   if (journal == nullptr) return;
-  const ClientSession& session = *session_.find_pair_session();
+  if (RoutedSession* routed = session_.find_routed_session();
+      routed != nullptr && !journal->record_routing(*routed))
+    return get_socket().set_recorder(nullptr);
   journal->save_session(
-      {.pair_id = session.get_client().get_pair_id(),
-       .handle = session.get_handle(),
+      {.pair_id = session_.get_pair_id(),
+       .handle = session_.get_handle(),
+       .cancel_key = session_.get_cancel_key(),
        .conversation = state_,
-       .has_request = session.has_request(),
+       .has_request = session_.has_request(),
        .is_request_copy_data = is_request_copy_data_,
        .request_size = request_size_,
        .unsplit_size = static_cast<std::uint32_t>(unsplit_size),
@@ -175,7 +193,8 @@ void SessionConnection::send_next_request(std::string_view& input) {
 }
 
 void SessionConnection::send_payload(std::string_view payload) {
-  request_size_ = payload.size();
+  // A RoutedSession stores its requests itself.
+  request_size_ = session_.find_pair_session() != nullptr ? payload.size() : 0;
   if (is_request_copy_data_) {
     std::string message;
     postgres::append_message(message, postgres::FrontendType::kCopyData, payload);

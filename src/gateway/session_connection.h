@@ -8,6 +8,8 @@
 
 namespace holdfast {
 
+struct LoginTargets;
+
 // Relays between a logged-in application and its session, one request at a time. An application
 // that does not read its output stops only its own session.
 class SessionConnection final : public ApplicationConnection, private SessionObserver {
@@ -22,7 +24,8 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
 
   // Continues the connection whose checkpoint `journal` has.
   static void resume_connection(ConnectionSet& owner, FileDescriptor descriptor,
-                                std::unique_ptr<ConnectionJournal> journal, PairClient& client);
+                                std::unique_ptr<ConnectionJournal> journal, PairClient& client,
+                                LoginTargets& targets);
   FileDescriptor release_to_successor() override;
 
   [[nodiscard]] bool uses_client(const PairClient& client) const override {
@@ -43,6 +46,7 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   void handle_open_reply(const OpenReply& reply) override;
   void handle_reply(ReplyStatus status, std::string_view payload) override;
   void handle_large_reply(ReplyStatus status, std::string&& payload) override;
+  void handle_session_change() override { save_session(get_input_size()); }
 
   void track_commits(ReplyStatus status, std::string_view payload);
   void track_transaction(ReplyStatus status, std::string_view payload);

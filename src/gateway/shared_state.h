@@ -57,6 +57,7 @@ struct ConversationState {
 struct SavedSession {
   PairId pair_id{};
   SessionHandle handle;
+  postgres::BackendKeyData cancel_key;  // Replaces the handle in a distributed database.
   ConversationState conversation;
   bool has_request = false;           // Its payload is the first `request_size` bytes of the input.
   bool is_request_copy_data = false;  // See RequestBatch.
@@ -66,10 +67,19 @@ struct SavedSession {
 };
 
 struct ConnectionCheckpoint {
+  [[nodiscard]] bool is_complete() const {
+    return is_resumable && (login_size == 0 || progress_size > 0);
+  }
+
   bool is_resumable = false;  // Otherwise the ranges have no blocks, and a crash ends the session.
   SavedSession session;
   StreamRange input;
   StreamRange output;
+  // In a distributed database: a RoutedSessionImage's login, and then each later progress.
+  StreamRange routing;
+  std::uint32_t login_size = 0;
+  std::uint32_t progress_size =
+      0;  // Of the last. 0 if it was not stored, so that a crash ends the session.
 };
 
 struct ConnectionSlot {
@@ -114,9 +124,9 @@ enum class ReleasePhase : std::uint8_t {
 // Zero is the initial value of every field, and pages are allocated on first use.
 struct SharedGatewayState {
   // Increment it with any change of the structs above. An upgrade across it is refused.
-  static constexpr std::uint32_t kFormatVersion = 1;
+  static constexpr std::uint32_t kFormatVersion = 2;
   static constexpr std::size_t kSlotCount = std::size_t{1} << 20;
-  static constexpr std::size_t kBlockCount = std::size_t{1} << 16;
+  static constexpr std::size_t kBlockCount = std::size_t{1} << 18;
 
   // Makes the supervisor keep `descriptor` open for the next serving process.
   void keep_descriptor(const std::string& name, int descriptor);

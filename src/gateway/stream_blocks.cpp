@@ -26,7 +26,7 @@ BlockPool::BlockPool(SharedGatewayState& state, std::uint64_t max_size) : state_
   for (const ConnectionSlot& slot : std::span(state.slots).first(state.slot_count)) {
     const ConnectionCheckpoint* checkpoint = slot.find_checkpoint();
     if (checkpoint == nullptr || !checkpoint->is_resumable) continue;
-    for (const StreamRange& range : {checkpoint->input, checkpoint->output}) {
+    for (const StreamRange& range : {checkpoint->input, checkpoint->output, checkpoint->routing}) {
       for (const BlockIndex block : list_blocks(state, range)) is_used.at(to_integer(block)) = true;
     }
   }

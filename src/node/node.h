@@ -29,6 +29,7 @@ struct NodeOptions {
 
   ReplicaOptions replica;  // run_node sets the logger, the pair and the node secret.
   EngineLimits limits;
+  Duration session_grace_period = kDefaultSessionGracePeriod;
   std::filesystem::path data_directory;
   std::filesystem::path runtime_directory = kDefaultRuntimeDirectory;
   std::filesystem::path hardware_id_file = "/sys/class/dmi/id/product_uuid";  // May be unreadable.

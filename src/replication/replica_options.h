@@ -63,6 +63,11 @@ struct ReplicaOptions {
   // times as much is kept for a follower that is behind.
   std::size_t frame_buffer_size = std::size_t{32} << 20;
 
+  // Returns a slot that a spare holds during a data copy, or null if its machine has none free.
+  std::function<std::shared_ptr<void>()> try_acquire_copy_slot = [] {
+    return std::make_shared<int>();
+  };
+
   std::shared_ptr<spdlog::logger> logger;     // Required.
   std::function<void(CoverageMark)> on_mark;  // For tests; may be empty.
 };

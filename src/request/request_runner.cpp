@@ -297,7 +297,7 @@ void RequestRunner::restart_timeout() {
 }
 
 void RequestRunner::admit_work() {
-  if (is_work_refused_ || session_.progress->stall_count > 0) [[unlikely]] {
+  if (refusal_ != Refusal::kNone || session_.progress->stall_count > 0) [[unlikely]] {
     if (std::optional<SqlError> refusal = find_refusal()) throw SqlException(std::move(*refusal));
   }
   const Duration timeout = session_.get_settings().statement_timeout;
@@ -315,7 +315,15 @@ std::optional<SqlError> RequestRunner::find_refusal() const {
                                session_.progress->stall_count),
         .hint = "Split the statement, or raise failure_timeout."};
   }
-  if (!is_work_refused_) return std::nullopt;
+  if (refusal_ == Refusal::kNone) return std::nullopt;
+  if (refusal_ == Refusal::kOverload) {
+    return SqlError{
+        .sqlstate = sqlstate::kInsufficientResources,
+        .message = "the primary is overloaded",
+        .detail =
+            "The request waited behind others for longer than queue_timeout, and has not run.",
+        .hint = "Retry later."};
+  }
   return SqlError{
       .sqlstate = sqlstate::kInternalError,
       .message = "the primary crashed while running this request",

@@ -27,9 +27,14 @@ class RequestRunner {
   void start_request(Request request);
   // Prepares to continue the request that an earlier primary was running.
   void inherit_request();
-  // For a request that crashed an earlier primary: each step that would parse, plan or execute
-  // fails with XX000. A commit that was prepared still gets its outcome.
-  void refuse_remaining_work() { is_work_refused_ = true; }
+  enum class Refusal : std::uint8_t {
+    kNone,
+    kCrash,     // XX000: the request crashed an earlier primary.
+    kOverload,  // 53000: it has waited for queue_timeout.
+  };
+  // Each step that would parse, plan or execute fails. A commit that was prepared still gets its
+  // outcome.
+  void refuse_remaining_work(Refusal refusal) { refusal_ = refusal; }
   // Runs the request until its reply is finished or the session is closing. Suspends.
   void run_request();
 
@@ -145,7 +150,7 @@ class RequestRunner {
   // An earlier primary may have sent the whole reply of such a request, so it is never partial.
   bool has_run_final_commit_ = false;
   bool is_reply_implied_by_commit_ = false;
-  bool is_work_refused_ = false;
+  Refusal refusal_ = Refusal::kNone;
   bool was_locking_ = false;  // The transaction used two-phase locking before the unfinished step.
   bool is_active_session_ = true;  // See RoutedSession.
 };

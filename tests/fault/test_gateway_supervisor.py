@@ -7,11 +7,10 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from pathlib import Path
 
 import psycopg
 import pytest
-from holdfast_tools.cluster import find_serving_process, wait_until
+from holdfast_tools.cluster import kill_serving_process, wait_until
 from postgres_tools import query_value, start_call
 
 TRANSPORTS = ["tcp", "unix"]
@@ -30,13 +29,6 @@ def open_connection(cluster, transport="tcp"):
 
 def read_gateway_log(cluster):
     return (cluster.directory / "logs/gateway1.log").read_text()
-
-
-def kill_serving_process(supervisor):
-    process_id = find_serving_process(supervisor)
-    os.kill(process_id, signal.SIGKILL)
-    while Path(f"/proc/{process_id}").exists():
-        time.sleep(0.001)
 
 
 def upgrade_gateway(cluster):

@@ -304,6 +304,9 @@ SimulatedPair::SimulatedPair(SimulatedWorld& world, std::size_t node_count, std:
   ReplicaOptions options = generate_pair_options(world);
   options.pair_id = first_record_.pair_id;
   options.pair_name = first_record_.name;
+  options.try_acquire_copy_slot = [&world] {
+    return world.has_free_copy_slot ? std::make_shared<int>() : nullptr;
+  };
   for (const Voter& voter : first_record_.voters) {
     options.node_name = voter.node_name;
     options.client_address = voter.node_name + ":1";

@@ -70,6 +70,7 @@ struct SimulatedWorld {
   // By their times of arrival; see simulation/simulated_heartbeats.h.
   std::map<std::string, std::multimap<TimePoint, std::string>> datagrams_by_host;
   bool drops_datagrams = false;
+  bool has_free_copy_slot = true;
   RecordHistory records;
   // While set, the members take steps at random (simulation/random_policy.h).
   bool has_random_policy = false;

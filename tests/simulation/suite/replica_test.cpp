@@ -39,6 +39,22 @@ TEST(ReplicaTest, StopsOnTheDataOfAnotherCluster) {
   EXPECT_THAT(spare.fatal_errors, ElementsAre(HasSubstr("belongs to another cluster")));
 }
 
+TEST(ReplicaTest, EmptyNodeWaitsForACopySlotOnlyWhileThePairHasAStandby) {
+  Cluster cluster(1, 3);
+  cluster.start_nodes();
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  cluster.world.has_free_copy_slot = false;
+  SimulatedNode& spare = *cluster.pair.find_node(Role::kSpare);
+  spare.kill_process();
+  spare.disk_content = {};
+  spare.start_process();
+  cluster.world.clock.run_for(seconds(3));
+  EXPECT_THAT(spare.get_status()->activity, HasSubstr("to finish copying"));
+  cluster.pair.find_node(Role::kStandby)->kill_process();
+  cluster.world.clock.run_for(seconds(3));
+  EXPECT_EQ(spare.get_status()->role, Role::kStandby);
+}
+
 TEST(ReplicaTest, DoesNotBootstrapBesideANodeWithData) {
   const DiskContent used_disk = make_used_disk();
   Cluster cluster(1, 3);
