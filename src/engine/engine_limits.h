@@ -17,6 +17,7 @@ struct EngineLimits {
   std::size_t total_memory_limit = std::size_t{4} << 30;
   // A request that would start a transaction is refused after waiting this long behind others.
   std::chrono::microseconds queue_timeout = std::chrono::seconds(2);
+  std::size_t temporary_file_limit = std::size_t{32} << 30;
 };
 
 }  // namespace holdfast

@@ -12,6 +12,7 @@
 #include <limits>
 
 #include "common/ids.h"
+#include "common/memory_setting.h"
 #include "common/sql_error.h"
 #include "sql/parser/name_text.h"
 #include "sql/types/format_settings.h"
@@ -46,6 +47,11 @@ OptionalText normalize_duration(std::string_view value) {
   const auto* unit = std::ranges::find_if(
       kTimeUnits, [&](const auto& entry) { return *duration % entry.second == Duration::zero(); });
   return fmt::format("{}{}", *duration / unit->second, unit->first);
+}
+
+OptionalText normalize_memory_size(std::string_view value) {
+  const std::optional<std::uint64_t> size = parse_memory_setting(value);
+  return size ? OptionalText(format_memory_setting(*size)) : std::nullopt;
 }
 
 // -1 disables the feature.
@@ -176,6 +182,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"statement_timeout", "0", normalize_duration},
     {"TimeZone", "UTC", normalize_time_zone, true},
     {"transaction_timeout", "0", require_zero_duration},
+    {"work_mem", "64MB", normalize_memory_size},
 
     // Accepted because tools set them. They change no result here; every commit is synchronous.
     {"check_function_bodies", kOn, normalize_boolean},
@@ -193,7 +200,6 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"row_security", kOn, normalize_boolean},
     {"synchronize_seqscans", kOn, normalize_boolean},
     {"synchronous_commit", kOn, accept_any_text},
-    {"work_mem", "4MB", accept_any_text},
     {"xmloption", "content", accept_any_text},
 });
 

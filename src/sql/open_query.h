@@ -38,10 +38,19 @@ struct SegmentRange {
   std::uint64_t byte_count = 0;
 };
 
+// The position of a query that has spilled. Its temporary file is not mirrored, so another node
+// computes the rows since the last saved state again, and skips them.
+struct ReplayPosition {
+  std::uint64_t row_count = 0;
+  std::uint64_t last_row_checksum = 0;
+  std::uint64_t work_size = 0;  // See SpillPolicy.
+};
+
 // The part that each step replaces.
 struct QueryState {
   std::string operator_state;                // Empty before the first step.
   std::vector<SegmentRange> segment_ranges;  // The query's other segments are no longer needed.
+  ReplayPosition replay;                     // Relative to those two.
   // An executor that is in this state. It only saves the time to load large buffers again, so it
   // may be dropped at any time. A step takes it out before it changes it.
   Transient<std::shared_ptr<PlanExecutor>> executor;

@@ -78,6 +78,7 @@ class StatementTask {
   [[nodiscard]] Scheduler& get_scheduler() const { return *thread_.scheduler; }
   [[nodiscard]] Interrupts& get_interrupts() const { return *thread_.interrupts; }
   [[nodiscard]] MemoryBudget& get_memory_budget() const { return manager_.memory_budget; }
+  [[nodiscard]] TemporarySpace& get_temporary_space() const { return manager_.temporary_space; }
   [[nodiscard]] CommitSequence get_published_sequence() const;
   // Above the ids of the transaction's write sets, and at most those of its later ones.
   [[nodiscard]] WriteId get_next_write_id() const;

@@ -6,6 +6,7 @@
 #include "common/memory_budget.h"
 #include "common/scheduler.h"
 #include "common/sql_error.h"
+#include "common/temporary_space.h"
 #include "distributed/wait_graph.h"
 #include "txn/attempt_table.h"
 #include "txn/lock_table.h"
@@ -80,6 +81,7 @@ struct TransactionManager {
 
   Scheduler& scheduler;
   MemoryBudget memory_budget;
+  TemporarySpace temporary_space;
   mutable MemoryCharge memory_charge{memory_budget};
   VersionStore versions;
   LockTable locks;

@@ -43,7 +43,9 @@ def test_plan_shape_matches_postgres(holdfast, servers, function_name, seed):
         plan = "\n".join(line for (line,) in holdfast.execute(f"EXPLAIN {query}"))
         shape_count += SHAPES[function_name](plan)
         level = generator.choose_text("READ COMMITTED", "SERIALIZABLE")
-        servers.compare_statement(query, EXACT_ORDER)
+        for size in ("64MB", "64kB"):
+            servers.compare_statement(f"SET work_mem = '{size}'; {query}", EXACT_ORDER)
+        servers.compare_statement(f"SET work_mem = '{generator.choose_text('64MB', '64kB')}'")
         servers.compare_statement(f"BEGIN ISOLATION LEVEL {level}; DECLARE c CURSOR FOR {query}")
         servers.compare_cursor(query, generator.make_number(100) + 2, EXACT_ORDER)
         servers.compare_statement("COMMIT")

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/executor/external_sorter.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/functions/function_failure.h"
 #include "sql/types/type_info.h"
@@ -24,7 +25,7 @@ class GroupedAggregate {
         leaf_arguments_(find_leaf_arguments()),
         accumulators_(runtime_),
         distinct_keys_(runtime_),
-        ordered_rows_(runtime_) {}
+        buffered_rows_(runtime_) {}
 
   void add_group() {
     charge_memory(kAccumulatorSize);
@@ -44,18 +45,19 @@ class GroupedAggregate {
     if (!evaluator_.evaluate_arguments(*call_.call, arguments_)) return;
     if (!is_plain_) {
       if (call_.is_distinct && !has_new_arguments(group_index)) return;
-      if (!call_.order_by.empty()) return buffer_arguments(group_index);
+      if (!call_.order_by.empty()) return buffer_ordered_arguments(group_index);
     }
     accumulate_arguments(group_index, arguments_);
   }
 
   // Called after the last row.
-  void accumulate_ordered_rows() {
-    if (call_.order_by.empty()) return;
-    ordered_rows_.sort_rows();
-    for (std::size_t index = 0; index < ordered_rows_.get_row_count(); ++index) {
-      runtime_.check_interrupts();
-      std::string_view row = ordered_rows_.get_row(index);
+  void accumulate_buffered_rows() {
+    if (is_plain_) return;
+    buffered_rows_.sort_rows();
+    for (key_.clear(); buffered_rows_.has_rows();) {
+      auto [key, row] = buffered_rows_.read_row();
+      if (is_distinct_table_full_ && key == key_) continue;
+      if (is_distinct_table_full_) key_ = key;
       const auto group_index = static_cast<std::size_t>(read_stored_value(row).get_integer());
       for (Value& argument : arguments_) read_stored_value(row, argument);
       accumulate_arguments(group_index, arguments_);
@@ -72,13 +74,16 @@ class GroupedAggregate {
     });
   }
 
+  [[nodiscard]] std::size_t get_size_bytes() const { return charged_size_; }
+
   void clear_groups() {
     accumulators_.clear();
     runtime_.release_memory(std::exchange(charged_size_, 0));
     for (Value& argument : arguments_) argument.assign_null();
     if (is_plain_) return;
     distinct_keys_.clear();
-    ordered_rows_.clear();
+    is_distinct_table_full_ = false;
+    buffered_rows_.clear();
     trim_scratch_string(key_);
     trim_scratch_string(row_);
   }
@@ -110,27 +115,36 @@ class GroupedAggregate {
     if (growth != 0) charge_memory(growth);
   }
 
+  // Once the table is full, a sort removes the duplicates of the arguments that it lacks.
   bool has_new_arguments(std::size_t group_index) {
     key_.clear();
     append_stored_value(key_, Value::from_integer(static_cast<std::int64_t>(group_index)));
     for (std::size_t index = 0; index < arguments_.size(); ++index) {
       evaluator_.append_key(key_, call_.call->argument_types[index], arguments_[index]);
     }
-    return distinct_keys_.insert_key(key_).is_new;
+    is_distinct_table_full_ |=
+        call_.order_by.empty() && runtime_.is_hash_table_full(distinct_keys_.get_size_bytes());
+    if (!is_distinct_table_full_) return distinct_keys_.insert_key(key_).is_new;
+    if (!distinct_keys_.find_key(key_)) buffer_arguments(group_index);
+    return false;
   }
 
   // The rows of all groups share one sort, because only the order within a group matters.
-  void buffer_arguments(std::size_t group_index) {
+  void buffer_ordered_arguments(std::size_t group_index) {
     key_.clear();
     for (const SortExpression& order : call_.order_by) {
       evaluator_.append_key(key_, order.expression->type_id,
                             evaluator_.evaluate_expression(*order.expression),
                             {order.is_descending, order.is_nulls_first});
     }
+    buffer_arguments(group_index);
+  }
+
+  void buffer_arguments(std::size_t group_index) {
     row_.clear();
     append_stored_value(row_, Value::from_integer(static_cast<std::int64_t>(group_index)));
     for (const Value& argument : arguments_) append_stored_value(row_, argument);
-    ordered_rows_.add_row(key_, row_);
+    buffered_rows_.add_row(key_, row_);
   }
 
   const AggregateCall& call_;
@@ -144,12 +158,14 @@ class GroupedAggregate {
   ChunkedVector<std::unique_ptr<Accumulator>> accumulators_;
   std::size_t charged_size_ = 0;
   KeyTable distinct_keys_;
-  RowSorter ordered_rows_;
+  bool is_distinct_table_full_ = false;
+  ExternalSorter buffered_rows_;
   std::string key_;
   std::string row_;
 };
 
-// Works in batches of complete groups: all of them if it hashes, and otherwise one.
+// Works in batches of complete groups: one if the input is grouped, and otherwise all that fit
+// into memory. The rows of any other groups are sorted, and form the later batches.
 class AggregateOperator final : public NodeOperator<AggregateNode> {
  public:
   AggregateOperator(const AggregateNode& node, PlanExecutor& executor)
@@ -158,6 +174,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
         key_values_(node.group_keys.size()),
         group_keys_(runtime_),
         group_rows_(runtime_),
+        overflow_rows_(runtime_),
         remaining_rows_(runtime_) {
     aggregates_.reserve(node.calls.size());
     for (const AggregateCall& call : node.calls) aggregates_.emplace_back(call, evaluator_);
@@ -169,6 +186,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
 
   void start_rows() override {
     clear_batch();
+    overflow_rows_.clear();
     remaining_rows_.clear();
     input_.start_rows();
     has_pending_row_ = false;
@@ -199,7 +217,9 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
   }
 
   void serialize_state(OperatorState& state) override {
-    for (; group_index_ < group_rows_.get_row_count(); ++group_index_) {
+    for (; group_index_ < group_rows_.get_row_count() || overflow_rows_.has_rows();
+         ++group_index_) {
+      if (group_index_ == group_rows_.get_row_count()) compute_batch();
       runtime_.check_interrupts();
       row_ = group_rows_.get_row(group_index_);
       for (GroupedAggregate& aggregate : aggregates_)
@@ -217,6 +237,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
 
   void finish_execution() override {
     clear_batch();
+    overflow_rows_.clear();
     remaining_rows_.clear();
     for (Value& value : key_values_) value.assign_null();
     trim_scratch_string(key_);
@@ -227,7 +248,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
  private:
   void clear_batch() {
     if (!std::exchange(has_batch_, false)) return;
-    group_index_ = 0;
+    group_index_ = group_row_size_ = 0;
     group_keys_.clear();
     group_rows_.clear();
     for (GroupedAggregate& aggregate : aggregates_) aggregate.clear_groups();
@@ -240,11 +261,13 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
       aggregate_all_rows();
     } else if (node_.is_input_grouped) {
       aggregate_adjacent_rows();
+    } else if (overflow_rows_.has_rows()) {
+      aggregate_overflow_rows();
     } else {
       aggregate_hashed_rows();
     }
-    is_input_finished_ = !has_pending_row_;
-    for (GroupedAggregate& aggregate : aggregates_) aggregate.accumulate_ordered_rows();
+    is_input_finished_ = !has_pending_row_ && !overflow_rows_.has_rows();
+    for (GroupedAggregate& aggregate : aggregates_) aggregate.accumulate_buffered_rows();
   }
 
   void aggregate_all_rows() {
@@ -280,6 +303,44 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
       const KeyTable::Insertion insertion = group_keys_.insert_key(key_);
       if (insertion.is_new) add_group();
       add_current_row(insertion.index);
+      if (insertion.is_new && runtime_.is_hash_table_full(get_table_size()))
+        return divert_new_groups();
+    }
+  }
+
+  [[nodiscard]] std::size_t get_table_size() const {
+    std::size_t size = group_keys_.get_size_bytes() + group_row_size_;
+    for (const GroupedAggregate& aggregate : aggregates_) size += aggregate.get_size_bytes();
+    return size;
+  }
+
+  void divert_new_groups() {
+    while (read_keyed_row()) {
+      if (const std::optional<std::size_t> index = group_keys_.find_key(key_)) {
+        add_current_row(*index);
+        continue;
+      }
+      row_.clear();
+      for (const Value& value : key_values_) append_stored_value(row_, value);
+      append_slots(row_, slots_, node_.input_slots);
+      overflow_rows_.add_row(key_, row_);
+    }
+    overflow_rows_.sort_rows();
+  }
+
+  void aggregate_overflow_rows() {
+    constexpr std::size_t kMaxGroupCount = 64;
+    for (; overflow_rows_.has_rows(); overflow_rows_.skip_row()) {
+      auto [key, row] = overflow_rows_.peek_row();
+      const bool is_new = group_rows_.get_row_count() == 0 || key != batch_key_;
+      if (is_new && group_rows_.get_row_count() == kMaxGroupCount) return;
+      for (Value& value : key_values_) read_stored_value(row, value);
+      restore_slots(row, slots_, node_.input_slots);
+      if (is_new) {
+        batch_key_ = key;
+        add_group();
+      }
+      add_current_row(group_rows_.get_row_count() - 1);
     }
   }
 
@@ -305,6 +366,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
 
   void add_encoded_group() {
     group_rows_.append_row(row_);
+    group_row_size_ += sizeof(std::string_view) + row_.size();
     for (GroupedAggregate& aggregate : aggregates_) aggregate.add_group();
   }
 
@@ -324,8 +386,10 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
   bool has_pending_row_ = false;  // The input's current row starts the next batch.
   bool is_input_finished_ = false;
   KeyTable group_keys_;
-  RowBuffer group_rows_;  // The values of `group_slots_` for each group.
+  RowBuffer group_rows_;            // The values of `group_slots_` for each group.
+  std::size_t group_row_size_ = 0;  // Of all of them.
   std::size_t group_index_ = 0;
+  ExternalSorter overflow_rows_;
   RowQueue remaining_rows_;  // Replaces the batch at a pause.
 };
 

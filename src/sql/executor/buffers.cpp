@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <boost/endian/conversion.hpp>
 
 #include "sql/executor/operator_state.h"
 #include "sql/types/storage_encoding.h"
@@ -76,8 +75,9 @@ void append_slots(std::string& output, const Value* values, std::span<const Slot
   for (const Slot slot : slots) append_stored_value(output, values[slot]);
 }
 
-void restore_slots(std::string_view input, Value* values, std::span<const Slot> slots) {
+std::string_view restore_slots(std::string_view input, Value* values, std::span<const Slot> slots) {
   for (const Slot slot : slots) read_stored_value(input, values[slot]);
+  return input;
 }
 
 void RowBuffer::serialize_rows(OperatorState& state) {
@@ -86,6 +86,15 @@ void RowBuffer::serialize_rows(OperatorState& state) {
   for (RowStore::Position position; const auto row = store_.read_row(position);) {
     runtime_->check_interrupts();
     rows_.push_back(*row);
+  }
+}
+
+void SpillingRowBuffer::serialize_rows(OperatorState& state) {
+  store_.serialize_rows(state);
+  if (!state.is_loading()) return;
+  for (RowStore::Position position, next; store_.read_row(next); position = next) {
+    runtime_->check_interrupts();
+    add_position(position);
   }
 }
 
@@ -116,6 +125,7 @@ KeyTable::Insertion KeyTable::insert_key(std::string_view key) {
   const bool is_new = bucket.key_number == 0;
   if (is_new) {
     keys_.append_row(key);
+    key_size_ += key.size();
     bucket = {hash, static_cast<std::uint32_t>(get_key_count()), pack_short_key(key)};
   }
   return {bucket.key_number - 1, is_new};
@@ -128,6 +138,7 @@ void KeyTable::serialize_keys(OperatorState& state) {
   for (std::uint32_t index = 0; index < get_key_count(); ++index) {
     runtime_->check_interrupts();
     const std::string_view key = get_key(index);
+    key_size_ += key.size();
     const std::uint32_t hash = hash_key(key);
     buckets_[find_bucket(key, hash)] = {hash, index + 1, pack_short_key(key)};
   }
@@ -150,9 +161,8 @@ void KeyTable::grow_buckets() {
 }
 
 void RowSorter::add_row(std::string_view key, std::string_view row) {
-  std::array<unsigned char, sizeof(std::uint64_t)> prefix{};
-  copy_short_bytes(key.substr(0, prefix.size()), reinterpret_cast<char*>(prefix.data()));
-  records_.push_back({.key_prefix = boost::endian::load_big_u64(prefix.data()),
+  size_ += sizeof(Record) + key.size() + row.size();
+  records_.push_back({.key_prefix = load_key_prefix(key),
                       .arrival_index = arrival_count_++,
                       .bytes = arena_.copy_bytes(key, row).data(),
                       .key_size = static_cast<std::uint32_t>(key.size()),
@@ -246,8 +256,10 @@ void RowSorter::discard_rows_past_limit() {
   sort_rows();
   ByteArena old_arena = std::exchange(arena_, ByteArena(runtime_));
   ChunkedVector<Record> old_records = std::exchange(records_, ChunkedVector<Record>(runtime_));
+  size_ = 0;
   for (std::size_t index = 0; index < *row_limit_; ++index) {
     Record record = old_records[index];
+    size_ += sizeof(Record) + record.key_size + record.row_size;
     record.bytes = arena_.copy_bytes({record.bytes, record.key_size + record.row_size}).data();
     records_.push_back(record);
     last_kept_key_ = record.get_key();
@@ -258,6 +270,7 @@ void RowSorter::discard_rows_past_limit() {
 }
 
 void RowSorter::clear() {
+  size_ = 0;
   row_limit_.reset();
   last_kept_key_.reset();
   records_.clear();

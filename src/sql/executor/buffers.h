@@ -6,6 +6,8 @@
 // statement's memory limit. clear() may suspend between chunks, and keeps the first one, so a
 // small execution of a cached plan does not allocate.
 
+#include <array>
+#include <boost/endian/conversion.hpp>
 #include <boost/iterator/iterator_facade.hpp>
 #include <cstdint>
 #include <memory>
@@ -121,9 +123,9 @@ class ByteArena {
   std::size_t used_size_ = 0;  // Of the last chunk.
 };
 
-// Append and restore the listed slots, in the storage encoding.
+// Append and restore the listed slots, in the storage encoding. The latter returns the rest.
 void append_slots(std::string& output, const Value* values, std::span<const Slot> slots);
-void restore_slots(std::string_view input, Value* values, std::span<const Slot> slots);
+std::string_view restore_slots(std::string_view input, Value* values, std::span<const Slot> slots);
 
 // A RowStore whose rows can be read in any order.
 class RowBuffer {
@@ -146,6 +148,44 @@ class RowBuffer {
   ChunkedVector<std::string_view> rows_;
 };
 
+// Like RowBuffer, but past work_mem only the positions of its rows stay in memory. A row is valid
+// until the next call, which may suspend.
+class SpillingRowBuffer {
+ public:
+  explicit SpillingRowBuffer(StatementRuntime& runtime)
+      : runtime_(&runtime), store_(runtime, RowStore::Spilling::kWhenFull), positions_(runtime) {}
+
+  [[nodiscard]] std::size_t get_row_count() const { return positions_.size(); }
+  [[nodiscard]] std::string_view get_row(std::size_t index) const {
+    RowStore::Position position{positions_[index].segment_index, positions_[index].offset};
+    return *store_.read_row(position);
+  }
+  void append_row(std::string_view row) {
+    add_position(store_.get_end_position());
+    store_.append_row(row);
+  }
+  void clear() {
+    positions_.clear();
+    store_.clear();
+  }
+  void serialize_rows(OperatorState& state);
+
+ private:
+  struct PackedPosition {
+    std::uint32_t segment_index;
+    std::uint32_t offset;
+  };
+
+  void add_position(RowStore::Position position) {
+    positions_.push_back({static_cast<std::uint32_t>(position.segment_index),
+                          static_cast<std::uint32_t>(position.offset)});
+  }
+
+  StatementRuntime* runtime_;
+  RowStore store_;
+  ChunkedVector<PackedPosition> positions_;
+};
+
 // A hash set of byte strings that numbers them in insertion order. Values that compare equal have
 // equal key encodings, so it serves joins, grouping and DISTINCT. Insertion may suspend.
 class KeyTable {
@@ -160,9 +200,14 @@ class KeyTable {
 
   [[nodiscard]] std::size_t get_key_count() const { return keys_.get_row_count(); }
   [[nodiscard]] std::string_view get_key(std::size_t index) const { return keys_.get_row(index); }
+  // An estimate that depends only on the keys.
+  [[nodiscard]] std::size_t get_size_bytes() const {
+    return key_size_ + get_key_count() * (sizeof(std::string_view) + 3 * sizeof(Bucket));
+  }
   [[nodiscard]] std::optional<std::size_t> find_key(std::string_view key) const;
   Insertion insert_key(std::string_view key);
   void clear() {
+    key_size_ = 0;
     buckets_.clear();
     keys_.clear();
   }
@@ -183,10 +228,18 @@ class KeyTable {
 
   StatementRuntime* runtime_;
   RowBuffer keys_;
+  std::size_t key_size_ = 0;       // Of all keys.
   ChunkedVector<Bucket> buckets_;  // Linear probing. The size is 0 or a power of two.
 };
 
-// A stable sort of encoded rows by byte-string keys. Its functions may suspend.
+// Returns the first 8 bytes, big-endian, which decide most comparisons.
+inline std::uint64_t load_key_prefix(std::string_view key) {
+  std::array<unsigned char, sizeof(std::uint64_t)> prefix{};
+  copy_short_bytes(key.substr(0, prefix.size()), reinterpret_cast<char*>(prefix.data()));
+  return boost::endian::load_big_u64(prefix.data());
+}
+
+// A stable sort of encoded rows by byte-string keys, in memory. Its functions may suspend.
 class RowSorter {
  public:
   explicit RowSorter(StatementRuntime& runtime)
@@ -208,11 +261,19 @@ class RowSorter {
   [[nodiscard]] std::string_view get_key(std::size_t index) const {
     return records_[index].get_key();
   }
+  // `index` may be past the end.
+  void prefetch_row(std::size_t index) const {
+    if (index >= records_.size()) return;
+    const Record& record = records_[index];
+    __builtin_prefetch(record.bytes);
+    __builtin_prefetch(record.bytes + record.key_size + record.row_size);
+  }
+  [[nodiscard]] std::size_t get_size_bytes() const { return size_; }
   void clear();
 
  private:
   struct Record {
-    std::uint64_t key_prefix;  // The first 8 bytes, big-endian, which decide most comparisons.
+    std::uint64_t key_prefix;
     std::uint64_t arrival_index;
     const char* bytes;  // The key, then the row.
     std::uint32_t key_size;
@@ -236,6 +297,7 @@ class RowSorter {
   ByteArena arena_;
   ChunkedVector<Record> records_;
   std::uint64_t arrival_count_ = 0;
+  std::size_t size_ = 0;
   std::optional<std::uint64_t> row_limit_;
   std::optional<std::string_view> last_kept_key_;
 };

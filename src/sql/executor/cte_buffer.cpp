@@ -9,7 +9,7 @@ CteBuffer::CteBuffer(const CtePlan& plan, PlanExecutor& executor)
     : plan_(plan),
       executor_(executor),
       input_(plan.source.plan ? &executor.build_operator(*plan.source.plan) : nullptr),
-      rows_(executor.get_runtime()) {}
+      rows_(executor.get_runtime(), RowStore::Spilling::kWhenFull) {}
 
 bool CteBuffer::advance_source() {
   if (is_finished_) return false;

@@ -9,7 +9,7 @@ class RecursiveUnionOperator final : public NodeOperator<RecursiveUnionNode> {
       : NodeOperator(node, executor),
         initial_(executor.build_operator(*node.initial.plan)),
         recursive_(executor.build_operator(*node.recursive.plan)),
-        step_rows_(runtime_),
+        step_rows_(runtime_, RowStore::Spilling::kWhenFull),
         seen_keys_(runtime_) {
     for (const TypedSlot& slot : node.slots) output_slots_.push_back(slot.slot);
   }

@@ -1,11 +1,13 @@
+#include "sql/executor/external_sorter.h"
+#include "sql/executor/join_partitions.h"
 #include "sql/executor/join_table.h"
 #include "sql/executor/plan_executor.h"
 
 namespace holdfast::sql {
 namespace {
 
-// The loop over outer rows that both join methods share. `Derived` finds the matches of the current
-// outer row with start_matches() and read_next_match(), and keeps them across a pause with
+// The loop over outer rows that both join methods share. `Derived` advances with start_outer_row(),
+// finds the matches of that row with read_next_match(), and keeps them across a pause with
 // serialize_matches().
 template <typename Node, typename Derived>
 class JoinOperator : public NodeOperator<Node> {
@@ -37,9 +39,8 @@ class JoinOperator : public NodeOperator<Node> {
     const JoinKind kind = this->node_.kind;
     while (true) {
       if (!has_outer_row_) {
-        if (!outer_.read_next()) return false;
+        if (!derived.start_outer_row()) return false;
         match_count_ = 0;
-        derived.start_matches();
       }
       if (derived.read_next_match()) {
         ++match_count_;
@@ -75,7 +76,11 @@ class NestedLoopOperator final : public JoinOperator<NestedLoopNode, NestedLoopO
   void start_rows() override { start_outer_rows(); }
   bool read_next() override { return read_joined_row(); }
 
-  void start_matches() { inner_.start_rows(); }
+  bool start_outer_row() {
+    if (!outer_.read_next()) return false;
+    inner_.start_rows();
+    return true;
+  }
   void serialize_matches(OperatorState& state) { inner_.serialize_state(state); }
 
   bool read_next_match() {
@@ -92,10 +97,11 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
       : JoinOperator(node, executor),
         keeps_unmatched_inner_(node.kind == JoinKind::kRight || node.kind == JoinKind::kFull),
         table_(runtime_),
-        matched_row_ids_(runtime_) {}
+        matched_row_ids_(runtime_),
+        ordered_rows_(runtime_) {}
 
   void start_rows() override {
-    if (!node_.is_inner_reusable) finish_execution();
+    if (!node_.is_inner_reusable || partitions_) finish_execution();
     ++start_number_;
     matched_row_ids_.clear();
     unmatched_row_index_.reset();
@@ -103,16 +109,16 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
   bool read_next() override {
-    if (!unmatched_row_index_) {
-      if (read_joined_row()) return true;
-      if (!keeps_unmatched_inner_) return false;
-      if (!is_built_) build_table();
-      unmatched_row_index_ = 0;
-    }
-    return read_unmatched_inner_row();
+    if (is_output_sorted_) [[unlikely]]
+      return read_ordered_row();
+    return read_table_row() || (partitions_ && read_later_partition());
   }
 
   void finish_execution() override {
+    if (partitions_) partitions_->clear();
+    partitions_.reset();
+    ordered_rows_.clear();
+    is_output_sorted_ = false;
     is_built_ = is_extending_table_ = false;
     probe_count_ = 0;
     table_.clear();
@@ -144,18 +150,19 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     if (!is_extending_table_) inner_.serialize_state(state);
   }
 
-  void start_matches() {
-    if (!is_built_ && !is_extending_table_ && ++probe_count_ > node_.unbuffered_probe_count)
+  bool start_outer_row() {
+    if (partitions_) [[unlikely]]
+      return start_partition_row();
+    if (!outer_.read_next()) return false;
+    if (!is_built_ && !is_extending_table_ && ++probe_count_ > node_.unbuffered_probe_count) {
       node_.is_lazy ? start_lazy_table() : build_table();
-    next_row_ = nullptr;
-    outer_key_.clear();
-    const bool has_key = evaluator_.append_key_values(outer_key_, node_.outer_keys);
-    // A nested loop reads, and so locks, all inner rows for a NULL key. No inner key is empty.
-    if (!has_key) outer_key_.clear();
-    is_reading_inner_ = (has_key || node_.is_lazy) && !is_built_;
-    if (!has_key && !is_reading_inner_) return;
-    if (!is_built_ && !is_extending_table_) return inner_.start_rows();
-    next_row_ = table_.find_first_row(outer_key_);
+      if (partitions_) {
+        partition_outer_rows();
+        return false;
+      }
+    }
+    start_matches();
+    return true;
   }
 
   bool read_next_match() {
@@ -170,7 +177,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
       if (!evaluator_.test_condition(node_.condition)) continue;
       if (marks_inner_rows(node_.kind) &&
           std::exchange(row.matched_start_number, start_number_) != start_number_ &&
-          executor_.can_pause())
+          executor_.can_pause() && !partitions_)
         matched_row_ids_.append_row(encode_value(row.id));
       return true;
     }
@@ -178,6 +185,88 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
  private:
+  void start_matches() {
+    next_row_ = nullptr;
+    outer_key_.clear();
+    const bool has_key = evaluator_.append_key_values(outer_key_, node_.outer_keys);
+    // A nested loop reads, and so locks, all inner rows for a NULL key. No inner key is empty.
+    if (!has_key) outer_key_.clear();
+    is_reading_inner_ = (has_key || node_.is_lazy) && !is_built_;
+    if (!has_key && !is_reading_inner_) return;
+    if (!is_built_ && !is_extending_table_) return inner_.start_rows();
+    next_row_ = table_.find_first_row(outer_key_);
+  }
+
+  // Returns the next result of `table_`, which has all inner rows or those of one partition.
+  bool read_table_row() {
+    if (!unmatched_row_index_) {
+      if (read_joined_row()) return true;
+      if (!keeps_unmatched_inner_) return false;
+      if (!is_built_) build_table();
+      unmatched_row_index_ = 0;
+    }
+    return read_unmatched_inner_row();
+  }
+
+  // Precondition: the slots hold the first outer row.
+  [[gnu::noinline]] void partition_outer_rows() {
+    std::int64_t row_number = 0;
+    do {
+      outer_key_.clear();
+      if (!evaluator_.append_key_values(outer_key_, node_.outer_keys)) outer_key_.clear();
+      inner_row_.clear();
+      if (node_.keeps_order) append_stored_value(inner_row_, Value::from_integer(row_number++));
+      append_slots(inner_row_, slots_, node_.outer_slots);
+      partitions_->add_outer_row({outer_key_, inner_row_});
+    } while (outer_.read_next());
+  }
+
+  bool start_partition_row() {
+    runtime_.check_interrupts();
+    std::optional<KeyedRow> row = partitions_->read_outer_row();
+    if (!row) return false;
+    if (node_.keeps_order) read_stored_value(row->row, outer_row_number_);
+    restore_slots(row->row, slots_, node_.outer_slots);
+    next_row_ = table_.find_first_row(row->key);
+    is_reading_inner_ = false;
+    return true;
+  }
+
+  [[gnu::noinline]] bool read_later_partition() {
+    while (partitions_->load_next_partition()) {
+      unmatched_row_index_.reset();
+      while (read_table_row()) {
+        if (!node_.keeps_order) return true;
+        outer_key_.clear();
+        append_key_value(outer_key_, TypeId::kInt8, outer_row_number_);
+        inner_row_.clear();
+        append_slots(inner_row_, slots_, node_.outer_slots);
+        append_slots(inner_row_, slots_, node_.inner_slots);
+        ordered_rows_.add_row(outer_key_, inner_row_);
+      }
+    }
+    ordered_rows_.sort_rows();
+    is_output_sorted_ = true;
+    return read_ordered_row();
+  }
+
+  bool read_ordered_row() {
+    if (!ordered_rows_.has_rows()) return false;
+    const std::string_view inner_values =
+        restore_slots(ordered_rows_.read_row().row, slots_, node_.outer_slots);
+    restore_slots(inner_values, slots_, node_.inner_slots);
+    return true;
+  }
+
+  // A table that serves many starts is built again at each once it has spilled, so it may be
+  // larger.
+  bool is_table_full() {
+    constexpr std::size_t kReusedSizeFactor = 2;
+    return runtime_.is_hash_table_full(table_.get_size_bytes() /
+                                       (node_.is_inner_reusable ? kReusedSizeFactor : 1)) &&
+           !node_.inner_keys.empty() && node_.unbuffered_probe_count == 0;
+  }
+
   void serialize_table(OperatorState& state) {
     state.serialize_fields(probe_count_, is_built_, is_extending_table_);
     if (is_built_ || is_extending_table_) table_.serialize_rows(state);
@@ -219,10 +308,14 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     inner_.start_rows();
     while (inner_.read_next()) {
       inner_key_.clear();
-      if (evaluator_.append_key_values(inner_key_, node_.inner_keys)) {
-        table_.insert_row(inner_key_, encode_inner_row());
-      } else if (keeps_unmatched_inner_) {
-        table_.insert_row(std::nullopt, encode_inner_row());
+      const bool has_key = evaluator_.append_key_values(inner_key_, node_.inner_keys);
+      if (!has_key && !keeps_unmatched_inner_) continue;
+      const auto key = has_key ? std::optional<std::string_view>(inner_key_) : std::nullopt;
+      if (partitions_) {
+        partitions_->add_inner_row({key.value_or(""), encode_inner_row()});
+      } else {
+        table_.insert_row(key, encode_inner_row());
+        if (is_table_full()) partitions_ = std::make_unique<JoinPartitions>(runtime_, table_);
       }
     }
     is_built_ = true;
@@ -259,6 +352,10 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   RowStore matched_row_ids_;  // Of the rows that are marked with `start_number_`.
   JoinTable::Row* next_row_ = nullptr;
   std::optional<std::size_t> unmatched_row_index_;  // Present after the last outer row.
+  std::unique_ptr<JoinPartitions> partitions_;      // Present after a spill.
+  Value outer_row_number_;
+  ExternalSorter ordered_rows_;  // By that number.
+  bool is_output_sorted_ = false;
 };
 
 }  // namespace

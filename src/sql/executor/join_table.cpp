@@ -18,7 +18,16 @@ void JoinTable::insert_row(std::optional<std::string_view> key, std::string_view
       store_.append_row({reinterpret_cast<const char*>(&key_number), sizeof(key_number)}, values));
 }
 
+std::optional<KeyedRow> JoinTable::read_row(RowStore::Position& position) const {
+  const std::optional<std::string_view> stored_row = store_.read_row(position);
+  if (!stored_row) return std::nullopt;
+  const auto key_number = storage::load_unaligned<KeyNumber>(stored_row->data());
+  return KeyedRow{key_number == 0 ? "" : keys_.get_key(key_number - 1),
+                  stored_row->substr(sizeof(key_number))};
+}
+
 void JoinTable::link_row(std::string_view stored_row) {
+  row_size_ += sizeof(Row) + stored_row.size();
   KeyNumber key_number = 0;
   std::memcpy(&key_number, stored_row.data(), sizeof(key_number));
   stored_row.remove_prefix(sizeof(key_number));
@@ -40,6 +49,7 @@ JoinTable::Row& JoinTable::get_row(RowId id) {
 }
 
 void JoinTable::clear() {
+  row_size_ = 0;
   keys_.clear();
   first_rows_.clear();
   other_rows_.clear();

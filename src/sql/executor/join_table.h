@@ -36,6 +36,13 @@ class JoinTable {
 
   // A row without a key is in no list.
   void insert_row(std::optional<std::string_view> key, std::string_view values);
+  // In these two, an empty key stands for none. Rows are read in input order.
+  void insert_row(KeyedRow row) {
+    insert_row(row.key.empty() ? std::nullopt : std::optional(row.key), row.row);
+  }
+  [[nodiscard]] std::optional<KeyedRow> read_row(RowStore::Position& position) const;
+  [[nodiscard]] std::size_t get_key_count() const { return keys_.get_key_count(); }
+  [[nodiscard]] std::size_t get_size_bytes() const { return keys_.get_size_bytes() + row_size_; }
   [[nodiscard]] Row* find_first_row(std::string_view key) {
     const std::optional<std::size_t> index = keys_.find_key(key);
     return index ? &first_rows_[*index] : nullptr;
@@ -64,6 +71,7 @@ class JoinTable {
   // Parallel to `keys_`, so that a probe reaches its first match without another indirection.
   ChunkedVector<Row> first_rows_;
   ChunkedVector<Row> other_rows_;
+  std::size_t row_size_ = 0;  // Of all rows.
 };
 
 }  // namespace holdfast::sql

@@ -7,12 +7,20 @@
 
 #include "common/fiber.h"
 #include "sql/executor/run_plan.h"
+#include "sql/types/storage_encoding.h"
+#include "storage/checksum.h"
 
 namespace holdfast::sql {
 namespace {
 
 // A smaller state is loaded at each step, so that an idle cursor does not occupy an executor.
 constexpr std::size_t kMinRetainedLoadCost = std::size_t{16} << 10;
+
+std::uint64_t compute_row_checksum(std::span<const Value> row) {
+  std::string bytes;
+  for (const Value& value : row) append_stored_value(bytes, value);
+  return storage::compute_checksum(bytes);
+}
 
 }  // namespace
 
@@ -28,7 +36,7 @@ PlanExecutor::PlanExecutor(StatementPlanPtr plan, ExecutionContext& context)
   work_tables_.reserve(plan_->ctes.size());
   for (const CtePlan& cte : plan_->ctes) {
     ctes_.emplace_back(cte, *this);
-    work_tables_.emplace_back(runtime_);
+    work_tables_.emplace_back(runtime_, RowStore::Spilling::kWhenFull);
   }
   subqueries_.reserve(plan_->subqueries.size());
   for (const SubqueryPlan& subquery : plan_->subqueries) {
@@ -61,6 +69,12 @@ PlanExecutor::StepResult PlanExecutor::run_step(ExecutionContext& context, RowSi
   context.running_plan = plan_.get();
   const absl::Cleanup end_plan = [&] { context.running_plan = nullptr; };
   can_pause_ = plan_->can_pause && (options.pause.storage != nullptr || options.is_repetition);
+  // A pause after a spill may have to read all rows ahead, which would hasten their side effects.
+  const bool defers_effects =
+      can_pause_ && options.pause.has_row_limit &&
+      (plan_->read_ahead.has_root_side_effects || plan_->read_ahead.has_output_side_effects);
+  runtime_.get_spill_policy().set_enabled(
+      !defers_effects && context.access.get_temporary_space().create_file != nullptr);
   StepResult result;
   std::exception_ptr failure;
   try {
@@ -89,7 +103,8 @@ void PlanExecutor::produce_rows(RowSink& sink, const StepOptions& options, StepR
     if (!plan_->columns || sink.write_row(result_.get_row()) || !can_pause_) continue;
     if (!options.is_repetition && !result_.is_finished()) {
       const std::size_t size = runtime_.get_charged_size();
-      result.state = pause_execution(options.pause, size - std::min(size, initial_size));
+      result.state =
+          pause_execution(options, result.row_count, size - std::min(size, initial_size));
     }
     return;
   }
@@ -103,15 +118,55 @@ void PlanExecutor::start_step(const StepOptions& options) {
   if (std::exchange(has_retained_state_, false)) return;
   if (options.state != nullptr && options.state->has_started()) {
     OperatorState state(runtime_, options.pause.storage, pause_history_, *options.state);
-    return serialize_state(state);
+    serialize_state(state);
+  } else {
+    if (!options.is_repetition) evaluator_.test_condition(plan_->operand_check);
+    result_.start_rows();
   }
-  if (!options.is_repetition) evaluator_.test_condition(plan_->operand_check);
-  result_.start_rows();
+  if (options.state != nullptr && options.state->replay.row_count > 0)
+    replay_rows(options.state->replay);
 }
 
-QueryState PlanExecutor::pause_execution(const PauseOptions& options, std::size_t new_buffer_size) {
-  OperatorState state(runtime_, options.storage, pause_history_);
-  result_.read_ahead(new_buffer_size, options.has_row_limit, state);
+void PlanExecutor::replay_rows(const ReplayPosition& position) {
+  runtime_.get_spill_policy().set_work_size(position.work_size);
+  std::uint64_t row_count = 0;
+  while (row_count < position.row_count && result_.read_next()) ++row_count;
+  if (row_count == position.row_count && runtime_.get_spill_policy().is_reproducible() &&
+      compute_row_checksum(result_.get_row()) == position.last_row_checksum)
+    return;
+  throw SqlException(
+      {.sqlstate = sqlstate::kSerializationFailure,
+       .message = "could not continue a query that used temporary files",
+       .detail =
+           "This node computed its rows in another order, as it does when it is short of memory.",
+       .hint = "Retry the transaction."});
+}
+
+// Without a row limit, the session runs nothing else before the last row.
+bool PlanExecutor::can_replay(const PauseOptions& options) {
+  return !plan_->effects.uses_shared_state && !plan_->effects.locks_rows &&
+         !(options.has_row_limit && plan_->read_ahead.depends_on_settings) &&
+         unlocked_reads_.is_empty() && runtime_.get_spill_policy().is_reproducible();
+}
+
+QueryState PlanExecutor::keep_execution(const QueryState* previous_state, std::uint64_t row_count,
+                                        std::uint64_t last_row_checksum) {
+  QueryState state = previous_state != nullptr ? *previous_state : QueryState();
+  state.replay = {state.replay.row_count + row_count, last_row_checksum,
+                  runtime_.get_spill_policy().get_work_size(runtime_.get_context())};
+  for (const OperatorPtr& plan_operator : operators_) plan_operator->finish_step();
+  has_retained_state_ = true;
+  return state;
+}
+
+QueryState PlanExecutor::pause_execution(const StepOptions& options, std::uint64_t row_count,
+                                         std::size_t new_buffer_size) {
+  if (runtime_.has_spilled() && can_replay(options.pause))
+    return keep_execution(options.state, row_count, compute_row_checksum(result_.get_row()));
+  OperatorState state(runtime_, options.pause.storage, pause_history_);
+  // The rows that are read ahead are bounded by the size of the buffers, so those need not spill.
+  runtime_.get_spill_policy().set_enabled(runtime_.has_spilled());
+  result_.read_ahead(new_buffer_size, options.pause.has_row_limit, state);
   if (!result_.needs_operators()) release_operators();
   for (const OperatorPtr& plan_operator : operators_) plan_operator->finish_step();
   serialize_state(state);

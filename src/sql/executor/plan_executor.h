@@ -75,7 +75,12 @@ class PlanExecutor final : private SubqueryEvaluator {
   Value evaluate_subquery(const Expression& expression) override;
   void produce_rows(RowSink& sink, const StepOptions& options, StepResult& result);
   void start_step(const StepOptions& options);
-  QueryState pause_execution(const PauseOptions& options, std::size_t new_buffer_size);
+  void replay_rows(const ReplayPosition& position);
+  [[nodiscard]] bool can_replay(const PauseOptions& options);
+  QueryState pause_execution(const StepOptions& options, std::uint64_t row_count,
+                             std::size_t new_buffer_size);
+  QueryState keep_execution(const QueryState* previous_state, std::uint64_t row_count,
+                            std::uint64_t last_row_checksum);
   void serialize_state(OperatorState& state);
   void release_operators();
 

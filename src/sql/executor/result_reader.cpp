@@ -1,6 +1,7 @@
 #include "sql/executor/result_reader.h"
 
 #include <algorithm>
+#include <limits>
 #include <string>
 
 #include "sql/types/storage_encoding.h"
@@ -54,6 +55,7 @@ bool ResultReader::read_queued_row() {
 void ResultReader::read_ahead(std::size_t buffer_size, bool has_row_limit, OperatorState& state) {
   const ReadAheadPlan& plan = plan_.read_ahead;
   const bool reads_all_rows = has_row_limit && plan.reads_all_rows;
+  if (evaluator_.get_runtime().has_spilled()) buffer_size = std::numeric_limits<std::size_t>::max();
   if (plan_.is_single_scan || !queue_.is_empty() || is_root_finished_ ||
       (has_row_limit && plan.has_root_side_effects) ||
       (!reads_all_rows && buffer_size < kMinBufferSizeForReadAhead)) {

@@ -33,6 +33,7 @@ class ResultReader {
   [[nodiscard]] bool is_finished() const;
 
   // The first step of a pause. `buffer_size` is the memory that the operators would have to mirror.
+  // After a spill, it reads all rows.
   void read_ahead(std::size_t buffer_size, bool has_row_limit, OperatorState& state);
   // Returns whether the remaining rows depend on any operator or subquery.
   [[nodiscard]] bool needs_operators() const;

@@ -96,6 +96,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   }
 
   void finish_step() override {
+    is_paused_ = true;
     if (current_key_ && (scanner_ || node_.is_unique_lookup)) resume_key_ = *current_key_;
     current_key_.reset();
     scanner_.reset();

@@ -1,3 +1,4 @@
+#include "sql/executor/external_sorter.h"
 #include "sql/executor/plan_executor.h"
 
 namespace holdfast::sql {
@@ -24,21 +25,16 @@ class SortOperator final : public NodeOperator<SortNode> {
       sort_batch();
     }
     runtime_.check_interrupts();
-    restore_slots(
-        remaining_rows_.is_empty() ? sorter_.get_row(row_index_++) : remaining_rows_.pop_row(),
-        slots_, node_.kept_slots);
+    restore_slots(remaining_rows_.is_empty() ? sorter_.read_row().row : remaining_rows_.pop_row(),
+                  slots_, node_.kept_slots);
     return true;
   }
 
   [[nodiscard]] bool is_finished() const override { return is_batch_finished() && !pending_row_; }
 
   void serialize_state(OperatorState& state) override {
-    for (; row_index_ < sorter_.get_row_count(); ++row_index_) {
-      runtime_.check_interrupts();
-      remaining_rows_.push_row(sorter_.get_row(row_index_), state);
-    }
+    while (sorter_.has_rows()) remaining_rows_.push_row(sorter_.read_row().row, state);
     is_started_ = true;
-    row_index_ = 0;
     sorter_.clear();
     remaining_rows_.serialize_rows(state);
     state.serialize_fields(row_limit_, pending_row_);
@@ -59,11 +55,10 @@ class SortOperator final : public NodeOperator<SortNode> {
   static constexpr std::size_t kMinBatchRowCount = 16;
 
   [[nodiscard]] bool is_batch_finished() const {
-    return row_index_ == sorter_.get_row_count() && remaining_rows_.is_empty();
+    return !sorter_.has_rows() && remaining_rows_.is_empty();
   }
 
   void clear_batch() {
-    row_index_ = 0;
     sorter_.clear();
     remaining_rows_.clear();
   }
@@ -109,11 +104,10 @@ class SortOperator final : public NodeOperator<SortNode> {
   Operator& input_;
   const std::span<const SortKey> presorted_keys_;
   const std::span<const SortKey> other_keys_;
-  RowSorter sorter_;
+  ExternalSorter sorter_;
   RowQueue remaining_rows_;  // Replaces `sorter_` at a pause.
   bool is_started_ = false;
   std::optional<std::uint64_t> row_limit_;
-  std::size_t row_index_ = 0;
   std::optional<std::string> pending_row_;  // The first row of the next batch.
   std::string key_;
   std::string last_prefix_;

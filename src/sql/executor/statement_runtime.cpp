@@ -7,6 +7,7 @@ namespace holdfast::sql {
 void StatementRuntime::charge_memory(std::size_t size) {
   charge_.set_size(charge_.get_size() + size);
   if (is_repetition_) return;
+  spill_policy_.observe_growth(charge_.get_size(), *context_);
   if (charge_.get_size() > context_->memory_limit) {
     throw SqlException(
         {.sqlstate = sqlstate::kOutOfMemory,

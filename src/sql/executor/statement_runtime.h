@@ -4,12 +4,14 @@
 #include <vector>
 
 #include "sql/execution_context.h"
+#include "sql/executor/spill_file.h"
+#include "sql/executor/spill_policy.h"
 #include "sql/types/value.h"
 
 namespace holdfast::sql {
 
-// What the parts of one running statement share: its context and its memory account. A cached
-// executor is reused by giving its runtime the next statement's context.
+// What the parts of one running statement share: its context, its memory account and its temporary
+// file. A cached executor is reused by giving its runtime the next statement's context.
 class StatementRuntime {
  public:
   explicit StatementRuntime(ExecutionContext& context)
@@ -40,6 +42,20 @@ class StatementRuntime {
   void release_memory(std::size_t size) { charge_.set_size(charge_.get_size() - size); }
   [[nodiscard]] std::size_t get_charged_size() const { return charge_.get_size(); }
 
+  [[nodiscard]] SpillPolicy& get_spill_policy() { return spill_policy_; }
+  [[nodiscard]] bool is_buffer_full(std::size_t size) {
+    return spill_policy_.is_buffer_full(size, *context_);
+  }
+  [[nodiscard]] bool is_hash_table_full(std::size_t size) {
+    return spill_policy_.is_hash_table_full(size, *context_);
+  }
+  [[nodiscard]] SpillFile& open_spill_file() {
+    if (spill_file_ == nullptr) spill_file_ = std::make_unique<SpillFile>(get_access());
+    return *spill_file_;
+  }
+  // If so, the operators cannot save their state any more.
+  [[nodiscard]] bool has_spilled() const { return spill_file_ != nullptr; }
+
   // Charges a computed value for as long as the statement has a copy of it, unless it is small.
   void charge_value(const Value& value) {
     if (value.get_heap_size() >= kMinChargedValueSize) [[unlikely]] {
@@ -51,6 +67,8 @@ class StatementRuntime {
     charged_values_.clear();
     new_value_size_ = 0;
     charge_.set_size(0);
+    spill_file_.reset();
+    spill_policy_ = {};
   }
 
  private:
@@ -60,6 +78,8 @@ class StatementRuntime {
 
   ExecutionContext* context_;
   MemoryCharge charge_;
+  SpillPolicy spill_policy_;
+  std::unique_ptr<SpillFile> spill_file_;
   std::vector<Value> charged_values_;
   std::size_t new_value_size_ = 0;  // Since the last search for unused ones.
   bool is_repetition_ = false;

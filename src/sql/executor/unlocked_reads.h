@@ -33,6 +33,7 @@ class UnlockedReadSet {
   // instead of the snapshot's.
   void use_latest_version(TreeId tree_id, std::string_view key);
 
+  [[nodiscard]] bool is_empty() const { return !has_reads_; }
   // Passes the reads to the session, and returns whether the step had any.
   bool finish_step() { return has_reads_ && flush_last_batch(); }
 

@@ -14,7 +14,7 @@ struct RowRange {
   std::int64_t end = 0;
 };
 
-// The row count of a partition that is read lazily. The sum of two indexes does not overflow.
+// The row count of a partition until its end is read. The sum of two indexes does not overflow.
 constexpr std::int64_t kUnknownPartitionSize = std::int64_t{1} << 61;
 
 // A row and its neighbourhood in its partition.
@@ -53,6 +53,11 @@ class WindowFunction {
   [[nodiscard]] bool reads_rows() const {
     return call_.kind != Kind::kRowNumber && call_.kind != Kind::kRank &&
            call_.kind != Kind::kDenseRank;
+  }
+
+  [[nodiscard]] bool reads_peers() const {
+    return call_.kind != Kind::kRowNumber && call_.kind != Kind::kLag &&
+           call_.kind != Kind::kLead && (call_.kind != Kind::kAggregate || !call_.is_rows_frame);
   }
 
   void serialize_state(OperatorState& state) {
@@ -120,9 +125,17 @@ class WindowFunction {
     return evaluator_.evaluate_expression(*call_.arguments[argument_index]);
   }
 
+  bool evaluate_arguments(std::int64_t row_index) {
+    load_row_(row_index);
+    return evaluator_.test_condition(call_.filter) &&
+           evaluator_.evaluate_arguments(*call_.aggregate, arguments_);
+  }
+
   // Loads the arguments of the aggregate, and returns whether the row counts. Frames only advance,
   // so no frame has a row that is skipped here.
   bool load_arguments(std::int64_t row_index) {
+    if (call_.frame_start.kind == WindowFrameBound::Kind::kUnboundedPreceding)
+      return evaluate_arguments(row_index);
     const auto index = static_cast<std::size_t>(row_index);
     while (argument_rows_.get_row_count() < index) argument_rows_.append_row({});
     if (argument_rows_.get_row_count() > index) {
@@ -131,9 +144,7 @@ class WindowFunction {
       for (Value& argument : arguments_) read_stored_value(row, argument);
       return true;
     }
-    load_row_(row_index);
-    const bool is_included = evaluator_.test_condition(call_.filter) &&
-                             evaluator_.evaluate_arguments(*call_.aggregate, arguments_);
+    const bool is_included = evaluate_arguments(row_index);
     row_.clear();
     append_stored_value(row_, Value::from_bool(is_included));
     if (is_included) {
@@ -224,9 +235,18 @@ class WindowFunction {
     return read_value(frame.begin + number.get_integer() - 1, frame);
   }
 
-  // A frame's end never moves back, so the state is kept for as long as its start does not move.
+  // Stops early if the accumulator cannot remove a row.
+  void remove_rows_before(std::int64_t row_index) {
+    for (std::int64_t& begin = accumulated_rows_.begin; begin < row_index; ++begin) {
+      runtime_.check_interrupts();
+      if (load_arguments(begin) && !accumulator_->try_remove_row(arguments_)) return;
+    }
+  }
+
+  // Neither bound of a frame ever moves back.
   Value aggregate_frame(RowRange frame) {
     const Function& function = *call_.aggregate->function;
+    if (accumulator_ && frame.begin < accumulated_rows_.end) remove_rows_before(frame.begin);
     if (!accumulator_ || frame.begin != accumulated_rows_.begin) {
       reset_accumulator();
       accumulator_ = function.create_accumulator();
@@ -256,7 +276,7 @@ class WindowFunction {
   std::optional<Value> bucket_count_;
   std::int64_t start_offset_ = 0;
   std::int64_t end_offset_ = 0;
-  RowBuffer argument_rows_;
+  SpillingRowBuffer argument_rows_;  // Only for a frame whose start moves.
   std::vector<Value> arguments_;
   std::string row_;
   std::unique_ptr<Accumulator> accumulator_;
@@ -264,7 +284,7 @@ class WindowFunction {
   std::size_t charged_size_ = 0;
 };
 
-// Buffers one partition at a time.
+// Buffers one partition at a time, and only as far as the results so far have needed it.
 class WindowOperator final : public NodeOperator<WindowNode> {
  public:
   WindowOperator(const WindowNode& node, PlanExecutor& executor)
@@ -277,33 +297,36 @@ class WindowOperator final : public NodeOperator<WindowNode> {
           call, executor, [this](std::int64_t index) { load_row(index); },
           [this](std::int64_t max_count) { return count_rows(max_count); });
     }
+    reads_peers_ =
+        !node.order_keys.empty() && std::ranges::any_of(functions_, &WindowFunction::reads_peers);
+    keeps_rows_ = reads_peers_ || std::ranges::any_of(functions_, &WindowFunction::reads_rows);
   }
 
   void start_rows() override {
     finish_execution();
     for (WindowFunction& function : functions_) function.evaluate_frame_offsets();
     input_.start_rows();
-    if (node_.is_lazy) return start_lazy_partition(-1);
-    if (input_.read_next()) pending_row_ = encode_row();
+    start_partition();
   }
 
   void serialize_state(OperatorState& state) override {
-    state.serialize_fields(position_, first_row_index_, is_input_finished_, pending_row_);
+    loaded_row_index_.reset();
+    state.serialize_fields(position_, first_row_index_, is_partition_read_, pending_row_,
+                           partition_key_, order_key_);
     rows_.serialize_rows(state);
     for (WindowFunction& function : functions_) function.serialize_state(state);
-    if (node_.is_lazy ? !is_input_finished_ : pending_row_.has_value())
-      input_.serialize_state(state);
+    if (!is_partition_read_ || pending_row_) input_.serialize_state(state);
   }
 
   bool read_next() override {
-    if (++position_.row_index >= position_.row_count) {
-      if (!pending_row_) return false;
-      read_partition();
-    }
     runtime_.check_interrupts();
-    if (node_.is_lazy && count_rows(position_.row_index + 1) == position_.row_index) return false;
-    if (position_.row_index == position_.peers.end) start_peer_group();
-    loaded_row_index_.reset();
+    if (!has_row(position_.row_index + 1)) {
+      if (!pending_row_) return false;
+      start_partition();
+      restore_row(*std::exchange(pending_row_, std::nullopt));
+      add_current_row();
+    }
+    if (++position_.row_index == position_.peers.end) start_peer_group();
     for (WindowFunction& function : functions_) function.store_result(position_);
     load_row(position_.row_index);
     return true;
@@ -312,7 +335,8 @@ class WindowOperator final : public NodeOperator<WindowNode> {
   void finish_execution() override {
     clear_partition();
     pending_row_.reset();
-    trim_scratch_string(row_);
+    for (std::string* scratch : {&row_, &key_, &partition_key_, &order_key_})
+      trim_scratch_string(*scratch);
   }
 
  private:
@@ -330,8 +354,8 @@ class WindowOperator final : public NodeOperator<WindowNode> {
   }
 
   void start_peer_group() {
-    std::int64_t end = position_.row_index + 1;
-    while (end < position_.row_count && RowTag{get_row(end).front()} == RowTag::kLaterPeer) {
+    std::int64_t end = reads_peers_ ? position_.row_index + 1 : kUnknownPartitionSize;
+    while (reads_peers_ && has_row(end) && RowTag{get_row(end).front()} == RowTag::kLaterPeer) {
       runtime_.check_interrupts();
       ++end;
     }
@@ -343,31 +367,40 @@ class WindowOperator final : public NodeOperator<WindowNode> {
     return first_row_index_ + static_cast<std::int64_t>(rows_.get_row_count());
   }
 
-  [[nodiscard]] bool reads_rows() const {
-    return std::ranges::any_of(functions_, &WindowFunction::reads_rows);
+  void start_partition() {
+    clear_partition();
+    position_ = {.row_index = -1, .row_count = kUnknownPartitionSize};
+    is_partition_read_ = false;
   }
 
-  // Without keys, all rows are peers.
-  void start_lazy_partition(std::int64_t row_index) {
-    position_ = {row_index, kUnknownPartitionSize, {0, kUnknownPartitionSize}, 1};
-    is_input_finished_ = false;
-  }
+  bool has_row(std::int64_t index) { return count_rows(index + 1) > index; }
 
   // Reads the input until the partition has `max_count` rows. Returns how many of those exist.
   std::int64_t count_rows(std::int64_t max_count) {
-    while (node_.is_lazy && !is_input_finished_ && get_read_row_count() < max_count) {
+    while (!is_partition_read_ && get_read_row_count() < max_count) {
       // The input continues from the slots of its last row.
-      if (rows_.get_row_count() > 0) restore_row(get_row(get_read_row_count() - 1));
+      if (rows_.get_row_count() > 0) load_row(get_read_row_count() - 1);
       loaded_row_index_.reset();
-      is_input_finished_ = !input_.read_next();
-      if (is_input_finished_) break;
-      if (!reads_rows()) {
-        first_row_index_ = get_read_row_count();
-        rows_.clear();
+      if (!input_.read_next()) {
+        is_partition_read_ = true;
+      } else if (update_key(partition_key_, node_.partition_keys) && rows_.get_row_count() > 0) {
+        is_partition_read_ = true;
+        pending_row_ = encode_row();
+      } else {
+        add_current_row();
       }
-      rows_.append_row(encode_row());
     }
     return std::min(max_count, get_read_row_count());
+  }
+
+  void add_current_row() {
+    loaded_row_index_ = get_read_row_count();
+    if (!keeps_rows_) {
+      first_row_index_ = get_read_row_count();
+      rows_.clear();
+    }
+    const bool is_later_peer = reads_peers_ && !update_key(order_key_, node_.order_keys);
+    rows_.append_row(encode_row(is_later_peer ? RowTag::kLaterPeer : RowTag::kFirstPeer));
   }
 
   const std::string& encode_row(RowTag tag = RowTag::kFirstPeer) {
@@ -376,43 +409,33 @@ class WindowOperator final : public NodeOperator<WindowNode> {
     return row_;
   }
 
-  [[nodiscard]] std::string encode_keys(std::span<const TypedSlot> keys) const {
-    std::string key;
-    append_slot_keys(key, keys);
-    return key;
+  // Stores the current values of `slots` in `key`, and returns whether that has changed it.
+  bool update_key(std::string& key, std::span<const TypedSlot> slots) {
+    key_.clear();
+    append_slot_keys(key_, slots);
+    if (key_ == key) return false;
+    key = key_;
+    return true;
   }
 
   void clear_partition() {
     position_ = {};
+    loaded_row_index_.reset();
     first_row_index_ = 0;
     rows_.clear();
     for (WindowFunction& function : functions_) function.clear_partition();
   }
 
-  void read_partition() {
-    clear_partition();
-    restore_row(*std::exchange(pending_row_, std::nullopt));
-    const std::string partition_key = encode_keys(node_.partition_keys);
-    std::string order_key = encode_keys(node_.order_keys);
-    for (RowTag tag = RowTag::kFirstPeer;;) {
-      rows_.append_row(encode_row(tag));
-      ++position_.row_count;
-      if (!input_.read_next()) break;
-      if (encode_keys(node_.partition_keys) != partition_key) {
-        pending_row_ = encode_row();
-        break;
-      }
-      std::string key = encode_keys(node_.order_keys);
-      tag = key == order_key ? RowTag::kLaterPeer : RowTag::kFirstPeer;
-      order_key = std::move(key);
-    }
-  }
-
   Operator& input_;
   std::vector<WindowFunction> functions_;
-  RowBuffer rows_;
-  std::int64_t first_row_index_ = 0;  // Of `rows_`. A lazy window drops rows that no call reads.
-  bool is_input_finished_ = false;    // For a lazy window.
+  bool reads_peers_ = false;  // Otherwise all rows of a partition count as peers.
+  bool keeps_rows_ = false;   // Otherwise `rows_` has only the last row that was read.
+  SpillingRowBuffer rows_;
+  std::int64_t first_row_index_ = 0;  // Of `rows_`.
+  bool is_partition_read_ = false;
+  std::string partition_key_;  // These two are those of the last row that was read.
+  std::string order_key_;
+  std::string key_;
   WindowPosition position_;
   std::optional<std::int64_t> loaded_row_index_;
   std::optional<std::string> pending_row_;  // The first row of the next partition.

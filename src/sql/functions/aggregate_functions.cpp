@@ -12,8 +12,29 @@ namespace {
 
 using enum TypeId;
 
-class CountAccumulator final : public Accumulator {
+// `Derived` has merge_state(const Derived& later, const CallContext&).
+template <typename Derived>
+class MergeableAccumulator : public Accumulator {
  public:
+  [[nodiscard]] bool can_merge() const final { return true; }
+  void merge_rows(const Accumulator& later, const CallContext& context) final {
+    static_cast<Derived&>(*this).merge_state(static_cast<const Derived&>(later), context);
+  }
+
+ private:
+  friend Derived;
+  MergeableAccumulator() = default;
+};
+
+class CountAccumulator final : public MergeableAccumulator<CountAccumulator> {
+ public:
+  bool try_remove_row(Arguments) override {
+    --row_count_;
+    return true;
+  }
+  void merge_state(const CountAccumulator& later, const CallContext&) {
+    row_count_ += later.row_count_;
+  }
   void add_row(Arguments, const CallContext&) override { ++row_count_; }
   [[nodiscard]] Value get_result(const CallContext&) const override {
     return Value::from_integer(row_count_);
@@ -47,8 +68,11 @@ class FoldAccumulator : public Accumulator {
 
 // Keeps the last input unless `Predicate` prefers the state.
 template <typename Predicate>
-class ExtremeAccumulator final : public Accumulator {
+class ExtremeAccumulator final : public MergeableAccumulator<ExtremeAccumulator<Predicate>> {
  public:
+  void merge_state(const ExtremeAccumulator& later, const CallContext& context) {
+    if (!later.state_.is_null()) add_row({&later.state_, 1}, context);
+  }
   void add_row(Arguments arguments, const CallContext& context) override {
     if (state_.is_null() ||
         !Predicate()(compare_values(context.result_type, state_, arguments[0]), 0)) {
@@ -68,9 +92,8 @@ Value combine_bits(const Value& state, const Value& input, TypeId) {
   return Value::from_integer(Operation()(state.get_integer(), input.get_integer()));
 }
 
-// `type` is numeric, interval, float4 or float8.
+// `type` is interval, float4 or float8.
 Value add_values(const Value& left, const Value& right, TypeId type) {
-  if (type == kNumeric) return add_numerics(left, right);
   if (type == kInterval) {
     return Value::from_interval(add_intervals(left.get_interval(), right.get_interval()));
   }
@@ -84,7 +107,6 @@ class AverageAccumulator final : public FoldAccumulator<add_values> {
   [[nodiscard]] Value get_result(const CallContext& context) const override {
     const Value sum = FoldAccumulator::get_result(context);
     if (sum.is_null()) return {};
-    if (context.result_type == kNumeric) return divide_numerics(sum, make_numeric(get_row_count()));
     const auto divisor = static_cast<double>(get_row_count());
     return context.result_type == kInterval
                ? Value::from_interval(divide_interval(sum.get_interval(), divisor))
@@ -92,9 +114,77 @@ class AverageAccumulator final : public FoldAccumulator<add_values> {
   }
 };
 
+// Small inputs with the scale of the first one are added as integers.
 template <bool kIsAverage>
-class IntegerSumAccumulator final : public Accumulator {
+class NumericSumAccumulator final : public MergeableAccumulator<NumericSumAccumulator<kIsAverage>> {
  public:
+  void add_row(Arguments arguments, const CallContext&) override {
+    const Value& input = arguments[0];
+    if (row_count_++ == 0 && input.get_kind() == Value::Kind::kSmallNumeric)
+      scale_ = input.get_small_numeric().scale;
+    if (has_common_scale(input)) {
+      coefficient_sum_ += input.get_small_numeric().coefficient;
+    } else {
+      add_other_value(input);
+    }
+  }
+  // The scale of the result is the largest of its inputs, so all must have the same.
+  bool try_remove_row(Arguments arguments) override {
+    if (!other_sum_.is_null() || row_count_ == 1) return false;
+    coefficient_sum_ -= arguments[0].get_small_numeric().coefficient;
+    --row_count_;
+    return true;
+  }
+  void merge_state(const NumericSumAccumulator& later, const CallContext&) {
+    if (later.row_count_ == 0) return;
+    if (row_count_ == 0) scale_ = later.scale_;
+    row_count_ += later.row_count_;
+    if (scale_ != later.scale_ || !later.other_sum_.is_null())
+      return add_other_value(later.compute_sum());
+    coefficient_sum_ += later.coefficient_sum_;
+  }
+
+  [[nodiscard]] Value get_result(const CallContext&) const override {
+    if (row_count_ == 0) return {};
+    return kIsAverage ? divide_numerics(compute_sum(), make_numeric(row_count_)) : compute_sum();
+  }
+  [[nodiscard]] std::size_t get_heap_size() const override { return other_sum_.get_heap_size(); }
+  void serialize_state(ValueArchive& archive) override {
+    archive.serialize_bits(coefficient_sum_);
+    archive.serialize_fields(other_sum_, row_count_, scale_);
+  }
+
+ private:
+  [[nodiscard]] bool has_common_scale(const Value& input) const {
+    return input.get_kind() == Value::Kind::kSmallNumeric &&
+           input.get_small_numeric().scale == scale_;
+  }
+  void add_other_value(const Value& value) {
+    other_sum_ = other_sum_.is_null() ? value : add_numerics(other_sum_, value);
+  }
+  [[nodiscard]] Value compute_sum() const {
+    const Value sum = make_scaled_numeric(coefficient_sum_, scale_);
+    return other_sum_.is_null() ? sum : add_numerics(sum, other_sum_);
+  }
+
+  std::int64_t row_count_ = 0;
+  Int128 coefficient_sum_ = 0;
+  Value other_sum_;
+  std::int32_t scale_ = 0;
+};
+
+template <bool kIsAverage>
+class IntegerSumAccumulator final : public MergeableAccumulator<IntegerSumAccumulator<kIsAverage>> {
+ public:
+  bool try_remove_row(Arguments arguments) override {
+    sum_ -= arguments[0].get_integer();
+    --row_count_;
+    return true;
+  }
+  void merge_state(const IntegerSumAccumulator& later, const CallContext&) {
+    sum_ += later.sum_;
+    row_count_ += later.row_count_;
+  }
   void add_row(Arguments arguments, const CallContext&) override {
     sum_ += arguments[0].get_integer();
     ++row_count_;
@@ -251,7 +341,9 @@ void add_aggregate_functions(FunctionBuilder& builder) {
     builder.add_aggregate<OrAccumulator>("bit_or", {type}, type);
     builder.add_aggregate<FoldAccumulator<combine_bits<std::bit_xor<>>>>("bit_xor", {type}, type);
   }
-  for (const TypeId type : {kNumeric, kFloat4, kFloat8, kInterval}) {
+  builder.add_aggregate<NumericSumAccumulator<false>>("sum", {kNumeric}, kNumeric);
+  builder.add_aggregate<NumericSumAccumulator<true>>("avg", {kNumeric}, kNumeric);
+  for (const TypeId type : {kFloat4, kFloat8, kInterval}) {
     builder.add_aggregate<FoldAccumulator<add_values>>("sum", {type}, type);
     builder.add_aggregate<AverageAccumulator>("avg", {type}, type == kFloat4 ? kFloat8 : type);
   }

@@ -40,6 +40,12 @@ class Accumulator {
 
   // Precondition for a strict aggregate: no argument is NULL; the caller skips such rows.
   virtual void add_row(Arguments arguments, const CallContext& context) = 0;
+  // Undoes the oldest add_row(), unless the result would differ from never having added that row.
+  virtual bool try_remove_row(Arguments /*arguments*/) { return false; }
+  // Returns whether merge_rows() gives exactly the result of adding the rows one by one.
+  [[nodiscard]] virtual bool can_merge() const { return false; }
+  // Adds the rows of `later`, which has the same class. Precondition: can_merge().
+  virtual void merge_rows(const Accumulator& /*later*/, const CallContext& /*context*/) {}
   // Does not change the state, so a window frame may add more rows afterwards.
   [[nodiscard]] virtual Value get_result(const CallContext& context) const = 0;
   // The approximate heap bytes that grow with the input, for the statement's memory limit.

@@ -264,6 +264,8 @@ class JoinSearch {
       path.total_cost += cost;
       add_join(std::move(path));
     };
+    join.keeps_order =
+        (outer.path.is_ordered && !order_.keys.empty()) || outer.path.ordered_prefix.key_count > 0;
     add_hash_join(make_hash_join(join, outer.path, plans.full_path, rows), locking_items_[index]);
     if (std::optional<Path> path =
             make_swapped_hash_join(std::move(join), outer.path, plans.full_path, rows)) {
@@ -291,6 +293,7 @@ class JoinSearch {
       join.kind = kind == JoinKind::kSemi ? JoinKind::kRightSemi : JoinKind::kRight;
     }
     std::swap(join.inner_keys, join.outer_keys);
+    join.keeps_order = false;
     Path path = make_hash_join(std::move(join), inner, outer, rows);
     path.is_ordered = false;
     path.ordered_prefix = {};

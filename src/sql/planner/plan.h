@@ -191,6 +191,7 @@ struct HashJoinNode {
   // `inner` filters a CTE that locks rows or is volatile. A probe reads a row of it only after the
   // matches that are already buffered, so the effects are those of a nested loop.
   bool is_lazy = false;
+  bool keeps_order = false;  // Also after a spill, which then needs a sort.
 };
 
 // Produces one row for each group, in the slots of `group_keys` and `calls`, which no input node
@@ -204,6 +205,7 @@ struct AggregateNode {
   // The rows of a group are adjacent, and groups are returned in input order. Otherwise they are
   // hashed, and returned in any deterministic order.
   bool is_input_grouped = false;
+  std::vector<Slot> input_slots;  // Those that `dependent_values` and `calls` read.
 };
 
 struct SortKey {
@@ -231,6 +233,7 @@ struct DistinctNode {
   PlanPtr input;
   std::vector<TypedSlot> keys;
   bool is_input_grouped = false;
+  std::vector<Slot> kept_slots;  // Includes the keys.
 };
 
 // `limit` and `offset` are int8 and may be null. They are evaluated at each start. NULL means no
@@ -244,15 +247,13 @@ struct LimitNode {
 
 // Computes the calls of one window. The input is sorted by the partition keys and then the order
 // keys, and that order is kept. Looking ahead overwrites `kept_slots`, so the node restores the
-// last row that it read before it advances the input, or it buffers the whole input.
+// last row that it read before it advances the input. It reads a row only once a result needs it.
 struct WindowNode {
   PlanPtr input;
   std::vector<TypedSlot> partition_keys;
   std::vector<TypedSlot> order_keys;
   std::vector<WindowCall> calls;
   std::vector<Slot> kept_slots;  // Includes the keys and the slots that the calls read.
-  // There are no keys, and an input row is read only once a result needs it.
-  bool is_lazy = false;
 };
 
 // Concatenates the inputs, storing the outputs of each in `slots`.
@@ -356,6 +357,7 @@ struct ReadAheadPlan {
   std::vector<Slot> output_slots;        // The slots of the root that those outputs read.
   // As in PostgreSQL, the first fetch computes all rows, with its settings, and reports any error.
   bool reads_all_rows = false;
+  bool depends_on_settings = false;  // It calls a stable function.
 };
 
 struct StatementPlan {

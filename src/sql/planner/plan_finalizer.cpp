@@ -66,7 +66,8 @@ class Finalizer {
             defers_effects && (has_root_effects || state_.statement.changes_settings),
         .has_output_side_effects = defers_effects && has_output_effects,
         .reads_all_rows = !defers_effects && (is_final_sort(*root.plan) ||
-                                              (has_stable_call_ && has_sort_or_distinct_))};
+                                              (has_stable_call_ && has_sort_or_distinct_)),
+        .depends_on_settings = has_stable_call_};
     if (plan_.read_ahead.has_output_side_effects)
       plan_.read_ahead.output_slots = get_kept_slots(start, start);
   }
@@ -403,13 +404,16 @@ class Finalizer {
   void finalize_node(AggregateNode& node) {
     remove_unneeded_assignments(node.dependent_values);
     remove_unneeded_calls(node.calls);
-    finalize_assignments(node.group_keys);
     finalize_assignments(node.dependent_values);
     for (AggregateCall& call : node.calls) {
       visit_expressions(call, get_visitor());
       writes_.push_back(call.result_slot);
     }
+    const Position consumer = get_position();
+    finalize_assignments(node.group_keys);
+    const Position start = get_position();
     finalize_input(node.input);
+    node.input_slots = get_kept_slots(start, consumer);
   }
 
   // Returns the slots that a node must keep to buffer the rows of `input`.
@@ -432,8 +436,9 @@ class Finalizer {
   }
 
   void finalize_node(DistinctNode& node) {
-    for (const TypedSlot& key : node.keys) record_read(key.slot);
-    finalize_input(node.input);
+    SlotSet key_slots;
+    for (const TypedSlot& key : node.keys) key_slots.insert(key.slot);
+    node.kept_slots = finalize_buffered_input(node.input, key_slots);
   }
 
   void finalize_node(LimitNode& node) {
@@ -452,9 +457,7 @@ class Finalizer {
     SlotSet key_slots;
     for (const TypedSlot& key : node.partition_keys) key_slots.insert(key.slot);
     for (const TypedSlot& key : node.order_keys) key_slots.insert(key.slot);
-    const bool has_effects = finalize_in_context(
-        context_, [&] { node.kept_slots = finalize_buffered_input(node.input, key_slots); });
-    node.is_lazy = state_.defers_side_effects && key_slots.empty() && has_effects;
+    node.kept_slots = finalize_buffered_input(node.input, key_slots);
   }
 
   void finalize_node(AppendNode& node) {

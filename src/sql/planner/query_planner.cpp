@@ -52,6 +52,20 @@ std::vector<SortExpression> list_window_keys(const BoundWindow& window) {
   return keys;
 }
 
+// Returns whether the first rows of `query` need only the first rows of its only window's input.
+bool is_window_streamed(const BoundQuery& query) {
+  const BoundWindow& window = query.windows.front();
+  const auto reads_whole_partition = [](const WindowCall& call) {
+    using Kind = WindowCall::Kind;
+    return call.frame_end.kind == WindowFrameBound::Kind::kUnboundedFollowing ||
+           call.kind == Kind::kNtile || call.kind == Kind::kPercentRank ||
+           call.kind == Kind::kCumulativeDistribution;
+  };
+  return query.windows.size() == 1 && !window.order_by.empty() && query.distinct_keys.empty() &&
+         is_order_prefix(query.order_by, list_window_keys(window)) &&
+         std::ranges::none_of(window.calls, reads_whole_partition);
+}
+
 bool is_distinct_after_sort(const BoundQuery& query) {
   return query.is_distinct_on && !query.order_by.empty();
 }
@@ -119,9 +133,11 @@ class QueryPlanner {
   }
 
   [[nodiscard]] OrderRequest make_row_request() const {
-    if (!query_.windows.empty())
-      return can_skip_rows() ? OrderRequest{.keys = list_window_keys(query_.windows.front())}
-                             : OrderRequest{};
+    if (!query_.windows.empty()) {
+      if (!can_skip_rows()) return {};
+      return {.keys = list_window_keys(query_.windows.front()),
+              .row_goal = is_window_streamed(query_) ? row_goal_ : kAllRows};
+    }
     OrderRequest order{.keys = query_.order_by, .row_goal = row_goal_};
     if (!can_skip_rows()) return order;
     order.accepts_prefix = query_.generator_levels.empty();

@@ -6,8 +6,10 @@
 
 #include "common/fiber.h"
 #include "common/overloaded.h"
+#include "sql/binder/expression_builder.h"
 #include "sql/planner/condition_order.h"
 #include "sql/planner/join_removal.h"
+#include "sql/planner/key_conditions.h"
 #include "sql/planner/prefilters.h"
 
 namespace holdfast::sql {
@@ -248,6 +250,28 @@ void move_having_to_where(BoundQuery& query) {
   });
 }
 
+// Returns the LIMIT that `condition` implies if it bounds a row_number() of all rows, or null.
+ExpressionPtr find_row_number_limit(const BoundQuery& query, const Expression& condition) {
+  if (query.windows.size() != 1 || !query.windows[0].partition_by.empty() ||
+      !query.order_by.empty() || !query.distinct_keys.empty())
+    return nullptr;
+  for (const KeyComparison& comparison : get_key_comparisons(condition)) {
+    const auto is_operand = [&](const WindowCall& call) {
+      return call.kind == WindowCall::Kind::kRowNumber &&
+             comparison.operand->kind == ExpressionKind::kSlot &&
+             comparison.operand->index == call.result_slot;
+    };
+    if ((is_upper_bound(comparison.kind) || comparison.kind == ComparisonKind::kEqual) &&
+        !comparison.is_any && !comparison.value->has_slot && !can_fail(*comparison.value) &&
+        std::ranges::any_of(query.windows[0].calls, is_operand)) {
+      return make_expression(
+          ExpressionKind::kGreatest, TypeId::kInt8,
+          {comparison.value, make_constant(Value::from_integer(0), TypeId::kInt8)});
+    }
+  }
+  return nullptr;
+}
+
 // Returns whether `condition` keeps or drops whole window partitions and DISTINCT ON groups.
 bool keeps_partitions_whole(const BoundQuery& query, const Expression& condition) {
   if (query.windows.empty() && !query.is_distinct_on) return true;
@@ -321,6 +345,8 @@ BoundQuery push_down_conditions(const BoundQuery& query, const std::vector<Slot>
     ExpressionList& inner_conditions = query.is_aggregated ? result.having : result.conditions;
     if (inner_condition == nullptr || !keeps_partitions_whole(query, *inner_condition)) {
       remaining_conditions.push_back(condition);
+      if (inner_condition != nullptr && result.limit == nullptr)
+        result.limit = find_row_number_limit(query, *inner_condition);
     } else if (is_barrier && can_fail_on_row(*inner_condition)) {
       remaining_conditions.push_back(condition);
       append_prefilter(inner_condition, inner_conditions);
