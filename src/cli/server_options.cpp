@@ -196,6 +196,10 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
                      append_default("Threads for sessions; 0 runs them on the write thread",
                                     std::to_string(node.worker_count)),
                      node.worker_count, 0, kMaxWorkerCount),
+      define_integer("query_threads", "COUNT",
+                     append_default("Threads that share the large scans of queries",
+                                    std::to_string(node.query_thread_count)),
+                     node.query_thread_count, 0, kMaxWorkerCount),
       define_polling(node.polling_mode),
       define_log_level(command.log_level),
   };

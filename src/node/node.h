@@ -20,6 +20,7 @@ inline constexpr std::size_t kMaxWorkerCount = 64;
 
 // Returns 0 if the sessions should share the write thread.
 std::size_t choose_worker_count(std::size_t core_count);
+std::size_t choose_query_thread_count(std::size_t core_count);
 
 struct NodeOptions {
   // Call after a change of the cluster secret or the password.
@@ -49,6 +50,7 @@ struct NodeOptions {
   NodeCredentials credentials;
   PollingMode polling_mode = choose_polling_mode();
   std::size_t worker_count = choose_worker_count(get_usable_core_count());
+  std::size_t query_thread_count = choose_query_thread_count(get_usable_core_count());
 };
 
 // Runs one node, in the pool or in the pair whose record names it, until SIGTERM or

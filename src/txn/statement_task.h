@@ -79,6 +79,7 @@ class StatementTask {
   [[nodiscard]] Interrupts& get_interrupts() const { return *thread_.interrupts; }
   [[nodiscard]] MemoryBudget& get_memory_budget() const { return manager_.memory_budget; }
   [[nodiscard]] TemporarySpace& get_temporary_space() const { return manager_.temporary_space; }
+  [[nodiscard]] HelperPool* find_helper_pool() const { return manager_.helpers; }
   [[nodiscard]] CommitSequence get_published_sequence() const;
   // Above the ids of the transaction's write sets, and at most those of its later ones.
   [[nodiscard]] WriteId get_next_write_id() const;

@@ -16,6 +16,8 @@
 
 namespace holdfast {
 
+class HelperPool;
+
 // The transactional state of one node. It belongs to the write thread; see worker_link.h.
 struct TransactionManager {
   // `checkpoint` is a result of VersionStore::capture_checkpoint(), or empty. Called from a task.
@@ -82,6 +84,7 @@ struct TransactionManager {
   Scheduler& scheduler;
   MemoryBudget memory_budget;
   TemporarySpace temporary_space;
+  HelperPool* helpers = nullptr;  // Null if queries do not run in parallel.
   mutable MemoryCharge memory_charge{memory_budget};
   VersionStore versions;
   LockTable locks;

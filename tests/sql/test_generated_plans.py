@@ -15,7 +15,7 @@ SHAPES = {
     "make_merge_append": lambda plan: "Merge Append" in plan,
     "make_skip_scan": lambda plan: "= each value" in plan,
     "make_unused_join": lambda plan: "Join" not in plan,
-    "make_grouping": lambda plan: "HashAggregate" in plan,
+    "make_grouping": lambda plan: "Gather" in plan,
     "make_first_groups": lambda plan: "GroupAggregate" in plan,
     "make_hash_join": lambda plan: "Hash Cond" in plan,
     "make_window": lambda plan: "Sort" not in plan.split("WindowAgg")[-1],

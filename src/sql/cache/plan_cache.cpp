@@ -130,10 +130,11 @@ void PreparedPlan::plan_query(const StatementData& statement, const ast::Stateme
        .is_for_cursor = session_statement != nullptr &&
                         std::holds_alternative<DeclareCursorCommand>(session_statement->command),
        .is_for_explain = std::holds_alternative<ast::Explain>(syntax.node),
+       .is_only_described = !options.parameters.values,
        .statistics = &statistics},
       {get_function_registry(), catalog, context}));
   assumptions_ = statistics.take_assumptions(get_plan());
-  lacks_parameters_ = !options.parameters.values && statistics.lacks_parameters();
+  is_provisional_ = !options.parameters.values && statistics.was_used();
   read_set_ = catalog.get_read_set();
   outdated_table_ids_ = find_outdated_tables(list_written_tables(get_plan()), catalog);
   if (options.is_shared) bind_literals(statement);
@@ -215,8 +216,8 @@ bool PreparedPlan::parse_literals(const StatementData& statement, const FormatSe
 
 bool PreparedPlan::suits_values(std::span<const Value> parameters, std::span<const Value> literals,
                                 SampleCache& samples, ExecutionContext& context) {
-  return !lacks_parameters_ && (assumptions_ == nullptr ||
-                                assumptions_->test_values(parameters, literals, samples, context));
+  return !is_provisional_ && (assumptions_ == nullptr ||
+                              assumptions_->test_values(parameters, literals, samples, context));
 }
 
 BoundPlan PlanCache::bind_plan(const StatementData& statement, const PlanParameters& parameters,
@@ -262,7 +263,7 @@ BoundPlan PlanCache::find_plan(const StatementData& statement, const PlanParamet
     if (!plan->get_read_set().is_current(context.access,
                                          get_catalog_read_mode(context.concurrency_mode)) ||
         is_plan_outdated(plan->get_plan(), context.access) ||
-        (parameters.values && plan->lacks_parameters())) {
+        (parameters.values && plan->is_provisional())) {
       outdated_plans.push_back(plan);
     } else if (plan->parse_literals(statement, context.get_literal_settings(), bound.literals) &&
                (!parameters.values ||

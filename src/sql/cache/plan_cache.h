@@ -65,8 +65,8 @@ class PreparedPlan : public ExecutablePlan {
   [[nodiscard]] bool suits_values(std::span<const Value> parameters,
                                   std::span<const Value> literals, SampleCache& samples,
                                   ExecutionContext& context);
-  // Returns whether it was made without the values of parameters on which its cost depends.
-  [[nodiscard]] bool lacks_parameters() const { return lacks_parameters_; }
+  // Returns whether it was made only to describe a statement that reads large tables.
+  [[nodiscard]] bool is_provisional() const { return is_provisional_; }
 
   std::shared_ptr<const SplitPlan> split_plan;  // See get_split_plan().
 
@@ -89,7 +89,7 @@ class PreparedPlan : public ExecutablePlan {
   std::vector<LiteralBinding> literal_bindings_;
   StatementRoute route_;
   std::unique_ptr<PlanAssumptions> assumptions_;  // May be null.
-  bool lacks_parameters_ = false;
+  bool is_provisional_ = false;
   SharedBytes encoded_plan_;  // Null until a query is opened.
 };
 

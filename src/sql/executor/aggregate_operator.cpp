@@ -11,11 +11,29 @@ namespace {
 // An estimate of an Accumulator and its allocation, apart from get_heap_size().
 constexpr std::size_t kAccumulatorSize = 64;
 
+// Carries the state of an accumulator between the phases of a parallel aggregation.
+class StateArchive final : public ValueArchive {
+ public:
+  StateArchive() = default;
+  explicit StateArchive(std::string_view input) : ValueArchive(input) {}
+
+  using ValueArchive::take_output;
+
+ private:
+  void serialize_value(Value& value) override {
+    std::string bytes;
+    if (!is_loading()) append_stored_value(bytes, value);
+    serialize_fields(bytes);
+    if (std::string_view input = bytes; is_loading()) read_stored_value(input, value);
+  }
+};
+
 // The state of one aggregate call for a set of groups, which are numbered from 0.
 class GroupedAggregate {
  public:
-  GroupedAggregate(const AggregateCall& call, Evaluator& evaluator)
+  GroupedAggregate(const AggregateCall& call, AggregatePhase phase, Evaluator& evaluator)
       : call_(call),
+        phase_(phase),
         function_(*call.call->function),
         evaluator_(evaluator),
         runtime_(evaluator.get_runtime()),
@@ -41,6 +59,7 @@ class GroupedAggregate {
   }
 
   void evaluate_current_row(std::size_t group_index) {
+    if (phase_ == AggregatePhase::kFinal) return merge_current_state(group_index);
     if (!evaluator_.test_condition(call_.filter)) return;
     if (!evaluator_.evaluate_arguments(*call_.call, arguments_)) return;
     if (!is_plain_) {
@@ -69,12 +88,21 @@ class GroupedAggregate {
   }
 
   Value compute_result(std::size_t group_index) {
+    if (phase_ == AggregatePhase::kPartial) {
+      StateArchive archive;
+      accumulators_[group_index]->serialize_state(archive);
+      return Value::from_string(archive.take_output());
+    }
     return run_function_code(function_, [&] {
       return accumulators_[group_index]->get_result(evaluator_.make_call_context(*call_.call));
     });
   }
 
-  [[nodiscard]] std::size_t get_size_bytes() const { return charged_size_; }
+  // The growth of merged states depends on the parts, and must not decide when to spill.
+  [[nodiscard]] std::size_t get_size_bytes() const {
+    return phase_ == AggregatePhase::kFinal ? accumulators_.size() * kAccumulatorSize
+                                            : charged_size_;
+  }
 
   void clear_groups() {
     accumulators_.clear();
@@ -94,9 +122,19 @@ class GroupedAggregate {
     runtime_.charge_memory(size);
   }
 
+  void merge_current_state(std::size_t group_index) {
+    if (merged_state_ == nullptr) merged_state_ = function_.create_accumulator();
+    StateArchive archive(evaluator_.get_slots()[call_.result_slot].get_string());
+    merged_state_->serialize_state(archive);
+    change_accumulator(group_index, [&](Accumulator& accumulator, const CallContext& context) {
+      accumulator.merge_rows(*merged_state_, context);
+    });
+  }
+
   // Returns the arguments of a plain, strict call that has none, or one that needs no evaluation.
   [[nodiscard]] std::optional<Arguments> find_leaf_arguments() const {
-    if (!is_plain_ || call_.filter || arguments_.size() > 1) return std::nullopt;
+    if (!is_plain_ || phase_ == AggregatePhase::kFinal || call_.filter || arguments_.size() > 1)
+      return std::nullopt;
     if (arguments_.empty()) return Arguments();
     const Value* leaf = evaluator_.find_leaf_value(*call_.call->arguments.front());
     return leaf != nullptr && function_.is_strict ? std::optional(Arguments(leaf, 1))
@@ -104,11 +142,17 @@ class GroupedAggregate {
   }
 
   [[gnu::always_inline]] void accumulate_arguments(std::size_t group_index, Arguments arguments) {
+    change_accumulator(group_index, [&](Accumulator& accumulator, const CallContext& context) {
+      accumulator.add_row(arguments, context);
+    });
+  }
+
+  template <typename Change>
+  [[gnu::always_inline]] void change_accumulator(std::size_t group_index, const Change& change) {
     Accumulator& accumulator = *accumulators_[group_index];
     const std::size_t old_size = has_constant_size_ ? 0 : accumulator.get_heap_size();
-    run_function_code(function_, [&] {
-      accumulator.add_row(arguments, evaluator_.make_call_context(*call_.call));
-    });
+    run_function_code(function_,
+                      [&] { change(accumulator, evaluator_.make_call_context(*call_.call)); });
     if (has_constant_size_) return;
     // Unsigned arithmetic makes this right for a state that shrinks, too.
     const std::size_t growth = accumulator.get_heap_size() - old_size;
@@ -148,6 +192,7 @@ class GroupedAggregate {
   }
 
   const AggregateCall& call_;
+  const AggregatePhase phase_;
   const Function& function_;
   Evaluator& evaluator_;
   StatementRuntime& runtime_;
@@ -156,6 +201,7 @@ class GroupedAggregate {
   std::vector<Value> arguments_;
   std::optional<Arguments> leaf_arguments_;
   ChunkedVector<std::unique_ptr<Accumulator>> accumulators_;
+  std::unique_ptr<Accumulator> merged_state_;
   std::size_t charged_size_ = 0;
   KeyTable distinct_keys_;
   bool is_distinct_table_full_ = false;
@@ -177,7 +223,8 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
         overflow_rows_(runtime_),
         remaining_rows_(runtime_) {
     aggregates_.reserve(node.calls.size());
-    for (const AggregateCall& call : node.calls) aggregates_.emplace_back(call, evaluator_);
+    for (const AggregateCall& call : node.calls)
+      aggregates_.emplace_back(call, node.phase, evaluator_);
     for (const SlotAssignment& key : node.group_keys) group_slots_.push_back(key.slot);
     for (const SlotAssignment& value : node.dependent_values) group_slots_.push_back(value.slot);
     output_slots_ = group_slots_;

@@ -63,6 +63,8 @@ OperatorPtr make_operator(const FilterNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const ProjectNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const LimitNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const AppendNode& node, PlanExecutor& executor);
+// gather_operator.cpp
+OperatorPtr make_operator(const GatherNode& node, PlanExecutor& executor);
 // merge_append_operator.cpp
 OperatorPtr make_merge_operator(const AppendNode& node, PlanExecutor& executor);
 // sort_operator.cpp

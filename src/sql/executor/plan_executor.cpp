@@ -7,6 +7,7 @@
 
 #include "common/fiber.h"
 #include "sql/executor/run_plan.h"
+#include "sql/planner/parallel_plans.h"
 #include "sql/types/storage_encoding.h"
 #include "storage/checksum.h"
 
@@ -95,6 +96,13 @@ PlanExecutor::StepResult PlanExecutor::run_step(ExecutionContext& context, RowSi
   return result;
 }
 
+Operator& PlanExecutor::start_part(const KeyRange& range) {
+  divided_scan_ = &find_divided_scan(*plan_->root.plan);
+  part_range_ = &range;
+  result_.start_rows();
+  return result_.get_root();
+}
+
 void PlanExecutor::produce_rows(RowSink& sink, const StepOptions& options, StepResult& result) {
   start_step(options);
   const std::size_t initial_size = runtime_.get_charged_size();
@@ -116,6 +124,8 @@ void PlanExecutor::produce_rows(RowSink& sink, const StepOptions& options, StepR
 
 void PlanExecutor::start_step(const StepOptions& options) {
   if (std::exchange(has_retained_state_, false)) return;
+  const ReplayPosition replay = options.state != nullptr ? options.state->replay : ReplayPosition();
+  runtime_.get_spill_policy().set_work_size(replay.work_size);
   if (options.state != nullptr && options.state->has_started()) {
     OperatorState state(runtime_, options.pause.storage, pause_history_, *options.state);
     serialize_state(state);
@@ -123,12 +133,10 @@ void PlanExecutor::start_step(const StepOptions& options) {
     if (!options.is_repetition) evaluator_.test_condition(plan_->operand_check);
     result_.start_rows();
   }
-  if (options.state != nullptr && options.state->replay.row_count > 0)
-    replay_rows(options.state->replay);
+  if (replay.row_count > 0) replay_rows(replay);
 }
 
 void PlanExecutor::replay_rows(const ReplayPosition& position) {
-  runtime_.get_spill_policy().set_work_size(position.work_size);
   std::uint64_t row_count = 0;
   while (row_count < position.row_count && result_.read_next()) ++row_count;
   if (row_count == position.row_count && runtime_.get_spill_policy().is_reproducible() &&
@@ -145,6 +153,7 @@ void PlanExecutor::replay_rows(const ReplayPosition& position) {
 // Without a row limit, the session runs nothing else before the last row.
 bool PlanExecutor::can_replay(const PauseOptions& options) {
   return !plan_->effects.uses_shared_state && !plan_->effects.locks_rows &&
+         !plan_->effects.calls_routine &&
          !(options.has_row_limit && plan_->read_ahead.depends_on_settings) &&
          unlocked_reads_.is_empty() && runtime_.get_spill_policy().is_reproducible();
 }

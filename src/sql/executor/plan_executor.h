@@ -50,6 +50,10 @@ class PlanExecutor final : private SubqueryEvaluator {
   // only the step that continues from that state, and otherwise any step.
   [[nodiscard]] bool has_retained_state() const { return has_retained_state_; }
 
+  // For a helper, whose plan is the input of a GatherNode. Starts the root, with the divided scan
+  // restricted to `range`, which must outlive the iteration.
+  Operator& start_part(const KeyRange& range);
+
   // The rest serves operators.
 
   // The executor owns the result.
@@ -65,6 +69,9 @@ class PlanExecutor final : private SubqueryEvaluator {
   [[nodiscard]] UnlockedReadSet& get_unlocked_reads() { return unlocked_reads_; }
   [[nodiscard]] CteBuffer& get_cte(std::uint32_t index) { return ctes_[index]; }
   [[nodiscard]] RowStore& get_work_table(std::uint32_t index) { return work_tables_[index]; }
+  // These two return null except in a helper.
+  [[nodiscard]] const ScanNode* get_divided_scan() const { return divided_scan_; }
+  [[nodiscard]] const KeyRange* get_part_range() const { return part_range_; }
   [[nodiscard]] bool can_pause() const { return can_pause_; }
   // Calls Operator::exclude_row() of every operator.
   void exclude_row(Slot key_slot) {
@@ -97,6 +104,8 @@ class PlanExecutor final : private SubqueryEvaluator {
   std::vector<Operator*> saved_operators_;
   LockCollector* lock_collector_ = nullptr;
   ResultReader result_;
+  const ScanNode* divided_scan_ = nullptr;
+  const KeyRange* part_range_ = nullptr;
   bool can_pause_ = false;
   bool has_retained_state_ = false;
   OperatorState::History pause_history_;

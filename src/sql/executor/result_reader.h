@@ -19,6 +19,7 @@ class ResultReader {
  public:
   ResultReader(const StatementPlan& plan, Operator& root, Evaluator& evaluator);
 
+  [[nodiscard]] Operator& get_root() const { return root_; }
   void start_rows() { root_.start_rows(); }
   // Returns false at the end.
   bool read_next() {

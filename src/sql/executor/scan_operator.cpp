@@ -299,7 +299,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   }
 
   void open_range() {
-    KeyRange range = ranges_.make_range();
+    KeyRange range =
+        &node_ == executor_.get_divided_scan() ? *executor_.get_part_range() : ranges_.make_range();
     if (snapshot_reads_ != nullptr && snapshot_reads_->is_available() && !node_.is_limited) {
       DataAccess& access = runtime_.get_access();
       snapshot_reads_->count_locked_rows(estimate_range_count(access, tree_id_, range),

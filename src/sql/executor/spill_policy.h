@@ -24,6 +24,7 @@ class SpillPolicy {
   }
   // Returns whether another execution with the same work size would return the same order.
   [[nodiscard]] bool is_reproducible() const { return is_reproducible_; }
+  void mark_irreproducible() { is_reproducible_ = false; }
 
   [[nodiscard]] std::size_t get_work_size(const ExecutionContext& context) {
     if (work_size_ == 0) [[unlikely]]

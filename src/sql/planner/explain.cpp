@@ -220,7 +220,9 @@ class PlanDescriber {
   void describe_node(const AggregateNode& node, NodeText& text) {
     const std::string method = node.is_input_grouped ? "Group" : "Hash";
     start_node(text, node.group_keys.empty() ? "Aggregate" : method + "Aggregate", {node.input});
-    define_slots(node.group_keys);
+    if (node.phase != AggregatePhase::kComplete)
+      text.title.insert(0, node.phase == AggregatePhase::kPartial ? "Partial " : "Finalize ");
+    if (node.phase != AggregatePhase::kFinal) define_slots(node.group_keys);
     ExpressionList keys;
     for (const SlotAssignment& key : node.group_keys) keys.push_back(key.value);
     add_list(text, "Group Key", format_all(keys));
@@ -270,6 +272,9 @@ class PlanDescriber {
   void describe_node(const CteScanNode& node, NodeText& text) const {
     text.title = fmt::format("{} Scan on {}", node.is_work_table ? "WorkTable" : "CTE",
                              plan_.ctes[node.cte_index].name);
+  }
+  void describe_node(const GatherNode& node, NodeText& text) {
+    start_node(text, "Gather", {node.input});
   }
   void describe_node(const ResetCtesNode& node, NodeText& text) {
     start_node(text, "Correlated WITH", {node.input});

@@ -114,6 +114,7 @@ struct ScanNode {
   // A LimitNode may end the scan early, so two-phase locking locks a range as the scan advances.
   bool is_limited = false;
   HiddenRows hidden_rows = HiddenRows::kNone;
+  std::uint32_t estimated_entry_count = 0;  // In its key ranges.
 };
 
 inline bool is_secondary_scan(const ScanNode& node) {
@@ -194,6 +195,12 @@ struct HashJoinNode {
   bool keeps_order = false;  // Also after a spill, which then needs a sort.
 };
 
+enum class AggregatePhase : std::uint8_t {
+  kComplete,
+  kPartial,  // The result of each call is the state of its accumulator.
+  kFinal,    // Merges the states that a kPartial node below has left in the same slots.
+};
+
 // Produces one row for each group, in the slots of `group_keys` and `calls`, which no input node
 // writes. Without keys it produces exactly one row.
 struct AggregateNode {
@@ -206,6 +213,7 @@ struct AggregateNode {
   // hashed, and returned in any deterministic order.
   bool is_input_grouped = false;
   std::vector<Slot> input_slots;  // Those that `dependent_values` and `calls` read.
+  AggregatePhase phase = AggregatePhase::kComplete;
 };
 
 struct SortKey {
@@ -285,6 +293,20 @@ struct RecursiveUnionNode {
   std::vector<TypedSlot> slots;
 };
 
+// Divides the range of the scan that drives `input`, runs `input` for each part on helper threads,
+// and returns their rows in the order of the parts. It runs `input` itself, once, if the range is
+// small or there are no helpers. Either way the statement has the same result, in the same order.
+// All its rows must be read without a pause.
+struct GatherNode {
+  PlanPtr input;
+  std::vector<Slot> slots;
+  // In entries of the scan.
+  std::uint32_t min_part_size = 1;
+  std::uint32_t preferred_part_size = 1;
+  // The trees of the other scans, if they read those whole and no scan looks up rows.
+  std::optional<std::vector<TreeId>> other_tree_ids;
+};
+
 // Discards the buffered rows of the listed CTEs at each start, because they are correlated.
 struct ResetCtesNode {
   PlanPtr input;
@@ -317,7 +339,7 @@ struct PlanNode {
   std::variant<ScanNode, VirtualScanNode, ValuesNode, GenerateNode, FilterNode, ProjectNode,
                NestedLoopNode, HashJoinNode, AggregateNode, SortNode, DistinctNode, LimitNode,
                WindowNode, AppendNode, SetOperationNode, RecursiveUnionNode, CteScanNode,
-               ResetCtesNode, LockRowsNode, InsertNode, UpdateNode, DeleteNode>
+               ResetCtesNode, GatherNode, LockRowsNode, InsertNode, UpdateNode, DeleteNode>
       operation;
   double estimated_rows = 0;
   double estimated_cost = 0;

@@ -11,6 +11,7 @@
 #include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/planner/call_effects.h"
+#include "sql/planner/parallel_plans.h"
 #include "sql/planner/planner.h"
 #include "sql/planner/query_planner.h"
 #include "sql/planner/side_effects.h"
@@ -70,6 +71,8 @@ class Finalizer {
         .depends_on_settings = has_stable_call_};
     if (plan_.read_ahead.has_output_side_effects)
       plan_.read_ahead.output_slots = get_kept_slots(start, start);
+    if (!state_.is_for_cursor && can_parallelize(start))
+      parallelize_search(root.plan, get_kept_slots(start, start));
   }
 
   void finalize_cte(BoundCte& cte) {
@@ -262,11 +265,32 @@ class Finalizer {
   void finalize_operation(PlanPtr& plan) {
     check_stack_depth();
     PlanNode node = *plan;
-    std::visit([this](auto& operation) { finalize_node(operation); }, node.operation);
+    const Position start = get_position();
+    std::visit([this](auto& operation) { this->finalize_node(operation); }, node.operation);
+    parallelize_node(node, start);
     const auto* projection = std::get_if<ProjectNode>(&node.operation);
     plan = projection != nullptr && projection->assignments.empty()
                ? projection->input
                : std::make_shared<const PlanNode>(std::move(node));
+  }
+
+  // For the subtree that was visited since `start`.
+  [[nodiscard]] bool can_parallelize(Position start) const {
+    return state_.statistics != nullptr && !context_.is_restarted && !has_lock_rows_node_ &&
+           !has_outer_reads(start);
+  }
+
+  [[gnu::noinline]] void parallelize_node(PlanNode& node, Position start) const {
+    if (auto* aggregate = std::get_if<AggregateNode>(&node.operation)) {
+      if (can_parallelize(start)) parallelize_aggregate(*aggregate, node.estimated_rows);
+    } else if (auto* sort = std::get_if<SortNode>(&node.operation)) {
+      if (can_parallelize(start)) parallelize_sort(*sort);
+    } else if (auto* join = std::get_if<HashJoinNode>(&node.operation)) {
+      if (join->is_lazy || join->unbuffered_probe_count > 0 || !can_parallelize(start)) return;
+      SlotSet slots(join->inner_slots.begin(), join->inner_slots.end());
+      for (const ExpressionPtr& key : join->inner_keys) collect_slots(*key, slots);
+      parallelize_input(join->inner, {slots.begin(), slots.end()});
+    }
   }
 
   void remove_unneeded_columns(TableSlots& target) const {
@@ -497,6 +521,8 @@ class Finalizer {
     record_writes(node.slots);
   }
 
+  static void finalize_node(GatherNode& /*node*/) { HOLDFAST_UNREACHABLE(); }
+
   void finalize_node(ResetCtesNode& node) {
     for (const std::uint32_t index : node.cte_indexes) {
       BoundCte& cte = *state_.statement.ctes[index];
@@ -507,6 +533,7 @@ class Finalizer {
   }
 
   void finalize_node(LockRowsNode& node) {
+    has_lock_rows_node_ = true;
     plan_.effects.may_read_many_ranges = true;
     node.skips_own_writes &= !context_.precedes_all_writes;
     finalize_uncached(node.recheck);
@@ -549,6 +576,7 @@ class Finalizer {
   PlannerState& state_;
   StatementPlan& plan_;
   bool has_scan_or_loop_ = false;
+  bool has_lock_rows_node_ = false;
   std::map<Slot, std::size_t> need_order_;  // Numbers the slots in the order of their first read.
   std::vector<Slot> reads_;
   std::vector<Slot> writes_;

@@ -95,6 +95,14 @@ bool is_plan_repeatable(const StatementPlan& plan) {
          std::ranges::none_of(plan.root.outputs, reads_catalog);
 }
 
+// A sample takes as long as thousands of short statements, which would wait for it after a
+// takeover.
+bool is_worth_sampling(const StatementPlan& plan) {
+  // Without samples, the cost of a join is less certain than that of a key range.
+  const double max_cost = plan.scanned_tree_ids.size() == 1 ? 3000 : 500;
+  return get_total_cost(plan) > max_cost;
+}
+
 bool has_large_table(const BindingContext& context) {
   return std::ranges::any_of(context.catalog.get_found_tables(), [&](const auto& entry) {
     if (entry.second == nullptr) return false;
@@ -104,7 +112,8 @@ bool has_large_table(const BindingContext& context) {
   });
 }
 
-StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& options) {
+StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& options,
+                                      Sampling sampling) {
   BoundStatement& statement = binder.statement;
   BoundQuery& query = *statement.query;
   const auto is_data_modifying = [](const auto& cte) { return cte->query->has_write(); };
@@ -113,8 +122,9 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
   PlannerState state{.statement = statement,
                      .access = binder.context.execution.access,
                      .statistics = has_large_table(binder.context) ? options.statistics : nullptr,
+                     .is_for_cursor = options.is_for_cursor,
                      .defers_side_effects = is_select_with_side_effects(statement)};
-  if (state.statistics != nullptr) state.statistics->start_planning();
+  if (state.statistics != nullptr) state.statistics->start_planning(sampling);
   auto plan = std::make_shared<StatementPlan>();
   const Path path = plan_query(state, query, options.is_for_cursor ? kCursorRowGoal : kAllRows);
   finalize_plan(state, {path.plan, query.outputs}, *plan);
@@ -143,6 +153,15 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
 
 }  // namespace
 
+double get_total_cost(const StatementPlan& plan) {
+  double cost = plan.root.plan->estimated_cost;
+  for (const CtePlan& cte : plan.ctes)
+    cost += cte.source.plan ? cte.source.plan->estimated_cost : 0;
+  for (const SubqueryPlan& subquery : plan.subqueries)
+    cost += subquery.source.plan ? subquery.source.plan->estimated_cost : 0;
+  return cost;
+}
+
 bool is_immutable(const ExpressionPtr& expression) {
   if (expression == nullptr || expression->volatility == Volatility::kImmutable) return true;
   const Function* function = expression->function;
@@ -160,15 +179,21 @@ StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& opti
   for (const ast::Location location : options.literal_locations) {
     literals.push_back({.location = location, .is_constant = statement.has_compared_literals});
   }
-  // Each pass that is repeated has turned at least one more literal into a constant.
+  Sampling sampling = Sampling::kDisabled;
+  // Each pass that is repeated has enabled sampling, or turned another literal into a constant.
   while (true) {
     BinderState binder{context, statement.parameter_types, literals};
     if (try_lower_statement(binder, *statement.query)) {
       if (options.part != nullptr) select_query_part(binder, *options.part);
       if (options.route != nullptr)
         *options.route = analyze_route(binder.statement, context.execution.access);
-      StatementPlanPtr plan = plan_bound_statement(binder, options);
-      if (!mark_constant_literals(binder.literals)) return plan;
+      StatementPlanPtr plan = plan_bound_statement(binder, options, sampling);
+      if (!mark_constant_literals(binder.literals)) {
+        if (sampling == Sampling::kEnabled || options.statistics == nullptr ||
+            options.is_only_described || !is_worth_sampling(*plan) || !has_large_table(context))
+          return plan;
+        sampling = Sampling::kEnabled;
+      }
     }
     for (std::size_t index = 0; index < literals.size(); ++index) {
       literals[index].is_constant = binder.literals[index].is_constant;

@@ -30,6 +30,7 @@ struct PlanOptions {
   QueryPart* part = nullptr;        // Null: the whole query.
   bool is_for_cursor = false;
   bool is_for_explain = false;
+  bool is_only_described = false;          // So any plan will do.
   StatisticsSource* statistics = nullptr;  // May be null.
 };
 
@@ -37,6 +38,9 @@ struct PlanOptions {
 // session and with any settings.
 StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& options,
                                 const BindingContext& context);
+
+// Counts each CTE and subquery once.
+double get_total_cost(const StatementPlan& plan);
 
 // Unlike Expression::volatility, this counts a parameter as immutable. `expression` may be null.
 bool is_immutable(const ExpressionPtr& expression);

@@ -37,7 +37,7 @@ struct PlannerState {
   BoundStatement& statement;
   DataAccess& access;
   StatisticsSource* statistics = nullptr;  // Null if all tables are small.
-  bool is_single_table = false;            // The statement reads one relation, and has no subquery.
+  bool is_for_cursor = false;
   std::vector<TableSize> table_sizes;
   bool has_view_rows = false;        // A query that was simplified so far has them.
   ExpressionPtr operand_check;       // See StatementPlan.

@@ -410,9 +410,6 @@ Path plan_query(PlannerState& state, BoundQuery& query, double row_goal, const R
   check_stack_depth();
   state.access.check_interrupts();
   simplify_query(state, query);
-  if (&query == state.statement.query.get())
-    state.is_single_table = is_single_table(*query.from) && state.statement.subqueries.empty() &&
-                            state.statement.ctes.empty();
   register_joined_tables(state, *query.from);
   if (state.statistics != nullptr)
     visit_expressions(

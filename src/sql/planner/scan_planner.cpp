@@ -120,6 +120,8 @@ class ScanBuilder {
     node_.hidden_rows = request_.table.hidden_rows;
 
     const double scanned_rows = estimate_scanned_rows();
+    node_.estimated_entry_count = static_cast<std::uint32_t>(
+        std::min<double>(scanned_rows, std::numeric_limits<std::uint32_t>::max()));
     const double seek_cost = get_seek_cost(request_.estimate);
     Path path{.rows = std::min(request_.output_rows, scanned_rows),
               .startup_cost = seek_cost,
@@ -131,11 +133,6 @@ class ScanBuilder {
                                                    : match_order(keys);
     if (!path.is_ordered && request_.order.accepts_prefix) path.ordered_prefix = match_prefix(keys);
     return {attach_plan(path, std::move(node_)), std::move(key_input_slots_)};
-  }
-
-  bool may_provide_order() {
-    const std::vector<SortExpression>& keys = request_.order.keys;
-    return !keys.empty() && match_order(std::span(keys).first(1));
   }
 
   // For FirstKey::kSkipped. Each value of that key takes one seek to find it and one to use it.
@@ -528,15 +525,7 @@ bool needs_measurement(const ScanRequest& request, const std::deque<ScanBuilder>
       std::ranges::any_of(request.conditions, [&](const ExpressionPtr& condition) {
         return !std::ranges::includes(request.table_slots, get_slots(*condition));
       });
-  if (is_parameterized) return true;
-  if (std::ranges::any_of(builders, &ScanBuilder::is_unique_lookup)) return false;
-  const auto competes_with_primary_key = [&](ScanBuilder builder) {
-    return builder.is_secondary() &&
-           (builder.is_restricted() || builder.get_index()->predicate != nullptr ||
-            builder.may_provide_order());
-  };
-  return !state.is_single_table || !builders.front().is_restricted() ||
-         std::ranges::any_of(builders, competes_with_primary_key);
+  return is_parameterized || std::ranges::none_of(builders, &ScanBuilder::is_unique_lookup);
 }
 
 // Sets `request.output_rows`.

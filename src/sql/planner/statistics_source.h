@@ -22,6 +22,9 @@ struct SampleMatches {
   double sample_size = 0;  // Positive.
 };
 
+// Without samples, the functions that need one have no answer.
+enum class Sampling : std::uint8_t { kDisabled, kEnabled };
+
 // What the planner of one statement can ask about the data. sql/statistics implements it.
 //
 // The functions may suspend. Those with an optional result return nothing if an expression reads a
@@ -32,7 +35,7 @@ class StatisticsSource {
   virtual ~StatisticsSource() = default;
 
   // Discards what an earlier pass over the statement has assumed.
-  virtual void start_planning() = 0;
+  virtual void start_planning(Sampling sampling) = 0;
 
   // The plan stays valid only for values with which these three have similar results.
 

@@ -5,6 +5,7 @@
 
 #include "sql/catalog/authorizer.h"
 #include "sql/executor/row_locking.h"
+#include "sql/planner/planner.h"
 
 namespace holdfast::sql {
 namespace {
@@ -52,15 +53,6 @@ bool has_secret_rows(const TableDefinition& table, HiddenRows hidden_rows,
          !has_any_privilege(context, table.id, kSelectPrivilege);
 }
 
-double get_total_cost(const StatementPlan& plan) {
-  double cost = plan.root.plan->estimated_cost;
-  for (const CtePlan& cte : plan.ctes)
-    cost += cte.source.plan ? cte.source.plan->estimated_cost : 0;
-  for (const SubqueryPlan& subquery : plan.subqueries)
-    cost += subquery.source.plan ? subquery.source.plan->estimated_cost : 0;
-  return cost;
-}
-
 }  // namespace
 
 struct StatementStatistics::Evaluation {
@@ -71,7 +63,9 @@ struct StatementStatistics::Evaluation {
   Evaluator evaluator;
 };
 
-void StatementStatistics::start_planning() {
+void StatementStatistics::start_planning(Sampling sampling) {
+  was_used_ = true;
+  sampling_ = sampling;
   assumptions_.clear();
   sample_pass_count_ = 0;
 }
@@ -99,7 +93,6 @@ std::unique_ptr<StatementStatistics::Evaluation> StatementStatistics::prepare_ev
   for (const ExpressionPtr& expression : expressions) {
     if (expression != nullptr) rewrite_expression(expression, inspect_node);
   }
-  lacks_parameters_ |= !has_all_values;
   if (!has_all_values) return nullptr;
   auto evaluation = std::make_unique<Evaluation>(context_, slot_count, values.size());
   std::ranges::move(values, evaluation->evaluator.get_parameters().begin());
@@ -127,7 +120,7 @@ std::optional<double> StatementStatistics::measure_size(const ExpressionPtr& val
 }
 
 bool StatementStatistics::start_sample_pass(const TableRelation& table) {
-  return ++sample_pass_count_ <= kMaxSamplePassCount &&
+  return sampling_ == Sampling::kEnabled && ++sample_pass_count_ <= kMaxSamplePassCount &&
          !has_secret_rows(*table.table, table.hidden_rows, context_);
 }
 
@@ -153,6 +146,7 @@ std::optional<SampleMatches> StatementStatistics::count_sample_matches(
 
 std::optional<ValueDistribution> StatementStatistics::describe_values(
     const TableRelation& table, const ExpressionList& values) try {
+  if (sampling_ == Sampling::kDisabled) return std::nullopt;
   const std::shared_ptr<TableSample> sample = samples_.get_sample(*table.table, context_);
   if (sample->get_rows().empty()) return std::nullopt;
   const std::vector<ColumnNumber> columns = list_plain_columns(table, values);
@@ -184,6 +178,7 @@ std::optional<ValueDistribution> StatementStatistics::describe_values(
 double StatementStatistics::count_distinct_keys(const TableDefinition& table,
                                                 const IndexDefinition& index,
                                                 std::size_t key_count) {
+  if (sampling_ == Sampling::kDisabled) return 1;
   return samples_.get_sample(table, context_)
       ->count_distinct_keys(index, key_count, context_.access);
 }

@@ -18,7 +18,7 @@ class StatementStatistics final : public StatisticsSource {
                       std::span<const Value> parameters)
       : context_(context), samples_(samples), parameters_(parameters) {}
 
-  void start_planning() override;
+  void start_planning(Sampling sampling) override;
   std::optional<double> count_range_entries(const ScanNode& scan) override;
   std::optional<SampleMatches> count_sample_matches(const TableRelation& table,
                                                     const ExpressionPtr& condition) override;
@@ -28,8 +28,7 @@ class StatementStatistics final : public StatisticsSource {
   double count_distinct_keys(const TableDefinition& table, const IndexDefinition& index,
                              std::size_t key_count) override;
 
-  // Returns whether the values of the parameters could have led to another plan.
-  [[nodiscard]] bool lacks_parameters() const { return lacks_parameters_; }
+  [[nodiscard]] bool was_used() const { return was_used_; }
   // Omits the assumptions whose test costs much of the plan's own time. Returns null if none is
   // left. `plan` must outlive the result.
   [[nodiscard]] std::unique_ptr<PlanAssumptions> take_assumptions(const StatementPlan& plan);
@@ -52,8 +51,9 @@ class StatementStatistics final : public StatisticsSource {
   SampleCache& samples_;
   std::span<const Value> parameters_;
   std::vector<RecordedAssumption> assumptions_;
+  Sampling sampling_ = Sampling::kEnabled;
   int sample_pass_count_ = 0;
-  bool lacks_parameters_ = false;
+  bool was_used_ = false;
 };
 
 }  // namespace holdfast::sql

@@ -191,7 +191,8 @@ TEST_F(PlannerTest, HashesTheSmallerInputAndDetectsGrowth) {
   EXPECT_FALSE(is_outdated());
   set_up_database("INSERT INTO events SELECT i, i FROM generate_series(1, 8000) i");
   EXPECT_TRUE(is_outdated());
-  EXPECT_THAT(explain_query(query), HasSubstr("Seq Scan on events\n  ->  Seq Scan on seats"));
+  EXPECT_THAT(explain_query(query),
+              ::testing::ContainsRegex("Seq Scan on events\n +->  Seq Scan on seats"));
 
   set_up_database("INSERT INTO bookings VALUES (8000, 1), (8001, 1)");
   const std::string anti_join =

@@ -82,7 +82,7 @@ TEST_F(SqlProcessorTest, SharesAPlanBetweenCursors) {
   };
   fetch_first_row(5);
   const CacheStatistics before = get_statistics();
-  fetch_first_row(700);
+  fetch_first_row(400);  // A similar number of rows.
   EXPECT_EQ(get_statistics().plan_count, before.plan_count);
 }
 
