@@ -310,7 +310,7 @@ TEST(DurableFormatTest, PinsTableDefinitions) {
                        .storage_parameters = {{"fillfactor", "70"}},
                        .comment = "c2",
                        .constraint_comment = "c4"},
-                      {.is_primary = true, .is_hash = true}},
+                      {.is_primary = true, .method = sql::IndexMethod::kHash}},
           .checks = {{.id = TreeId{26},
                       .name = "check",
                       .expression = {"check"},
