@@ -12,6 +12,7 @@
 #include <cstring>
 #include <mutex>
 
+#include "io/cpu_limits.h"
 #include "io/directory.h"
 #include "io/native_read_queue.h"
 
@@ -185,7 +186,8 @@ SystemDisk::SystemDisk(SystemEventLoop& loop, Scheduler& scheduler, std::filesys
       directory_descriptor_(std::move(directory_descriptor)),
       read_pool_(loop, scheduler, "disk-read", kMaxReadThreadCount),
       write_pool_(loop, scheduler, "disk-write", kMaxWriteThreadCount),
-      log_pool_(loop, scheduler, "disk-log", kMaxWriteThreadCount, loop.get_polling_mode()) {}
+      log_pool_(loop, scheduler, "disk-log", kMaxWriteThreadCount,
+                has_cores_for_io_threads() ? loop.get_polling_mode() : PollingMode::kOff) {}
 
 std::unique_ptr<File> SystemDisk::open_file(const std::string& name) {
   const std::filesystem::path path = directory_ / name;

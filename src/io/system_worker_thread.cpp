@@ -7,8 +7,8 @@
 namespace holdfast {
 namespace {
 
-// Unlike a round of the write thread, that of a worker needs no system call.
-constexpr Duration kMaxRoundBudget{100};
+// Each round causes a frame, its acknowledgement and a send to each gateway.
+constexpr Duration kMaxRoundBudget{400};
 
 }  // namespace
 

@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "common/encoding.h"
+#include "io/cpu_limits.h"
 #include "io/notice_thread.h"
 #include "io/paced_acceptor.h"
 #include "io/tcp_acceptor.h"
@@ -173,7 +174,8 @@ std::unique_ptr<Listener> TcpNetwork::listen_on(
   const std::optional<TlsContext> context =
       load_tls_context(tls_directory_, address == client_address_ ? TlsPurpose::kAcceptClients
                                                                   : TlsPurpose::kAcceptPeers);
-  if (!send_thread_ && loop_.get_polling_mode() == PollingMode::kAdaptive) {
+  if (!send_thread_ && loop_.get_polling_mode() == PollingMode::kAdaptive &&
+      has_cores_for_io_threads()) {
     send_thread_ = std::make_unique<SendThread>();
   }
   TcpAcceptor::AcceptHandler adopt_socket =
