@@ -47,6 +47,13 @@ def create_parser() -> argparse.ArgumentParser:
     return parser
 
 
+def check_indexes(uri: str) -> None:
+    with psycopg.connect(uri, autocommit=True) as connection:
+        query = "SELECT tablename FROM pg_tables WHERE schemaname = 'public'"
+        for (table,) in connection.execute(query).fetchall():
+            connection.execute("SELECT holdfast_check_table(%s)", [table])
+
+
 def run_workloads(cluster: Cluster, uri: str, arguments: argparse.Namespace) -> Results:
     with psycopg.connect(uri, autocommit=True) as connection:
         for name in arguments.workloads:
@@ -63,10 +70,8 @@ def run_workloads(cluster: Cluster, uri: str, arguments: argparse.Namespace) -> 
                 break
             FAULTS[fault](cluster)
         results = {name: future.result() for name, future in futures.items()}
-    with psycopg.connect(uri, autocommit=True) as connection:
-        query = "SELECT tablename FROM pg_tables WHERE schemaname = 'public'"
-        for (table,) in connection.execute(query).fetchall():
-            connection.execute("SELECT holdfast_check_table(%s)", [table])
+    for pair in cluster.wait_for_pairs():
+        check_indexes(pair["uri"])
     return results
 
 
