@@ -31,3 +31,19 @@ lacks. That also blocked writers, for 6 s, where the level was only the session'
 has no later query, so it now uses statement snapshots.
 
 A profile of three later builds, which stalled writers for 10 to 27 ms, showed no long step. The 81 ms above were probably the machine's load.
+
+## Without pauses
+
+Bookings always overlap, so beside transactions of 2 to 4 s those pauses raised their p99 to 1.2 s, and a concurrent drop to 0.8 s.
+
+| option | verdict |
+|---|---|
+| Writers maintain the uncommitted index | They would wait for the build's own entries, which are locked like any write. |
+| The build writes the open transactions' entries into their write sets | A statement that waits for a row continues with its old plan afterwards. |
+| **Open writers catch up themselves** (`txn/index_build_gate.h`) | Chosen. The index is right for everyone else as long as each of them adds its rows before its commit record. |
+
+The catch-up compares every version in the transaction's undo with the index, so it can be repeated after a savepoint or a takeover, and needs no
+state but a mark, which is a lock. Only commits wait, for two syncs and the last round.
+
+A drop needs less. A snapshot keeps the dropped tree alive, so only two-phase locking could read an index that nobody maintains. Its plans now lock
+the indexes that they scan, as PostgreSQL's do, and the drop locks only the index. A statement that outlasts the drop skips its writes to the tree.

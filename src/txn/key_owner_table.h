@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "common/ids.h"
+#include "common/latch.h"
 
 namespace holdfast {
 
@@ -29,6 +30,10 @@ class KeyOwnerTable {
   [[nodiscard]] std::optional<SessionId> find_owner(const KeyHash& key) const;
   // Returns nothing if the key's buckets are full.
   [[nodiscard]] std::optional<SlotIndex> insert_key(const KeyHash& key, SessionId owner_id);
+  // Makes a search and an insertion of `key` atomic among the holders of the result.
+  [[nodiscard]] Latch& get_latch(const KeyHash& key) {
+    return latches_[key.fingerprint % latches_.size()];
+  }
   void erase_key(SlotIndex index);
   void clear_keys();
 
@@ -46,6 +51,7 @@ class KeyOwnerTable {
   std::once_flag allocation_flag_;
   std::unique_ptr<Bucket[]> allocation_;
   std::atomic<Bucket*> buckets_ = nullptr;
+  alignas(kFalseSharingSize) std::array<Latch, 256> latches_;
 };
 
 }  // namespace holdfast

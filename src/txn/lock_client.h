@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
@@ -20,12 +21,11 @@ namespace holdfast {
 
 // What the attempts of LockClient::try_lock_key_with_backoff() for one key have learned.
 struct LockBackoff {
-  // The second member tells a session's transactions apart. It is 0 before the first write.
-  using Holder = std::pair<SessionId, WriteId>;
+  using Holder = std::uint64_t;  // SessionLocks::transaction_number.
 
   Duration timeout = std::chrono::milliseconds(20);  // Of the next attempt.
   Duration wait_time{};
-  std::set<Holder> blockers;  // Of the last attempt that used its timeout.
+  absl::flat_hash_set<Holder> blockers;  // Of the last attempt that used its timeout.
 };
 
 // What an insert does with an entry that has its key.
@@ -77,7 +77,7 @@ class LockClient {
   // Returns true only if that call would fail.
   [[nodiscard]] bool is_candidate_taken(TreeId tree_id, std::string_view key, LockMode mode);
   // A faster test that finds fewer of those rows. It is valid only while the second holds.
-  [[nodiscard]] bool is_held_by_other(TreeId tree_id, std::string_view key) const;
+  [[nodiscard]] bool is_held_or_claimed(TreeId tree_id, std::string_view key);
   [[nodiscard]] bool can_use_held_keys(TreeId tree_id, LockMode mode) const;
   // Called when no candidate is left. Only the write thread can tell if one that a concurrent list
   // had chosen is still free.
@@ -93,6 +93,10 @@ class LockClient {
   // Precondition: the session has a lock on `key`.
   void lock_key_with_backoff(TreeId space, std::string_view key, LockMode mode,
                              absl::FunctionRef<void()> prepare_attempt);
+  // Waits, outside the queue, until the transactions that now block such a request have ended.
+  // Returns whether it has then got the provisional lock at once. Has the same precondition.
+  bool wait_for_current_holders(TreeId space, std::string_view key, LockMode mode,
+                                absl::FunctionRef<void()> prepare_attempt);
   // Makes one attempt of lock_key_with_backoff(), and ignores lock_timeout.
   bool try_lock_key_with_backoff(TreeId space, std::string_view key, LockMode mode,
                                  LockBackoff& backoff);
@@ -102,6 +106,10 @@ class LockClient {
   [[nodiscard]] bool is_key_contended(TreeId space, std::string_view key, LockMode mode);
   // See LockState. Never suspends.
   [[nodiscard]] bool has_exclusive_table_request() const;
+  // Returns false only if the transaction has no write that precedes an unhandled mark of a build
+  // that the statement sees as committed. See index_build_gate.h. These two never suspend.
+  [[nodiscard]] bool may_have_index_marks() const;
+  void set_handled_index_mark_count(std::uint64_t count);
   [[nodiscard]] SavepointNumber get_savepoint_number() const { return savepoint_number_; }
   void set_savepoint_number(SavepointNumber number) { savepoint_number_ = number; }
   // See LockTable::find_blockers().
@@ -152,6 +160,8 @@ class LockClient {
   // Adds `request` to the list being recorded, or else submits it as a list of its own.
   static bool try_lock_by_list(TransactionHandle& handle, const LockRequest& request,
                                WaitPolicy policy, WriterWait writer_wait);
+  [[nodiscard]] bool is_held_by_other(TreeId tree_id, std::string_view key) const;
+  [[nodiscard]] bool is_claimed_by_other(TreeId tree_id, const KeyOwnerTable::KeyHash& key);
   bool take_key_lock(const LockRequest& request, WaitPolicy policy) HOLDFAST_ON_WRITE_THREAD;
   bool take_range_lock(const LockRequest& request, WaitPolicy policy) HOLDFAST_ON_WRITE_THREAD;
   [[nodiscard]] bool can_meet_implicit_locks(const LockRequest& request,
@@ -160,6 +170,9 @@ class LockClient {
                           std::set<SessionId>& writer_ids) HOLDFAST_ON_WRITE_THREAD;
   bool has_inserted_key(TreeId tree_id, std::string_view key) HOLDFAST_ON_WRITE_THREAD;
   [[nodiscard]] bool wait_for_grant(std::optional<Duration> timeout) HOLDFAST_ON_WRITE_THREAD;
+  // Separates two attempts, after a total wait of `wait_time`.
+  void pause_attempts(TreeId space, std::string_view key,
+                      Duration wait_time) HOLDFAST_ON_WRITE_THREAD;
   [[noreturn]] static void throw_lock_timeout();
 
   [[nodiscard]] bool is_updated(TreeId tree_id, std::string_view key,

@@ -50,34 +50,46 @@ bool LockClient::is_held_by_other(TreeId tree_id, std::string_view key) const {
 bool LockClient::try_lock_candidate(TreeId tree_id, std::string_view key, LockMode mode) {
   if (is_candidate_taken(tree_id, key, mode)) return false;
   WriteList* list = task_.find_write_list();
-  if (list != nullptr && mode >= LockMode::kForNoKeyUpdate && list->can_claim_key(tree_id) &&
-      !task_.find_worker_link()->get_view().has_strong_table_request) {
-    const bool is_locked = lock_key(tree_id, key, mode, WaitPolicy::kNoWait);
-    list->add_claim(tree_id,
-                    task_.get_claimed_keys().insert_key({tree_id, key}, task_.get_session_id()));
-    return is_locked;
+  if (list == nullptr || mode < LockMode::kForNoKeyUpdate || !list->can_claim_key(tree_id) ||
+      task_.find_worker_link()->get_view().has_strong_table_request)
+    return lock_key(tree_id, key, mode, WaitPolicy::kNoWait);
+  {
+    // A scan that follows another one catches up with it, so both reach a free row together.
+    const KeyOwnerTable::KeyHash hash(tree_id, key);
+    const std::lock_guard lock(task_.get_claimed_keys().get_latch(hash));
+    if (is_claimed_by_other(tree_id, hash)) return false;
+    if (const auto slot = task_.get_claimed_keys().insert_key(hash, task_.get_session_id()))
+      list->add_claim(*slot);
   }
-  return lock_key(tree_id, key, mode, WaitPolicy::kNoWait);
+  const bool is_locked = lock_key(tree_id, key, mode, WaitPolicy::kNoWait);
+  list->finish_claim(tree_id);
+  return is_locked;
+}
+
+bool LockClient::is_claimed_by_other(TreeId tree_id, const KeyOwnerTable::KeyHash& key) {
+  if (task_.find_write_list() == nullptr) return false;
+  const std::optional<SessionId> claimant_id = task_.get_claimed_keys().find_owner(key);
+  // The claimant would be refused if this transaction has the row's lock, or a strong table lock.
+  const bool is_claimed =
+      claimant_id && claimant_id != task_.get_session_id() &&
+      (task_.find_worker_handle()->get_summary().locked_space_mask & get_tree_bit(tree_id)) == 0 &&
+      !task_.find_worker_link()->get_view().has_strong_table_request;
+  has_skipped_claim_ |= is_claimed;
+  return is_claimed;
+}
+
+bool LockClient::is_held_or_claimed(TreeId tree_id, std::string_view key) {
+  const KeyOwnerTable::KeyHash hash(tree_id, key);
+  const std::optional<SessionId> holder_id = task_.get_held_keys().find_owner(hash);
+  return holder_id ? holder_id != task_.get_session_id() : is_claimed_by_other(tree_id, hash);
 }
 
 bool LockClient::is_candidate_taken(TreeId tree_id, std::string_view key, LockMode mode) {
-  if (!can_use_held_keys(tree_id, mode)) return false;
-  const KeyOwnerTable::KeyHash hash(tree_id, key);
   const WriteList* list = task_.find_write_list();
-  // In this order, a claim that turns into a lock is not missed.
-  const std::optional<SessionId> claimant_id =
-      list != nullptr ? task_.get_claimed_keys().find_owner(hash) : std::nullopt;
-  if (const std::optional<SessionId> holder_id = task_.get_held_keys().find_owner(hash))
-    return holder_id != task_.get_session_id();
-  if (list == nullptr) return false;
-  // The claimant would be refused if this transaction has the row's lock, or a strong table lock.
-  if (claimant_id && claimant_id != task_.get_session_id() &&
-      (task_.find_worker_handle()->get_summary().locked_space_mask & get_tree_bit(tree_id)) == 0 &&
-      !task_.find_worker_link()->get_view().has_strong_table_request) {
-    has_skipped_claim_ = true;
-    return true;
-  }
-  return has_concurrent_writer(task_, tree_id, key, list->get_header().read_sequence);
+  return can_use_held_keys(tree_id, mode) &&
+         (is_held_or_claimed(tree_id, key) ||
+          (list != nullptr &&
+           has_concurrent_writer(task_, tree_id, key, list->get_header().read_sequence)));
 }
 
 }  // namespace holdfast

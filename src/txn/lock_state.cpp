@@ -173,6 +173,12 @@ void LockState::insert_group_lock(SessionId session_id, SessionLocks& locks, Loc
                                  table_index_.insert_holder(table_id, request.mode, session_id)});
     return;
   }
+  if (request.space == kIndexBuildLockSpace) [[unlikely]] {
+    const auto build_id = decode_value<IndexBuildId>(request.target.begin);
+    locks.index_build_locks.push_back({build_id, request.mode, request.savepoint_number});
+    if (request.mode == kIndexGateMode) index_gates_.push_back(build_id);
+    if (request.mode == kIndexMarkMode) ++index_mark_count_;
+  }
   locks.space_filter |= get_tree_bit(request.space);
   if (request.target.kind == LockTarget::Kind::kKey) {
     locks.key_filter |= get_key_bit(request);
@@ -245,6 +251,11 @@ void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber f
         return true;
       });
   locks.table_locks.erase(released_tables.begin(), released_tables.end());
+  std::erase_if(locks.index_build_locks, [&](const HeldIndexBuildLock& lock) {
+    if (lock.savepoint_number < first_number) return false;
+    if (lock.mode == kIndexGateMode) std::erase(index_gates_, lock.build_id);
+    return true;
+  });
   lock_count_ -= released_count;
   if (released_count > 0 && groups.empty()) {
     --transaction_count_;
@@ -260,6 +271,7 @@ void LockState::transfer_transaction_locks(SessionId session_id, SessionId holde
   target.transaction_locks = std::exchange(source.transaction_locks, {});
   target.table_locks = std::exchange(source.table_locks, {});
   target.transaction_memory_size = std::exchange(source.transaction_memory_size, 0);
+  target.index_build_locks = std::exchange(source.index_build_locks, {});
   target.key_filter = source.key_filter;
   target.range_space_filter = source.range_space_filter;
   target.wake_ticket = source.wake_ticket;
@@ -327,6 +339,7 @@ void LockState::clear_locks() {
   if (waiter_count_ > 0) drop_primary_state();
   table_index_ = {};
   held_keys_.clear_keys();
+  index_gates_.clear();
   large_groups_.clear();
   group_keys_.clear();
   holders_by_transaction_number_.clear();
@@ -363,6 +376,16 @@ std::vector<SessionId> LockState::list_waiting_sessions() const {
     slot_number = get_slot_number(session_id) + 1;
   }
   return session_ids;
+}
+
+std::vector<IndexBuildId> LockState::list_index_marks(SessionId session_id) const {
+  std::vector<IndexBuildId> build_ids;
+  if (const SessionLocks* locks = find_session(session_id)) {
+    for (const HeldIndexBuildLock& lock : locks->index_build_locks) {
+      if (lock.mode == kIndexMarkMode) build_ids.push_back(lock.build_id);
+    }
+  }
+  return build_ids;
 }
 
 Waiter* LockState::find_waiter(SessionId session_id) const {

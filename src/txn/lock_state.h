@@ -15,6 +15,7 @@
 #include "common/latch.h"
 #include "common/record_log.h"
 #include "common/scheduler.h"
+#include "txn/index_build_lock.h"
 #include "txn/key_owner_table.h"
 #include "txn/lock_index.h"
 #include "txn/lock_records.h"
@@ -50,6 +51,12 @@ struct HeldTableLock {
   std::uint32_t holder_index;  // In the TableLockIndex.
 };
 
+struct HeldIndexBuildLock {
+  IndexBuildId build_id;
+  LockMode mode;
+  SavepointNumber savepoint_number;
+};
+
 struct SessionLocks {
   // A copy of those in `transaction_locks`, which every statement asks for again.
   absl::InlinedVector<HeldTableLock, 4> table_locks;
@@ -60,8 +67,9 @@ struct SessionLocks {
   // most new requests the search for a lock that covers them.
   std::uint64_t key_filter = 0;
   std::uint64_t range_space_filter = 0;
-  std::uint64_t space_filter = 0;           // Of its keys and ranges.
-  std::set<std::string> session_requests;   // Encoded LockRequests.
+  std::uint64_t space_filter = 0;                     // Of its keys and ranges.
+  std::vector<HeldIndexBuildLock> index_build_locks;  // A copy, in the order of their grants.
+  std::set<std::string> session_requests;             // Encoded LockRequests.
   std::optional<std::string> turn_request;  // The one of those that is a turn; see LockTable.
   std::unique_ptr<Waiter> waiter;
   // Waiters to reconsider when this session releases a lock or leaves a queue. Not mirrored.
@@ -164,6 +172,10 @@ class LockState {
   [[nodiscard]] std::uint64_t get_strong_table_release_count() const {
     return strong_table_release_count_;
   }
+  // See index_build_gate.h for these three. The last counts all marks that were ever granted.
+  [[nodiscard]] const std::vector<IndexBuildId>& get_index_gates() const { return index_gates_; }
+  [[nodiscard]] std::vector<IndexBuildId> list_index_marks(SessionId session_id) const;
+  [[nodiscard]] std::uint64_t get_index_mark_count() const { return index_mark_count_; }
   [[nodiscard]] Ticket get_next_ticket() const { return next_ticket_; }
   // Counts the transactions that hold a lock, which includes all that have written.
   [[nodiscard]] std::uint64_t get_transaction_count() const { return transaction_count_; }
@@ -232,6 +244,8 @@ class LockState {
   std::uint64_t exclusive_table_request_count_ = 0;
   std::uint64_t strong_table_request_count_ = 0;
   std::uint64_t strong_table_release_count_ = 0;
+  std::vector<IndexBuildId> index_gates_;
+  std::uint64_t index_mark_count_ = 0;
   std::size_t total_memory_size_ = 0;
   mutable std::uint64_t visit_count_ = 0;
   Signal released_;

@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "common/sql_error.h"
 #include "txn/system_trees.h"
+#include "txn/table_lock_key.h"
 #include "txn/wait_search.h"
 
 namespace holdfast {
@@ -337,6 +338,21 @@ std::vector<SessionId> LockTable::find_blockers(SessionId session_id) const {
 void LockTable::emit_record(const LockRecord& record) {
   writer_->append_record(RecordClass::kLock, record);
   state_.apply_record(record);
+  if (state_.get_index_gates().empty()) [[likely]]
+    return;
+  const auto* grant = std::get_if<GrantRecord>(&record.change);
+  if (grant == nullptr || grant->request.space != kTableLockSpace ||
+      grant->request.mode < LockMode::kRowExclusive)
+    return;
+  for (const IndexBuildId build_id : state_.get_index_gates()) {
+    if (build_id.table_id == parse_table_lock_key(grant->request.target.begin))
+      mark_for_index_build(record.session_id, build_id);
+  }
+}
+
+void LockTable::mark_for_index_build(SessionId session_id, IndexBuildId build_id) {
+  grant_available_lock(session_id, {kIndexBuildLockSpace, kIndexMarkMode, LockScope::kTransaction,
+                                    LockTarget::make_key(make_index_build_key(build_id))});
 }
 
 void LockTable::emit_removal(const LockRecord& record) {

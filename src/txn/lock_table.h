@@ -49,6 +49,9 @@ class LockTable {
     if (!state_.is_held(session_id, request)) emit_record({session_id, GrantRecord{request}});
   }
 
+  // See index_build_gate.h.
+  void mark_for_index_build(SessionId session_id, IndexBuildId build_id);
+
   // Makes `request` an inactive waiter, so that later conflicting requests and writes queue behind
   // it until acquire_lock() is called for it. Has no effect if the session is a waiter already.
   void reserve_queue_position(SessionId session_id, const LockRequest& request);

@@ -191,6 +191,10 @@ bool RowWriter::try_apply_write(const WriteList& list, const WriteList::Operatio
 
 void RowWriter::store_version(TreeSlot& slot, const WriteRecord& record, const Entry* replaced) {
   VersionStore& versions = task_.get_manager().versions;
+  // The write would create the tree again.
+  if (const auto sequence = versions.get_table().find_drop_sequence(record.tree_id);
+      sequence && *sequence <= versions.get_purged_sequence())
+    return;
   check_disk_space(versions.get_pages().get_disk_space(), record,
                    slot.get_value().value_or(std::string_view()).size());
   if (replaced != nullptr && !replaced->is_from_current_command)

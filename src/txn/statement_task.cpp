@@ -9,6 +9,7 @@ namespace holdfast {
 StatementTask::StatementTask(TransactionHandle& handle)
     : StatementTask(handle.get_link().get_manager(), handle.get_session_id(),
                     handle.get_interrupts()) {
+  session_handle_ = &handle;
   if (!handle.get_link().has_thread()) return;
   handle.abandon_write_list();
   thread_.handle = &handle;

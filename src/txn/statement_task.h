@@ -74,6 +74,8 @@ class StatementTask {
   // WriteListAbandoned if the statement is recording a write list.
   void abandon_write_list() const;
 
+  // Unlike find_worker_handle(), also in a call, which may use only what the handle permits.
+  [[nodiscard]] TransactionHandle* find_session_handle() const { return session_handle_; }
   [[nodiscard]] SessionId get_session_id() const { return session_id_; }
   [[nodiscard]] Scheduler& get_scheduler() const { return *thread_.scheduler; }
   [[nodiscard]] Interrupts& get_interrupts() const { return *thread_.interrupts; }
@@ -131,6 +133,7 @@ class StatementTask {
 
   TransactionManager& manager_;
   SessionId session_id_;
+  TransactionHandle* session_handle_ = nullptr;
   std::optional<Snapshot> snapshot_pin_;
   ThreadResources thread_;
   TreeLookup point_lookup_;

@@ -89,6 +89,7 @@ struct TransactionManager {
   VersionStore versions;
   LockTable locks;
   AttemptTable attempts;
+  absl::btree_set<SessionId> sessions_past_index_gates;  // See IndexGatePassage.
   WaitGraph global_waits;  // What the pairs of a distributed database have reported. Not mirrored.
   // The rows that SKIP LOCKED has chosen in lists that are not yet applied. Only workers use it.
   alignas(kFalseSharingSize) KeyOwnerTable claimed_keys;

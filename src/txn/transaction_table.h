@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
@@ -190,6 +191,13 @@ class TransactionTable {
   // Returns false only if no other session than `session_id` has such a lock in the tree.
   [[nodiscard]] bool may_have_implicit_locks(TreeId tree_id, SessionId session_id) const;
 
+  // Returns the commit that has dropped `id`, if that was a recent one of a single statement.
+  // Another statement can outlast a concurrent drop of one of its table's indexes.
+  [[nodiscard]] std::optional<CommitSequence> find_drop_sequence(TreeId id) const {
+    const auto drop = drop_sequences_.find(id);
+    return drop == drop_sequences_.end() ? std::nullopt : std::optional(drop->second);
+  }
+
   void mark_system_tree(WriteSet& write_set, TreeId tree_id);
   [[nodiscard]] std::optional<std::uint64_t> get_stable_catalog_version() const {
     return catalog_writer_count_ == 0 ? std::optional(catalog_version_) : std::nullopt;
@@ -264,6 +272,7 @@ class TransactionTable {
   // `write_sets` are those to which `change` applies.
   void change_state(WriteSetSpan write_sets, const StateChange& change);
   void apply_change(WriteSet& write_set, const StateChange& change) const;
+  void record_drops(const Transaction& transaction, CommitSequence commit_sequence);
   void apply_deferred_changes(WriteSet& write_set) const;
   // Changes all write sets of the session's transaction.
   void set_state(SessionId session_id, WriteState state, CommitSequence commit_sequence,
@@ -294,6 +303,8 @@ class TransactionTable {
   absl::btree_multimap<CommitSequence, std::shared_ptr<WriteSet>> restored_write_sets_;
   absl::btree_set<WriteId> compacted_ids_;  // Reserved write sets that may have chunks to free.
   absl::btree_multimap<TreeId, std::size_t> recording_limits_;
+  absl::flat_hash_map<TreeId, CommitSequence> drop_sequences_;
+  std::deque<TreeId> dropped_ids_;  // Its keys, oldest first.
   std::weak_ptr<WriteSetCapture> capture_;
   std::uint32_t capture_number_ = 0;
   std::size_t memory_size_ = 0;

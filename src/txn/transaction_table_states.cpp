@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "common/prefetch.h"
+#include "txn/system_trees.h"
 #include "txn/transaction_table.h"
 
 namespace holdfast {
@@ -96,7 +97,23 @@ std::optional<PendingCommit> TransactionTable::take_pending_commit(CommitSequenc
   return commit;
 }
 
+void TransactionTable::record_drops(const Transaction& transaction,
+                                    CommitSequence commit_sequence) {
+  constexpr std::size_t kMaxDropCount = 65536;
+  constexpr std::size_t kMaxWriteSetCount = 16;
+  if (((transaction.system_tree_mask >> to_integer(kCatalogTree)) & 1) == 0 ||
+      transaction.write_sets.size() > kMaxWriteSetCount)
+    return;
+  for (const auto& write_set : transaction.write_sets) {
+    for (const TreeId id : write_set->dropped_ids)
+      drop_sequences_[dropped_ids_.emplace_back(id)] = commit_sequence;
+  }
+  for (; dropped_ids_.size() > kMaxDropCount; dropped_ids_.pop_front())
+    drop_sequences_.erase(dropped_ids_.front());
+}
+
 void TransactionTable::publish_transaction(SessionId session_id, CommitSequence commit_sequence) {
+  record_drops(get_transaction(session_id), commit_sequence);
   set_state(session_id, WriteState::kPublished, commit_sequence, session_id);
   std::ranges::move(get_transaction(session_id).write_sets,
                     std::back_inserter(published_write_sets_));

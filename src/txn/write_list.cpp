@@ -75,12 +75,6 @@ const WriteList::Operation* WriteList::find_operation(TreeId tree_id, std::strin
   return nullptr;
 }
 
-void WriteList::add_claim(TreeId tree_id, std::optional<KeyOwnerTable::SlotIndex> slot) {
-  claimed_tree_id_ = tree_id;
-  claimed_lock_count_ = key_lock_count_;
-  if (slot) claims_.push_back(*slot);
-}
-
 void WriteList::add_lock(const LockRequest& request, WaitPolicy policy) {
   header_.exposes_locks |= policy == WaitPolicy::kNoWait;
   if (has_lock(request)) return;

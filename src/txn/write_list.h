@@ -87,8 +87,12 @@ class WriteList {
     return key_lock_count_ == claimed_lock_count_ &&
            (!has_key_locks() || tree_id == claimed_tree_id_);
   }
-  // Follows the add_lock() of the row. `slot` is in TransactionManager::claimed_keys.
-  void add_claim(TreeId tree_id, std::optional<KeyOwnerTable::SlotIndex> slot);
+  // `slot` is in TransactionManager::claimed_keys. The second follows the row's lock request.
+  void add_claim(KeyOwnerTable::SlotIndex slot) { claims_.push_back(slot); }
+  void finish_claim(TreeId tree_id) {
+    claimed_tree_id_ = tree_id;
+    claimed_lock_count_ = key_lock_count_;
+  }
   [[nodiscard]] std::span<const KeyOwnerTable::SlotIndex> get_claims() const { return claims_; }
 
   // Called when the statement takes a snapshot. After a lock or a write, that must include the

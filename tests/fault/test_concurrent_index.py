@@ -228,8 +228,8 @@ def test_build_applies_a_large_commit_without_its_lock(cluster, connection, has_
     batch, next_batch, builder = (cluster.open_connection() for _ in range(3))
     batch.execute("BEGIN; LOCK seats IN ROW EXCLUSIVE MODE")
     statement = "CREATE INDEX CONCURRENTLY ON seats (md5(repeat('0123456789', fare)))"
-    build = start_call(builder.execute, statement)
-    # Overlapping batches lengthen the build's waits.
+    build = start_call(builder.execute, f"BEGIN; {statement}; COMMIT")
+    # In a transaction block, overlapping batches lengthen the build's waits.
     while True:
         next_batch.execute("BEGIN; LOCK seats IN ROW EXCLUSIVE MODE")
         batch.execute("ROLLBACK")

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <vector>
+#include "sql/executor/index_catch_up.h"
 
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_keys.h"
@@ -28,12 +29,21 @@ void clear_descriptive_fields(TableDefinition& table) {
 }
 
 bool is_table_change_harmless(std::string_view old_value, std::string_view latest_value,
-                              absl::FunctionRef<bool(ObjectId)> is_written) {
+                              DataAccess& access, absl::FunctionRef<bool(ObjectId)> is_written) {
   auto old_definition = decode_catalog_entry<StoredDefinition>(old_value);
   auto latest_definition = decode_catalog_entry<StoredDefinition>(latest_value);
   auto* old = std::get_if<TableDefinition>(&old_definition);
   auto* latest = std::get_if<TableDefinition>(&latest_definition);
   if (old == nullptr || latest == nullptr) return false;
+  // The transaction catches up with a concurrent build when it commits.
+  std::erase_if(latest->indexes, [&](const IndexDefinition& index) {
+    return old->find_index(index.id) == nullptr && has_index_mark(access, {old->id, index.tree_id});
+  });
+  // A dropped index lasts as long as the snapshot, and only a constraint needs its latest entries.
+  std::erase_if(old->indexes, [&](const IndexDefinition& index) {
+    return latest->find_index(index.id) == nullptr && !index.is_unique &&
+           index.constraint_id == kNoObject;
+  });
   // Foreign key checks and actions read the latest definition of the other table themselves.
   if (!is_written(old->id)) {
     remove_additions(latest->columns, old->columns);
@@ -70,7 +80,7 @@ bool has_only_harmless_changes(const CatalogReadSet& read_set, const ExecutionCo
                             decode_catalog_entry<EnumDefinition>(*old_value));
     }
     return kind == CatalogKeyKind::kDefinition &&
-           is_table_change_harmless(*old_value, *value, is_written);
+           is_table_change_harmless(*old_value, *value, context.access, is_written);
   };
   const auto is_usage_unchanged = [&](const std::pair<const ObjectId, bool>& usage) {
     return has_any_privilege(context, usage.first, kUsagePrivilege) == usage.second;

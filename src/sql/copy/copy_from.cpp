@@ -13,6 +13,7 @@
 #include "sql/copy/input_advice.h"
 #include "sql/ddl/index_rebuild.h"
 #include "sql/executor/foreign_key_enforcer.h"
+#include "sql/executor/index_catch_up.h"
 #include "sql/executor/table_writer.h"
 #include "sql/functions/large_values.h"
 #include "sql/types/interval.h"
@@ -323,6 +324,7 @@ WritePlanPtr open_table(const ast::CopyFrom& statement, ExecutionContext& contex
                            [&](ObjectId id) { return id == plan->table->id; });
   // A REVOKE may have committed during the wait for the lock.
   check_any_privilege(context, plan->table->id, kInsertPrivilege);
+  catch_up_new_indexes(context);
   return plan;
 }
 

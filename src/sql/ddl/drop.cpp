@@ -376,10 +376,19 @@ class ObjectDropper {
                       .hint = fmt::format("You can drop {} instead.", owner)});
 }
 
+// Returns whether statements that maintain the index can continue after it is dropped.
+bool can_drop_beside_writers(CatalogEditor& editor, const RelationEntry& entry) {
+  const TablePtr table = editor.open_reader().find_table(entry.table_id);
+  const IndexDefinition* index = table ? table->find_index(entry.id) : nullptr;
+  return editor.get_context().is_sole_ddl && index != nullptr && !index->is_unique &&
+         !table->is_partitioned();
+}
+
 void drop_named_relation(CatalogEditor& editor, ObjectDropper& dropper,
                          const RelationEntry& entry) {
   if (entry.kind == RelationKind::kIndex) {
-    TableDefinition& table = editor.edit_table(entry.table_id);
+    // The caller has taken the stronger lock that the drop needs, if any.
+    TableDefinition& table = editor.edit_table(entry.table_id, LockMode::kShareUpdateExclusive);
     if (table.find_index(entry.id) == nullptr) return;  // It depended on another named index.
     if (table.find_index(entry.id)->constraint_id != kNoObject) {
       throw_required_object(entry, describe_constraint(table, entry.name));
@@ -406,11 +415,20 @@ std::optional<RelationEntry> lock_relation_with_backoff(CatalogEditor& editor,
                                                         const ast::RelationName& name) {
   std::optional<RelationEntry> entry = editor.lock_relation(name, LockMode::kShareUpdateExclusive);
   if (!entry) return entry;
-  DataAccess& access = editor.get_access();
-  access.get_locks().lock_key_with_backoff(kTableLockSpace, make_table_lock_key(entry->table_id),
-                                           LockMode::kAccessExclusive, [] {});
+  LockClient& locks = editor.get_access().get_locks();
+  locks.release_provisional_lock();
+  const std::string table_key = make_table_lock_key(entry->table_id);
+  if (can_drop_beside_writers(editor, *entry)) {
+    // The provisional lock lasts until the commit, which follows at once.
+    if (!locks.wait_for_current_holders(kTableLockSpace, table_key, LockMode::kAccessExclusive,
+                                        [] {}))
+      locks.lock_key_with_backoff(kTableLockSpace, make_table_lock_key(entry->id),
+                                  LockMode::kAccessExclusive, [] {});
+    return editor.lock_relation(name, LockMode::kShareUpdateExclusive);
+  }
+  locks.lock_key_with_backoff(kTableLockSpace, table_key, LockMode::kAccessExclusive, [] {});
   entry = editor.lock_relation(name, LockMode::kAccessExclusive);
-  access.get_locks().release_provisional_lock();
+  locks.release_provisional_lock();
   return entry;
 }
 

@@ -17,6 +17,7 @@
 #include "sql/planner/planner.h"
 #include "sql/statistics/statement_statistics.h"
 #include "txn/change_feed.h"
+#include "txn/index_build_gate.h"
 #include "txn/table_lock_key.h"
 
 namespace holdfast::sql {
@@ -271,15 +272,28 @@ void build_index_concurrently(CatalogEditor& editor, const TableDefinition& tabl
       if (row_count >= previous_row_count) break;
     }
   };
+  // A gate stops no statement, but lasts until the commit, which a client must not be able to
+  // delay.
+  const bool can_use_gate =
+      editor.get_context().is_sole_ddl && editor.get_context().distribution == nullptr;
+  const auto stop_commits = [&] {
+    const std::string key = make_table_lock_key(table.id);
+    LockClient& locks = access.get_locks();
+    if (!can_use_gate)
+      return locks.lock_key_with_backoff(kTableLockSpace, key, LockMode::kShare, catch_up);
+    while (!locks.wait_for_current_holders(kTableLockSpace, key, LockMode::kShare, catch_up) &&
+           !try_close_index_gate(access, {table.id, table.find_index(index_id)->tree_id})) {
+    }
+  };
   // One round must complete under the lock. Its timeout grows, because the throttle cannot make a
   // round smaller than the transactions that it admits at a time.
   for (Duration timeout = kFirstFinalRoundTimeout; !lock_deadline; timeout += timeout / 2) {
-    access.get_locks().lock_key_with_backoff(kTableLockSpace, make_table_lock_key(table.id),
-                                             LockMode::kShare, catch_up);
+    stop_commits();
     throttle.transfer_lock();
     lock_deadline = loop.get_time() + std::max(timeout, throttle.get_hold_timeout());
     apply_changes();
   }
+  if (can_use_gate) return;
   lock_table(access, table.id, LockMode::kShare);
   access.get_locks().release_provisional_lock();
 }

@@ -10,6 +10,7 @@
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/exclusion_check.h"
 #include "sql/executor/foreign_key_lookup.h"
+#include "sql/executor/index_catch_up.h"
 #include "sql/executor/row_locking.h"
 #include "sql/executor/table_scanner.h"
 #include "sql/executor/table_writer.h"
@@ -106,6 +107,7 @@ struct ForeignKeyEnforcer::OpenTable {
   CatalogReadSet read_set;
   std::unique_ptr<TableWriter> writer;  // For referential actions.
   std::uint64_t locked_statement_number = 0;
+  bool has_caught_up = false;  // In that statement.
   LockMode lock_mode = LockMode::kAccessShare;
   PartitionSelector selector{*definition};
 };
@@ -258,6 +260,7 @@ std::shared_ptr<ForeignKeyEnforcer::OpenTable> ForeignKeyEnforcer::open_table(Ob
   }
   table->locked_statement_number = statement_number_;
   table->lock_mode = mode;
+  table->has_caught_up = false;
   return table;
 }
 
@@ -270,6 +273,7 @@ std::optional<ForeignKeyEnforcer::Constraint> ForeignKeyEnforcer::open_constrain
   const std::shared_ptr<OpenTable> referenced =
       open_table(foreign_key->referenced_table_id, LockMode::kRowShare);
   if (!referenced) return std::nullopt;
+  if (!std::exchange(table->has_caught_up, true)) catch_up_new_indexes(runtime_.get_context());
   return Constraint{table, referenced, *table->definition, *referenced->definition, *foreign_key};
 }
 

@@ -111,6 +111,8 @@ ReferencingRowScanner::ReferencingRowScanner(const TableDefinition& table, const
     if (!index.predicate.is_empty() || !index.is_ordered() ||
         prefix.column_count <= best_prefix.column_count)
       continue;
+    snapshot_->assert_write_thread();
+    if (snapshot_->get_manager().versions.get_table().find_drop_sequence(index.tree_id)) continue;
     best_prefix = std::move(prefix);
     secondary_index_ = index.is_primary ? nullptr : &index;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/executor/row_format.h"
+#include "sql/executor/snapshot_reads.h"
 #include "sql/index/entry_keys.h"
 
 namespace holdfast::sql {
@@ -15,6 +16,12 @@ constexpr std::size_t kMaxRowKeysSize = std::size_t{16} << 20;
 // Reading a row by its key costs as much as scanning this many entries or rows.
 constexpr std::size_t kLookupCost = 8;
 
+bool reads_latest_entries(const ScanNode& scan, const StatementRuntime& runtime) {
+  const SnapshotReadSet* reads = runtime.get_context().snapshot_reads;
+  return runtime.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking &&
+         (reads == nullptr || !reads->is_active() || scan.lock || scan.later_lock);
+}
+
 // Returns whether two-phase locking lets `scan` wait for the writers of any row.
 bool can_wait_for_writers(const ScanNode& scan) {
   const std::optional<RowLock>& lock = scan.lock ? scan.lock : scan.later_lock;
@@ -26,7 +33,10 @@ bool can_wait_for_writers(const ScanNode& scan) {
 
 std::optional<RowKeys> IndexSearcher::find_row_keys(std::span<const Value> values) {
   if (std::ranges::any_of(values, &Value::is_null)) return RowKeys();
-  const bool is_locking = runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking;
+  const bool is_locking = reads_latest_entries(scan_, runtime_);
+  if (SnapshotReadSet* reads = runtime_.get_context().snapshot_reads;
+      reads != nullptr && !is_locking)
+    reads->add_range(index_.tree_id, {});
   if (is_locking && (runtime_.is_repetition() || !can_wait_for_writers(scan_))) return std::nullopt;
   const std::vector<SearchTerm> terms = make_terms(values);
   if (is_locking && terms.size() == 1) return lock_row_keys(terms.front());
@@ -94,7 +104,7 @@ SearchTerm IndexSearcher::make_interval_term(std::span<const Value> values) cons
                                          : get_range_positions(values.back());
   // A snapshot needs only the classes from its first to its last entry, whereas a lock needs all.
   const auto find_class = [&](ScanDirection direction, int limit) {
-    if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking) return limit;
+    if (reads_latest_entries(scan_, runtime_)) return limit;
     Scanner scanner(runtime_.get_access().get_reader(), index_.tree_id, make_prefix_range(prefix),
                     direction, ReadMode::kSnapshot);
     const Entry* entry = scanner.read_next();

@@ -205,9 +205,9 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   }
 
   [[gnu::noinline]] const Entry* load_next_unheld_row() {
-    const LockClient& locks = runtime_.get_access().get_locks();
+    LockClient& locks = runtime_.get_access().get_locks();
     return scanner_->read_next([&](std::string_view key, std::string_view value) {
-      return filter_.load_row(key, value, key_prefix_) && !locks.is_held_by_other(tree_id_, key);
+      return filter_.load_row(key, value, key_prefix_) && !locks.is_held_or_claimed(tree_id_, key);
     });
   }
 
@@ -338,7 +338,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     if (skips_locked_rows()) scanner_->omit_from_write_list();
     if (can_skip_held_keys_ && !(is_secondary_ && node_.index->is_unique) && can_use_held_keys()) {
       scanner_->set_skip_hint([this](std::string_view key) {
-        return runtime_.get_access().get_locks().is_held_by_other(
+        return runtime_.get_access().get_locks().is_held_or_claimed(
             table_.tree_id, is_secondary_ ? get_indexed_row_key(*node_.index, key, {}) : key);
       });
     }
@@ -439,7 +439,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     row_key_ = get_indexed_row_key(*node_.index, entry.key, entry.value);
     if (excluded_row_keys_ && excluded_row_keys_->find_key(row_key_)) return false;
     if (can_skip_held_keys_ && can_use_held_keys() &&
-        runtime_.get_access().get_locks().is_held_by_other(table_.tree_id, row_key_))
+        runtime_.get_access().get_locks().is_held_or_claimed(table_.tree_id, row_key_))
       return false;
     if (collects_rows())
       collector_->add_row(row_key_, tree_id_, node_.is_unique_lookup ? index_entry_key_ : "");

@@ -410,6 +410,7 @@ struct StatementPlan {
   PrivilegesByRelation required_privileges;
   std::vector<TableSize> table_sizes;
   std::vector<TreeId> scanned_tree_ids;
+  std::vector<ObjectId> scanned_index_ids;  // Of those that are not unique.
   bool can_pause = false;       // It writes no rows, so execution can stop after any row.
   bool is_single_scan = false;  // It has only a ScanNode, under at most one LimitNode.
   ReadAheadPlan read_ahead;

@@ -308,7 +308,10 @@ class Finalizer {
   void finalize_node(ScanNode& node) {
     for (KeyEquality& equality : node.equalities) finalize_uncached(equality.value);
     for (SearchCondition& condition : node.search.conditions) finalize_uncached(condition.value);
-    if (node.search.index != nullptr) plan_.scanned_tree_ids.push_back(node.search.index->tree_id);
+    if (node.search.index != nullptr) {
+      plan_.scanned_tree_ids.push_back(node.search.index->tree_id);
+      plan_.scanned_index_ids.push_back(node.search.index->id);
+    }
     for (std::vector<KeyBound>* bounds : {&node.lower_bounds, &node.upper_bounds}) {
       for (KeyBound& bound : *bounds) {
         finalize_uncached(bound.value);
@@ -321,6 +324,8 @@ class Finalizer {
     node.is_index_only = is_index_only(node);
     node.skips_own_writes &= !context_.precedes_all_writes;
     plan_.scanned_tree_ids.push_back(get_scanned_tree(node));
+    if (node.index != nullptr && !node.index->is_unique)
+      plan_.scanned_index_ids.push_back(node.index->id);
     record_scan_effects(node);
   }
 

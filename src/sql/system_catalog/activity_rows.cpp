@@ -216,6 +216,7 @@ void generate_pg_locks(VirtualScan& scan) {
   const LockState& locks = scan.context.access.get_locks().get_lock_state();
   const auto emit_lock = [&](SessionId session_id, const LockRequest& request,
                              const Waiter* waiter) {
+    if (request.space == kIndexBuildLockSpace) return;
     const LockColumns columns = describer.describe_lock(request);
     Value process_id;
     Value virtual_transaction;

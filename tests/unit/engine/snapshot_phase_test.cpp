@@ -81,6 +81,17 @@ TEST_P(SnapshotPhaseTest, CursorKeepsTheSnapshot) {
   EXPECT_EQ(reader.run_query("MOVE 8999 rows; FETCH rows"), "C:MOVE 8999|T:fare|D:1|C:FETCH 1|Z:T");
 }
 
+TEST_P(SnapshotPhaseTest, InvertedIndexIsSearchedInTheSnapshot) {
+  writer.send_query(
+      "CREATE TABLE routes AS SELECT n AS id, ARRAY[n] AS stops FROM generate_series(1, 3000) n;"
+      "CREATE INDEX ON routes USING gin (stops)");
+  EXPECT_TRUE(writer.wait_for_result(60s).ends_with("INDEX|Z:I"));
+  reader.run_query(kReport);
+  EXPECT_EQ(writer.run_query("DELETE FROM routes WHERE id = 7"), "C:DELETE 1|Z:I");
+  EXPECT_EQ(reader.run_query("SELECT id FROM routes WHERE stops @> '{7}'"),
+            "T:id|D:7|C:SELECT 1|Z:T");
+}
+
 TEST_P(SnapshotPhaseTest, PreparedTransactionIsValidated) {
   reader.run_query(kReport);
   EXPECT_EQ(writer.run_query("UPDATE seats SET fare = 2 WHERE id = 7"), "C:UPDATE 1|Z:I");
