@@ -517,9 +517,7 @@ MUTATIONS = {
     "lists: an error is validated": [
         ("sql/executor/speculation.cpp", "!= interrupt_count) throw;", ">= interrupt_count) throw;")
     ],
-    "lists: a commit needs a standby": [
-        (COMMITS, "return is_enabled_ && versions", "return versions")
-    ],
+    "lists: a commit needs a standby": [(COMMITS, "return is_enabled_ && pause", "return pause")],
     "lists: a voided commit is not acknowledged": [
         (COMMITS, "completion(is_published)", "completion(true)")
     ],

@@ -247,8 +247,9 @@ class ScanOperator final : public NodeOperator<ScanNode> {
       } else if (reads != nullptr && (reads->is_available() || reads->is_active()) &&
                  !runtime_.is_repetition()) {
         snapshot_reads_ = reads;
-        reads->start_if_large(executor_.get_plan().root.plan->estimated_cost, executor_.get_plan(),
-                              runtime_.get_access());
+        if (can_start_snapshot_phase())
+          reads->start_if_large(executor_.get_plan().root.plan->estimated_cost,
+                                executor_.get_plan(), runtime_.get_access());
       }
       if (lock.wait_action == WaitAction::kSkipLocked || runtime_.is_repetition()) {
         // Rows that are locked only above a join or a sort could move ahead and be read twice.
@@ -289,6 +290,12 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     return true;
   }
 
+  // A routine's view, and so its snapshot, ends with the routine.
+  [[nodiscard]] bool can_start_snapshot_phase() const {
+    return snapshot_reads_ != nullptr && snapshot_reads_->is_available() &&
+           runtime_.get_context().caller == nullptr;
+  }
+
   // Stops taking locks if this scan or another has started the snapshot phase, and returns whether
   // so.
   bool follow_snapshot_phase() {
@@ -301,7 +308,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   void open_range() {
     KeyRange range =
         &node_ == executor_.get_divided_scan() ? *executor_.get_part_range() : ranges_.make_range();
-    if (snapshot_reads_ != nullptr && snapshot_reads_->is_available() && !node_.is_limited) {
+    if (can_start_snapshot_phase() && !node_.is_limited) {
       DataAccess& access = runtime_.get_access();
       snapshot_reads_->count_locked_rows(estimate_range_count(access, tree_id_, range),
                                          executor_.get_plan(), access);
@@ -352,7 +359,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     constexpr std::size_t kEntriesPerExtraEntry = 8;
     DataAccess& access = runtime_.get_access();
     KeyRange segment = *remaining_range_;
-    if (snapshot_reads_ != nullptr)
+    if (can_start_snapshot_phase())
       snapshot_reads_->start_if_large(static_cast<double>(segment_entry_count_),
                                       executor_.get_plan(), access);
     if (follow_snapshot_phase()) {
