@@ -1,5 +1,4 @@
 #include "txn/version_resolver.h"
-#include "txn/contention_experiments.h"
 
 namespace holdfast {
 namespace {
@@ -29,13 +28,8 @@ VersionResolution VersionResolver::resolve_version(TreeId tree_id, std::string_v
   for (std::size_t version_count = 1; !stored_entry.empty(); ++version_count) {
     const Version version = decode_version(stored_entry);
     const WriteSet* write_set = table.find_write_set(version.write_id);
-    const bool is_released = !kEarlyReleaseMode.empty() && write_set != nullptr &&
-                             write_set->state == WriteState::kCommitting &&
-                             mode != ReadMode::kSnapshot && tree_id >= kFirstUserTree;
-    entry.is_newer_than_snapshot = is_released;
     const Visibility visibility =
-        is_released ? Visibility::kVisible
-                    : get_visibility(write_set, mode, SnapshotHorizon::kUnbounded, entry);
+        get_visibility(write_set, mode, SnapshotHorizon::kUnbounded, entry);
     if (visibility == Visibility::kBlocked) return {VersionResolution::Kind::kBlocked, write_set};
     if (visibility == Visibility::kVisible) {
       entry.value = version.payload;

@@ -4,7 +4,6 @@
 
 #include <exception>
 
-#include "txn/contention_experiments.h"
 #include "txn/list_recording.h"
 
 namespace holdfast::sql {
@@ -69,9 +68,7 @@ bool try_run_speculatively(SpeculationBackoff& backoff, ExecutionContext& contex
                            absl::FunctionRef<void(RowSink&)> run) {
   // In a call, SKIP LOCKED takes rows that other lists have claimed, and so makes those fail too.
   constexpr int kMaxRunCount = 4;
-  if (context.access.is_on_write_thread() || kListMode == "never" ||
-      (kListMode != "always" && !backoff.take_permission()))
-    return false;
+  if (context.access.is_on_write_thread() || !backoff.take_permission()) return false;
   Outcome outcome = Outcome::kLostCandidates;
   for (int count = 0; count < kMaxRunCount && outcome == Outcome::kLostCandidates; ++count) {
     BufferingSink buffer;
