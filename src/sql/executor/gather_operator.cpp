@@ -68,7 +68,7 @@ class GatherOperator final : public NodeOperator<GatherNode> {
     SnapshotReadSet* reads = runtime_.get_context().snapshot_reads;
     if (reads == nullptr || !node_.other_tree_ids || !executor_.get_plan().only_reads())
       return false;
-    if (reads->is_available())
+    if (reads->is_available() && runtime_.get_context().caller == nullptr)
       reads->start_if_large(executor_.get_plan().root.plan->estimated_cost, executor_.get_plan(),
                             runtime_.get_access());
     if (!reads->is_active()) return false;
