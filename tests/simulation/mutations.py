@@ -7,6 +7,7 @@ PERMIT = "replication/reply_permit.cpp"
 PUBLICATION = "replication/publication_rule.cpp"
 RELAY = "replication/client_relay.cpp"
 ROUTE = "client/route_monitor.cpp"
+HEARTBEATS = "failover/heartbeat_tracker.cpp"
 CONTROLLER = "failover/role_controller.cpp"
 RESOURCES = "failover/replica_resources.cpp"
 POLICY = "failover/role_policy.cpp"
@@ -160,6 +161,24 @@ MUTATIONS = {
     "a requested switchover checks the quorum twice": [
         ("failover/role_controller_handover.cpp", "switchover_.is_requested()", "false")
     ],
+    "datagrams shorten the detection": [
+        ("failover/peer_health.cpp", "health.has_missed_heartbeats ||", "")
+    ],
+    "jitter lengthens the detection": [(HEARTBEATS, "kGapFactor = 3", "kGapFactor = 0")],
+    "the short timeout needs a spare that answers": [
+        (HEARTBEATS, "|| spare->second.time_since_heartbeat > max_working_time", "")
+    ],
+    "a spare waits for a copy slot": [(RECOVERY_STEPS, "if (!slot &&", "if (false &&")],
+    "a pair without a standby waits for no copy slot": [
+        (RECOVERY_STEPS, "!slot && configuration_.standby", "!slot")
+    ],
+    "an overloaded primary refuses only new transactions": [
+        (WORKER, "!is_inherited && session.transaction->block_state == BlockState::kIdle", "true")
+    ],
+    "a new gateway process claims the idle sessions": [(WORKER, "|| is_claim))", "))")],
+    "a new gateway process completes the last socket calls": [
+        ("gateway/connection_journal.cpp", "journal.complete_calls(thread);", "{}")
+    ],
     "any node relays": [(RELAY, "if (primary_name_.empty() ||", "if (true ||")],
     "a relay follows the record": [(RELAY, "node_name; primary_trunk_.reset();", "node_name;")],
     "a client asks for a receipt": [
@@ -276,7 +295,7 @@ MUTATIONS = {
         (STREAM, "request == WitnessRequest::kAllVoters", "false")
     ],
     "a busy pair keeps a third disk current": [
-        ("replication/witness_rule.h", "request_time_ < timeouts_", "publication_time_ < timeouts_")
+        ("replication/witness_rule.h", "now - request_time_ <", "now - publication_time_ <")
     ],
     "an eviction publishes the announced commits": [
         (
