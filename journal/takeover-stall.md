@@ -111,3 +111,17 @@ used, but none was tried.
 
 `bench/sale-opening --kill-after-s 1` had stalled for 1.1 to 1.3 s. With write lists, worker connections and `SKIP LOCKED` on workers, one run at a load average of 44 stalled
 bookings for 418 ms and buyers for 514 ms. Nothing in the takeover had changed.
+
+## At the full peak with TLS
+
+At bf4d3897, three runs of `bench/peak --fault kill pause cut` on an idle machine stalled for 213, 158 and 244 ms after the kill, 228, 274 and 275 ms after the pause, and 294, 321 and 333 ms after
+the cut. The takeover itself took 15 to 41 ms, so the rest is the new primary's backlog. These causes were found, by profiles at 30% of the peak and by reading:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Every worker sampled each table for its first plans | 270 ms of CPU time, 70% of the workers' extra work | Short statements take no sample. |
+| The write thread computed the TLS handshake of each worker connection | Over 2 ms each on this machine | They run in jobs. |
+| Each check of a silent primary visited every session | Reading | Once for each LSN |
+| Gateways resent their lock waiters first, being the oldest requests | Reading | Requests older than 750 ms go last. |
+
+The gain of each is unmeasured, because the machine was saturated.

@@ -5,6 +5,8 @@
 // the first error, or else the first field of the last row, or else the last command tag.
 
 #include <fmt/core.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 
 #include <cstdlib>
 #include <deque>
@@ -134,6 +136,7 @@ std::string read_first_line(const std::string& path) {
 }  // namespace holdfast
 
 int main(int argument_count, char** argument_values) try {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("driver"));  // The results go to stdout.
   using namespace holdfast;
   const std::vector<std::string> arguments(argument_values + 1, argument_values + argument_count);
   if (arguments.size() < 5) {

@@ -25,7 +25,7 @@ class HeartbeatTrackerTest : public ::testing::Test {
     for (std::uint64_t number = 1; elapsed_time < 1s; ++number, elapsed_time += 10ms) {
       tracker.add_heartbeat({kPartner, 1});
       tracker.add_heartbeat({kSpare,
-                             number,
+                             is_spare_silent ? 1 : number,
                              {{kSelf, spare_has_lost_self ? elapsed_time : 10ms},
                               {kPartner, spare_has_lost_partner ? elapsed_time : 10ms}}});
       tracker.finish_interval(10ms);
@@ -38,6 +38,7 @@ class HeartbeatTrackerTest : public ::testing::Test {
       .self = kSelf, .peers = {kPartner, kSpare}, .partner = kPartner, .ready_spares = {kSpare}};
   bool spare_has_lost_partner = true;
   bool spare_has_lost_self = false;
+  bool is_spare_silent = false;
   Duration longest_interval = 10ms;
 };
 
@@ -53,6 +54,9 @@ TEST_F(HeartbeatTrackerTest, NeedsAReadySpareThatReceivesFromThisNode) {
   spare_has_lost_self = true;
   EXPECT_EQ(measure_detection_time(), 1s);
   spare_has_lost_self = false;
+  is_spare_silent = true;
+  EXPECT_EQ(measure_detection_time(), 1s);
+  is_spare_silent = false;
   roles.ready_spares.clear();
   EXPECT_EQ(measure_detection_time(), 1s);
 }
