@@ -36,6 +36,9 @@ class WorkerPool final : public SessionDirectory {
   void run_on_owner(SessionId session_id, absl::FunctionRef<void()> function) override;
   std::optional<sql::RoleId> find_session_role(SessionId session_id) const override;
   SequenceNumber fetch_active_number(SessionId session_id) override;
+  void announce_notifications(const std::set<std::string>& channels) override {
+    for (SessionWorker& worker : get_workers()) worker.announce_notifications(channels);
+  }
   void deliver_signal(const SignalMessage& message) override;
   void visit_activities(const std::function<void(const sql::SessionActivity&)>& visit) override;
 

@@ -78,8 +78,13 @@ void SessionConnection::restore_session(const SavedSession& saved, std::string_v
   if (ClientSession* session = session_.find_pair_session()) {
     request_offset_ = find_journal()->get_checkpoint().input.start_offset;
     is_request_copy_data_ = saved.is_request_copy_data;
-    saved.has_request ? send_payload(input.substr(0, saved.request_size))
-                      : session->claim_session();
+    if (!saved.has_request) {
+      session->claim_session();
+    } else if (state_.is_polling && !state_.has_partial_reply) {
+      poll_notifications();
+    } else {
+      send_payload(input.substr(0, saved.request_size));
+    }
   }
   restore_input(input.substr(input.size() - saved.unsplit_size));
   splitter_ = RequestSplitter(saved.copy_data_size);
@@ -179,6 +184,8 @@ void SessionConnection::send_next_request(std::string_view& input) {
     session_.fetch_partial_reply();
   } else if (state_.has_reached_terminate) {
     finish_phase();
+  } else if (is_poll_due_ && !state_.is_in_transaction && !state_.is_in_query && input.empty()) {
+    poll_notifications();
   } else if (const std::optional<RequestBatch> batch = splitter_.take_batch(input)) {
     state_.has_reached_terminate = batch->is_last;
     state_.last_sent_type = batch->last_type;
@@ -211,7 +218,7 @@ void SessionConnection::start_rollback_report() {
   rollback_report_.emplace(state_.is_in_query, state_.is_in_transaction
                                                    ? postgres::TransactionStatus::kFailed
                                                    : postgres::TransactionStatus::kIdle);
-  if (!state_.is_reporting_activity)
+  if (!state_.is_reporting_activity && !state_.is_polling)
     send_bytes(rollback_report_->answer_request(state_.last_sent_type));
   finish_request(ReplyStatus::kComplete);
 }
@@ -249,7 +256,7 @@ void SessionConnection::handle_reply(ReplyStatus status, std::string_view payloa
                            postgres::Severity::kFatal);
     send_bytes(error);
   } else {
-    send_bytes(payload);
+    send_bytes(payload.substr(0, get_forwarded_size(status, payload)));
   }
   track_transaction(status, payload);
   finish_request(status);
@@ -257,8 +264,29 @@ void SessionConnection::handle_reply(ReplyStatus status, std::string_view payloa
 
 void SessionConnection::handle_large_reply(ReplyStatus status, std::string&& payload) {
   track_transaction(status, payload);
+  payload.resize(get_forwarded_size(status, payload));
   send_large_bytes(std::move(payload));
   finish_request(status);
+}
+
+void SessionConnection::poll_notifications() {
+  is_poll_due_ = false;
+  state_.is_polling = true;
+  std::string message;
+  postgres::append_message(message, postgres::FrontendType::kSync, "");
+  session_.send_request(message);
+}
+
+void SessionConnection::handle_notification_hint() {
+  if (!std::exchange(is_poll_due_, true) && !session_.has_request() && has_socket())
+    process_events();
+}
+
+std::size_t SessionConnection::get_forwarded_size(ReplyStatus status,
+                                                  std::string_view payload) const {
+  const bool ends_poll = state_.is_polling && status == ReplyStatus::kComplete &&
+                         payload.ends_with(kIdleReadyForQuery);
+  return payload.size() - (ends_poll ? kIdleReadyForQuery.size() : 0);
 }
 
 void SessionConnection::track_transaction(ReplyStatus status, std::string_view payload) {
@@ -287,8 +315,10 @@ void SessionConnection::track_commits(ReplyStatus status, std::string_view paylo
 void SessionConnection::finish_request(ReplyStatus status) {
   request_size_ = 0;
   is_request_copy_data_ = false;
-  if (!std::exchange(state_.is_reporting_activity, false)) finish_admitted_request();
+  if (!std::exchange(state_.is_reporting_activity, false) && !state_.is_polling)
+    finish_admitted_request();
   state_.has_partial_reply = status == ReplyStatus::kPartial;
+  state_.is_polling &= state_.has_partial_reply;
   if (!state_.has_partial_reply && status != ReplyStatus::kComplete) finish_phase();
   if (!has_socket()) start_timeout(kOrphanedRequestTimeout);
   process_events();

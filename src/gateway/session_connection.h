@@ -48,6 +48,10 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   void handle_large_reply(ReplyStatus status, std::string&& payload) override;
   void handle_session_change() override { save_session(get_input_size()); }
 
+  void handle_notification_hint() override;
+  void poll_notifications();
+  // The application has not sent the Sync of a poll, and so gets no ReadyForQuery.
+  [[nodiscard]] std::size_t get_forwarded_size(ReplyStatus status, std::string_view payload) const;
   void track_commits(ReplyStatus status, std::string_view payload);
   void track_transaction(ReplyStatus status, std::string_view payload);
   void finish_request(ReplyStatus status);
@@ -71,6 +75,7 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   std::optional<RollbackReport> rollback_report_;  // Replaces a lost session.
   ConversationState state_;
   // The unanswered request's range of the input stream, and RequestBatch::is_copy_data.
+  bool is_poll_due_ = false;
   bool is_request_copy_data_ = false;
   std::uint32_t request_size_ = 0;
   std::uint64_t request_offset_ = 0;

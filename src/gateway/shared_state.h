@@ -52,6 +52,7 @@ struct ConversationState {
   // for the application, but may be several for the node.
   bool has_commit_in_batch = false;
   bool has_reached_terminate = false;
+  bool is_polling = false;  // The unanswered request is the gateway's Sync for notifications.
 };
 
 struct SavedSession {

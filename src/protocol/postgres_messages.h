@@ -53,6 +53,7 @@ enum class BackendType : char {
   kNegotiateProtocolVersion = 'v',
   kNoData = 'n',
   kNoticeResponse = 'N',
+  kNotificationResponse = 'A',
   kParameterDescription = 't',
   kParameterStatus = 'S',
   kParseComplete = '1',

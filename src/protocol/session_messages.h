@@ -151,9 +151,15 @@ struct SessionEndNotice {
   std::string payload;  // A FATAL ErrorResponse.
 };
 
+// The session may have notifications, which the reply to a Sync would deliver. It is repeated as
+// needed.
+struct NotificationHint {
+  SessionToken token;
+};
+
 using ClientMessage = std::variant<Request, SaltRequest, OpenRequest, CancelRequest, CloseRequest,
                                    CancelTargetRequest, RequestNumberReport>;
 using EngineMessage = std::variant<Reply, SaltReply, OpenReply, CallCompletion, SessionEndNotice,
-                                   CancelTargetReply, RequestNumberQuery>;
+                                   CancelTargetReply, RequestNumberQuery, NotificationHint>;
 
 }  // namespace holdfast

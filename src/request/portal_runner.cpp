@@ -139,8 +139,12 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
   const auto parameters = decode_stored_values(portal.parameters);
   sql::ExecutionResult execution;
   std::map<std::string, Portal> routine_cursors;
+  std::optional<sql::TransactionEnd> transaction_end;
+  context.can_end_transaction = statement.is_call() && !session_.distribution &&
+                                !TransactionBlock(environment_, session_).is_in_block();
   try {
-    execution = position != nullptr
+    execution = *session_.suspended_statement ? continue_call(source, context, sink)
+                : position != nullptr
                     ? environment_.sql.continue_query(statement, portal.query, parameters,
                                                       position->query_state, pause, context, sink)
                     : environment_.sql.execute_statement(statement, source.parameter_types,
@@ -152,6 +156,16 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
     // The error tells the client about the data, and a savepoint lets the transaction continue.
     if (fixes_snapshot) scope->fix_transaction_view();
     throw;
+  } catch (sql::TransactionEnd& end) {
+    transaction_end = std::move(end);
+  }
+  if (transaction_end) {
+    stage_string(environment_, session_, transaction_end->suspended_call);
+    scope->finish_step();
+    session_.suspended_call.edit() = std::move(transaction_end->suspended_call);
+    session_.suspended_statement.edit() = {portal.source, portal.result_formats,
+                                           session_.progress->timeout_start_offset};
+    throw sql::TransactionEnd{transaction_end->is_commit, transaction_end->is_chained};
   }
   if (fixes_snapshot) scope->finish_step();
   for (auto& [name, cursor] : routine_cursors) session_.store_portal(name, std::move(cursor));
@@ -174,6 +188,25 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
     result.row_count = execution.row_count;
   }
   return result;
+}
+
+sql::ExecutionResult PortalRunner::continue_call(const StatementSource& source,
+                                                 sql::ExecutionContext& context,
+                                                 sql::RowSink& sink) {
+  const sql::Statement& statement = *source.statement.value;
+  const sql::Value outputs = environment_.routines.resume_call(*session_.suspended_call, context);
+  if (outputs.get_kind() == sql::Value::Kind::kList) {
+    const DescriptionPointer description =
+        environment_.sql.describe_statement(statement, source.parameter_types, context);
+    if (!description->columns ||
+        !std::ranges::equal(*description->columns, outputs.get_field_types(), {},
+                            &sql::ResultColumn::type_id)) {
+      throw_unsupported("changing the output parameters of a running procedure");
+    }
+    sink.start_result(description);
+    sink.write_row(outputs.get_elements());
+  }
+  return {.command_tag = statement.is_do_block() ? "DO" : "CALL"};
 }
 
 PortalRunner::Result PortalRunner::deliver_stored_rows(const Portal& portal,

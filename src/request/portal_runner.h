@@ -8,6 +8,7 @@
 #include "request/statement_binding.h"
 #include "request/statement_scope.h"
 #include "session/session.h"
+#include "sql/routine_runner.h"
 
 namespace holdfast {
 
@@ -48,6 +49,9 @@ class PortalRunner {
   void materialize_cursor(const std::string& name);
 
  private:
+  // Continues the session's suspended statement.
+  sql::ExecutionResult continue_call(const StatementSource& source, sql::ExecutionContext& context,
+                                     sql::RowSink& sink);
   Result run_statement(const Portal& portal, const PortalPosition* position, RowConsumer& consumer,
                        StatementScope::Purpose purpose);
   Result deliver_stored_rows(const Portal& portal, PortalPosition position, RowConsumer& consumer);

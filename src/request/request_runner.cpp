@@ -143,6 +143,10 @@ void RequestRunner::run_step() {
   const RequestProgress& progress = *session_.progress;
   if (progress.phase == Phase::kCommit) {
     commit_transaction();
+  } else if (progress.phase == Phase::kContinueCall) {
+    continue_call();
+  } else if (progress.phase == Phase::kDeliverNotifications) {
+    deliver_notifications();
   } else if (progress.phase == Phase::kContinuePortal) {
     // The client discards the rows of the earlier steps if this one fails.
     running_portal_name_ = progress.execution.portal_name;
@@ -215,6 +219,7 @@ void RequestRunner::handle_error(SqlError error) {
   restart_timeout();
   session_.discard_unfinished_chunks();
   if (*session_.copy_in) end_copy_in();
+  forget_suspended_statement();
   if (running_cursor_name_) session_.fail_portal(*running_cursor_name_);
   if (running_portal_name_) fail_running_portal();
 

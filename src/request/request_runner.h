@@ -99,6 +99,12 @@ class RequestRunner {
   void end_implicit_transaction();
   void start_commit(CommitState commit);
   void commit_transaction();
+  // Defined in routine_steps.cpp.
+  void end_inner_transaction(const sql::TransactionEnd& end, const Execution& execution);
+  void continue_call();
+  void forget_suspended_statement();
+  void deliver_notifications();
+  void finish_ready_for_query();
   void validate_unlocked_reads();
   // Returns false if there are none.
   bool commit_writes();

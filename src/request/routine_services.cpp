@@ -1,4 +1,4 @@
-// The parts of StatementScope that only routines use.
+// The parts of StatementScope for routines and notifications.
 
 #include <fmt/format.h>
 
@@ -83,10 +83,36 @@ std::string_view StatementScope::get_search_path() const {
 
 std::optional<std::string> StatementScope::exchange_local_setting(
     const std::string& name, const std::optional<std::string>& value) {
-  if (!changed_settings_) changed_settings_ = std::make_unique<Settings>(*session_.settings);
-  std::optional<std::string> previous = changed_settings_->exchange_local_value(name, value);
+  std::optional<std::string> previous = edit_settings().exchange_local_value(name, value);
   update_format_settings();
   return previous;
+}
+
+Settings& StatementScope::edit_settings() {
+  if (!changed_settings_) changed_settings_ = std::make_unique<Settings>(*session_.settings);
+  return *changed_settings_;
+}
+
+void StatementScope::add_channel(std::string_view channel, std::int64_t batch_number) {
+  constexpr std::size_t kMaxChannelCount = 1000;
+  auto& channels = edit_settings().assigned.channels;
+  if (channels.size() == kMaxChannelCount && !channels.contains(channel)) {
+    throw_sql_error(sqlstate::kProgramLimitExceeded,
+                    fmt::format("a session can listen on at most {} channels", kMaxChannelCount));
+  }
+  channels.emplace(channel, batch_number);
+}
+
+void StatementScope::remove_channel(std::string_view channel) {
+  std::erase_if(edit_settings().assigned.channels,
+                [&](const auto& entry) { return channel.empty() || entry.first == channel; });
+}
+
+std::vector<std::string> StatementScope::list_channels() const {
+  std::vector<std::string> names;
+  for (const auto& [name, batch_number] : session_.settings->assigned.channels)
+    names.push_back(name);
+  return names;
 }
 
 void StatementScope::update_format_settings() {

@@ -10,6 +10,7 @@
 #include "request/two_phase_commands.h"
 #include "session/setting_definitions.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/notifications.h"
 
 namespace holdfast {
 namespace {
@@ -109,7 +110,7 @@ class CommandVisitor {
     });
     if (command.is_local) block_.warn_outside_block("SET LOCAL");
     if (command.name.empty()) {
-      block_.edit_settings().restore_values({});
+      block_.edit_settings().restore_values({.channels = session_.settings->assigned.channels});
     } else {
       block_.set_setting(command.name, command.value, command.is_local);
     }
@@ -171,13 +172,36 @@ class CommandVisitor {
     return {.command_tag = "DISCARD ALL", .requests_commit = true};
   }
 
-  CommandOutcome operator()(const sql::UnlistenCommand&) { return {"UNLISTEN"}; }
+  CommandOutcome operator()(const sql::ListenCommand& command) {
+    return run_in_scope("LISTEN", [&](sql::ExecutionContext& context) {
+      sql::start_listening(command.channel, context);
+    });
+  }
+
+  CommandOutcome operator()(const sql::UnlistenCommand& command) {
+    return run_in_scope("UNLISTEN", [&](sql::ExecutionContext& context) {
+      context.session.remove_channel(command.channel);
+    });
+  }
+
+  CommandOutcome operator()(const sql::NotifyCommand& command) {
+    return run_in_scope("NOTIFY", [&](sql::ExecutionContext& context) {
+      sql::send_notification(command.channel, command.payload, context);
+    });
+  }
 
   CommandOutcome operator()(const sql::ShowCommand&) { HOLDFAST_UNREACHABLE(); }
   CommandOutcome operator()(const sql::FetchCommand&) { HOLDFAST_UNREACHABLE(); }
   CommandOutcome operator()(const sql::ExecuteCommand&) { HOLDFAST_UNREACHABLE(); }
 
  private:
+  CommandOutcome run_in_scope(std::string_view command_tag,
+                              absl::FunctionRef<void(sql::ExecutionContext&)> run_command) {
+    StatementScope scope(environment_, session_, StatementScope::Purpose::kDescription);
+    run_command(scope.get_context());
+    scope.apply_settings();
+    return {command_tag};
+  }
   [[nodiscard]] bool is_implicit() const {
     return session_.transaction->block_state == BlockState::kImplicit;
   }

@@ -96,6 +96,10 @@ class StatementScope final : private sql::SessionServices {
   std::unique_ptr<sql::Subtransaction> begin_subtransaction() override;
   sql::RoutineCursors& get_routine_cursors() override;
   bool has_portal(std::string_view name) const override;
+  void add_channel(std::string_view channel, std::int64_t batch_number) override;
+  void remove_channel(std::string_view channel) override;
+  std::vector<std::string> list_channels() const override;
+  Settings& edit_settings();
   void expect_writes() override;
   [[nodiscard]] const Settings& get_present_settings() const {
     return changed_settings_ ? *changed_settings_ : *session_.settings;

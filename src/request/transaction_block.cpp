@@ -128,7 +128,9 @@ void TransactionBlock::finish_commit(bool is_chained) {
   // Only locks and reserved write sets are left.
   session_.handle->roll_back_transaction();
   if (!session_.settings->assigned.local_values.empty()) {
-    session_.settings.edit().restore_values({session_.settings->assigned.session_values, {}});
+    AssignedSettings values = session_.settings->assigned;
+    values.local_values.clear();
+    session_.settings.edit().restore_values(std::move(values));
   }
   session_.close_transaction_portals_if([](const Portal& portal) { return !portal.is_held; });
   end_transaction(is_chained);

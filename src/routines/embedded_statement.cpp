@@ -11,6 +11,7 @@
 #include "sql/nested_execution.h"
 #include "sql/planner/planner.h"
 #include "sql/resolver/collation_derivation.h"
+#include "sql/routine_runner.h"
 #include "sql/types/ascii.h"
 #include "sql/types/type_info.h"
 
@@ -19,6 +20,13 @@ namespace {
 
 constexpr std::size_t kMaxPlanCount = 4;
 constexpr std::size_t kMaxIdleEvaluatorCount = 16;
+
+// Returns the id of the trigger whose transition tables a statement can name.
+sql::ObjectId get_transition_trigger_id(const ExecutionContext& context) {
+  return context.trigger != nullptr && context.trigger->trigger.has_transition_table()
+             ? context.trigger->trigger.id
+             : sql::kNoObject;
+}
 
 }  // namespace
 
@@ -56,6 +64,7 @@ struct EmbeddedStatement::Plan {
   std::vector<VariableUse> uses;  // Parallel to the parameters.
   std::vector<VariableIndex> call_targets;
   LayoutPtr layout;
+  sql::ObjectId transition_trigger_id{};
   bool is_simple = false;
   std::vector<std::unique_ptr<SimpleEvaluator>> idle_evaluators;
 };
@@ -203,6 +212,7 @@ EmbeddedStatement::PlanPtr EmbeddedStatement::get_plan(const VariableScope& scop
                                                        ExecutionContext& context) {
   const auto match = std::ranges::find_if(plans_, [&](const PlanPtr& plan) {
     return plan->prepared->get_read_set().matches_session(context) &&
+           plan->transition_trigger_id == get_transition_trigger_id(context) &&
            std::ranges::all_of(plan->uses,
                                [&](const VariableUse& use) { return use.matches_scope(scope); });
   });
@@ -231,6 +241,7 @@ EmbeddedStatement::PlanPtr EmbeddedStatement::make_plan(const VariableScope& sco
           {}, static_cast<RoutineRuntime&>(context.get_routines()).get_samples()},
       context);
   const sql::StatementPlan& planned = plan->prepared->get_plan();
+  plan->transition_trigger_id = get_transition_trigger_id(context);
   plan->is_simple = is_one_expression(get_syntax(), planned);
   if (planned.columns && !sql::is_call_without_result(get_syntax(), planned)) {
     std::vector<sql::RecordField> fields;

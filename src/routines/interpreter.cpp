@@ -4,6 +4,8 @@
 
 #include "common/fiber.h"
 #include "routines/routine_runtime.h"
+#include "sql/distribution/distribution_context.h"
+#include "sql/executor/snapshot_reads.h"
 #include "sql/types/type_info.h"
 #include "sql/types/value_errors.h"
 
@@ -13,10 +15,12 @@ namespace {
 using sql::throw_formatted_error;
 
 NestedView::Mode choose_view_mode(const sql::RoutineDefinition& routine,
-                                  sql::ConcurrencyMode mode) {
+                                  const ExecutionContext& caller) {
   if (routine.volatility != sql::Volatility::kVolatile) return NestedView::Mode::kFixed;
-  return mode == sql::ConcurrencyMode::kTransactionSnapshot ? NestedView::Mode::kOwnWrites
-                                                            : NestedView::Mode::kLatest;
+  const bool has_fixed_snapshot =
+      caller.concurrency_mode == sql::ConcurrencyMode::kTransactionSnapshot ||
+      (caller.snapshot_reads != nullptr && caller.snapshot_reads->is_active());
+  return has_fixed_snapshot ? NestedView::Mode::kOwnWrites : NestedView::Mode::kLatest;
 }
 
 }  // namespace
@@ -30,7 +34,7 @@ Interpreter::Interpreter(RoutineRuntime& runtime, CompiledPtr routine, Execution
                            definition_.kind == sql::RoutineKind::kProcedure &&
                            !definition_.is_security_definer && definition_.settings.empty()),
       context_(caller.make_nested_context()),
-      view_(caller.access, choose_view_mode(definition_, caller.concurrency_mode)) {
+      view_(caller.access, choose_view_mode(definition_, caller)) {
   context_.call = this;
   if (routine_->definer) {
     context_.role_id = routine_->definer->id;
@@ -40,6 +44,7 @@ Interpreter::Interpreter(RoutineRuntime& runtime, CompiledPtr routine, Execution
   for (const VariableType& type : routine_->variable_types)
     frame_.variables.push_back({{}, type.id, type.layout});
   frame_.loops.resize(program_.loop_count);
+  set_found(false);
 }
 
 void Interpreter::set_arguments(sql::Arguments arguments) {
@@ -176,6 +181,8 @@ void Interpreter::execute_operation(const Return& result) {
 }
 
 void Interpreter::execute_operation(const EndTransaction& end) {
+  if (context_.distribution != nullptr)
+    sql::throw_not_distributable("COMMIT or ROLLBACK in a routine");
   if (!can_end_transaction_)
     throw_sql_error(sqlstate::kInvalidTransactionTermination, "invalid transaction termination");
   if (!open_blocks_.empty()) {

@@ -6,6 +6,7 @@
 #include "sql/catalog/standard_functions.h"
 #include "sql/functions/value_conversion.h"
 #include "sql/nested_execution.h"
+#include "sql/notifications.h"
 #include "sql/types/type_info.h"
 #include "sql/types/value_errors.h"
 
@@ -109,6 +110,12 @@ QueryResult Interpreter::run_statement(EmbeddedStatement& statement, const Varia
 }
 
 void Interpreter::run_session_command(const sql::SessionCommand& command) {
+  if (const auto* notify = std::get_if<sql::NotifyCommand>(&command))
+    return sql::send_notification(notify->channel, notify->payload, context_);
+  if (const auto* listen = std::get_if<sql::ListenCommand>(&command))
+    return sql::start_listening(listen->channel, context_);
+  if (const auto* unlisten = std::get_if<sql::UnlistenCommand>(&command))
+    return context_.session.remove_channel(unlisten->channel);
   const auto* set = std::get_if<sql::SetCommand>(&command);
   if (set == nullptr || set->name.empty())
     throw_unsupported(fmt::format("{} in a routine", running_statement_->get_text()));

@@ -113,6 +113,32 @@ Value RoutineRuntime::call_routine(sql::ObjectId routine_id, sql::Arguments argu
   return interpreter.run_program();
 }
 
+Value RoutineRuntime::call_trigger(const sql::TriggerCall& call, ExecutionContext& context) {
+  using enum TriggerVariable;
+  const sql::TriggerDefinition& trigger = call.trigger;
+  const CompiledPtr routine =
+      get_compiled_routine(trigger.routine_id, {.trigger_table_id = call.table.id}, context);
+  const SettingScope settings(*routine->definition, context.session);
+  Interpreter interpreter(*this, routine, context);
+  interpreter.get_context().trigger = &call;
+  interpreter.set_variable(kNew, call.new_row);
+  interpreter.set_variable(kOld, call.old_row);
+  interpreter.set_variable(kName, Value::from_string(trigger.name));
+  interpreter.set_variable(kTiming, Value::from_string(sql::get_timing_name(trigger.timing)));
+  interpreter.set_variable(kLevel, Value::from_string(trigger.is_row_level ? "ROW" : "STATEMENT"));
+  interpreter.set_variable(kOperation, Value::from_string(sql::get_event_name(call.event)));
+  interpreter.set_variable(kRelationId, Value::from_integer(to_integer(call.table.id)));
+  interpreter.set_variable(kTableName, Value::from_string(call.table.name));
+  interpreter.set_variable(kSchemaName, Value::from_string(call.table.schema));
+  interpreter.set_variable(kArgumentCount, Value::from_integer(std::ssize(trigger.arguments)));
+  std::vector<Value> arguments;
+  std::ranges::transform(trigger.arguments, std::back_inserter(arguments), Value::from_string);
+  if (!arguments.empty())
+    interpreter.set_variable(kArguments,
+                             Value::from_array(std::move(arguments), /*is_zero_based=*/true));
+  return interpreter.run_program();
+}
+
 void RoutineRuntime::run_block(std::string_view body, ExecutionContext& context) {
   const auto definition = std::make_shared<const sql::RoutineDefinition>(
       sql::RoutineDefinition{.name = "inline_code_block",

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include <set>
 #include "common/random.h"
 #include "session/request_statistics.h"
 #include "session/session_state.h"
@@ -30,6 +31,8 @@ struct SignalMessage {
 class SessionDirectory {
  public:
   virtual ~SessionDirectory() = default;
+  // Follows the publication of a commit that has notified `channels`.
+  virtual void announce_notifications(const std::set<std::string>& channels) = 0;
 
   // Runs `function`, which neither suspends nor throws, on the worker of the session.
   virtual void run_on_owner(SessionId session_id, absl::FunctionRef<void()> function) = 0;
@@ -153,6 +156,8 @@ struct Session : SessionState {
   bool is_queued_request_throttled = false;
   bool is_queued_request_refused = false;
   bool has_direct_request = false;     // The latest one is answered on a worker connection.
+  bool may_have_notifications = true;  // See engine/listener_set.h.
+  bool is_known_listener = false;
   bool has_ended = false;              // The write thread will remove the session.
   Duration request_age{};              // Of the latest request, when it arrived at this node.
   bool is_regenerating_reply = false;  // The task will answer a repeated request.

@@ -122,6 +122,8 @@ enum class Phase : std::uint8_t {
   kNextCommand,  // Or the next statement of a simple Query, or the next data of a COPY.
   kContinuePortal,
   kCommit,
+  kContinueCall,          // After a COMMIT or ROLLBACK in a procedure or a DO block.
+  kDeliverNotifications,  // Precedes the ReadyForQuery of a listening session.
 };
 
 // What precedes the rows of a statement.
@@ -189,6 +191,13 @@ struct CopyInState {
   std::uint64_t deferred_size = 0;  // Of those chunks.
 };
 
+// A CALL or a DO between two of its transactions.
+struct SuspendedStatement {
+  StatementPointer source;
+  std::vector<postgres::Format> result_formats;
+  Duration timeout_start_offset{};  // That of the statement. See RequestProgress.
+};
+
 struct SessionState {
   // Calls `visit` for each part. The most often changed come first, for a short change mask.
   template <typename Self, typename Visitor>
@@ -199,6 +208,8 @@ struct SessionState {
     visit(state.row_chunks), visit(state.savepoints), visit(state.settings), visit(state.copy_in);
     visit(state.advisory_lock_counts), visit(state.attachment), visit(state.identity);
     visit(state.idle_statement), visit(state.copy_loader_state);
+    visit(state.suspended_statement), visit(state.suspended_call),
+        visit(state.notification_position);
     visit(state.routing), visit(state.call_results);
     visit(state.row_segments), visit(state.unlocked_reads), visit(state.snapshot_reads);
     visit(state.staged_strings);
@@ -246,6 +257,9 @@ struct SessionState {
   Mirrored<RequestProgress> progress;
   Mirrored<std::optional<CopyInState>> copy_in;
   Mirrored<std::string> copy_loader_state;
+  Mirrored<std::optional<SuspendedStatement>> suspended_statement;
+  Mirrored<std::string> suspended_call;          // See sql::TransactionEnd.
+  Mirrored<std::int64_t> notification_position;  // The last batch that was delivered.
   ReplyBuffer reply;
   StagedStrings staged_strings;
 };

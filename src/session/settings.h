@@ -28,6 +28,8 @@ struct AssignedSettings {
 
   SettingMap session_values;
   SettingMap local_values;  // SET LOCAL; they hide session values until the transaction ends.
+  // LISTEN. Each channel receives the batches of notifications after this number.
+  std::map<std::string, std::int64_t, std::less<>> channels;
 };
 
 // A session's format settings. A new primary may lack the time zone that an earlier one accepted.

@@ -152,6 +152,14 @@ class SessionServices {
     throw_unsupported("a serializable read of a view outside a session");
   }
 
+  // LISTEN and UNLISTEN. A channel receives the batches after `batch_number` (notifications.h). An
+  // empty `channel` stands for all.
+  virtual void add_channel(std::string_view /*channel*/, std::int64_t /*batch_number*/) {
+    HOLDFAST_UNREACHABLE();
+  }
+  virtual void remove_channel(std::string_view /*channel*/) {}
+  [[nodiscard]] virtual std::vector<std::string> list_channels() const { return {}; }
+
   // The following functions are for routines, which run only in a session.
 
   // The present value of the setting. It is valid until a setting changes.
@@ -182,6 +190,7 @@ class RoutineRunner;
 class RunningRoutine;
 class VariableSource;
 struct StatementPlan;
+struct TriggerCall;
 struct FormatSettings;  // Defined in sql/types: the time zone and other output settings.
 
 // Values of kCatalogTree by key. Nothing stands for a key that was absent.
@@ -227,7 +236,8 @@ struct ExecutionContext {
   // These two are set within a routine.
   const ExecutionContext* caller = nullptr;
   const RunningRoutine* call = nullptr;
-  VariableSource* variables = nullptr;  // Set while a statement of a routine is resolved.
+  const TriggerCall* trigger = nullptr;  // Set if that routine is a trigger function.
+  VariableSource* variables = nullptr;   // Set while a statement of a routine is resolved.
   bool can_end_transaction = false;  // The statement is a CALL or a DO outside a transaction block.
 
   [[nodiscard]] RoutineRunner& get_routines() const {
@@ -243,6 +253,7 @@ struct ExecutionContext {
     context.running_plan = nullptr;
     context.literal_settings = nullptr;
     context.variables = nullptr;
+    context.trigger = nullptr;
     return context;
   }
 

@@ -5,10 +5,28 @@
 
 #include "sql/execution_context.h"
 #include "sql/functions/function.h"
+#include "sql/trigger_kinds.h"
 
 namespace holdfast::sql {
 
 struct RoutineDefinition;
+struct TableDefinition;
+struct TriggerDefinition;
+
+// The rows that a statement has changed in one table, as records.
+struct TransitionTables {
+  std::vector<Value> old_rows;
+  std::vector<Value> new_rows;
+};
+
+struct TriggerCall {
+  const TableDefinition& table;
+  const TriggerDefinition& trigger;
+  TriggerEvent event;
+  Value old_row;  // Each is a record or NULL.
+  Value new_row;
+  const TransitionTables* transition_tables = nullptr;
+};
 
 // Thrown by COMMIT or ROLLBACK in a procedure or a DO block, if
 // ExecutionContext::can_end_transaction. The session ends the transaction, and continues with
@@ -42,6 +60,8 @@ class RoutineRunner {
   // Returns the result, or for a set-returning function NULL or an array of the results.
   virtual Value call_routine(TreeId routine_id, Arguments arguments,
                              std::span<const TypeId> argument_types, ExecutionContext& context) = 0;
+  // Returns a record or NULL. The record may have any fields.
+  virtual Value call_trigger(const TriggerCall& call, ExecutionContext& context) = 0;
   virtual void run_block(std::string_view body, ExecutionContext& context) = 0;
   virtual Value resume_call(std::string_view suspended_call, ExecutionContext& context) = 0;
   // Throws the errors that CREATE FUNCTION reports about a body.

@@ -93,13 +93,24 @@ struct DiscardCommand {
   enum class Target : std::uint8_t { kAll, kPlans, kSequences, kTemporary };
   Target target;
 };
-// LISTEN is unsupported, so this has no effect. Connection pools send it.
-struct UnlistenCommand {};
+struct ListenCommand {
+  std::string channel;
+};
+
+struct UnlistenCommand {
+  std::string channel;  // Empty for *.
+};
+
+struct NotifyCommand {
+  std::string channel;
+  std::string payload;
+};
 
 using SessionCommand =
     std::variant<BeginCommand, CommitCommand, RollbackCommand, SavepointCommand,
                  SetTransactionCommand, SetCommand, ShowCommand, DeclareCursorCommand, FetchCommand,
                  CloseCursorCommand, PrepareCommand, ExecuteCommand, DeallocateCommand,
-                 DiscardCommand, UnlistenCommand, PrepareTransactionCommand, FinishPreparedCommand>;
+                 DiscardCommand, ListenCommand, UnlistenCommand, NotifyCommand,
+                 PrepareTransactionCommand, FinishPreparedCommand>;
 
 }  // namespace holdfast::sql

@@ -37,6 +37,8 @@ class Statement {
   [[nodiscard]] StatementKind get_kind() const;
   [[nodiscard]] bool is_table_lock() const;
   [[nodiscard]] bool is_ddl() const;
+  [[nodiscard]] bool is_call() const;  // Also true for DO.
+  [[nodiscard]] bool is_do_block() const;
   [[nodiscard]] bool is_set_constraints() const;
   [[nodiscard]] bool is_inner() const { return is_inner_; }
   // Precondition: the kind is kSessionCommand.

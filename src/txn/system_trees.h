@@ -8,8 +8,9 @@ namespace holdfast {
 inline constexpr TreeId kCatalogTree{1};
 inline constexpr TreeId kDeferredCheckTree{2};
 inline constexpr TreeId kCommitOutcomeTree{3};
-inline constexpr TreeId kDecisionTree{4};  // See commit_decisions.h.
-inline constexpr TreeId kMovedRowTree{7};  // See RowTracker.
+inline constexpr TreeId kDecisionTree{4};      // See commit_decisions.h.
+inline constexpr TreeId kNotificationTree{6};  // See sql/notifications.h.
+inline constexpr TreeId kMovedRowTree{7};      // See RowTracker.
 
 // Lock spaces that hold no data.
 inline constexpr TreeId kTableLockSpace{8};

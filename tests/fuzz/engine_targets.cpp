@@ -9,6 +9,7 @@
 #include "fuzz/fuzzed_database.h"
 #include "fuzz/sample_values.h"
 #include "protocol/postgres_messages.h"
+#include "routines/program_parser.h"
 #include "sql/functions/function_registry.h"
 #include "sql/types/type_info.h"
 
@@ -191,10 +192,24 @@ Strings make_request_dictionary() {
   return entries;
 }
 
+void parse_plpgsql_body(std::string_view input) {
+  for (const bool returns_set : {false, true}) {
+    run_allowing<SqlException>([&] {
+      routines::parse_program({.language = sql::RoutineLanguage::kPlpgsql,
+                               .result_type = sql::TypeId::kText,
+                               .returns_set = returns_set,
+                               .body = std::string(input)},
+                              [] {});
+    });
+  }
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> make_engine_targets() {
   return {
+      {"plpgsql_bodies", parse_plpgsql_body, [] { return read_seed_lines("plpgsql.txt"); },
+       make_sql_dictionary},
       {"sql_statements", run_statements, make_statement_seeds, make_sql_dictionary, 5000},
       {"sql_functions", run_function_call, make_function_call_seeds, list_sample_values, 5000},
       {"requests", run_requests, make_request_seeds, make_request_dictionary, 200},

@@ -73,23 +73,6 @@ def test_ddl_keeps_a_deferred_check(server_uris, action):
 @pytest.mark.parametrize(
     "statement",
     [
-        "CREATE TABLE coaches ()",
-        "ALTER TABLE coaches ADD number int, ADD CHECK (true)",
-        "ALTER TABLE coaches ADD CHECK (true); SELECT 1",
-        "SELECT 1",
-        "",
-    ],
-)
-def test_do_block_refuses_other_statements(server_uris, statement):
-    block = f"BEGIN {statement}; EXCEPTION WHEN duplicate_object THEN NULL; END"
-    with psycopg.connect(server_uris[1]) as connection:
-        with pytest.raises(psycopg.errors.FeatureNotSupported, match="DO, except"):
-            connection.execute(f"DO '{block}'")
-
-
-@pytest.mark.parametrize(
-    "statement",
-    [
         "SELECT enum_last(NULL::anyenum)",
         "SELECT array_length(NULL::anyarray, 1)",
         "PREPARE first_label (anyenum) AS SELECT enum_first($1)",

@@ -1,6 +1,7 @@
 """Runs psql and pgbench, and the booking workload of bench/workload."""
 
 import os
+import select
 import signal
 import subprocess
 import threading
@@ -32,6 +33,18 @@ def query_value(connection, statement):
 
 def query_column(connection, statement):
     return [value for (value,) in connection.execute(statement)]
+
+
+def receive_payloads(connection, last_payload):
+    """Return the payloads of an idle connection's notifications, up to `last_payload`."""
+    payloads = []
+    while last_payload not in payloads[-1:]:
+        if notification := connection.pgconn.notifies():
+            payloads.append(notification.extra.decode())
+        else:
+            assert select.select([connection], [], [], 20 * SLOWDOWN_FACTOR)[0], payloads[-5:]
+            connection.pgconn.consume_input()
+    return payloads
 
 
 def start_call(function, *arguments):

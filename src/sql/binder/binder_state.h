@@ -30,10 +30,11 @@ struct BinderState {
   bool has_regclass_constant = false;  // The statement does not lock the relation that it names.
   // A literal that is not a parameter depends on a setting, the clock or the rules of a time zone.
   bool has_session_dependent_literal = false;
-  std::set<ObjectId> primary_key_table_ids;  // See TreeDependencies.
-  bool is_in_view = false;                   // The relations need no privilege.
-  std::vector<ObjectId> open_view_ids;       // The views whose queries are being lowered.
-  bool expands_views = true;                 // False if the query is only being validated.
+  std::set<ObjectId> primary_key_table_ids;     // See TreeDependencies.
+  bool is_in_view = false;                      // The relations need no privilege.
+  std::vector<ObjectId> open_view_ids;          // The views whose queries are being lowered.
+  std::vector<ObjectId> open_policy_table_ids;  // The tables whose policies are.
+  bool expands_views = true;                    // False if the query is only being validated.
   bool reads_rows = true;  // False if the query is only being defined or described.
   // For an index or a generated column: a float's cast to text ignores extra_float_digits, and
   // AT TIME ZONE ignores the abbreviations of the session's zone.

@@ -118,13 +118,18 @@ void visit_expressions(WindowCall& call, const ExpressionVisitor& visitor) {
 
 void visit_expressions(InsertNode& node, const ExpressionVisitor& visitor) {
   visit_list(node.values, visitor);
+  visit_list(node.old_values, visitor);
+  visit_optional(node.row_check, visitor);
   if (!node.on_conflict) return;
+  visit_optional(node.on_conflict->existing_row_check, visitor);
+  visit_optional(node.on_conflict->row_check, visitor);
   visit_optional(node.on_conflict->condition, visitor);
   visit_list(node.on_conflict->assignments, visitor);
 }
 
 void visit_expressions(UpdateNode& node, const ExpressionVisitor& visitor) {
   visit_list(node.assignments, visitor);
+  visit_optional(node.row_check, visitor);
 }
 
 void visit_post_grouping_expressions(BoundQuery& query, const ExpressionVisitor& visitor) {

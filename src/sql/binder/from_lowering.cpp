@@ -14,6 +14,7 @@
 #include "sql/binder/hidden_rows.h"
 #include "sql/binder/hierarchy_lowering.h"
 #include "sql/binder/query_lowering.h"
+#include "sql/binder/row_security.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/resolved/row_types.h"
 #include "sql/resolved/tree_encoding.h"
@@ -67,7 +68,9 @@ class SourceLowering {
     if (table->kind != RelationKind::kVirtualTable) {
       require_table_lock(statement, table->id, LockMode::kAccessShare);
     }
-    if (table->id >= kFirstUserTree && !state_.is_in_view) {
+    // write_target.h has the privileges and the policies of the target of a write.
+    const bool is_target = scope_.source->has_write() && &result_ == scope_.relations.data();
+    if (table->id >= kFirstUserTree && !state_.is_in_view && !is_target) {
       statement.required_privileges[table->id] |= kSelectPrivilege;
     }
     const std::string& name = relation_.alias.empty() ? table->name : relation_.alias;
@@ -84,12 +87,40 @@ class SourceLowering {
     }
     result_.first_slot = allocate_row_slots(statement, *table, name);
     statement.allocate_slot();  // For the row's key.
-    TableRelation node{.table = table,
-                       .alias = name,
-                       .first_slot = result_.first_slot,
-                       .indexes = bind_indexes(state_, *table, result_.first_slot),
-                       .hidden_rows = state_.is_in_view ? HiddenRows::kUnknown : HiddenRows::kNone};
+    const std::optional<RoleId> role_id =
+        state_.expands_views && !is_target
+            ? find_restricted_role(*table, state_.is_in_view, state_.context)
+            : std::nullopt;
+    TableRelation node{
+        .table = table,
+        .alias = name,
+        .first_slot = result_.first_slot,
+        .indexes = bind_indexes(state_, *table, result_.first_slot),
+        .hidden_rows = state_.is_in_view || role_id ? HiddenRows::kUnknown : HiddenRows::kNone};
     if (!source.is_only) add_hierarchy_members(state_, node);
+    const RelationPtr rows = make_relation(std::move(node));
+    return role_id
+               ? apply_policies(
+                     rows, {*table, *role_id, make_row_values(*table, result_.first_slot)}, name)
+               : rows;
+  }
+
+  // The result is planned like a view, so that nothing that can fail reaches a hidden row.
+  RelationPtr apply_policies(const RelationPtr& rows, const SecuredRow& row,
+                             const std::string& name) {
+    QueryRelation node{.query = std::make_shared<BoundQuery>(), .view_id = row.table.id};
+    BoundQuery& query = *node.query;
+    query.from = rows;
+    query.has_view_rows = true;
+    query.outputs = row.values;
+    for (const ColumnDefinition& column : row.table.columns)
+      query.columns.push_back({column.name, column.type_id, column.type_modifier,
+                               to_integer(row.table.id), column.number});
+    const ExpressionPtr condition =
+        lower_policies(scope_, row, PolicyCommand::kSelect, PolicyClause::kUsing);
+    append_conjuncts(condition, query.conditions);
+    query.is_volatile = condition->is_volatile();
+    node.slots = allocate_columns(name, query.columns);
     return make_relation(std::move(node));
   }
 

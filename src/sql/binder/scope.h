@@ -41,6 +41,7 @@ struct Scope {
   std::span<const ExpressionPtr> operands;  // The values of resolved::Operand.
   ExpressionList
       column_defaults;  // For the target of a write. An element is null until it is used.
+  const class WriteTarget* write_target = nullptr;
 
   [[nodiscard]] Scope make_child() {
     return {.state = state, .parent = this, .matches_subqueries = matches_subqueries};

@@ -92,6 +92,8 @@ struct ConflictAction {
   Slot existing_row_slot = 0;  // Receives the conflicting row, after it is locked.
   ExpressionPtr condition;     // May be null.
   std::vector<ColumnAssignment> assignments;
+  ExpressionPtr existing_row_check;  // These two are like InsertNode::row_check.
+  ExpressionPtr row_check;
 };
 
 struct InsertNode {
@@ -100,6 +102,12 @@ struct InsertNode {
   ExpressionList values;  // One for each element of TableDefinition::columns, defaults included.
   Slot new_row_slot = 0;
   std::optional<ConflictAction> on_conflict;
+  ExpressionPtr row_check;  // Null, or fails unless the policies admit the new row.
+  // Set if the target is a view, whose INSTEAD OF triggers replace any kind of write. For DELETE,
+  // `values` is the old row too.
+  std::optional<TriggerEvent> replaced_event;
+  ExpressionList old_values;
+  std::vector<ColumnNumber> assigned_columns;
 };
 
 // The input has locked and rechecked each row, and has loaded all of its columns that are not
@@ -111,6 +119,7 @@ struct UpdateNode {
   Slot old_row_slot = 0;
   Slot new_row_slot = 0;
   std::vector<ColumnAssignment> assignments;  // In column order.
+  ExpressionPtr row_check;                    // As in InsertNode.
 };
 
 // The input is like that of UpdateNode.

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "sql/binder/definition_binder.h"
 #include "sql/binder/domain_lowering.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/stored_expressions.h"
@@ -75,6 +76,19 @@ WritePlan bind_single_table(TablePtr table, const BindingContext& context) {
         {referencing_table->find_foreign_key(reference.constraint_id), referencing_table, table});
   }
   plan.slot_count = static_cast<Slot>(state.statement.slots.size());
+  plan.may_change_rows_early = std::ranges::any_of(plan.checks, &Expression::is_volatile);
+  for (const TriggerDefinition& trigger : table->triggers) {
+    if (!trigger.is_enabled()) continue;
+    plan.triggers.push_back({&trigger});
+    plan.has_triggers = true;
+    plan.may_change_rows_early |= trigger.timing == TriggerTiming::kBefore;
+    if (trigger.condition.is_empty()) continue;
+    const TableDefinition rows = make_trigger_rows(*table);
+    const StandaloneExpression condition = bind_stored_expression(
+        trigger.condition, {.table = &rows, .target_type = TypeId::kBool}, context);
+    plan.triggers.back().condition = condition.expression;
+    plan.slot_count = std::max(plan.slot_count, condition.slot_count);
+  }
   plan.table = std::move(table);
   add_ancestor_references(plan, context.catalog);
   return plan;
@@ -106,6 +120,8 @@ WritePlanPtr bind_hierarchy_write_plan(TablePtr table, const BindingContext& con
     } else {
       plan.member_plans[member->id] =
           std::make_shared<const WritePlan>(bind_single_table(member, context));
+      plan.has_triggers |= plan.member_plans[member->id]->has_triggers;
+      plan.may_change_rows_early |= plan.member_plans[member->id]->may_change_rows_early;
     }
   }
   return std::make_shared<const WritePlan>(std::move(plan));

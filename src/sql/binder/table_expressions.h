@@ -57,6 +57,11 @@ struct BoundPartitioning {
   PartitionSelector selector;
 };
 
+struct BoundTrigger {
+  const TriggerDefinition* definition = nullptr;
+  ExpressionPtr condition;  // May be null. Slots 0 and 1 hold the old and the new record.
+};
+
 // Everything that a write to one table evaluates. NOT NULL is in the column definitions.
 struct WritePlan {
   TablePtr table;
@@ -69,7 +74,11 @@ struct WritePlan {
   std::vector<BoundIndex> indexes;  // Parallel to table->indexes.
   std::vector<BoundForeignKey> foreign_keys;              // Parallel to the table's.
   std::vector<BoundForeignKey> referencing_foreign_keys;  // Parallel to the table's.
-  ExpressionList domain_checks;                           // Each fails for a violation.
+  std::vector<BoundTrigger> triggers;                     // The enabled ones, in firing order.
+  // A trigger or a CHECK may change a row between the statement's read and its write.
+  bool may_change_rows_early = false;
+  bool has_triggers = false;     // These two include the members.
+  ExpressionList domain_checks;  // Each fails for a violation.
   // By table id: the partitioned tables above the table, and if it is one, itself and those below.
   std::map<ObjectId, BoundPartitioning> partitionings;
   // By table id: the tables that store the rows, unless the table alone does.

@@ -10,33 +10,28 @@
 #include "sql/binder/implication.h"
 #include "sql/binder/select_lowering.h"
 #include "sql/binder/stored_expressions.h"
+#include "sql/binder/write_target.h"
 #include "sql/resolved/row_types.h"
 #include "sql/resolved/tree_walk.h"
 
 namespace holdfast::sql {
 namespace {
 
-TablePtr get_target_table(const Scope& scope) {
-  return get_relation_definition(std::get<resolved::Table>(scope.source->relations[0].source).id,
-                                 scope.state.context.catalog);
-}
-
-TablePtr open_target_table(Scope& scope, PrivilegeSet privileges) {
-  TablePtr table = get_target_table(scope);
-  for (const TablePtr& member : table->is_partitioned()
-                                    ? list_hierarchy(table, scope.state.context.catalog)
-                                    : std::vector{table}) {
-    require_table_lock(scope.state.statement, member->id, LockMode::kRowExclusive);
-  }
-  scope.state.statement.required_privileges[table->id] |= privileges;
-  scope.column_defaults.resize(table->columns.size());
-  return table;
-}
-
 // Allocates the row that later references to the target read.
 Slot allocate_target_row(Scope& scope, const TableDefinition& table) {
-  return scope.relations[0].first_slot =
-             allocate_row_slots(scope.state.statement, table, scope.source->relations[0].alias);
+  const Slot slot =
+      allocate_row_slots(scope.state.statement, table, scope.source->relations[0].alias);
+  scope.write_target->bind_row(0, slot);
+  return slot;
+}
+
+// `number` is that of a column of the written relation.
+ExpressionPtr get_written_default(Scope& scope, ColumnNumber number) {
+  ExpressionPtr& value = scope.column_defaults[static_cast<std::size_t>(number - 1)];
+  if (value == nullptr)
+    value = bind_column_default(scope.state,
+                                scope.write_target->get_written_table()->get_column(number));
+  return value;
 }
 
 PrivilegeSet get_insert_privileges(const ResolvedQuery& query, const resolved::Insert& insert) {
@@ -60,8 +55,8 @@ std::vector<ColumnAssignment> lower_assignments(Scope& scope,
     const ExpressionPtr record =
         subquery ? make_slot_like(scope.state.statement.allocate_slot(), *subquery) : nullptr;
     for (const resolved::ColumnValue& column : item.values) {
-      assignments.push_back(
-          {column.number, lower_with_operands(scope, column.value, {&record, 1})});
+      assignments.push_back({scope.write_target->map_assigned_column(column),
+                             lower_with_operands(scope, column.value, {&record, 1})});
     }
     if (subquery == nullptr) continue;
     // Assignments are evaluated in column order, so the row's first column runs the subquery.
@@ -88,12 +83,21 @@ LockMode get_upsert_lock_mode(const TableDefinition& table,
   return LockMode::kForNoKeyUpdate;
 }
 
-// Lowers the target, FROM and WHERE of UPDATE or DELETE.
-TableRelation& lower_target_rows(Scope& scope, PrivilegeSet privileges) {
-  open_target_table(scope, privileges | kSelectPrivilege);
-  lower_from_items(scope);
-  lower_conjuncts(scope, scope.source->where, scope.query->conditions);
-  return std::get<TableRelation>(scope.relations[0].relation->node);
+// Lowers an UPDATE or a DELETE that an INSTEAD OF trigger replaces.
+void lower_replaced_write(Scope& scope, Slot old_row_slot,
+                          const std::vector<ColumnAssignment>& assignments) {
+  const TablePtr& view = scope.write_target->get_written_table();
+  InsertNode node{.write_plan = bind_write_plan(view, scope.state.context),
+                  .values = make_row_values(*view, old_row_slot),
+                  .replaced_event = scope.write_target->get_event()};
+  node.old_values = node.values;
+  for (const ColumnAssignment& assignment : assignments) {
+    node.values[assignment.column_number - 1] = assignment.value;
+    node.assigned_columns.push_back(assignment.column_number);
+  }
+  node.new_row_slot = allocate_target_row(scope, *view);
+  lower_outputs(scope);
+  scope.query->write = std::move(node);
 }
 
 WritePlanPtr bind_target_plan(Scope& scope, const TableRelation& target) {
@@ -185,7 +189,9 @@ ConflictAction lower_conflict_clause(Scope& scope, const TableDefinition& table,
     action.arbiter_indexes.clear();
   if (!clause.is_update) return action;
 
-  scope.relations[clause.excluded_relation_index].first_slot = action.excluded_row_slot;
+  scope.write_target->bind_row(clause.excluded_relation_index, action.excluded_row_slot);
+  action.existing_row_check = scope.write_target->lower_row_check(
+      action.existing_row_slot, PolicyCommand::kUpdate, PolicyClause::kUsing);
   action.assignments = lower_assignments(scope, clause.assignments);
   action.lock_mode = get_upsert_lock_mode(table, action.assignments);
   ExpressionList conditions;
@@ -197,27 +203,41 @@ ConflictAction lower_conflict_clause(Scope& scope, const TableDefinition& table,
 }  // namespace
 
 void lower_write(Scope& scope, const resolved::Insert& source) {
-  const TablePtr table = open_target_table(scope, get_insert_privileges(*scope.source, source));
+  const WriteTarget write_target(scope);
+  write_target.require_access(get_insert_privileges(*scope.source, source));
+  const TablePtr& table = write_target.get_written_table();
   InsertNode insert{.write_plan = bind_write_plan(table, scope.state.context),
                     .values = ExpressionList(table->columns.size())};
+  if (table->kind == RelationKind::kView) insert.replaced_event = TriggerEvent::kInsert;
   if (!scope.source->from.empty()) scope.query->from = lower_relation(scope, scope.source->from[0]);
   for (const resolved::ColumnValue& column : source.values) {
-    insert.values[static_cast<std::size_t>(column.number - 1)] =
+    insert.values[write_target.map_assigned_column(column) - 1] =
         lower_expression(scope, column.value);
   }
   for (const ColumnDefinition& column : table->columns) {
     ExpressionPtr& value = insert.values[static_cast<std::size_t>(column.number - 1)];
-    if (value == nullptr) value = get_column_default(scope, column.number);
+    if (value == nullptr) value = get_written_default(scope, column.number);
   }
   if (source.on_conflict)
     insert.on_conflict = lower_conflict_clause(scope, *table, *source.on_conflict);
   insert.new_row_slot = allocate_target_row(scope, *table);
+  insert.row_check = write_target.lower_row_check(insert.new_row_slot, PolicyCommand::kInsert,
+                                                  PolicyClause::kWithCheck);
+  if (insert.on_conflict && insert.on_conflict->is_update) {
+    insert.on_conflict->row_check = write_target.lower_row_check(
+        insert.new_row_slot, PolicyCommand::kUpdate, PolicyClause::kWithCheck);
+  }
   lower_outputs(scope);
   scope.query->write = std::move(insert);
 }
 
 void lower_write(Scope& scope, const resolved::Update& source) {
-  TableRelation& target = lower_target_rows(scope, kUpdatePrivilege);
+  const WriteTarget write_target(scope);
+  write_target.require_access(kUpdatePrivilege | kSelectPrivilege);
+  const Slot old_row_slot = write_target.lower_old_rows();
+  if (write_target.get_written_table()->kind == RelationKind::kView)
+    return lower_replaced_write(scope, old_row_slot, lower_assignments(scope, source.assignments));
+  auto& target = std::get<TableRelation>(scope.relations[0].relation->node);
   UpdateNode update{.write_plan = bind_target_plan(scope, target),
                     .key_slot = target.get_key_slot(),
                     .old_row_slot = target.first_slot,
@@ -226,12 +246,19 @@ void lower_write(Scope& scope, const resolved::Update& source) {
   // column.
   target.lock = RowLock{LockMode::kForNoKeyUpdate};
   update.new_row_slot = allocate_target_row(scope, *target.table);
+  update.row_check = write_target.lower_row_check(update.new_row_slot, PolicyCommand::kUpdate,
+                                                  PolicyClause::kWithCheck);
   lower_outputs(scope);
   scope.query->write = std::move(update);
 }
 
 void lower_write(Scope& scope, const resolved::Delete& /*source*/) {
-  TableRelation& target = lower_target_rows(scope, kDeletePrivilege);
+  const WriteTarget write_target(scope);
+  write_target.require_access(kDeletePrivilege | kSelectPrivilege);
+  const Slot old_row_slot = write_target.lower_old_rows();
+  if (write_target.get_written_table()->kind == RelationKind::kView)
+    return lower_replaced_write(scope, old_row_slot, {});
+  auto& target = std::get<TableRelation>(scope.relations[0].relation->node);
   target.lock = RowLock{LockMode::kForUpdate};
   lower_outputs(scope);
   scope.query->write = DeleteNode{.write_plan = bind_target_plan(scope, target),
@@ -240,11 +267,13 @@ void lower_write(Scope& scope, const resolved::Delete& /*source*/) {
 }
 
 ExpressionPtr get_column_default(Scope& scope, ColumnNumber number) {
-  ExpressionPtr& value = scope.column_defaults[static_cast<std::size_t>(number - 1)];
-  if (value == nullptr) {
-    value = bind_column_default(scope.state, get_target_table(scope)->get_column(number));
-  }
-  return value;
+  const WriteTarget& target = *scope.write_target;
+  const ColumnDefinition& column =
+      target.get_written_table()->get_column(target.map_column(number));
+  // As in PostgreSQL, only an INSERT into a view uses the table's default.
+  if (target.has_updatable_view() && target.get_event() == TriggerEvent::kUpdate)
+    return make_constant({}, column.type_id);
+  return get_written_default(scope, column.number);
 }
 
 }  // namespace holdfast::sql

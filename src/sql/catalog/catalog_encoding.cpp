@@ -159,6 +159,35 @@ constexpr std::tuple kNumberedFields<ChildTable>{
 };
 
 template <>
+constexpr std::tuple kNumberedFields<TriggerDefinition>{
+    Field{1, &TriggerDefinition::id},
+    Field{2, &TriggerDefinition::name},
+    Field{3, &TriggerDefinition::routine_id},
+    Field{4, &TriggerDefinition::timing},
+    Field{5, &TriggerDefinition::events},
+    Field{6, &TriggerDefinition::is_row_level},
+    Field{7, &TriggerDefinition::state},
+    Field{8, &TriggerDefinition::columns},
+    Field{9, &TriggerDefinition::condition},
+    Field{10, &TriggerDefinition::arguments},
+    Field{11, &TriggerDefinition::old_table_name},
+    Field{12, &TriggerDefinition::new_table_name},
+    Field{13, &TriggerDefinition::constraint_id},
+    Field{14, &TriggerDefinition::is_deferrable},
+    Field{15, &TriggerDefinition::is_initially_deferred},
+    Field{16, &TriggerDefinition::comment},
+    Field{17, &TriggerDefinition::parent_id},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<PolicyDefinition>{
+    Field{1, &PolicyDefinition::id},       Field{2, &PolicyDefinition::name},
+    Field{3, &PolicyDefinition::command},  Field{4, &PolicyDefinition::is_restrictive},
+    Field{5, &PolicyDefinition::role_ids}, Field{6, &PolicyDefinition::filter},
+    Field{7, &PolicyDefinition::check},    Field{8, &PolicyDefinition::comment},
+};
+
+template <>
 constexpr std::tuple kNumberedFields<TableDefinition>{
     Field{1, &TableDefinition::id},
     Field{2, &TableDefinition::schema},
@@ -174,6 +203,10 @@ constexpr std::tuple kNumberedFields<TableDefinition>{
     Field{12, &TableDefinition::view_query},
     Field{13, &TableDefinition::storage_parameters},
     Field{14, &TableDefinition::comment},
+    Field{20, &TableDefinition::triggers},
+    Field{21, &TableDefinition::policies},
+    Field{22, &TableDefinition::has_row_security},
+    Field{23, &TableDefinition::forces_row_security},
     Field{30, &TableDefinition::shard_column},
     Field{40, &TableDefinition::parent_ids},
     Field{41, &TableDefinition::is_partition},

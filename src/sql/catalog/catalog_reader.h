@@ -43,6 +43,7 @@ class CatalogReadSet {
   [[nodiscard]] bool matches_session(const ExecutionContext& context) const {
     return (!search_path_ || *search_path_ == context.search_path) &&
            (!role_id_ || *role_id_ == context.role_id) &&
+           (!needs_row_security_ || context.session.get_setting("row_security") != "off") &&
            (!literal_settings_ || *literal_settings_ == get_literal_settings(context));
   }
   // Adds the entries of `other` whose keys this set lacks.
@@ -66,6 +67,7 @@ class CatalogReadSet {
   std::optional<std::string> search_path_;
   std::optional<RoleId> role_id_;
   std::optional<LiteralSettings> literal_settings_;
+  bool needs_row_security_ = false;
   static constexpr std::uint64_t kNoVersion = ~std::uint64_t{0};
   // Shared by a worker and the write thread.
   mutable std::uint64_t validated_version_ = kNoVersion;
@@ -138,6 +140,12 @@ class CatalogReader {
   std::optional<RoleDefinition> find_role(std::string_view name);
   std::vector<RoleDefinition> list_roles();
   RoleId get_schema_owner_id();
+
+  // Restricts the read set to statements to which the same policies apply.
+  void record_row_security(const ExecutionContext& context) {
+    read_set_.role_id_ = context.role_id;
+    read_set_.needs_row_security_ = true;
+  }
 
   // Restricts the read set to statements that read dates and times as that of `context` does.
   void record_literal_settings(const ExecutionContext& context) {

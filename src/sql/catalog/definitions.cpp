@@ -96,7 +96,14 @@ std::map<std::string_view, ObjectId> TableDefinition::list_constraints() const {
   for (const ColumnDefinition& column : columns) {
     if (column.not_null.id != kNoObject) ids_by_name[column.not_null.name] = column.not_null.id;
   }
+  for (const TriggerDefinition& trigger : triggers) {
+    if (trigger.constraint_id != kNoObject) ids_by_name[trigger.name] = trigger.constraint_id;
+  }
   return ids_by_name;
+}
+
+TableDefinition make_trigger_rows(const TableDefinition& table) {
+  return {.columns = {{"old", 1, make_row_type(table.id)}, {"new", 2, make_row_type(table.id)}}};
 }
 
 RelationEntry make_relation_entry(const TableDefinition& table) {

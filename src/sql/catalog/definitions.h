@@ -21,6 +21,7 @@
 #include "sql/parser/ast_ddl.h"
 #include "sql/privilege.h"
 #include "sql/resolved/stored_tree.h"
+#include "sql/trigger_kinds.h"
 #include "sql/types/collation.h"
 #include "sql/types/value.h"
 
@@ -183,6 +184,48 @@ struct ForeignKeyDefinition {
   std::vector<ColumnNumber> padded_columns;  // Unpadded strings that reference a char(n).
 };
 
+struct TriggerDefinition {
+  ObjectId id{};  // Replacing the trigger changes it.
+  std::string name;
+  ObjectId routine_id{};
+  TriggerTiming timing = TriggerTiming::kAfter;
+  std::uint8_t events = 0;  // A union of TriggerEvents.
+  bool is_row_level = false;
+  TriggerState state = TriggerState::kEnabled;
+  std::vector<ColumnNumber> columns;  // UPDATE OF.
+  StoredExpression condition;         // WHEN, on the columns of make_trigger_rows(). May be empty.
+  std::vector<std::string> arguments;
+  std::string old_table_name;  // REFERENCING. Each may be empty.
+  std::string new_table_name;
+  ObjectId parent_id = kNoObject;      // The trigger of the partitioned table that this one copies.
+  ObjectId constraint_id = kNoObject;  // Of a constraint trigger.
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+  std::string comment;
+
+  [[nodiscard]] bool has_event(TriggerEvent event) const {
+    return (events & to_integer(event)) != 0;
+  }
+  [[nodiscard]] bool is_enabled() const {
+    return state == TriggerState::kEnabled || state == TriggerState::kAlways;
+  }
+  [[nodiscard]] bool has_transition_table() const {
+    return !old_table_name.empty() || !new_table_name.empty();
+  }
+};
+
+struct PolicyDefinition {
+  ObjectId id{};
+  std::string name;
+  PolicyCommand command = PolicyCommand::kAll;
+  bool is_restrictive = false;
+  std::vector<RoleId> role_ids;  // Empty: PUBLIC.
+  // USING and WITH CHECK. Each is empty, or SELECT FROM the table WHERE the condition.
+  StoredQuery filter;
+  StoredQuery check;
+  std::string comment;
+};
+
 // Identifies a foreign key that references a table. It may belong to that same table.
 struct ForeignKeyReference {
   ObjectId table_id{};
@@ -241,6 +284,12 @@ struct TableDefinition {
     return kind == RelationKind::kTable && !view_query.is_empty();
   }
   [[nodiscard]] bool is_partitioned() const { return !partition_keys.empty(); }
+  // Both are sorted by name, the order in which triggers fire.
+  std::vector<TriggerDefinition> triggers;
+  std::vector<PolicyDefinition> policies;
+  bool has_row_security = false;
+  bool forces_row_security = false;  // The policies also apply to the owner.
+
   // Returns the constraints that have ids, by name.
   [[nodiscard]] std::map<std::string_view, ObjectId> list_constraints() const;
   [[nodiscard]] const ColumnDefinition& get_column(ColumnNumber number) const {
@@ -262,6 +311,9 @@ struct TableDefinition {
   [[nodiscard]] const IndexDefinition* find_index(ObjectId index_id) const;
   [[nodiscard]] const ForeignKeyDefinition* find_foreign_key(ObjectId constraint_id) const;
 };
+
+// Returns a relation with the columns "old" and "new", which have the row type of `table`.
+TableDefinition make_trigger_rows(const TableDefinition& table);
 
 struct SequenceDefinition {
   ObjectId id{};

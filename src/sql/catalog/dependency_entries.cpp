@@ -13,7 +13,10 @@ namespace {
 void add_entries(const TreeDependencies& dependencies, DependencyEntry dependent,
                  std::set<DependencyEntry>& entries) {
   const auto add_entry = [&](ReferencedKind kind, ObjectId id, ColumnNumber column_number = 0) {
-    if (id < kFirstUserTree || id == dependent.table_id) return;
+    const bool records_own_column =
+        column_number != 0 && (dependent.dependent_kind == DependentKind::kTrigger ||
+                               dependent.dependent_kind == DependentKind::kPolicy);
+    if (id < kFirstUserTree || (id == dependent.table_id && !records_own_column)) return;
     dependent.referenced_id = id;
     dependent.referenced_kind = kind;
     dependent.referenced_column = column_number;
@@ -60,6 +63,22 @@ std::set<DependencyEntry> list_dependencies(const TableDefinition& table) {
     for (const IndexKey& key : index.keys) add_expression(key.expression, part);
     add_expression(index.predicate, part);
   }
+  for (const TriggerDefinition& trigger : table.triggers) {
+    TreeDependencies dependencies = collect_dependencies(trigger.condition, kNoObject);
+    dependencies.routine_ids.insert(trigger.routine_id);
+    for (const ColumnNumber number : trigger.columns)
+      dependencies.columns.emplace(table.id, number);
+    add_entries(dependencies,
+                {.table_id = table.id, .dependent_kind = kTrigger, .dependent_id = trigger.id},
+                entries);
+  }
+  for (const PolicyDefinition& policy : table.policies) {
+    for (const StoredQuery* query : {&policy.filter, &policy.check}) {
+      add_entries(collect_dependencies(*query),
+                  {.table_id = table.id, .dependent_kind = kPolicy, .dependent_id = policy.id},
+                  entries);
+    }
+  }
   for (const CheckDefinition& check : table.checks) {
     add_expression(check.expression,
                    {.table_id = table.id, .dependent_kind = kCheck, .dependent_id = check.id});
@@ -91,6 +110,8 @@ std::map<std::string, std::string> make_derived_entries(const TableDefinition& t
     values_by_key[make_catalog_key(CatalogKeyKind::kDependency, encode_value(entry))] =
         encode_catalog_entry(entry);
   }
+  for (const TriggerDefinition& trigger : table.triggers)
+    values_by_key[make_constraint_key(trigger.id)] = encode_catalog_entry(table.id);
   for (const auto& [name, id] : table.list_constraints()) {
     values_by_key[make_constraint_key(id)] = encode_catalog_entry(table.id);
   }

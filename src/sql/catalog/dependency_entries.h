@@ -31,6 +31,8 @@ enum class DependentKind : std::uint8_t {
   kIndex = 3,
   kCheck = 4,
   kRoutine = 10,  // Through its signature. `table_id` is the id of the routine.
+  kTrigger = 11,  // These two also have entries for the columns of their own table.
+  kPolicy = 12,
 };
 
 // Its positional encoding is its key, so the order of the fields is stored.

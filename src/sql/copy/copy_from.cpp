@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/encoding.h"
+#include "sql/binder/row_security.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/catalog/standard_functions.h"
@@ -182,6 +183,8 @@ class PieceLoader {
       return;
     }
     if (fields.size() != targets_.size()) check_field_count(fields);
+    // A trigger may have assigned a column that the input lacks.
+    if (targets_.size() + defaulted_columns_.size() < row_.size()) std::ranges::fill(row_, Value());
     for (std::size_t index = 0; index < targets_.size(); ++index) {
       converted_field_index_ = index;
       row_[get_column_index(targets_[index].column->number)] =
@@ -191,6 +194,7 @@ class PieceLoader {
     for (const ColumnNumber number : defaulted_columns_) {
       row_[get_column_index(number)] = writer_.evaluate_default(number);
     }
+    if (!writer_.prepare_write({}, {}, row_)) return;
     writer_.insert_row(row_);
     warn_if_all_fields_are_empty();
     ++state_.row_count;
@@ -317,6 +321,9 @@ WritePlanPtr open_table(const ast::CopyFrom& statement, ExecutionContext& contex
   WritePlanPtr plan;
   const auto read_and_lock = [&](CatalogReader& catalog) {
     const TablePtr table = resolve_table(statement, catalog, context);
+    if (find_restricted_role(*table, /*is_in_view=*/false,
+                             {get_function_registry(), catalog, context}))
+      throw_unsupported("COPY FROM with row-level security");
     plan = bind_write_plan(table, {get_function_registry(), catalog, context});
     lock_table(context.access, table->id, LockMode::kRowExclusive);
   };
@@ -359,11 +366,16 @@ std::uint64_t load_copy_piece(ast::CopyFrom statement, std::string& state, std::
   StatementRuntime runtime(context);
   ForeignKeyEnforcer foreign_keys(runtime);
   foreign_keys.defer_self_references();
-  TableWriter writer(open_table(statement, context), runtime, &foreign_keys);
+  const WritePlanPtr plan = open_table(statement, context);
+  TableWriter writer(plan, runtime, &foreign_keys);
+  TriggerQueue& triggers = foreign_keys.get_triggers();
+  triggers.start_statement(plan, TriggerEvent::kInsert, {}, /*is_continued=*/!state.empty());
+  if (is_last && plan->has_triggers) triggers.load_postponed_events(plan);
   copy_state.schema = writer.get_table().schema;
   CopyReader reader(statement.options, copy_state.reader, data, is_last,
                     [&] { context.access.check_interrupts(); });
   PieceLoader(statement, copy_state, reader, writer, context).load_rows();
+  if (!is_last) triggers.postpone_events();
   foreign_keys.finish_statement();
   if (is_last) check_self_references(writer.get_table(), context);
   state = encode_value(copy_state);

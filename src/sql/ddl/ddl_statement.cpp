@@ -20,6 +20,7 @@
 #include "sql/ddl/routine_ddl.h"
 #include "sql/ddl/schema_ddl.h"
 #include "sql/ddl/sequence_ddl.h"
+#include "sql/ddl/trigger_ddl.h"
 #include "sql/migration/catalog_migration.h"
 #include "sql/parser/parser.h"
 #include "sql/resolved/tree_encoding.h"
@@ -79,6 +80,12 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
           [](const ast::ChangeExtensions& change) {
             return kExtensionTags[to_integer(change.action)];
           },
+          [](const ast::CreateTrigger&) { return "CREATE TRIGGER"; },
+          [](const ast::DefinePolicy& node) {
+            return node.is_alter ? "ALTER POLICY" : "CREATE POLICY";
+          },
+          [](const ast::ChangeTableRule& node) { return node.command_tag; },
+          [](const ast::EnableTableRules&) { return "ALTER TABLE"; },
           [](const ast::CreateRoutine& node) { return node.command_tag; },
           [](const ast::AlterRoutine& node) { return node.command_tag; },
           [](const ast::DropRoutine& node) { return node.command_tag; },
@@ -237,6 +244,10 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
       [&](const ast::CommentOnType& node) { set_type_comment(editor, node); },
       [&](const ast::SetSchemaOwner& node) { set_schema_owner(editor, node); },
       [&](const ast::ChangeExtensions& node) { change_extensions(editor, node); },
+      [&](const ast::CreateTrigger& node) { create_trigger(editor, node); },
+      [&](const ast::DefinePolicy& node) { define_policy(editor, node); },
+      [&](const ast::ChangeTableRule& node) { change_table_rule(editor, node); },
+      [&](const ast::EnableTableRules& node) { enable_table_rules(editor, node); },
       [&](const ast::CreateRoutine& node) { create_routine(editor, node); },
       [&](const ast::AlterRoutine& node) { alter_routine(editor, node); },
       [&](const ast::DropRoutine& node) { drop_routines(editor, node); },

@@ -20,6 +20,7 @@
 #include "sql/ddl/routine_entries.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/ddl/table_data.h"
+#include "sql/executor/trigger_queue.h"
 #include "sql/parser/sql_text.h"
 #include "txn/table_lock_key.h"
 
@@ -43,6 +44,16 @@ std::string describe_dependent(const TableDefinition& table, const DependencyEnt
     case DependentKind::kRoutine:
     case DependentKind::kView:
       break;
+    case DependentKind::kTrigger:
+      return fmt::format(
+          "trigger {} on {}",
+          std::ranges::find(table.triggers, entry.dependent_id, &TriggerDefinition::id)->name,
+          describe_relation(table.kind, table.name));
+    case DependentKind::kPolicy:
+      return fmt::format(
+          "policy {} on {}",
+          std::ranges::find(table.policies, entry.dependent_id, &PolicyDefinition::id)->name,
+          describe_relation(table.kind, table.name));
     case DependentKind::kIndex:
       return describe_relation(RelationKind::kIndex, table.find_index(entry.dependent_id)->name);
     case DependentKind::kCheck:
@@ -320,6 +331,14 @@ class ObjectDropper {
         HOLDFAST_UNREACHABLE();
       case DependentKind::kView:
         return drop_table(table.id);
+      case DependentKind::kTrigger:
+        table.triggers.erase(
+            std::ranges::find(table.triggers, entry.dependent_id, &TriggerDefinition::id));
+        return;
+      case DependentKind::kPolicy:
+        table.policies.erase(
+            std::ranges::find(table.policies, entry.dependent_id, &PolicyDefinition::id));
+        return;
       case DependentKind::kIndex:
         return drop_index(table, entry.dependent_id);
       case DependentKind::kCheck:
@@ -485,6 +504,12 @@ void drop_constraint(CatalogEditor& editor, TableDefinition& table,
   }
   const auto has_name = [&](const auto& object) { return object.name == name; };
   if (std::erase_if(table.checks, has_name) != 0) return;
+  for (const TriggerDefinition& trigger : table.triggers) {
+    if (trigger.constraint_id == kNoObject || trigger.name != name) continue;
+    throw_sql_error(sqlstate::kDependentObjectsStillExist,
+                    fmt::format("cannot drop {} because its trigger requires it",
+                                describe_constraint(table, name)));
+  }
   ObjectDropper dropper(editor, action.is_cascade, describe_constraint(table, name));
   if (const auto key_ids = select_ids(table.foreign_keys, has_name); !key_ids.empty()) {
     dropper.drop_foreign_key(table, key_ids.front());
@@ -555,6 +580,15 @@ void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
       editor.send_notice(fmt::format("truncate cascades to table \"{}\"", owner.name));
       tables.push_back(&owner);
     }
+  }
+  const auto fire_triggers = [&](TriggerTiming timing) {
+    editor.flush_changes();
+    for (const TableDefinition* table : tables)
+      fire_truncate_triggers(*table, timing, tables, editor.get_context());
+  };
+  fire_triggers(TriggerTiming::kBefore);
+  for (TableDefinition* truncated : tables) {
+    TableDefinition& table = *truncated;
     replace_trees(editor.get_access(), table);
     if (!statement.is_restart_identity) continue;
     for (const ObjectId sequence_id : table.owned_sequence_ids) {
@@ -562,6 +596,7 @@ void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
       restart_sequence(editor.get_access(), sequence, sequence.start);
     }
   }
+  fire_triggers(TriggerTiming::kAfter);
 }
 
 }  // namespace holdfast::sql

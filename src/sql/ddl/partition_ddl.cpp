@@ -5,6 +5,7 @@
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/inheritance.h"
 #include "sql/ddl/table_data.h"
+#include "sql/ddl/trigger_ddl.h"
 #include "sql/executor/hierarchy_writer.h"
 #include "sql/executor/table_scanner.h"
 #include "sql/resolved/dependencies.h"
@@ -179,6 +180,7 @@ void attach_partition(CatalogEditor& editor, TableDefinition& parent, TableDefin
   for (const ChildTable& link : parent.children) {
     if (link.id == child.id || link.bound.is_default) validate_partition(editor, link.id);
   }
+  copy_row_triggers(editor, parent, child);
 }
 
 void add_parent(CatalogEditor& editor, TableDefinition& parent, TableDefinition& child,
@@ -271,6 +273,7 @@ void change_hierarchy(CatalogEditor& editor, const ast::ChangeHierarchy& stateme
     case kDetach:
       check_partitioned(table);
       unlink_child(editor, table, other);
+      copy_row_triggers(editor, {}, other);
       return check_partition_references(editor, table);
     case kInherit:
       return add_parent(editor, other, table, MissingChecks::kRejected);

@@ -35,6 +35,10 @@ void reject_pending_checks(const TableDefinition& table, std::string_view action
   for (const ForeignKeyReference& reference : table.referencing_foreign_keys) {
     is_pending |= find_pending_checks(reference.constraint_id, access).has_referenced_write;
   }
+  for (const TriggerDefinition& trigger : table.triggers) {
+    is_pending |= trigger.is_deferrable &&
+                  find_pending_checks(trigger.constraint_id, access).has_referenced_write;
+  }
   if (is_pending) throw_pending_checks(action, "table", table.name);
 }
 

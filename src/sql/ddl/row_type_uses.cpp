@@ -40,6 +40,14 @@ void check_row_type_change(const TableDefinition& old_table, const TableDefiniti
     return;
   reject_recursive_row_type(table, catalog);
   for (const DependencyEntry& entry : catalog.list_dependents(table.id)) {
+    const ColumnNumber number = entry.referenced_column;
+    if (number != 0 &&
+        (entry.dependent_kind == DependentKind::kTrigger ||
+         entry.dependent_kind == DependentKind::kPolicy) &&
+        old_table.get_column(number).type_id != table.get_column(number).type_id) {
+      throw_sql_error(sqlstate::kFeatureNotSupported,
+                      "cannot alter type of a column used in a trigger or policy definition");
+    }
     const TablePtr user = entry.dependent_kind == DependentKind::kColumn
                               ? catalog.find_table(entry.table_id)
                               : nullptr;

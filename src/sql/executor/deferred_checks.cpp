@@ -14,7 +14,7 @@ namespace {
 
 // A key is the transaction's first write id, an EntryKind, and then the number of a check or the id
 // of a constraint. The mode of SET CONSTRAINTS ALL has the id kNoObject.
-enum class EntryKind : std::uint8_t { kCheck, kMode };
+enum class EntryKind : std::uint8_t { kCheck, kMode, kNotification };
 
 std::string make_prefix(DataAccess& access, EntryKind kind) {
   return encode_value(std::pair(access.get_writer().get_first_write_id(), kind));
@@ -24,22 +24,30 @@ std::string make_mode_key(DataAccess& access, ObjectId constraint_id) {
   return make_prefix(access, EntryKind::kMode) + encode_value(constraint_id);
 }
 
-// Erases each of the transaction's entries of `kind` for whose value `should_erase` returns true.
-template <typename Predicate>
-void erase_entries_if(DataAccess& access, EntryKind kind, Predicate should_erase) {
+// Calls `visit(key, value)` for each of the transaction's entries of `kind`.
+template <typename Visitor>
+void visit_entries(DataAccess& access, EntryKind kind, Visitor visit) {
   if (!access.get_writer().has_written_tree(kDeferredCheckTree)) return;
   Scanner scanner(access.get_reader(), kDeferredCheckTree,
                   make_prefix_range(make_prefix(access, kind)), ScanDirection::kForward,
                   ReadMode::kLatest);
-  while (const Entry* entry = scanner.read_next()) {
-    const std::string key(entry->key);
-    if (should_erase(std::string(entry->value)))
-      access.get_writer().erase_entry(kDeferredCheckTree, key);
-  }
+  while (const Entry* entry = scanner.read_next())
+    visit(std::string(entry->key), std::string(entry->value));
+}
+
+void append_entry(DataAccess& access, EntryKind kind, std::string_view value) {
+  const std::int64_t sequence_number =
+      access.get_reader().get_counter(kDeferredCheckTree).value_or(0) + 1;
+  access.get_writer().set_counter(kDeferredCheckTree, sequence_number);
+  std::string key = make_prefix(access, kind);
+  append_key_value(key, TypeId::kInt8, Value::from_integer(sequence_number));
+  access.get_writer().put_entry(kDeferredCheckTree, key, value);
 }
 
 void erase_modes(DataAccess& access) {
-  erase_entries_if(access, EntryKind::kMode, [](const std::string&) { return true; });
+  visit_entries(access, EntryKind::kMode, [&](const std::string& key, const std::string&) {
+    access.get_writer().erase_entry(kDeferredCheckTree, key);
+  });
 }
 
 // Constraint names are unique only within a table, and a name selects all that match.
@@ -66,6 +74,11 @@ void find_deferrable_constraints(const ast::RelationName& name, bool is_deferred
         if (visit_constraint(key.name, key.is_deferrable)) constraint_ids.insert(key.id);
       }
       for (const CheckDefinition& check : table->checks) visit_constraint(check.name, false);
+      for (const TriggerDefinition& trigger : table->triggers) {
+        if (trigger.constraint_id != kNoObject &&
+            visit_constraint(trigger.name, trigger.is_deferrable))
+          constraint_ids.insert(trigger.constraint_id);
+      }
       for (const IndexDefinition& index : table->indexes) {
         if (index.constraint_id != kNoObject && visit_constraint(index.name, index.is_deferrable))
           constraint_ids.insert(index.constraint_id);
@@ -104,36 +117,62 @@ bool is_constraint_deferred(const IndexDefinition& index, DataAccess& access) {
 }
 
 void store_deferred_check(const ForeignKeyCheck& check, DataAccess& access) {
-  const std::int64_t number = access.get_reader().get_counter(kDeferredCheckTree).value_or(0) + 1;
-  access.get_writer().set_counter(kDeferredCheckTree, number);
-  std::string key = make_prefix(access, EntryKind::kCheck);
-  append_key_value(key, TypeId::kInt8, Value::from_integer(number));
-  access.get_writer().put_entry(kDeferredCheckTree, key, encode_value(check));
+  append_entry(access, EntryKind::kCheck, encode_value(check));
+}
+
+void store_pending_notification(std::string_view entry, DataAccess& access) {
+  append_entry(access, EntryKind::kNotification, entry);
+}
+
+void take_pending_notifications(DataAccess& access,
+                                absl::FunctionRef<void(const std::string&)> consume) {
+  access.advance_command();
+  visit_entries(access, EntryKind::kNotification,
+                [&](const std::string& key, const std::string& entry) {
+                  access.get_writer().erase_entry(kDeferredCheckTree, key);
+                  consume(entry);
+                });
+}
+
+void take_stored_checks(const std::set<ObjectId>& constraint_ids, DataAccess& access,
+                        absl::FunctionRef<void(const ForeignKeyCheck&)> consume) {
+  visit_entries(access, EntryKind::kCheck, [&](const std::string& key, const std::string& value) {
+    const auto check = decode_value<ForeignKeyCheck>(value);
+    // An event that COPY has postponed is taken only by its id.
+    if (constraint_ids.empty() ? check.constraint_id == check.table_id
+                               : !constraint_ids.contains(check.constraint_id))
+      return;
+    // SET CONSTRAINTS in an earlier trigger may have taken the event.
+    if (check.kind == ForeignKeyCheck::Kind::kTriggerEvent &&
+        !access.get_reader().read_entry(kDeferredCheckTree, key, ReadMode::kCurrent))
+      return;
+    access.get_writer().erase_entry(kDeferredCheckTree, key);
+    consume(check);
+  });
 }
 
 void run_stored_checks(const std::set<ObjectId>& constraint_ids, ExecutionContext& context) {
   StatementRuntime runtime(context);
   ForeignKeyEnforcer enforcer(runtime);
-  erase_entries_if(context.access, EntryKind::kCheck, [&](const std::string& value) {
-    const auto check = decode_value<ForeignKeyCheck>(value);
-    if (!constraint_ids.empty() && !constraint_ids.contains(check.constraint_id)) return false;
-    enforcer.run_check(check);
-    return true;
-  });
+  for (bool has_fired_trigger = true; std::exchange(has_fired_trigger, false);) {
+    take_stored_checks(constraint_ids, context.access, [&](const ForeignKeyCheck& check) {
+      if (check.kind != ForeignKeyCheck::Kind::kTriggerEvent) return enforcer.run_check(check);
+      fire_deferred_trigger(check, context);
+      has_fired_trigger = true;
+      context.access.advance_command();
+      enforcer.finish_statement();  // The trigger may have run DDL.
+    });
+  }
 }
 
 PendingChecks find_pending_checks(ObjectId constraint_id, DataAccess& access) {
   PendingChecks pending;
-  if (!access.get_writer().has_written_tree(kDeferredCheckTree)) return pending;
-  Scanner scanner(access.get_reader(), kDeferredCheckTree,
-                  make_prefix_range(make_prefix(access, EntryKind::kCheck)),
-                  ScanDirection::kForward, ReadMode::kLatest);
-  while (const Entry* entry = scanner.read_next()) {
-    const auto check = decode_value<ForeignKeyCheck>(entry->value);
-    if (check.constraint_id != constraint_id) continue;
+  visit_entries(access, EntryKind::kCheck, [&](const std::string&, const std::string& value) {
+    const auto check = decode_value<ForeignKeyCheck>(value);
+    if (check.constraint_id != constraint_id) return;
     const bool is_referencing = check.kind == ForeignKeyCheck::Kind::kReferencingRow;
     (is_referencing ? pending.has_referencing_write : pending.has_referenced_write) = true;
-  }
+  });
   return pending;
 }
 

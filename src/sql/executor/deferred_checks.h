@@ -15,10 +15,11 @@ namespace holdfast::sql {
 // Part of the data format.
 struct ForeignKeyCheck {
   enum class Kind : std::uint8_t {
-    kReferencingRow,  // `subject` is the key of a row that must have a referenced row.
-    kDeletedKey,      // `subject` holds the referenced columns of a deleted row.
-    kUpdatedKey,      // `subject` holds their old values, then their new values.
-    kIndexEntry,      // `subject` is the key of an entry that must conflict with no other.
+    kReferencingRow,     // `subject` is the key of a row that must have a referenced row.
+    kDeletedKey,         // `subject` holds the referenced columns of a deleted row.
+    kUpdatedKey,         // `subject` holds their old values, then their new values.
+    kIndexEntry,         // `subject` is the key of an entry that must conflict with no other.
+    kTriggerEvent = 10,  // `subject` holds the event and the rows for a trigger.
   };
   ObjectId table_id{};  // The referencing table.
   ObjectId constraint_id{};
@@ -39,8 +40,18 @@ struct PendingChecks {
 };
 PendingChecks find_pending_checks(ObjectId constraint_id, DataAccess& access);
 
-// Runs and erases the stored checks of `constraint_ids`. An empty set stands for all constraints.
+// Erases each stored check of `constraint_ids`, and then passes it to `consume`. An empty set
+// stands for all constraints.
+void take_stored_checks(const std::set<ObjectId>& constraint_ids, DataAccess& access,
+                        absl::FunctionRef<void(const ForeignKeyCheck&)> consume);
+// Takes and runs such checks, including those that their triggers store.
 void run_stored_checks(const std::set<ObjectId>& constraint_ids, ExecutionContext& context);
+
+// For notifications.h. The second function erases the entries, in the order in which they were
+// stored.
+void store_pending_notification(std::string_view entry, DataAccess& access);
+void take_pending_notifications(DataAccess& access,
+                                absl::FunctionRef<void(const std::string&)> consume);
 
 // SET CONSTRAINTS.
 void set_constraint_modes(const ast::SetConstraints& statement, ExecutionContext& context);

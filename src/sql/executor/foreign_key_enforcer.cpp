@@ -239,6 +239,7 @@ void ForeignKeyEnforcer::finish_statement() {
     revalidated_constraint_ids_.clear();
   }
   ++statement_number_;
+  triggers_.finish_statement();
 }
 
 std::shared_ptr<ForeignKeyEnforcer::OpenTable> ForeignKeyEnforcer::open_table(ObjectId table_id,
@@ -347,6 +348,8 @@ void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check) {
         writable->table.get_column(number), runtime_.get_context());
   };
 
+  writer.start_statement(deletes_rows ? TriggerEvent::kDelete : TriggerEvent::kUpdate,
+                         foreign_key.columns);
   ReferencingRowScanner scanner(writable->table, writer.get_row_format(), foreign_key, old_key,
                                 deletes_rows ? LockMode::kForUpdate : LockMode::kForNoKeyUpdate,
                                 runtime_);
@@ -361,14 +364,17 @@ void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check) {
         check_snapshot_definition(writable->table.id, runtime_.get_context());
     }
     if (deletes_rows) {
-      writer.delete_row(scanner.get_row_key(), scanner.get_row());
+      if (writer.prepare_write(scanner.get_row_key(), scanner.get_row(), {}))
+        writer.delete_row(scanner.get_row_key(), scanner.get_row());
       continue;
     }
     Row new_row = scanner.get_row();
     for (std::size_t index = 0; index < foreign_key.columns.size(); ++index) {
       new_row[get_column_index(foreign_key.columns[index])] = compute_new_value(index);
     }
-    writer.update_row(scanner.get_row_key(), scanner.get_row(), new_row, foreign_key.columns);
+    if (writer.prepare_write(scanner.get_row_key(), scanner.get_row(), new_row,
+                             foreign_key.columns))
+      writer.update_row(scanner.get_row_key(), scanner.get_row(), new_row, foreign_key.columns);
   }
   if (!has_written) return;
   writer.clear_values();

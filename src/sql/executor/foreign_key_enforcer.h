@@ -17,6 +17,7 @@
 #include "sql/executor/buffers.h"
 #include "sql/executor/deferred_checks.h"
 #include "sql/executor/row_format.h"
+#include "sql/executor/trigger_queue.h"
 
 namespace holdfast::sql {
 
@@ -38,8 +39,10 @@ class ForeignKeyEnforcer {
   void record_possible_conflict(const TableDefinition& table, const IndexDefinition& index,
                                 std::string_view entry_key);
 
-  // Runs the actions and the immediate checks, and stores the deferred ones. It advances the
-  // command, so no scan of the statement may continue afterwards.
+  [[nodiscard]] TriggerQueue& get_triggers() { return triggers_; }
+
+  // Runs the actions, the immediate checks and the AFTER triggers, and stores the deferred ones. It
+  // advances the command, so no scan of the statement may continue afterwards.
   void finish_statement();
 
   // Stores the checks of foreign keys that reference their own table as if they were deferred. COPY
@@ -89,6 +92,7 @@ class ForeignKeyEnforcer {
   std::set<ObjectId> revalidated_constraint_ids_;
   std::uint64_t statement_number_ = 1;
   bool defers_self_references_ = false;
+  TriggerQueue triggers_{runtime_};
 };
 
 }  // namespace holdfast::sql

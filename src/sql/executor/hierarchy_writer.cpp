@@ -40,6 +40,37 @@ void HierarchyWriter::check_partition_bounds(std::span<const Value> row) {
   }
 }
 
+std::vector<ColumnNumber> HierarchyWriter::Member::map_assigned_columns(
+    std::span<const ColumnNumber> numbers) const {
+  std::vector<ColumnNumber> mapped_numbers;
+  for (const ColumnNumber number : numbers) {
+    if (const ColumnNumber mapped_number = columns[get_column_index(number)])
+      mapped_numbers.push_back(mapped_number);
+  }
+  return mapped_numbers;
+}
+
+bool HierarchyWriter::prepare_write(std::string_view key, std::span<const Value> old_row,
+                                    std::span<Value> new_row,
+                                    std::span<const ColumnNumber> assigned_columns) {
+  if (old_row.empty()) {
+    Member& member = route_row(new_row);
+    if (!member.writer->prepare_write({}, {}, member.new_row)) return false;
+    copy_to_source(member.columns, new_row, member.new_row);
+    if (&route_row(new_row) != &member)
+      throw_unsupported("moving a row to another partition in a BEFORE INSERT trigger");
+    return true;
+  }
+  Member& member = load_old_row(key, old_row);
+  if (new_row.empty()) return member.writer->prepare_write(key, member.old_row, {});
+  member.new_row.assign(member.old_row.begin(), member.old_row.end());
+  copy_to_target(member.columns, new_row, member.new_row);
+  member.is_update_prepared = member.writer->prepare_write(
+      key, member.old_row, member.new_row, member.map_assigned_columns(assigned_columns));
+  copy_to_source(member.columns, new_row, member.new_row);
+  return member.is_update_prepared;
+}
+
 void HierarchyWriter::insert_row(std::span<Value> row) {
   Member& member = route_row(row);
   member.writer->insert_row(member.new_row);
@@ -68,23 +99,23 @@ void HierarchyWriter::update_row(std::string_view key, std::span<const Value> ol
                                  std::span<const ColumnNumber> assigned_columns) {
   Member& member = load_old_row(key, old_row);
   const TableDefinition& table = member.writer->get_table();
-  member.new_row = member.old_row;
+  if (!std::exchange(member.is_update_prepared, false)) member.new_row = member.old_row;
   if (plan_.table->is_partitioned() && &route_row(new_row) != &member) {
     if (!plan_.member_plans.at(table.id)->referencing_foreign_keys.empty()) {
       throw_unsupported("moving a row between partitions that a foreign key references");
     }
     runtime_.get_access().get_locks().lock_key(table.tree_id, key, LockMode::kForUpdate);
+    constexpr std::string_view kCancelledMove = "a trigger that cancels a move between partitions";
+    if (!member.writer->prepare_write(key, member.old_row, {})) throw_unsupported(kCancelledMove);
     member.writer->delete_row(key, member.old_row);
     RowTracker::mark_move(runtime_.get_access(), table.tree_id, key, kOtherPartitionKey);
+    if (plan_.has_triggers && !prepare_write({}, {}, new_row, {}))
+      throw_unsupported(kCancelledMove);
     return insert_row(new_row);
   }
   copy_to_target(member.columns, new_row, member.new_row);
-  std::vector<ColumnNumber> member_columns;
-  for (const ColumnNumber number : assigned_columns) {
-    if (const ColumnNumber member_number = member.columns[get_column_index(number)])
-      member_columns.push_back(member_number);
-  }
-  member.writer->update_row(key, member.old_row, member.new_row, member_columns);
+  member.writer->update_row(key, member.old_row, member.new_row,
+                            member.map_assigned_columns(assigned_columns));
   copy_to_source(member.columns, new_row, member.new_row);
 }
 

@@ -24,6 +24,8 @@ class HierarchyWriter {
       std::span<Value> row, std::span<const std::size_t> arbiter_indexes, ConflictUse use);
   void update_row(std::string_view key, std::span<const Value> old_row, std::span<Value> new_row,
                   std::span<const ColumnNumber> assigned_columns);
+  bool prepare_write(std::string_view key, std::span<const Value> old_row, std::span<Value> new_row,
+                     std::span<const ColumnNumber> assigned_columns);
   void delete_row(std::string_view key, std::span<const Value> old_row);
   std::string decode_conflicting_row(const TableDefinition& table, const Entry& entry,
                                      std::span<Value> row);
@@ -37,6 +39,11 @@ class HierarchyWriter {
     ColumnMap columns;
     Row old_row;
     Row new_row;
+    bool is_update_prepared =
+        false;  // Then `new_row` has what triggers assigned to further columns.
+
+    [[nodiscard]] std::vector<ColumnNumber> map_assigned_columns(
+        std::span<const ColumnNumber> numbers) const;
   };
 
   Member& open_member(ObjectId table_id);

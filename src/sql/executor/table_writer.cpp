@@ -26,6 +26,8 @@ TableWriter::TableWriter(WritePlanPtr plan, StatementRuntime& runtime,
                   std::ranges::none_of(plan_->table->indexes, &IndexDefinition::is_deferrable)
               ? nullptr
               : foreign_keys),
+      triggers_(plan_->has_triggers && foreign_keys != nullptr ? &foreign_keys->get_triggers()
+                                                               : nullptr),
       format_(*plan_->table),
       evaluator_(runtime, std::max<std::size_t>(plan_->slot_count, plan_->table->columns.size())),
       tree_ids_{plan_->table->tree_id} {
@@ -67,8 +69,42 @@ Value TableWriter::evaluate_default(ColumnNumber column_number) {
   return evaluator_.evaluate_expression(*plan_->defaults[get_column_index(column_number)]);
 }
 
+void TableWriter::start_statement(TriggerEvent event,
+                                  std::span<const ColumnNumber> assigned_columns) {
+  if (triggers_ != nullptr) triggers_->start_statement(plan_, event, assigned_columns);
+}
+
+bool TableWriter::is_row_written(std::string_view key) const {
+  const TreeId tree_id = find_row_table(key).tree_id;
+  const std::optional<Entry> row =
+      runtime_.get_access().get_reader().read_entry(tree_id, key, ReadMode::kCurrent);
+  return !row || row->is_from_current_command;
+}
+
+bool TableWriter::fire_before_triggers(std::string_view key, std::span<const Value> old_row,
+                                       std::span<Value> new_row,
+                                       std::span<const ColumnNumber> assigned_columns) {
+  if (has_members_) return hierarchy_->prepare_write(key, old_row, new_row, assigned_columns);
+  if (!triggers_->fire_before_row(plan_, old_row, new_row, assigned_columns)) return false;
+  if (!old_row.empty() && plan_->may_change_rows_early && is_row_written(key))
+    throw_row_changed_by_routine();
+  return true;
+}
+
+void TableWriter::queue_after_triggers(std::string_view key, std::span<const Value> old_row,
+                                       std::span<const Value> new_row) {
+  if (triggers_ == nullptr) return;
+  // The parent of inheriting tables is a member too, whose writer has recorded the row.
+  if (has_members_ && !get_table().is_partitioned() && find_row_table(key).id == get_table().id)
+    return;
+  triggers_->record_write(plan_, old_row, new_row, has_members_);
+}
+
 void TableWriter::insert_row(std::span<Value> row) {
-  if (has_members_) return hierarchy_->insert_row(row);
+  if (has_members_) {
+    hierarchy_->insert_row(row);
+    return queue_after_triggers({}, {}, row);
+  }
   complete_row(row);
   encode_new_entries(row);
   if (ExecutionContext& context = runtime_.get_context();
@@ -76,6 +112,7 @@ void TableWriter::insert_row(std::span<Value> row) {
       route_insertion(get_table(), row, describe_change(std::nullopt), context)) {
     insert_new_entries(row);
   }
+  queue_after_triggers({}, {}, row);
 }
 
 void TableWriter::insert_completed_row(std::string_view key, std::span<const Value> row) {
@@ -96,7 +133,12 @@ void TableWriter::insert_new_entries(std::span<const Value> row) {
 
 std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
     std::span<Value> row, std::span<const std::size_t> arbiter_indexes, ConflictUse use) {
-  if (has_members_) return hierarchy_->insert_row_unless_conflict(row, arbiter_indexes, use);
+  if (has_members_) {
+    std::optional<Conflict> conflict =
+        hierarchy_->insert_row_unless_conflict(row, arbiter_indexes, use);
+    if (!conflict) queue_after_triggers({}, {}, row);
+    return conflict;
+  }
   complete_row(row);
   encode_new_entries(row);
   ExecutionContext& context = runtime_.get_context();
@@ -121,6 +163,7 @@ std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
     insert_new_entry(tree_index, row);
   }
   if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, {}, new_entries_[0].key, row);
+  queue_after_triggers({}, {}, row);
   return std::nullopt;
 }
 
@@ -182,7 +225,10 @@ bool TableWriter::insert_arbiter_entries(std::span<const std::size_t> arbiter_in
 void TableWriter::update_row(std::string_view key, std::span<const Value> old_row,
                              std::span<Value> new_row,
                              std::span<const ColumnNumber> assigned_columns) {
-  if (has_members_) return hierarchy_->update_row(key, old_row, new_row, assigned_columns);
+  if (has_members_) {
+    hierarchy_->update_row(key, old_row, new_row, assigned_columns);
+    return queue_after_triggers(key, old_row, new_row);
+  }
   DataAccess& access = runtime_.get_access();
   complete_update(old_row, new_row, assigned_columns);
   encode_new_entries(new_row, key, old_row);
@@ -230,10 +276,14 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
   if (foreign_keys_ != nullptr) {
     foreign_keys_->record_write(*plan_, old_row, row_entry.key, new_row, may_lose_check);
   }
+  queue_after_triggers(key, old_row, new_row);
 }
 
 void TableWriter::delete_row(std::string_view key, std::span<const Value> old_row) {
-  if (has_members_) return hierarchy_->delete_row(key, old_row);
+  if (has_members_) {
+    hierarchy_->delete_row(key, old_row);
+    return queue_after_triggers(key, old_row, {});
+  }
   DataAccess& access = runtime_.get_access();
   if (ExecutionContext& context = runtime_.get_context(); context.distribution != nullptr)
     forward_change(get_table(), {}, {.table_id = get_table().id, .old_key = key}, context);
@@ -246,6 +296,7 @@ void TableWriter::delete_row(std::string_view key, std::span<const Value> old_ro
       access.get_writer().erase_entry(tree_ids_[tree_index], old_entry_.key);
   }
   if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, old_row, {}, {});
+  queue_after_triggers(key, old_row, {});
 }
 
 void TableWriter::visit_index_entries(std::size_t index, std::string_view key,
@@ -312,7 +363,7 @@ void TableWriter::complete_update(std::span<const Value> old_row, std::span<Valu
       return generation_inputs_[index].contains(static_cast<Slot>(get_column_index(number)));
     });
     const std::size_t column_index = get_column_index(plan_->generations[index].column_number);
-    new_row[column_index] = has_assigned_input
+    new_row[column_index] = has_assigned_input || plan_->may_change_rows_early
                                 ? evaluator_.evaluate_expression(*plan_->generations[index].value)
                                 : old_row[column_index];
   }

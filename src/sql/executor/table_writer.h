@@ -15,6 +15,7 @@ namespace holdfast::sql {
 
 class ForeignKeyEnforcer;
 class HierarchyWriter;
+class TriggerQueue;
 
 // Writes the rows of one table, maintains its indexes and enforces its constraints.
 //
@@ -50,7 +51,8 @@ class TableWriter {
     bool is_unchanged = false;            // By an update. The other fields are then not set.
   };
 
-  // Without `foreign_keys`, as in a table rewrite, foreign keys are not enforced.
+  // Without `foreign_keys`, as in a table rewrite, foreign keys are not enforced and no trigger
+  // fires.
   TableWriter(WritePlanPtr plan, StatementRuntime& runtime, ForeignKeyEnforcer* foreign_keys);
   ~TableWriter();
 
@@ -62,6 +64,20 @@ class TableWriter {
   // `assigned_columns`. Each update does this.
   void complete_update(std::span<const Value> old_row, std::span<Value> new_row,
                        std::span<const ColumnNumber> assigned_columns);
+
+  // Fires the BEFORE STATEMENT triggers.
+  void start_statement(TriggerEvent event, std::span<const ColumnNumber> assigned_columns = {});
+  // Precedes each write, and fires the BEFORE ROW triggers, which may change `new_row`. A row that
+  // the write lacks is empty. Returns false if the write is cancelled. Throws 27000 if a trigger
+  // has written the row `key`.
+  [[nodiscard]] bool prepare_write(std::string_view key, std::span<const Value> old_row,
+                                   std::span<Value> new_row,
+                                   std::span<const ColumnNumber> assigned_columns = {}) {
+    return triggers_ == nullptr || fire_before_triggers(key, old_row, new_row, assigned_columns);
+  }
+  // Returns whether the statement or a routine that it calls has updated or deleted the locked row
+  // `key`.
+  [[nodiscard]] bool is_row_written(std::string_view key) const;
 
   void insert_row(std::span<Value> row);
   // Inserts a row that insert_row() has completed and given `key` on another pair.
@@ -95,6 +111,12 @@ class TableWriter {
   void clear_values();
 
  private:
+  bool fire_before_triggers(std::string_view key, std::span<const Value> old_row,
+                            std::span<Value> new_row,
+                            std::span<const ColumnNumber> assigned_columns);
+  // `key` is that of `old_row`, if there is one.
+  void queue_after_triggers(std::string_view key, std::span<const Value> old_row,
+                            std::span<const Value> new_row);
   void complete_row(std::span<Value> row);
   void insert_new_entries(std::span<const Value> row);
   // Returns the change that leads from the row `old_key` to that of `new_entries_`.
@@ -126,6 +148,7 @@ class TableWriter {
   WritePlanPtr plan_;
   StatementRuntime& runtime_;
   ForeignKeyEnforcer* foreign_keys_;  // Null if there is nothing to enforce.
+  TriggerQueue* triggers_;            // Null if there are none.
   RowFormat format_;
   Evaluator evaluator_;
   std::vector<std::size_t> not_null_column_indexes_;

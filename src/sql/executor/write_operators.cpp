@@ -14,8 +14,10 @@ namespace {
 template <typename Node>
 class WriteOperator : public NodeOperator<Node> {
  public:
-  void start_rows() override { input_.start_rows(); }
-  void finish_execution() override { writer_.clear_values(); }
+  void finish_execution() override {
+    writer_.clear_values();
+    written_keys_.clear();
+  }
   // A statement that writes runs to its end in one step.
   void serialize_state(OperatorState& /*state*/) override { HOLDFAST_UNREACHABLE(); }
 
@@ -25,10 +27,30 @@ class WriteOperator : public NodeOperator<Node> {
         input_(executor.build_operator(*node.input)),
         table_(*node.write_plan->table),
         writer_(node.write_plan, executor.get_runtime(), &executor.get_foreign_keys()),
-        can_repeat_rows_(
-            (!std::is_same_v<Node, InsertNode> &&
-             !std::holds_alternative<ScanNode>(node.input->operation)) ||
-            std::ranges::any_of(executor.get_plan().ctes, &CtePlan::is_data_modifying)) {}
+        has_other_writer_(
+            std::ranges::count_if(executor.get_plan().ctes, &CtePlan::is_data_modifying) >
+            (executor.get_plan().command == CommandKind::kSelect ? 1 : 0)),
+        can_repeat_rows_(has_other_writer_ ||
+                         (!std::is_same_v<Node, InsertNode> &&
+                          !std::holds_alternative<ScanNode>(node.input->operation))),
+        has_writing_routine_(node.write_plan->may_change_rows_early ||
+                             executor.get_plan().effects.calls_volatile_routine) {}
+
+  void list_assigned_columns(const std::vector<ColumnAssignment>& assignments) {
+    for (const ColumnAssignment& assignment : assignments)
+      assigned_columns_.push_back(assignment.column_number);
+  }
+
+  // Returns `write()`. Policies come before constraints, unless they may read a generated column.
+  template <typename Write>
+  bool write_checked_row(const ExpressionPtr& row_check, const Write& write) {
+    if (!row_check) return write();
+    const bool is_row_complete = this->node_.write_plan->generations.empty();
+    if (is_row_complete) this->evaluator_.evaluate_expression(*row_check);
+    const bool result = write();
+    if (!is_row_complete) this->evaluator_.evaluate_expression(*row_check);
+    return result;
+  }
 
   [[nodiscard]] std::span<Value> get_row(Slot row_slot) const {
     return {this->slots_ + row_slot, table_.columns.size()};
@@ -37,16 +59,20 @@ class WriteOperator : public NodeOperator<Node> {
   // Returns whether the statement has updated or deleted the locked row `key` since it was read.
   // Any expression may run a data-modifying CTE, so none is evaluated between this and the write.
   bool is_row_written(std::string_view key) {
-    if (!can_repeat_rows_) return false;
-    const TreeId tree_id = writer_.find_row_table(key).tree_id;
-    const std::optional<Entry> row =
-        this->runtime_.get_access().get_reader().read_entry(tree_id, key, ReadMode::kCurrent);
-    return !row || row->is_from_current_command;
+    if (!has_writing_routine_) return can_repeat_rows_ && writer_.is_row_written(key);
+    if (!writer_.is_row_written(key)) {
+      if (can_repeat_rows_ && !has_other_writer_ && written_keys_.emplace(key).second)
+        this->runtime_.charge_memory(key.size() + 2 * sizeof(std::string));
+      return false;
+    }
+    if (!has_other_writer_ && !written_keys_.contains(key)) throw_row_changed_by_routine();
+    return true;
   }
 
-  // Returns false, and writes nothing, if is_row_written(key).
+  // Returns false, and writes nothing, if is_row_written(key) or a trigger cancels the update.
   bool update_row(std::string_view key, Slot old_row_slot, Slot new_row_slot,
-                  const std::vector<ColumnAssignment>& assignments) {
+                  const std::vector<ColumnAssignment>& assignments,
+                  std::span<const ColumnNumber> changed_columns, const ExpressionPtr& row_check) {
     const std::span<Value> new_row = get_row(new_row_slot);
     std::ranges::copy(get_row(old_row_slot), new_row.begin());
     for (const ColumnAssignment& assignment : assignments) {
@@ -55,28 +81,77 @@ class WriteOperator : public NodeOperator<Node> {
     }
     if (is_row_written(key)) {
       writer_.complete_update(get_row(old_row_slot), new_row,
-                              assigned_columns_);  // As PostgreSQL does.
+                              changed_columns);  // As PostgreSQL does.
       return false;
     }
-    writer_.update_row(key, get_row(old_row_slot), new_row, assigned_columns_);
-    return true;
+    return writer_.prepare_write(key, get_row(old_row_slot), new_row, assigned_columns_) &&
+           write_checked_row(row_check, [&] {
+             writer_.update_row(key, get_row(old_row_slot), new_row, changed_columns);
+             return true;
+           });
   }
 
   Operator& input_;
   const TableDefinition& table_;
   TableWriter writer_;
-  std::vector<ColumnNumber> assigned_columns_;  // For TableWriter::update_row().
+  std::vector<ColumnNumber> assigned_columns_;
 
  private:
+  const bool has_other_writer_;
   const bool can_repeat_rows_;
+  const bool has_writing_routine_;
+  std::set<std::string, std::less<>> written_keys_;  // Tells repetitions from a routine's writes.
+};
+
+// Fires the INSTEAD OF triggers of a view.
+class ViewWriteOperator final : public NodeOperator<InsertNode> {
+ public:
+  ViewWriteOperator(const InsertNode& node, PlanExecutor& executor)
+      : NodeOperator(node, executor),
+        input_(executor.build_operator(*node.input)),
+        triggers_(executor.get_foreign_keys().get_triggers()) {}
+
+  void start_rows() override {
+    triggers_.start_statement(node_.write_plan, *node_.replaced_event, node_.assigned_columns);
+    input_.start_rows();
+  }
+
+  void serialize_state(OperatorState& /*state*/) override { HOLDFAST_UNREACHABLE(); }
+
+  bool read_next() override {
+    const std::span<Value> row(slots_ + node_.new_row_slot, node_.values.size());
+    while (input_.read_next()) {
+      Row old_row;
+      for (const ExpressionPtr& value : node_.old_values)
+        old_row.push_back(evaluator_.evaluate_expression(*value));
+      for (std::size_t index = 0; index < row.size(); ++index)
+        evaluator_.assign_value(row[index], *node_.values[index]);
+      if (triggers_.fire_before_row(
+              node_.write_plan, old_row,
+              node_.replaced_event == TriggerEvent::kDelete ? std::span<Value>() : row))
+        return true;
+    }
+    return false;
+  }
+
+ private:
+  Operator& input_;
+  TriggerQueue& triggers_;
 };
 
 class InsertOperator final : public WriteOperator<InsertNode> {
  public:
   InsertOperator(const InsertNode& node, PlanExecutor& executor) : WriteOperator(node, executor) {
     // As in PostgreSQL, DO UPDATE computes every generated column.
-    for (const ColumnDefinition& column : table_.columns)
-      assigned_columns_.push_back(column.number);
+    for (const ColumnDefinition& column : table_.columns) all_columns_.push_back(column.number);
+    if (node.on_conflict) list_assigned_columns(node.on_conflict->assignments);
+  }
+
+  void start_rows() override {
+    writer_.start_statement(TriggerEvent::kInsert);
+    if (node_.on_conflict && node_.on_conflict->is_update)
+      writer_.start_statement(TriggerEvent::kUpdate, assigned_columns_);
+    input_.start_rows();
   }
 
   bool read_next() override {
@@ -85,9 +160,12 @@ class InsertOperator final : public WriteOperator<InsertNode> {
       for (std::size_t index = 0; index < row.size(); ++index) {
         evaluator_.assign_value(row[index], *node_.values[index]);
       }
+      if (!writer_.prepare_write({}, {}, row)) continue;
       if (!node_.on_conflict) {
-        writer_.insert_row(row);
-        return true;
+        return write_checked_row(node_.row_check, [&] {
+          writer_.insert_row(row);
+          return true;
+        });
       }
       if (insert_or_resolve_conflict(row, *node_.on_conflict)) return true;
     }
@@ -103,8 +181,12 @@ class InsertOperator final : public WriteOperator<InsertNode> {
 
   // Returns whether a row was written.
   bool insert_or_resolve_conflict(std::span<Value> row, const ConflictAction& action) {
-    while (const std::optional<TableWriter::Conflict> conflict = writer_.insert_row_unless_conflict(
-               row, action.arbiter_indexes, get_conflict_use(action))) {
+    std::optional<TableWriter::Conflict> conflict;
+    while (write_checked_row(node_.row_check, [&] {
+      conflict =
+          writer_.insert_row_unless_conflict(row, action.arbiter_indexes, get_conflict_use(action));
+      return conflict.has_value();
+    })) {
       if (needs_entry_lock(*conflict, action)) {
         if (runtime_.get_access().get_reader().lock_key_if_present(conflict->tree_id,
                                                                    conflict->entry_key))
@@ -179,22 +261,31 @@ class InsertOperator final : public WriteOperator<InsertNode> {
         writer_.decode_conflicting_row(conflict, existing_row, get_row(action.existing_row_slot));
     std::ranges::copy(proposed_row, get_row(action.excluded_row_slot).begin());
     if (!evaluator_.test_condition(action.condition)) return false;
-    return update_row(key, action.existing_row_slot, node_.new_row_slot, action.assignments);
+    if (action.existing_row_check) evaluator_.evaluate_expression(*action.existing_row_check);
+    return update_row(key, action.existing_row_slot, node_.new_row_slot, action.assignments,
+                      all_columns_, action.row_check);
   }
+
+  std::vector<ColumnNumber> all_columns_;
 };
 
 class UpdateOperator final : public WriteOperator<UpdateNode> {
  public:
   UpdateOperator(const UpdateNode& node, PlanExecutor& executor) : WriteOperator(node, executor) {
-    for (const ColumnAssignment& assignment : node.assignments) {
-      assigned_columns_.push_back(assignment.column_number);
-    }
+    list_assigned_columns(node.assignments);
+  }
+
+  void start_rows() override {
+    writer_.start_statement(TriggerEvent::kUpdate, assigned_columns_);
+    input_.start_rows();
   }
 
   bool read_next() override {
     while (input_.read_next()) {
       const std::string_view key = slots_[node_.key_slot].get_string();
-      if (update_row(key, node_.old_row_slot, node_.new_row_slot, node_.assignments)) return true;
+      if (update_row(key, node_.old_row_slot, node_.new_row_slot, node_.assignments,
+                     assigned_columns_, node_.row_check))
+        return true;
     }
     return false;
   }
@@ -204,10 +295,16 @@ class DeleteOperator final : public WriteOperator<DeleteNode> {
  public:
   DeleteOperator(const DeleteNode& node, PlanExecutor& executor) : WriteOperator(node, executor) {}
 
+  void start_rows() override {
+    writer_.start_statement(TriggerEvent::kDelete);
+    input_.start_rows();
+  }
+
   bool read_next() override {
     while (input_.read_next()) {
       const std::string_view key = slots_[node_.key_slot].get_string();
-      if (is_row_written(key)) continue;
+      if (is_row_written(key) || !writer_.prepare_write(key, get_row(node_.old_row_slot), {}))
+        continue;
       writer_.delete_row(key, get_row(node_.old_row_slot));
       return true;
     }
@@ -218,6 +315,7 @@ class DeleteOperator final : public WriteOperator<DeleteNode> {
 }  // namespace
 
 OperatorPtr make_operator(const InsertNode& node, PlanExecutor& executor) {
+  if (node.replaced_event) return std::make_unique<ViewWriteOperator>(node, executor);
   return std::make_unique<InsertOperator>(node, executor);
 }
 

@@ -15,6 +15,13 @@ bool is_routine_caller(const Function& function);
 // and so never calls the routine again.
 const Function& get_element_generator();
 
+// Generates the records of the running trigger's new transition table if its argument is true, and
+// otherwise those of the old one.
+const Function& get_transition_generator();
+
+// Throws an error unless its first argument is true. The others are the SQLSTATE and the message.
+const Function& get_row_check_function();
+
 FunctionTable make_routine_call_functions();
 
 }  // namespace holdfast::sql

@@ -21,7 +21,7 @@ constexpr auto kMissingNames = std::to_array<std::string_view>({
   "jsonb_path_query", "jsonb_path_query_array", "jsonb_path_query_first",
   "jsonb_populate_record", "jsonb_populate_recordset", "jsonb_set_lax", "jsonb_to_record",
   "jsonb_to_recordset", "parse_ident", "pg_column_size", "pg_database_size", "pg_has_role",
-  "pg_notify", "pg_postmaster_start_time", "pg_sleep_until", "phraseto_tsquery",
+   "pg_postmaster_start_time", "pg_sleep_until", "phraseto_tsquery",
   "plainto_tsquery", "random_normal", "setseed", "string_to_table", "timeofday", "to_ascii",
   "to_number", "to_tsquery", "to_tsvector", "websearch_to_tsquery",});
 // clang-format on

@@ -6,6 +6,7 @@
 #include "sql/parser/ast_query.h"
 #include "sql/parser/ast_roles.h"
 #include "sql/parser/ast_schemas.h"
+#include "sql/parser/ast_triggers.h"
 #include "sql/types/index_methods.h"
 
 namespace holdfast::sql {
@@ -359,7 +360,8 @@ struct ChangeExtensions {
 using DdlStatement =
     std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSequence, AlterSequence,
                  Drop, Truncate, AlterTable, Rename, Comment, LockTable, Vacuum, ChangeExtensions,
-                 CreateRoutine, AlterRoutine, DropRoutine, CreateRole, AlterRole, DropRole, Grant,
+                 CreateRoutine, AlterRoutine, DropRoutine, CreateTrigger, DefinePolicy,
+                 ChangeTableRule, EnableTableRules, CreateRole, AlterRole, DropRole, Grant,
                  CreateSchema, DropSchema, CommentOnSchema, CreateEnum, AddEnumLabel, AlterType,
                  DropType, CommentOnType, SetSchemaOwner, SetSessionDefault, AlterDefaultPrivileges,
                  ChangeHierarchy, RefreshView, Reindex>;

@@ -60,7 +60,11 @@ bool try_lower_statement(BinderState& state, const ResolvedQuery& query) {
 }
 
 CommandKind get_command_kind(const BoundQuery& query) {
-  if (std::holds_alternative<InsertNode>(query.write)) return CommandKind::kInsert;
+  if (const auto* insert = std::get_if<InsertNode>(&query.write)) {
+    if (insert->replaced_event == TriggerEvent::kUpdate) return CommandKind::kUpdate;
+    return insert->replaced_event == TriggerEvent::kDelete ? CommandKind::kDelete
+                                                           : CommandKind::kInsert;
+  }
   if (std::holds_alternative<UpdateNode>(query.write)) return CommandKind::kUpdate;
   if (std::holds_alternative<DeleteNode>(query.write)) return CommandKind::kDelete;
   return CommandKind::kSelect;

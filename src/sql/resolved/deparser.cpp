@@ -55,6 +55,15 @@ std::string format_index_expression(const StoredExpression& expression,
   return has_call_syntax(*tree) ? text : "(" + text + ")";
 }
 
+std::string format_policy_condition(const StoredQuery& query, const DeparseContext& context) {
+  if (query.is_empty()) return {};
+  const ResolvedQueryPtr tree = decode_query(query);
+  QueryNames names = choose_query_names(*tree, {}, nullptr, context.catalog);
+  TreePrinter printer{.context = context, .names = &names};
+  print_expression(printer, tree->where, ImplicitCasts::kHide);
+  return std::move(printer.text);
+}
+
 std::string format_resolved_query(const StoredQuery& query, const TableDefinition& view,
                                   const DeparseContext& context) {
   if (query.bytes.empty() && query.refusal) return " " + query.refusal->sql_text;

@@ -17,9 +17,10 @@ bool is_relation_visible(const RelationEntry& relation, CatalogReader& catalog);
 std::string format_relation_name(const RelationEntry& relation, CatalogReader& catalog);
 
 struct DeparseContext {
-  CatalogReader& catalog;       // Supplies the present names. Its search path selects qualifiers.
-  ExecutionContext& execution;  // Its settings format the constants.
-  bool is_pretty = false;       // Omits the parentheses that precedence makes redundant.
+  CatalogReader& catalog;         // Supplies the present names. Its search path selects qualifiers.
+  ExecutionContext& execution;    // Its settings format the constants.
+  bool is_pretty = false;         // Omits the parentheses that precedence makes redundant.
+  bool has_trigger_rows = false;  // The columns are OLD and NEW, which are printed as relations.
 };
 
 // `table` has the columns that `expression` reads. An empty `expression` gives an empty result.
@@ -28,6 +29,9 @@ std::string format_resolved_expression(const StoredExpression& expression,
 // Like format_resolved_expression(), with the parentheses that a key of CREATE INDEX requires.
 std::string format_index_expression(const StoredExpression& expression,
                                     const TableDefinition& table, const DeparseContext& context);
+
+// Prints only the WHERE clause of `query`, which is that of a policy or empty.
+std::string format_policy_condition(const StoredQuery& query, const DeparseContext& context);
 
 // Names the outputs after the columns of `view`. The result has no final semicolon.
 std::string format_resolved_query(const StoredQuery& query, const TableDefinition& view,

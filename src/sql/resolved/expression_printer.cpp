@@ -119,7 +119,8 @@ class NodePrinter {
     if (printer_.qualifies_columns && !qualifier.empty()) {
       printer_.append_text(format_identifier(qualifier), ".");
     }
-    printer_.append_text(format_identifier(printer_.names->get_column_name(node)));
+    printer_.append_text(format_identifier(printer_.names->get_column_name(node)),
+                         printer_.context.has_trigger_rows ? ".*" : "");
   }
 
   void operator()(const resolved::WholeRow& node) {
@@ -358,10 +359,15 @@ class NodePrinter {
   void operator()(const resolved::FieldSelection& node) {
     const std::vector<RecordField> fields =
         list_row_fields(*arguments_[0]->type.row_type, printer_.context.catalog);
-    printer_.append_text("(");
-    print_expression(printer_, arguments_[0]);
-    printer_.append_text(").",
-                         format_identifier(fields[get_field_index(fields, node.number)].name));
+    const auto* column = arguments_[0]->find_node<resolved::Column>();
+    if (column != nullptr && printer_.context.has_trigger_rows) {
+      printer_.append_text(printer_.names->get_column_name(*column));
+    } else {
+      printer_.append_text("(");
+      print_expression(printer_, arguments_[0]);
+      printer_.append_text(")");
+    }
+    printer_.append_text(".", format_identifier(fields[get_field_index(fields, node.number)].name));
   }
 
   // Each of these is not stored, or is replaced before it is printed.

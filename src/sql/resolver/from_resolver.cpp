@@ -92,6 +92,10 @@ FromEntry resolve_node(NameScope& scope, const ast::TableReference& node, const 
   if (std::optional<FromEntry> entry = resolve_cte_reference(scope, node.name)) {
     return std::move(*entry);
   }
+  if (std::optional<FromEntry> entry = resolve_transition_table(scope, node.name)) {
+    for (const ColumnEntry& column : entry->columns) store_column_alias(scope, column);
+    return std::move(*entry);
+  }
   const TablePtr table = get_readable_relation(scope.state, node.name);
   if (node.copied_column_names && table->is_partitioned()) {
     throw_error_at(ast::kNoLocation, sqlstate::kWrongObjectType,

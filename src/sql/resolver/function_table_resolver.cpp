@@ -1,6 +1,7 @@
 #include "sql/resolver/function_table_resolver.h"
 
 #include "common/scoped_assignment.h"
+#include "sql/functions/routine_calls.h"
 #include "sql/parser/error_location.h"
 #include "sql/resolved/row_types.h"
 #include "sql/resolver/call_resolver.h"
@@ -10,6 +11,8 @@
 #include "sql/resolver/record_types.h"
 #include "sql/resolver/routine_resolver.h"
 #include "sql/resolver/syntax_properties.h"
+#include "sql/routine_runner.h"
+#include "sql/types/user_type.h"
 
 namespace holdfast::sql {
 namespace {
@@ -100,6 +103,27 @@ FromEntry resolve_function_table(NameScope& scope, const ast::FunctionTable& nod
   if (node.has_ordinality) add_column("ordinality", {TypeId::kInt8});
   entry.is_scalar = entry.columns.size() == 1 && table.expansions[0].fields.empty();
   add_relation(scope, {std::move(table), entry.name});
+  return entry;
+}
+
+std::optional<FromEntry> resolve_transition_table(NameScope& scope, const ast::RelationName& name) {
+  const ExecutionContext& execution = scope.state.context.execution;
+  const TriggerCall* call = execution.trigger;
+  if (call == nullptr || execution.variables == nullptr || !name.schema.empty())
+    return std::nullopt;
+  const bool is_new = name.name == call->trigger.new_table_name;
+  if (!is_new && name.name != call->trigger.old_table_name) return std::nullopt;
+  const TablePtr table = get_relation_definition(call->table.id, scope.state.context.catalog);
+  const ResolvedPtr rows = make_resolved(
+      resolved::Call{get_transition_generator().id}, make_value_type({make_row_type(table->id)}),
+      {make_resolved(resolved::Constant{Value::from_bool(is_new)}, {TypeId::kBool})});
+  const resolved::FunctionTable source{.calls = {rows},
+                                       .expansions = {{.fields = list_row_fields(*table)}}};
+  FromEntry entry = make_table_entry(*table, name.name, add_relation(scope, {source, name.name}));
+  entry.table = nullptr;
+  entry.system_columns.clear();
+  for (std::size_t index = 0; index < entry.columns.size(); ++index)
+    entry.columns[index].number = static_cast<ColumnNumber>(index + 1);
   return entry;
 }
 

@@ -21,7 +21,7 @@ TablePtr resolve_target_table(NameScope& scope, const ast::RelationName& name) {
   CatalogReader& catalog = scope.state.context.catalog;
   catalog.check_schema_usage(name.schema);
   TablePtr table = catalog.get_table(name);
-  if (table->kind == RelationKind::kView) throw_unsupported("writing to a view");
+
   if (table->is_materialized_view())
     throw_sql_error(sqlstate::kWrongObjectType,
                     fmt::format("cannot change materialized view \"{}\"", table->name));

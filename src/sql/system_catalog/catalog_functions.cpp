@@ -238,7 +238,7 @@ FunctionTable make_catalog_functions() {
               {"col_description", {kOid, kInt4}, kText, get_column_comment, kStable},
               {"shobj_description", {kOid, kName}, kText, describe_absent_object, kStable},
               {"pg_export_snapshot", {}, kText, export_snapshot, kVolatile},
-              {"pg_get_triggerdef", {kOid, kBool}, kText, describe_absent_object, kStable},
+
               {"pg_get_ruledef", {kOid, kBool}, kText, describe_absent_object, kStable},
               {"pg_get_statisticsobjdef_columns", {kOid}, kText, describe_absent_object, kStable},
               {"pg_relation_is_publishable", {kRegclass}, kBool, is_publishable, kStable},

@@ -21,6 +21,10 @@ std::vector<ObjectComment> list_comments(CatalogReader& catalog) {
     for (const CheckDefinition& check : table->checks) {
       comments.push_back({"pg_constraint", check.id, check.comment});
     }
+    for (const TriggerDefinition& trigger : table->triggers)
+      comments.push_back({"pg_trigger", trigger.id, trigger.comment});
+    for (const PolicyDefinition& policy : table->policies)
+      comments.push_back({"pg_policy", policy.id, policy.comment});
     for (const ForeignKeyDefinition& key : table->foreign_keys) {
       comments.push_back({"pg_constraint", key.id, key.comment});
     }

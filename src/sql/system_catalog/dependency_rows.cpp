@@ -86,6 +86,10 @@ ObjectAddress make_dependent_address(const TableDefinition& table, const Depende
       return {"pg_rewrite", get_rule_id(entry.table_id)};
     case DependentKind::kRoutine:
       return {"pg_proc", entry.table_id};
+    case DependentKind::kTrigger:
+      return {"pg_trigger", entry.dependent_id};
+    case DependentKind::kPolicy:
+      return {"pg_policy", entry.dependent_id};
     case DependentKind::kIndex:
       return {"pg_class", entry.dependent_id};
     case DependentKind::kCheck:

@@ -31,12 +31,7 @@ VirtualTableSources get_empty_sources() {
        "oprcode:regproc"},
       {2753, "pg_opfamily", nullptr,
        "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid"},
-      {12101, "pg_policies", nullptr,
-       "schemaname:name tablename:name policyname:name permissive:text roles:_name cmd:text "
-       "qual:text? with_check:text?"},
-      {3256, "pg_policy", nullptr,
-       "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
-       "polqual:pg_node_tree? polwithcheck:pg_node_tree?"},
+
       {6104, "pg_publication", nullptr,
        "oid:oid pubname:name pubowner:oid puballtables:bool pubinsert:bool pubupdate:bool "
        "pubdelete:bool pubtruncate:bool pubviaroot:bool"},
@@ -56,9 +51,7 @@ VirtualTableSources get_empty_sources() {
       {1213, "pg_tablespace", nullptr, "oid:oid spcname:name spcowner:oid"},
       {3576, "pg_transform", nullptr,
        "oid:oid trftype:oid trflang:oid trffromsql:regproc trftosql:regproc"},
-      {2620, "pg_trigger", nullptr,
-       "oid:oid tgrelid:oid tgparentid:oid tgname:name tgfoid:oid tgtype:int2 tgenabled:char "
-       "tgisinternal:bool tgconstraint:oid"},
+
       {3602, "pg_ts_config", nullptr,
        "oid:oid cfgname:name cfgnamespace:oid cfgowner:oid cfgparser:oid"},
       {3600, "pg_ts_dict", nullptr,

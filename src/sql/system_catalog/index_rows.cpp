@@ -30,6 +30,7 @@ struct ConstraintRow {
   const CheckDefinition* check = nullptr;
   const ForeignKeyDefinition* foreign_key = nullptr;
   const IndexDefinition* index = nullptr;  // Null for a foreign key.
+  const TriggerDefinition* trigger = nullptr;
 };
 
 ObjectId find_parent_constraint(VirtualScan& scan, const TableDefinition& table,
@@ -54,9 +55,12 @@ void emit_constraint(VirtualScan& scan, const TableDefinition& table, const Cons
        {"conname", row.name},
        {"connamespace", scan.get_schema_id(table.schema)},
        {"contype", row.type_code},
-       {"condeferrable", key ? key->is_deferrable : row.index && row.index->is_deferrable},
-       {"condeferred",
-        key ? key->is_initially_deferred : row.index && row.index->is_initially_deferred},
+       {"condeferrable", row.trigger ? row.trigger->is_deferrable
+                         : key       ? key->is_deferrable
+                                     : row.index && row.index->is_deferrable},
+       {"condeferred", row.trigger ? row.trigger->is_initially_deferred
+                       : key       ? key->is_initially_deferred
+                                   : row.index && row.index->is_initially_deferred},
        {"convalidated", row.is_validated},
        {"conrelid", is_domain ? kNoObject : table.id},
        {"contypid", is_domain ? make_row_type(table.id) : TypeId::kUnspecified},
@@ -102,6 +106,14 @@ void generate_pg_constraint(VirtualScan& scan) {
                        .columns = get_key_columns(index),
                        .index_id = index.id,
                        .index = &index});
+    }
+    for (const TriggerDefinition& trigger : table->triggers) {
+      if (trigger.constraint_id != kNoObject)
+        emit_constraint(scan, *table,
+                        {.id = trigger.constraint_id,
+                         .name = trigger.name,
+                         .type_code = "t",
+                         .trigger = &trigger});
     }
     for (const CheckDefinition& check : table->checks) {
       emit_constraint(scan, *table,

@@ -21,7 +21,8 @@ std::size_t count_user_columns(const TableDefinition& table) {
 
 // PostgreSQL enforces foreign keys with triggers, and psql lists them only if this flag is set.
 bool has_triggers(const TableDefinition& table) {
-  return !table.foreign_keys.empty() || !table.referencing_foreign_keys.empty();
+  return !table.foreign_keys.empty() || !table.triggers.empty() ||
+         !table.referencing_foreign_keys.empty();
 }
 
 void emit_attribute(VirtualScan& scan, ObjectId relation_id, const ColumnDefinition& column,
@@ -113,6 +114,8 @@ void emit_class(VirtualScan& scan, const RelationEntry& entry, const TableDefini
        {"relnatts", column_count},
        {"relchecks", table != nullptr ? table->checks.size() : 0},
        {"relhasrules", table != nullptr && !table->view_query.is_empty()},
+       {"relrowsecurity", table != nullptr && table->has_row_security},
+       {"relforcerowsecurity", table != nullptr && table->forces_row_security},
        {"relhastriggers", table != nullptr && has_triggers(*table)},
        {"relispopulated", table == nullptr || !table->is_unpopulated},
        {"relreplident", entry.kind == RelationKind::kTable ? "d" : "n"},
@@ -211,6 +214,7 @@ void generate_pg_tables(VirtualScan& scan) {
          {"tableowner",
           (table->kind == RelationKind::kTable ? owner : authorizer.get_initial_role()).name},
          {"hasindexes", !table->indexes.empty()},
+         {"rowsecurity", table->has_row_security},
          {"hastriggers", has_triggers(*table)}});
   }
 }

@@ -6,6 +6,7 @@
 #include "sql/executor/index_check.h"
 #include "sql/functions/json_records.h"
 #include "sql/functions/routine_calls.h"
+#include "sql/notifications.h"
 #include "sql/planner/planner.h"
 #include "sql/system_catalog/catalog_functions.h"
 #include "sql/system_catalog/input_functions.h"
@@ -14,6 +15,7 @@
 #include "sql/system_catalog/role_functions.h"
 #include "sql/system_catalog/routine_functions.h"
 #include "sql/system_catalog/size_functions.h"
+#include "sql/system_catalog/trigger_text.h"
 
 namespace holdfast::sql {
 
@@ -21,9 +23,10 @@ const FunctionRegistry& get_function_registry() {
   static const FunctionRegistry kRegistry(
       {make_binder_functions(), make_catalog_functions(), make_user_type_functions(),
        make_name_functions(), make_input_functions(), make_partition_functions(),
-       make_role_functions(), make_routine_functions(), make_size_functions(),
-       make_routine_call_functions(), make_json_record_functions(), make_index_check_functions(),
-       make_distribution_functions(), make_planner_functions()});
+       make_role_functions(), make_routine_functions(), make_notification_functions(),
+       make_trigger_functions(), make_size_functions(), make_routine_call_functions(),
+       make_json_record_functions(), make_index_check_functions(), make_distribution_functions(),
+       make_planner_functions()});
   return kRegistry;
 }
 

@@ -87,6 +87,7 @@ VirtualTableSources get_partition_sources();
 VirtualTableSources get_refusal_sources();
 VirtualTableSources get_relation_sources();
 VirtualTableSources get_routine_sources();
+VirtualTableSources get_trigger_sources();
 VirtualTableSources get_statistics_sources();
 VirtualTableSources get_type_sources();
 

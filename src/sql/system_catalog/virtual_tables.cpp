@@ -60,6 +60,7 @@ const VirtualCatalog& get_virtual_catalog() {
              get_refusal_sources(),
              get_relation_sources(),
              get_routine_sources(),
+             get_trigger_sources(),
              get_statistics_sources(),
              get_type_sources(),
          }) {

@@ -97,7 +97,6 @@ TEST(ParserTest, NamesUnsupportedFeatures) {
       {"/* comment */ REASSIGN OWNED BY a TO b", "REASSIGN"},
       {"DROP MATERIALIZED VIEW v", "DROP MATERIALIZED VIEW"},
       {"MERGE INTO t USING s ON true WHEN MATCHED THEN DELETE", "MERGE"},
-      {"LISTEN channel", "LISTEN"},
       {"CREATE TEMP TABLE t (a int)", "temporary"},
       {"CREATE TABLE t (a int) PARTITION BY RANGE (a)", "partitioning"},
       {"CREATE TABLE t (a int UNIQUE DEFERRABLE)", "deferrable"},

@@ -127,6 +127,11 @@ class Converter {
   // Returns false unless `statement` is about routines.
   bool convert_routine_grant(const GrantStmt& statement, ast::Grant& grant) const;
 
+  // triggers.cpp
+  std::optional<ast::DdlStatement> convert_trigger_statement(const Node& node);
+  ast::CreateTrigger convert_create_trigger(const CreateTrigStmt& statement);
+  [[nodiscard]] std::optional<ast::DdlStatement> convert_rule_change(const Node& node) const;
+
   // schemas.cpp
   [[nodiscard]] std::optional<ast::DdlStatement> convert_schema_statement(const Node& node) const;
   std::optional<ast::DdlStatement> convert_type_statement(const Node& node);

@@ -143,7 +143,13 @@ std::optional<SessionCommand> convert_simple_command(const Node& node) {
     case T_DiscardStmt:
       return convert_discard(cast_node<DiscardStmt>(&node));
     case T_UnlistenStmt:
-      return UnlistenCommand{};
+      return UnlistenCommand{copy_string(cast_node<UnlistenStmt>(&node).conditionname)};
+    case T_ListenStmt:
+      return ListenCommand{cast_node<ListenStmt>(&node).conditionname};
+    case T_NotifyStmt: {
+      const auto& statement = cast_node<NotifyStmt>(&node);
+      return NotifyCommand{statement.conditionname, copy_string(statement.payload)};
+    }
     default:
       return std::nullopt;
   }

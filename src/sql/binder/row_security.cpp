@@ -1,0 +1,84 @@
+#include "sql/binder/row_security.h"
+
+#include "sql/binder/expression_builder.h"
+#include "sql/binder/expression_lowering.h"
+#include "sql/catalog/authorizer.h"
+#include "sql/resolved/tree_encoding.h"
+#include "sql/resolved/tree_walk.h"
+#include "sql/types/value_errors.h"
+
+namespace holdfast::sql {
+namespace {
+
+ExpressionPtr lower_policy(Scope& scope, const SecuredRow& row, const StoredQuery& stored) {
+  const ResolvedQueryPtr query = decode_query(stored);
+  std::vector<ObjectId>& open_ids = scope.state.open_policy_table_ids;
+  std::size_t query_count = 0;
+  visit_nodes(*query, {.visit_query = [&](const ResolvedQuery&) { ++query_count; }});
+  if (query_count > 1 && std::ranges::count(open_ids, row.table.id) > 0) {
+    throw_formatted_error(sqlstate::kInvalidObjectDefinition,
+                          "infinite recursion detected in policy for relation \"{}\"",
+                          row.table.name);
+  }
+  open_ids.push_back(row.table.id);
+  Scope row_scope = make_row_scope(scope, *query, row.values);
+  ExpressionPtr condition = lower_expression(row_scope, query->where);
+  open_ids.pop_back();
+  return condition;
+}
+
+}  // namespace
+
+std::optional<RoleId> find_restricted_role(const TableDefinition& table, bool is_in_view,
+                                           const BindingContext& context) {
+  if (!table.has_row_security) return std::nullopt;
+  const ExecutionContext& execution = context.execution;
+  CatalogReader& catalog = context.catalog;
+  catalog.record_row_security(execution);
+  const std::string name(is_in_view ? execution.authorizer.get_schema_owner(catalog).name
+                                    : execution.user_name);
+  RoleDefinition role = execution.authorizer.find_role(catalog, name).value_or(RoleDefinition{});
+  if (!is_in_view && role.id != execution.role_id) role = {};  // The session's role was dropped.
+  const Authorization authorization = read_authorization(catalog, role);
+  if (authorization.is_administrator || (authorization.is_owner && !table.forces_row_security))
+    return std::nullopt;
+  if (execution.session.get_setting("row_security") != "off") return role.id;
+  throw_formatted_error(sqlstate::kInsufficientPrivilege,
+                        "query would be affected by row-level security policy for table \"{}\"",
+                        table.name);
+}
+
+ExpressionPtr lower_policies(Scope& scope, const SecuredRow& row, PolicyCommand command,
+                             PolicyClause clause) {
+  ExpressionList permissions;
+  ExpressionList restrictions;
+  for (const PolicyDefinition& policy : row.table.policies) {
+    const StoredQuery& query = clause == PolicyClause::kWithCheck && !policy.check.is_empty()
+                                   ? policy.check
+                                   : policy.filter;
+    if (query.is_empty() || (policy.command != command && policy.command != PolicyCommand::kAll) ||
+        (!policy.role_ids.empty() && std::ranges::count(policy.role_ids, row.role_id) == 0))
+      continue;
+    (policy.is_restrictive ? restrictions : permissions).push_back(lower_policy(scope, row, query));
+  }
+  if (permissions.empty()) return make_boolean(false);
+  restrictions.push_back(make_or(permissions));
+  return make_and(restrictions);
+}
+
+Scope make_row_scope(Scope& parent, const ResolvedQuery& query, ExpressionList values) {
+  Scope scope = parent.make_child();
+  scope.source = &query;
+  scope.query = parent.query;
+  scope.relations = {{.merged_values = std::move(values)}};
+  return scope;
+}
+
+ExpressionList make_row_values(const TableDefinition& table, Slot first_slot) {
+  ExpressionList values;
+  for (const ColumnDefinition& column : table.columns)
+    values.push_back(make_slot(first_slot++, column.type_id, column.type_modifier));
+  return values;
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "sql/binder/scope.h"
+
+namespace holdfast::sql {
+
+// Row-level security. A plan that has consulted it serves only the statement's role.
+
+// Returns the role whose policies apply to `table`, or nothing if none do. A view reads its tables
+// as the owner. Throws 42501 if policies apply although the setting row_security is off.
+std::optional<RoleId> find_restricted_role(const TableDefinition& table, bool is_in_view,
+                                           const BindingContext& context);
+
+// A row that policies test. `values` is parallel to the table's columns.
+struct SecuredRow {
+  const TableDefinition& table;
+  RoleId role_id;
+  ExpressionList values;
+};
+
+enum class PolicyClause : std::uint8_t { kUsing, kWithCheck };
+
+// Returns whether the policies for `command` admit `row`.
+ExpressionPtr lower_policies(Scope& scope, const SecuredRow& row, PolicyCommand command,
+                             PolicyClause clause);
+
+// Returns a scope in which the only relation of `query`, that of a view or a policy, has `values`.
+Scope make_row_scope(Scope& parent, const ResolvedQuery& query, ExpressionList values);
+
+// Returns a reference to each slot of a row of `table`.
+ExpressionList make_row_values(const TableDefinition& table, Slot first_slot);
+
+}  // namespace holdfast::sql

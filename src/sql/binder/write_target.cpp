@@ -1,0 +1,217 @@
+#include "sql/binder/write_target.h"
+
+#include <ranges>
+
+#include "common/scoped_assignment.h"
+#include "sql/binder/call_builder.h"
+#include "sql/binder/expression_analysis.h"
+#include "sql/binder/expression_builder.h"
+#include "sql/binder/expression_lowering.h"
+#include "sql/binder/from_lowering.h"
+#include "sql/catalog/partitions.h"
+#include "sql/functions/routine_calls.h"
+#include "sql/resolved/row_types.h"
+#include "sql/resolved/tree_encoding.h"
+#include "sql/resolved/tree_walk.h"
+#include "sql/types/value_errors.h"
+
+namespace holdfast::sql {
+namespace {
+
+TriggerEvent get_write_event(const resolved::Write& write) {
+  if (std::holds_alternative<resolved::Insert>(write)) return TriggerEvent::kInsert;
+  return std::holds_alternative<resolved::Update>(write) ? TriggerEvent::kUpdate
+                                                         : TriggerEvent::kDelete;
+}
+
+// Returns whether each row of `query` is one row of a table or a view.
+bool is_simple_selection(const ResolvedQuery& query) {
+  bool changes_row_count = false;
+  visit_nodes(query, {[&](const ResolvedExpression& node, EnclosingQueries queries) {
+                changes_row_count |=
+                    queries.size() == 1 &&
+                    (node.has_node<resolved::AggregateCall, resolved::WindowCall>() ||
+                     is_set_returning_call(node));
+              }});
+  return !changes_row_count && query.relations.size() == 1 &&
+         query.find_body<resolved::Table>() != nullptr && query.ctes.empty() &&
+         query.group_by.empty() && !query.having && !query.is_distinct && !query.limit &&
+         !query.offset;
+}
+
+bool reads_target(const ResolvedQuery& statement) {
+  bool is_read = false;
+  const TreeVisitor visitors{[&](const ResolvedExpression& node, EnclosingQueries queries) {
+    const resolved::RelationReference* relation = find_referenced_relation(node);
+    is_read |= relation != nullptr && relation->index == 0 && relation->levels_up == queries.size();
+  }};
+  if (statement.where) visit_nodes(*statement.where, visitors);
+  for (const resolved::OutputColumn& output : statement.outputs)
+    visit_nodes(*output.value, visitors);
+  if (const auto* update = std::get_if<resolved::Update>(&statement.write)) {
+    for (const resolved::Assignment& assignment : update->assignments) {
+      if (assignment.row) visit_nodes(*assignment.row, visitors);
+      for (const resolved::ColumnValue& column : assignment.values)
+        visit_nodes(*column.value, visitors);
+    }
+  }
+  const auto* insert = std::get_if<resolved::Insert>(&statement.write);
+  return is_read || (insert != nullptr && insert->on_conflict &&
+                     (insert->on_conflict->is_update || !insert->on_conflict->index_keys.empty()));
+}
+
+// Returns whether `expression` can neither fail nor have an effect because of a row's values.
+bool is_leakproof(const ExpressionPtr& expression) {
+  using enum ExpressionKind;
+  if (!expression->has_slot && !expression->is_volatile()) return true;
+  const Function* function = expression->function;
+  return (function != nullptr ? function->has_shared_key_encoding
+                              : expression->kind != kSubquery) &&
+         std::ranges::all_of(expression->arguments, is_leakproof);
+}
+
+}  // namespace
+
+WriteTarget::WriteTarget(Scope& scope)
+    : scope_(scope), event_(get_write_event(scope.source->write)) {
+  const auto replaces_write = [&](const TriggerDefinition& trigger) {
+    return trigger.timing == TriggerTiming::kInsteadOf && trigger.has_event(event_);
+  };
+  for (const ResolvedQuery* query = scope.source;;) {
+    table_ = get_relation_definition(query->find_body<resolved::Table>()->id,
+                                     scope.state.context.catalog);
+    if (table_->kind == RelationKind::kTable ||
+        std::ranges::any_of(table_->triggers, replaces_write))
+      break;
+    if (table_->view_query.refusal) throw_refusal(*table_->view_query.refusal);
+    const bool is_new_view = table_->kind == RelationKind::kView &&
+                             std::ranges::count(views_, table_, &View::definition) == 0;
+    if (is_new_view)
+      query = views_.emplace_back(View{table_, decode_query(table_->view_query)}).query.get();
+    if (is_new_view && is_simple_selection(*query)) continue;
+    throw SqlException(
+        {.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
+         .message =
+             fmt::format("cannot {} the rows of \"{}\"", get_event_name(event_), table_->name),
+         .detail = "Only a plain selection from one table is automatically updatable.",
+         .hint = "Give the view an INSTEAD OF trigger."});
+  }
+  scope.write_target = this;
+  restricted_role_id_ = find_restricted_role(*table_, !views_.empty(), scope.state.context);
+}
+
+void WriteTarget::require_access(PrivilegeSet privileges) const {
+  BoundStatement& statement = scope_.state.statement;
+  for (const View& view : views_)
+    require_table_lock(statement, view.definition->id, LockMode::kRowExclusive);
+  for (const TablePtr& member : table_->is_partitioned()
+                                    ? list_hierarchy(table_, scope_.state.context.catalog)
+                                    : std::vector{table_}) {
+    require_table_lock(statement, member->id, LockMode::kRowExclusive);
+  }
+
+  statement.required_privileges[(views_.empty() ? table_ : views_[0].definition)->id] |= privileges;
+  scope_.column_defaults.resize(table_->columns.size());
+}
+
+ColumnNumber WriteTarget::map_column(ColumnNumber number) const {
+  for (const View& view : views_) {
+    const auto* column = view.query->outputs[number - 1].value->find_node<resolved::Column>();
+    if (column == nullptr) {
+      throw_formatted_error(sqlstate::kFeatureNotSupported,
+                            R"(cannot write the computed column "{}" of view "{}")",
+                            view.definition->get_column(number).name, view.definition->name);
+    }
+    number = column->number;
+  }
+  return number;
+}
+
+ColumnNumber WriteTarget::map_assigned_column(const resolved::ColumnValue& column) const {
+  const ColumnDefinition& written = table_->get_column(map_column(column.number));
+  if (!views_.empty() && !column.value->has_node<resolved::ColumnDefault>() &&
+      (written.is_generated() || written.identity == IdentityKind::kAlways)) {
+    throw_formatted_error(sqlstate::kGeneratedAlways, "column \"{}\" can only be assigned DEFAULT",
+                          written.name);
+  }
+  return written.number;
+}
+
+ExpressionList WriteTarget::lower_views(Slot first_slot, ExpressionList* conditions) const {
+  const ScopedAssignment enter_view(scope_.state.is_in_view, true);
+  ExpressionList values = make_row_values(*table_, first_slot);
+  for (const View& view : std::views::reverse(views_)) {
+    Scope row_scope = make_row_scope(scope_, *view.query, std::exchange(values, {}));
+    if (conditions != nullptr) lower_conjuncts(row_scope, view.query->where, *conditions);
+    for (const resolved::OutputColumn& output : view.query->outputs)
+      values.push_back(lower_expression(row_scope, output.value));
+  }
+  return values;
+}
+
+void WriteTarget::bind_row(std::size_t relation_index, Slot first_slot) const {
+  scope_.relations[relation_index].first_slot = first_slot;
+  if (!views_.empty())
+    scope_.relations[relation_index].merged_values = lower_views(first_slot, nullptr);
+}
+
+Slot WriteTarget::lower_old_rows() const {
+  ResolvedQuery source = *scope_.source;
+  const ResolvedQuery& innermost_query = views_.empty() ? *scope_.source : *views_.back().query;
+  source.relations[0].source = *innermost_query.find_body<resolved::Table>();
+  const ScopedAssignment<const ResolvedQuery*> replace_source(scope_.source, &source);
+  lower_from_items(scope_);
+  const Slot first_slot = scope_.relations[0].first_slot;
+  bind_row(0, first_slot);
+
+  // Each use needs its own subqueries, because the planner may turn one into a join.
+  const auto lower_visibility = [&] {
+    ExpressionList tests;
+    if (restricted_role_id_)
+      append_conjuncts(lower_all_policies(first_slot,
+                                          event_ == TriggerEvent::kUpdate ? PolicyCommand::kUpdate
+                                                                          : PolicyCommand::kDelete,
+                                          PolicyClause::kUsing),
+                       tests);
+    if (!views_.empty()) lower_views(first_slot, &tests);
+    return tests;
+  };
+  ExpressionList& conditions = scope_.query->conditions;
+  conditions = lower_visibility();
+  const bool hides_rows = !conditions.empty();
+  ExpressionList own_conditions;
+  lower_conjuncts(scope_, source.where, own_conditions);
+  for (const ExpressionPtr& condition : own_conditions) {
+    conditions.push_back(
+        !hides_rows || is_leakproof(condition)
+            ? condition
+            : make_expression(ExpressionKind::kCase, TypeId::kBool,
+                              {make_and(lower_visibility()), condition, make_boolean(false)}));
+  }
+  return first_slot;
+}
+
+ExpressionPtr WriteTarget::lower_all_policies(Slot first_slot, PolicyCommand command,
+                                              PolicyClause clause) const {
+  const SecuredRow row{*table_, *restricted_role_id_, make_row_values(*table_, first_slot)};
+  ExpressionList conditions = {lower_policies(scope_, row, command, clause)};
+  if (reads_target(*scope_.source))
+    conditions.push_back(lower_policies(scope_, row, PolicyCommand::kSelect, PolicyClause::kUsing));
+  return make_and(conditions);
+}
+
+ExpressionPtr WriteTarget::lower_row_check(Slot first_slot, PolicyCommand command,
+                                           PolicyClause clause) const {
+  if (!restricted_role_id_) return nullptr;
+  const auto make_text = [](std::string_view text) {
+    return make_constant(Value::from_string(text), TypeId::kText);
+  };
+  return build_call(
+      scope_.state, get_row_check_function(), TypeId::kBool,
+      {lower_all_policies(first_slot, command, clause),
+       make_text(sqlstate::kInsufficientPrivilege.code),
+       make_text(fmt::format("new row violates row-level security policy for table \"{}\"",
+                             table_->name))});
+}
+
+}  // namespace holdfast::sql

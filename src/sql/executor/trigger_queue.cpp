@@ -1,0 +1,296 @@
+#include "sql/executor/trigger_queue.h"
+
+#include "common/encoding.h"
+#include "common/scoped_assignment.h"
+#include "sql/binder/expression_analysis.h"
+#include "sql/resolved/row_types.h"
+#include "sql/types/storage_encoding.h"
+#include "sql/types/type_modifier.h"
+
+namespace holdfast::sql {
+
+class TriggerQueue::Target {
+ public:
+  Target(WritePlanPtr write_plan, TriggerEvent write_event)
+      : plan(std::move(write_plan)),
+        event(write_event),
+        fields_(list_row_fields(*plan->table)),
+        null_record_(make_record_value(fields_, std::vector<Value>(fields_.size()))) {
+    for (const BoundTrigger& trigger : plan->triggers) {
+      const TriggerDefinition& definition = *trigger.definition;
+      if (!definition.has_event(event)) continue;
+      has_transition_table |= definition.has_transition_table();
+      if (definition.is_row_level)
+        (definition.timing == TriggerTiming::kAfter ? has_after_row_trigger
+                                                    : has_before_row_trigger) = true;
+    }
+  }
+
+  [[nodiscard]] Value make_record(std::span<const Value> row) const {
+    if (row.empty()) return {};
+    std::vector<Value> values;
+    values.reserve(fields_.size());
+    for (const RecordField& field : fields_) values.push_back(row[field.number - 1]);
+    const std::span<const TypeId> types = null_record_.get_field_types();
+    return Value::from_record(std::move(values), {types.begin(), types.end()},
+                              null_record_.get_field_names());
+  }
+
+  void assign_row(const Value& record, std::span<Value> row) const {
+    if (!std::ranges::equal(record.get_field_types(), null_record_.get_field_types())) {
+      throw_sql_error(
+          sqlstate::kDatatypeMismatch,
+          "returned row structure does not match the structure of the triggering table");
+    }
+    for (std::size_t index = 0; index < fields_.size(); ++index) {
+      const RecordField& field = fields_[index];
+      const Value& value = record.get_elements()[index];
+      row[field.number - 1] = value.is_null() || field.type_modifier == kNoTypeModifier
+                                  ? value
+                                  : apply_type_modifier(field.type_id, field.type_modifier, value,
+                                                        /*is_explicit_cast=*/false);
+    }
+  }
+
+  // A generated column counts as assigned if one of its inputs is.
+  void set_assigned_columns(std::span<const ColumnNumber> columns) {
+    assigned_columns.assign(columns.begin(), columns.end());
+    for (const BoundGeneration& generation : plan->generations) {
+      const SlotSet inputs = get_slots(*generation.value);
+      if (std::ranges::any_of(columns,
+                              [&](ColumnNumber number) { return inputs.contains(number - 1); }))
+        assigned_columns.push_back(generation.column_number);
+    }
+  }
+
+  const WritePlanPtr plan;
+  const TriggerEvent event;
+  std::vector<ColumnNumber> assigned_columns;
+  bool is_started = false;  // Statement triggers fire only for the table that a statement names.
+  bool has_before_row_trigger = false;
+  bool has_after_row_trigger = false;
+  bool has_transition_table = false;
+  TransitionTables transition_tables;
+  std::optional<Evaluator> condition_evaluator;
+
+ private:
+  std::vector<RecordField> fields_;
+  Value null_record_;
+};
+
+namespace {
+
+TriggerEvent get_row_event(std::span<const Value> old_row, std::span<const Value> new_row) {
+  if (old_row.empty()) return TriggerEvent::kInsert;
+  return new_row.empty() ? TriggerEvent::kDelete : TriggerEvent::kUpdate;
+}
+
+// The subject is the event, and the old and the new record.
+ForeignKeyCheck encode_event(ObjectId table_id, ObjectId constraint_id, TriggerEvent event,
+                             const Value& old_row, const Value& new_row) {
+  ForeignKeyCheck stored{table_id, constraint_id, ForeignKeyCheck::Kind::kTriggerEvent};
+  for (const Value& value : {Value::from_integer(to_integer(event)), old_row, new_row})
+    append_stored_value(stored.subject, value);
+  return stored;
+}
+
+std::array<Value, 3> decode_event(const ForeignKeyCheck& stored) {
+  std::string_view input = stored.subject;
+  return {read_stored_value(input), read_stored_value(input), read_stored_value(input)};
+}
+
+}  // namespace
+
+TriggerQueue::TriggerQueue(StatementRuntime& runtime) : runtime_(runtime) {}
+TriggerQueue::~TriggerQueue() = default;
+
+void TriggerQueue::start_statement(const WritePlanPtr& plan, TriggerEvent event,
+                                   std::span<const ColumnNumber> assigned_columns,
+                                   bool is_continued) {
+  Target* target = open_target(plan, event);
+  if (target == nullptr) return;
+  target->set_assigned_columns(assigned_columns);
+  if (!std::exchange(target->is_started, true) && !is_continued)
+    fire_statement_triggers(*target, TriggerTiming::kBefore);
+}
+
+TriggerQueue::Target* TriggerQueue::open_target(const WritePlanPtr& plan, TriggerEvent event) {
+  if (plan->triggers.empty() || runtime_.get_context().is_applying_rows) return nullptr;
+  for (const std::unique_ptr<Target>& target : targets_) {
+    if (target->plan->table->id == plan->table->id && target->event == event) return target.get();
+  }
+  runtime_.get_access().abandon_write_list();  // A trigger must not run speculatively.
+  return targets_.emplace_back(std::make_unique<Target>(plan, event)).get();
+}
+
+bool TriggerQueue::is_fired(Target& target, const BoundTrigger& trigger, const Value& old_row,
+                            const Value& new_row) {
+  const std::vector<ColumnNumber>& columns = trigger.definition->columns;
+  if (!trigger.definition->has_event(target.event) ||
+      (target.event == TriggerEvent::kUpdate && !columns.empty() &&
+       std::ranges::find_first_of(columns, target.assigned_columns) == columns.end()))
+    return false;
+  if (!trigger.condition) return true;
+  if (!target.condition_evaluator)
+    target.condition_evaluator.emplace(runtime_, target.plan->slot_count);
+  target.condition_evaluator->load_table_row(std::array{old_row, new_row});
+  return target.condition_evaluator->test_condition(trigger.condition);
+}
+
+void TriggerQueue::fire_statement_triggers(Target& target, TriggerTiming timing) {
+  ExecutionContext& context = runtime_.get_context();
+  for (const BoundTrigger& trigger : target.plan->triggers) {
+    const TriggerDefinition& definition = *trigger.definition;
+    if (definition.is_row_level || definition.timing != timing ||
+        !is_fired(target, trigger, {}, {}))
+      continue;
+    context.get_routines().call_trigger(
+        {*target.plan->table, definition, target.event, {}, {}, &target.transition_tables},
+        context);
+  }
+}
+
+bool TriggerQueue::fire_before_row(const WritePlanPtr& plan, std::span<const Value> old_row,
+                                   std::span<Value> new_row,
+                                   std::span<const ColumnNumber> assigned_columns) {
+  Target* const opened_target = open_target(plan, get_row_event(old_row, new_row));
+  if (opened_target == nullptr) return true;
+  Target& target = *opened_target;
+  if (target.event == TriggerEvent::kUpdate) target.set_assigned_columns(assigned_columns);
+  if (!target.has_before_row_trigger) return true;
+  ExecutionContext& context = runtime_.get_context();
+  const Value old_record = target.make_record(old_row);
+  Value new_record = target.make_record(new_row);
+  for (const BoundTrigger& trigger : target.plan->triggers) {
+    const TriggerDefinition& definition = *trigger.definition;
+    if (!definition.is_row_level || definition.timing == TriggerTiming::kAfter ||
+        !is_fired(target, trigger, old_record, new_record))
+      continue;
+    Value result = context.get_routines().call_trigger(
+        {*target.plan->table, definition, target.event, old_record, new_record}, context);
+    if (result.is_null()) return false;
+    if (new_row.empty() || result.is_copy_of(new_record)) continue;
+    target.assign_row(result, new_row);
+    new_record = std::move(result);
+  }
+  return true;
+}
+
+void TriggerQueue::record_write(const WritePlanPtr& plan, std::span<const Value> old_row,
+                                std::span<const Value> new_row, bool is_descendant_row) {
+  Target* target = open_target(plan, get_row_event(old_row, new_row));
+  if (target != nullptr &&
+      ((target->has_after_row_trigger && !is_descendant_row) || target->has_transition_table)) {
+    record_change(*target, target->make_record(old_row), target->make_record(new_row),
+                  is_descendant_row);
+  }
+}
+
+void TriggerQueue::record_change(Target& target, Value old_row, Value new_row,
+                                 bool is_descendant_row) {
+  RowChange change{&target, std::move(old_row), std::move(new_row)};
+  for (const BoundTrigger& trigger : target.plan->triggers) {
+    const TriggerDefinition* definition = trigger.definition;
+    if (!is_descendant_row && definition->is_row_level &&
+        definition->timing == TriggerTiming::kAfter &&
+        is_fired(target, trigger, change.old_row, change.new_row))
+      change.triggers.push_back(definition);
+  }
+  if (change.triggers.empty() && !target.has_transition_table) return;
+  runtime_.charge_memory(sizeof(RowChange) + change.old_row.get_heap_size() +
+                         change.new_row.get_heap_size());
+  if (target.has_transition_table) {
+    if (!change.old_row.is_null()) target.transition_tables.old_rows.push_back(change.old_row);
+    if (!change.new_row.is_null()) target.transition_tables.new_rows.push_back(change.new_row);
+  }
+  changes_.push_back(std::move(change));
+}
+
+// The table's id stands for the constraint of a postponed event.
+void TriggerQueue::postpone_events() {
+  for (const RowChange& change : changes_) {
+    const ObjectId table_id = change.target->plan->table->id;
+    store_deferred_check(
+        encode_event(table_id, table_id, change.target->event, change.old_row, change.new_row),
+        runtime_.get_access());
+  }
+  changes_.clear();
+  targets_.clear();
+}
+
+void TriggerQueue::load_postponed_events(const WritePlanPtr& plan) {
+  std::set<ObjectId> table_ids = {plan->table->id};
+  for (const auto& [id, member_plan] : plan->member_plans) table_ids.insert(id);
+  take_stored_checks(table_ids, runtime_.get_access(), [&](const ForeignKeyCheck& stored) {
+    auto [event, old_row, new_row] = decode_event(stored);
+    const WritePlanPtr& owner =
+        stored.table_id == plan->table->id ? plan : plan->member_plans.at(stored.table_id);
+    if (Target* target = open_target(owner, TriggerEvent::kInsert))
+      record_change(*target, {}, std::move(new_row), owner->table->is_partitioned());
+  });
+}
+
+void TriggerQueue::fire_after_triggers() {
+  ExecutionContext& context = runtime_.get_context();
+  for (RowChange& queued : changes_) {
+    const RowChange change = std::move(queued);
+    const Target& target = *change.target;
+    const TableDefinition& table = *target.plan->table;
+    for (const TriggerDefinition* trigger : change.triggers) {
+      if (is_constraint_deferred(
+              ForeignKeyDefinition{.id = trigger->constraint_id,
+                                   .is_deferrable = trigger->is_deferrable,
+                                   .is_initially_deferred = trigger->is_initially_deferred},
+              context.access)) {
+        store_deferred_check(encode_event(table.id, trigger->constraint_id, target.event,
+                                          change.old_row, change.new_row),
+                             context.access);
+      } else {
+        context.get_routines().call_trigger({table, *trigger, target.event, change.old_row,
+                                             change.new_row, &target.transition_tables},
+                                            context);
+      }
+    }
+  }
+  changes_ = std::vector<RowChange>();
+  // As in PostgreSQL, ON CONFLICT finishes its UPDATE before its INSERT.
+  if (targets_.size() > 1 && targets_[0]->plan == targets_[1]->plan)
+    std::swap(targets_[0], targets_[1]);
+  for (const std::unique_ptr<Target>& target : std::exchange(targets_, {}))
+    fire_statement_triggers(*target, TriggerTiming::kAfter);
+}
+
+void fire_deferred_trigger(const ForeignKeyCheck& event, ExecutionContext& context) {
+  const TablePtr table = CatalogReader(context, ReadMode::kLatest).find_table(event.table_id);
+  if (table == nullptr) return;
+  const auto trigger =
+      std::ranges::find(table->triggers, event.constraint_id, &TriggerDefinition::constraint_id);
+  if (trigger == table->triggers.end()) return;
+  const auto [kind, old_row, new_row] = decode_event(event);
+  context.get_routines().call_trigger(
+      {*table, *trigger, static_cast<TriggerEvent>(kind.get_integer()), old_row, new_row}, context);
+}
+
+void fire_truncate_triggers(const TableDefinition& table, TriggerTiming timing,
+                            std::span<TableDefinition* const> truncated_tables,
+                            ExecutionContext& context) {
+  for (const TriggerDefinition& trigger : table.triggers) {
+    if (!trigger.is_enabled() || trigger.timing != timing ||
+        !trigger.has_event(TriggerEvent::kTruncate))
+      continue;
+    std::vector<TreeId> used_ids;
+    std::ranges::transform(truncated_tables, std::back_inserter(used_ids), &TableDefinition::id);
+    const ScopedAssignment<std::span<const TreeId>> use_ids(context.cursor_object_ids, used_ids);
+    context.get_routines().call_trigger({table, trigger, TriggerEvent::kTruncate}, context);
+  }
+}
+
+void throw_row_changed_by_routine() {
+  throw SqlException(
+      {.sqlstate = sqlstate::kTriggeredDataChangeViolation,
+       .message =
+           "a trigger or a function has already changed a row that the statement is about to write",
+       .hint = "Change other rows in an AFTER trigger."});
+}
+
+}  // namespace holdfast::sql

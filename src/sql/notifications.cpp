@@ -1,0 +1,132 @@
+#include "sql/notifications.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "common/encoding.h"
+#include "sql/distribution/distribution_context.h"
+#include "sql/executor/deferred_checks.h"
+#include "sql/functions/function_builder.h"
+#include "sql/types/key_encoding.h"
+#include "txn/system_trees.h"
+
+namespace holdfast::sql {
+namespace {
+
+constexpr std::size_t kMaxPayloadSize = 7999;
+constexpr std::size_t kBatchSize = std::size_t{32} << 10;
+
+// The value of a slot is the number of its batch, and then the Notifications.
+std::string make_slot_key(std::int64_t batch_number) {
+  std::string key;
+  append_key_value(key, TypeId::kInt8, Value::from_integer(batch_number % kNotificationRingSize));
+  return key;
+}
+
+std::int64_t get_last_batch_number(DataAccess& access) {
+  return access.get_reader().get_counter(kNotificationTree).value_or(0);
+}
+
+Value evaluate_notify(Arguments arguments, const CallContext& context) {
+  const auto get_text = [&](std::size_t index) {
+    return arguments[index].is_null() ? "" : arguments[index].get_string();
+  };
+  send_notification(get_text(0), get_text(1), *context.execution);
+  return Value::from_string("");
+}
+
+std::unique_ptr<RowGenerator> list_channels(Arguments /*arguments*/, const CallContext& context) {
+  return make_row_generator([channels = context.execution->session.list_channels(),
+                             index = std::size_t{0}](std::span<Value> row) mutable {
+    if (index == channels.size()) return false;
+    row[0] = Value::from_string(channels[index++]);
+    return true;
+  });
+}
+
+}  // namespace
+
+void send_notification(std::string_view channel, std::string_view payload,
+                       ExecutionContext& context) {
+  if (context.distribution != nullptr) throw_not_distributable("NOTIFY");
+  if (channel.empty())
+    throw_sql_error(sqlstate::kInvalidParameterValue, "channel name cannot be empty");
+  if (channel.size() > kMaxNameSize)
+    throw_sql_error(sqlstate::kInvalidParameterValue, "channel name too long");
+  if (payload.size() > kMaxPayloadSize)
+    throw_sql_error(sqlstate::kInvalidParameterValue, "payload string too long");
+  DataAccess& access = context.access;
+  const std::string entry = encode_value(
+      Notification{std::string(channel), std::string(payload), access.get_session_id()});
+  access.run_on_write_thread([&] { store_pending_notification(entry, access); });
+}
+
+void start_listening(std::string_view channel, ExecutionContext& context) {
+  if (context.distribution != nullptr) throw_not_distributable("LISTEN");
+  context.session.add_channel(channel, get_last_batch_number(context.access));
+}
+
+std::set<std::string> enqueue_notifications(DataAccess& access) {
+  std::set<std::string> channels;
+  absl::flat_hash_set<std::string> entries;
+  std::string batch;
+  const auto store_batch = [&] {
+    // A write may suspend, and a listener takes an unwritten slot below the counter for a rollback.
+    // So
+    // the counter advances after the write, unless another committer has taken the number
+    // meanwhile.
+    while (true) {
+      const std::int64_t number = get_last_batch_number(access) + 1;
+      const std::string key = make_slot_key(number);
+      access.get_locks().lock_key(kNotificationTree, key, LockMode::kForUpdate);
+      if (get_last_batch_number(access) >= number) continue;
+      access.get_writer().put_entry(kNotificationTree, key,
+                                    encode_value(number) + std::exchange(batch, {}));
+      return access.get_writer().set_counter(kNotificationTree, number);
+    }
+  };
+  take_pending_notifications(access, [&](const std::string& entry) {
+    if (!entries.insert(entry).second) return;
+    channels.insert(decode_value<Notification>(entry).channel);
+    if (batch.append(entry).size() >= kBatchSize) store_batch();
+  });
+  if (!batch.empty()) store_batch();
+  return channels;
+}
+
+ReadOutcome read_notifications(DataAccess& access, std::int64_t& position, std::size_t max_size,
+                               absl::FunctionRef<void(const Notification&)> consume) try {
+  const std::int64_t last_number = get_last_batch_number(access);
+  for (std::size_t size = 0; position < last_number;) {
+    if (size >= max_size) return ReadOutcome::kHasMore;
+    const std::optional<Entry> slot = access.get_reader().read_entry(
+        kNotificationTree, make_slot_key(position + 1), ReadMode::kLockingNoWait);
+    Decoder decoder(slot ? slot->value : std::string_view());
+    const auto number = slot ? decoder.read_value<std::int64_t>() : 0;
+    if (number > ++position) return ReadOutcome::kOverrun;
+    if (number < position) continue;  // The batch was rolled back.
+    size += slot->value.size();
+    while (!decoder.is_at_end()) consume(decoder.read_value<Notification>());
+  }
+  return ReadOutcome::kCaughtUp;
+} catch (const SqlException& exception) {
+  if (exception.get_error().sqlstate != sqlstate::kLockNotAvailable) throw;
+  return ReadOutcome::kBlocked;
+}
+
+FunctionTable make_notification_functions() {
+  using enum TypeId;
+  return {.functions = {
+              {"pg_notify",
+               {kText, kText},
+               kVoid,
+               evaluate_notify,
+               Volatility::kVolatile,
+               /*is_strict=*/false},
+              {.name = "pg_listening_channels",
+               .result_type = kText,
+               .volatility = Volatility::kStable,
+               .create_generator = list_channels},
+          }};
+}
+
+}  // namespace holdfast::sql

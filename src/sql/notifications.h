@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <set>
+
+#include "sql/execution_context.h"
+#include "sql/functions/function.h"
+
+namespace holdfast::sql {
+
+// The queue behind LISTEN and NOTIFY. It consists of transactional entries, so it follows
+// savepoints and is mirrored.
+//
+// A transaction's notifications wait in kDeferredCheckTree. Just before its commit record they move
+// to kNotificationTree, as batches with consecutive numbers. That tree is a ring, which nobody
+// cleans. A listener reads it in order and stops at the first batch whose commit is pending, so
+// committers share no lock.
+
+// The number of batches that a listener may lag.
+inline constexpr std::int64_t kNotificationRingSize = std::int64_t{1} << 20;
+
+// Part of the data format.
+struct Notification {
+  std::string channel;
+  std::string payload;
+  SessionId sender_id{};
+};
+
+// These two run on either thread.
+void send_notification(std::string_view channel, std::string_view payload,
+                       ExecutionContext& context);
+void start_listening(std::string_view channel, ExecutionContext& context);
+
+// The following functions are for the write thread, and may suspend.
+
+// Moves the transaction's notifications to the ring, without duplicates. Returns their channels.
+std::set<std::string> enqueue_notifications(DataAccess& access);
+
+enum class ReadOutcome : std::uint8_t {
+  kCaughtUp,
+  kHasMore,  // The size limit was reached.
+  kBlocked,  // The next batch is not yet committed or rolled back.
+  kOverrun,  // The next batch has been overwritten.
+};
+
+// Consumes about `max_size` bytes of the batches after `position`, and advances that.
+ReadOutcome read_notifications(DataAccess& access, std::int64_t& position, std::size_t max_size,
+                               absl::FunctionRef<void(const Notification&)> consume);
+
+// pg_notify and pg_listening_channels.
+FunctionTable make_notification_functions();
+
+}  // namespace holdfast::sql

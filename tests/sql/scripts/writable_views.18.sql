@@ -1,0 +1,14 @@
+CREATE TABLE items (id serial PRIMARY KEY, name text DEFAULT 'none', price int, is_active bool DEFAULT true);
+CREATE VIEW active AS SELECT price AS cost, id, name, price * 2 AS doubled FROM items WHERE is_active;
+CREATE VIEW cheap AS SELECT id, cost FROM active WHERE cost < 10;
+INSERT INTO items (price, is_active) VALUES (0, false);
+INSERT INTO active (cost, name) VALUES (5, DEFAULT), (50, 'large') RETURNING *;
+INSERT INTO cheap (cost) VALUES (7) RETURNING *;
+INSERT INTO active (doubled) VALUES (1);
+INSERT INTO active (id, cost) VALUES (2, 6) ON CONFLICT (id) DO UPDATE SET cost = excluded.cost + active.cost RETURNING *;
+UPDATE cheap SET cost = cost + 1 RETURNING *;
+UPDATE active SET name = DEFAULT WHERE 100 / cost = 2 RETURNING *;
+DELETE FROM active USING cheap WHERE active.id = cheap.id RETURNING active.*;
+SELECT * FROM items ORDER BY id;
+CREATE VIEW limited AS SELECT * FROM items LIMIT 1;
+UPDATE limited SET price = 1;
