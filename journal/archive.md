@@ -32,6 +32,15 @@ With parts, every object fits in memory, and a store has just four operations. T
 **The record names the files with the secrets.** Arbiters and etcd hold copies of the record, so it cannot have the key. Options of the nodes would need a restart.
 The endpoint is in the file too, so no change of the record can send data to another server.
 
+**A restore point is an annotation outside any transaction.** It names the end of the previous frame. Naming its own frame would be wrong, because
+`SELECT pg_create_restore_point('x'); DROP TABLE t` can put the commit into that frame. A point that committed with its transaction would have the same fault.
+The call is in the statement's effect log, so a restart after a takeover does not repeat it. The archiver stores each point as a small object before the log
+object that has it, so a search by name reads no log. PostgreSQL stops at the first point of a name after the base that the operator chose. Here the restore
+chooses the base, so a repeated name is an error that lists the LSNs.
+
+**A fleet restores in two commands.** `pair create --from-archive` would make a node download for hours on behalf of a command that has returned.
+`archive restore` shows its progress and its errors, and `pair create` then treats the node as after a backup.
+
 Objects do not name their predecessor's hash. Each has its timeline and both its positions, with their epochs, and a node refuses to continue from a position that its log lacks.
 
 [SeaweedFS 4.16](https://github.com/seaweedfs/seaweedfs/issues/8800) refused a second conditional write, but accepted concurrent ones. `archive enable` therefore probes with four at once.

@@ -2,6 +2,7 @@
 
 import argparse
 import re
+import shutil
 import signal
 import statistics
 import subprocess
@@ -51,6 +52,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--fault", choices=FAULT_KINDS, nargs="+", default=[], help="evenly spaced, in this order")
     add("--spares", type=int, choices=[0, 1], default=1, help="nodes besides the two members")
     add("--primary-alone", action="store_true", help="kill the followers after loading")
+    add("--archive", action="store_true", help="archive to a directory, and time a restore")
     add("--short", action="store_true", help="a tenth of the load, data and duration")
     add("--think-ms", type=int, help=f"by default {PEAK_THINK_MS} divided by the rate fraction")
     add("--booking-end", choices=["commit", "rollback"], default="commit", help="last statement")
@@ -73,6 +75,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--fault join empties the spare, and so needs --spares 1")
     if arguments.primary_alone and (arguments.booking_end == "commit" or arguments.fault):
         parser.error("--primary-alone needs --booking-end rollback, and excludes --fault")
+    if arguments.archive and "cut" in arguments.fault:
+        parser.error("--archive excludes --fault cut")
     if not 1 <= arguments.rate_fraction * PEAK_STATEMENTS_PER_SECOND <= 100_000_000:
         parser.error(f"--rate-fraction {arguments.rate_fraction} is out of range")
     if arguments.duration_s < 1:
@@ -233,12 +237,38 @@ def check_data(cluster: Cluster, expected_booking_count: int) -> tuple[bool, str
     )
 
 
+def enable_archive(cluster: Cluster) -> None:
+    command = [str(HOLDFAST_PROGRAM), "archive", "enable", f"--data-dir={cluster.directory}"]
+    url = (cluster.directory / "archive").as_uri()
+    subprocess.run([*command, f"--url={url}"], check=True, stdout=sys.stderr)
+
+
+def check_restore(arguments: argparse.Namespace, cluster: Cluster, booking_count: int) -> bool:
+    """Restore the archive's end into a second cluster, and return whether its data is correct."""
+    run_psql(cluster, "--command=SELECT pg_create_restore_point('end')")
+    archive_directory, directory = cluster.directory / "archive", cluster.directory / "restored"
+    flags = [f"--from-archive={archive_directory.as_uri()}", "--target-name=end", "--spares=0"]
+    flags.append(f"--buffer-pool={arguments.buffer_pool}")
+    start_time = time.monotonic()
+    with start_cluster(directory, arguments.port + 100, *flags) as restored:
+        duration_s = time.monotonic() - start_time
+        is_correct, description = check_data(restored, booking_count)
+    logs = "".join(path.read_text() for path in directory.glob("logs/*.log"))
+    replay_ms = max(map(int, re.findall(r"replayed the WAL .* in (\d+) ms", logs)))
+    print(f"restored in {duration_s:.1f} s, with a replay of {replay_ms} ms; {description}")
+    for path in archive_directory, directory:
+        shutil.rmtree(path)
+    return is_correct
+
+
 def run_peak(arguments: argparse.Namespace, cluster: Cluster) -> bool:
     print(f"loading {arguments.services} services", file=sys.stderr)
     load_start_time = time.monotonic()
     run_psql(cluster, f"--set=service_count={arguments.services}", "-fschema.sql", "-fload.sql")
     print(f"loaded in {time.monotonic() - load_start_time:.0f} s", file=sys.stderr)
     cluster.wait_until_in_sync()
+    if arguments.archive:
+        enable_archive(cluster)
 
     bandwidth_limit = 0.0
     if "join" in arguments.fault:
@@ -270,8 +300,11 @@ def run_peak(arguments: argparse.Namespace, cluster: Cluster) -> bool:
 
     print("running check.sql", file=sys.stderr)
     loaded_booking_count = LOADED_BOOKINGS_PER_SERVICE * arguments.services
-    is_data_correct, description = check_data(cluster, loaded_booking_count + int(commit_match[1]))
+    booking_count = loaded_booking_count + int(commit_match[1])
+    is_data_correct, description = check_data(cluster, booking_count)
     print(description)
+    if arguments.archive:
+        is_data_correct &= check_restore(arguments, cluster, booking_count)
     return (
         exit_status == 0
         and is_data_correct
