@@ -17,3 +17,7 @@ file while the WAL works, and statements then wait forever. So reads and writes 
 file. One operation that hangs among completing ones counts with a third of its age.
 
 The cold pool of the rolling restart has [its own fix](warm-cache.md#readiness).
+
+## Why `disk_timeout` stays at 2 s
+
+It is within the bound of 3 s, and a primary that exceeds it exits. On a busy host, one commit in 30 minutes took 1.5 s without any fault (heartbeats.md), so 1 s might have ended a healthy node.

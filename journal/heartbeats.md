@@ -49,4 +49,9 @@ It was built in fa7e37ac, and removed in 6d7da9fb until needless takeovers were 
 - **A slow round trip raises the standby's wait to twice its length**, instead of to 250 ms from 40 ms on.
 - The HMAC follows a rotation of the node secret.
 
+## Needless takeovers
+
+A pair ran 30 minutes at 500 statements/s on a 32-core host that builds and tests kept at a load average of 65 to 348, with a median of 112. No role changed, and none of 59,945 commits was refused,
+although one took 1.5 s. The pair itself was not saturated; `bench/false-takeovers` has not been run.
+
 The ephemeral ports have not been tested behind a stateful firewall. If it drops the datagrams, detection takes `failure_timeout`.
