@@ -22,8 +22,8 @@ class Scanner {
   // Allows, but does not oblige, the scanner to omit entries whose keys do not end with `suffix`,
   // without waiting for their writers. `suffix` must outlive the scanner.
   void set_key_suffix_hint(std::string_view suffix) { key_suffix_hint_ = suffix; }
-  // Allows the scanner to omit an entry, without reading its versions, if `is_skipped(key)`. That
-  // must not suspend or call the reader.
+  // For SKIP LOCKED. Allows the scanner to omit an entry, without reading its versions, if another
+  // transaction is erasing it or `is_skipped(key)`. That must not suspend or call the reader.
   void set_skip_hint(std::function<bool(std::string_view)> is_skipped) {
     is_skipped_ = std::move(is_skipped);
   }

@@ -25,6 +25,21 @@ constexpr std::uint32_t kPrefetchDistance = 16;
 constexpr std::uint32_t kSkipPrefetchDistance = 64;
 constexpr std::size_t kMaxPrefetchSize = 256;  // Of one cell.
 
+// Returns whether SKIP LOCKED can pass every entry that `write_id` has erased, because its row is
+// either gone from the snapshot or locked by the eraser.
+bool can_skip_tombstones(const StatementTask& task, WriteId write_id,
+                         CommitSequence snapshot_sequence) {
+  const WriteThreadView& view = task.find_worker_link()->get_view();
+  return !view.has_deferred_changes &&
+         task.visit_latched_write_set(write_id, [&](const WriteSet* write_set) {
+           if (write_set == nullptr) return true;
+           if (write_set->state == WriteState::kPublished &&
+               write_set->commit_sequence <= view.published_sequence)
+             return write_set->commit_sequence <= snapshot_sequence;
+           return write_set->session_id != task.get_session_id() && !write_set->is_undone();
+         });
+}
+
 }  // namespace
 
 bool SnapshotReader::may_have_written_key(TransactionHandle& handle, TreeId tree_id,
@@ -169,6 +184,7 @@ bool Scanner::copy_entries(WorkerLink& link, const storage::TreeNode& leaf,
   }
 
   bool is_complete = true;
+  std::optional<WriteId> skipped_write_id;
   std::int64_t index = first_index;
   for (std::size_t count = 0; index != end_index && count < batch_entry_count_; index += kStep) {
     if (kStep * (index + distance) < kStep * end_index)
@@ -177,10 +193,17 @@ bool Scanner::copy_entries(WorkerLink& link, const storage::TreeNode& leaf,
     if (!suffix.empty() && (key.empty() || key.back() != suffix.back() || !key.ends_with(suffix)))
       continue;
     const storage::NodeEntry stored = leaf.get_entry(index);
-    if (is_skipped_ && !stored.is_overflow &&
-        decode_version(stored.value).write_id >= link.get_view().settled_write_id &&
-        is_skipped_(key)) [[unlikely]]
-      continue;
+    if (is_skipped_ && !stored.is_overflow) [[unlikely]] {
+      const Version version = decode_version(stored.value);
+      if (version.is_tombstone &&
+          (version.write_id == skipped_write_id ||
+           can_skip_tombstones(task_, version.write_id,
+                               reader_.resolver_.get_snapshot_sequence()))) {
+        skipped_write_id = version.write_id;
+        continue;
+      }
+      if (version.write_id >= link.get_view().settled_write_id && is_skipped_(key)) continue;
+    }
     is_complete = reader_.copy_visible_version(link, tree_id_, stored, mode_, buffer_);
     if (!is_complete) break;
     // An overflow value ends the batch, which bounds its size and the time under the latch.

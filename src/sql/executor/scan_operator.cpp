@@ -474,6 +474,11 @@ class ScanOperator final : public NodeOperator<ScanNode> {
              node_.hidden_rows != HiddenRows::kRejectedByScan ||
              lock_visible_row({LockMode::kForShare});
     }
+    // First, because any further read of a taken row would refuse the write list.
+    if (skips_locked_rows() &&
+        runtime_.get_access().get_locks().is_candidate_taken(
+            table_.tree_id, row_key_, get_requested_mode(*node_.lock, runtime_)))
+      return false;
     if (node_.skips_own_writes && has_later_own_write(table_, row_key_, runtime_)) {
       return false;
     }
@@ -502,10 +507,6 @@ class ScanOperator final : public NodeOperator<ScanNode> {
 
   bool lock_loaded_row() {
     DataAccess& access = runtime_.get_access();
-    if (skips_locked_rows() &&
-        access.get_locks().is_candidate_taken(table_.tree_id, row_key_,
-                                              get_requested_mode(*node_.lock, runtime_)))
-      return false;
     if (skips_locked_rows() &&
         runtime_.get_concurrency_mode() == ConcurrencyMode::kStatementSnapshot) {
       // A row that no longer qualifies is not returned, so it must not be locked.

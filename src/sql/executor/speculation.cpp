@@ -67,7 +67,7 @@ Outcome run_with_list(DataAccess& access, absl::FunctionRef<void()> run,
 bool try_run_speculatively(SpeculationBackoff& backoff, ExecutionContext& context, RowSink& sink,
                            absl::FunctionRef<void(RowSink&)> run) {
   // In a call, SKIP LOCKED takes rows that other lists have claimed, and so makes those fail too.
-  constexpr int kMaxRunCount = 4;
+  constexpr int kMaxRunCount = 16;
   if (context.access.is_on_write_thread() || !backoff.take_permission()) return false;
   Outcome outcome = Outcome::kLostCandidates;
   for (int count = 0; count < kMaxRunCount && outcome == Outcome::kLostCandidates; ++count) {
@@ -82,7 +82,7 @@ bool try_run_speculatively(SpeculationBackoff& backoff, ExecutionContext& contex
     }
     context.session.discard_sequence_values();
   }
-  backoff.record_failure();
+  if (outcome == Outcome::kFailed) backoff.record_failure();
   return false;
 }
 
