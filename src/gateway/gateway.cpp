@@ -17,7 +17,7 @@
 #include "coordination/status_server.h"
 #include "gateway/directory_watcher.h"
 #include "gateway/gateway_worker.h"
-#include "gateway/listener_set.h"
+#include "gateway/listening_sockets.h"
 #include "io/cpu_limits.h"
 #include "io/system_event_loop.h"
 #include "io/system_random.h"
@@ -335,7 +335,7 @@ class Gateway {
   CancelRegistry cancels_;
   BufferBudget budget_{options_.memory_limit};
   std::deque<GatewayThread> threads_;
-  std::optional<ListenerSet> listeners_;
+  std::optional<ListeningSockets> listeners_;
   std::optional<StatusServer> status_server_;
 };
 

@@ -1,4 +1,4 @@
-#include "gateway/listener_set.h"
+#include "gateway/listening_sockets.h"
 
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
@@ -18,11 +18,11 @@ std::string make_store_name(const ListenEndpoint& endpoint) {
 
 }  // namespace
 
-ListenerSet::ListenerSet(SystemEventLoop& loop,
-                         std::vector<std::unique_ptr<ListenEndpoint>> endpoints,
-                         const TcpAcceptor::DescriptorHandler& on_accept,
-                         const std::function<bool()>& has_capacity,
-                         SharedGatewayState* shared_state) {
+ListeningSockets::ListeningSockets(SystemEventLoop& loop,
+                                   std::vector<std::unique_ptr<ListenEndpoint>> endpoints,
+                                   const TcpAcceptor::DescriptorHandler& on_accept,
+                                   const std::function<bool()>& has_capacity,
+                                   SharedGatewayState* shared_state) {
   std::map<std::string, FileDescriptor> stored_descriptors;
   if (shared_state != nullptr) {
     for (const auto& [name, descriptor] : shared_state->list_kept_descriptors()) {
@@ -51,7 +51,7 @@ ListenerSet::ListenerSet(SystemEventLoop& loop,
   }
 }
 
-bool ListenerSet::yield_to_successors() {
+bool ListeningSockets::yield_to_successors() {
   for (auto entry = entries_.begin(); entry != entries_.end();) {
     if (entry->is_diverted) {
       spdlog::info("another gateway now serves {}", entry->endpoint->get_address());
@@ -66,7 +66,7 @@ bool ListenerSet::yield_to_successors() {
   return std::ranges::any_of(entries_, &Entry::is_diverted);
 }
 
-void ListenerSet::close_listeners() {
+void ListeningSockets::close_listeners() {
   for (Entry& entry : entries_) {
     if (entry.is_stored) continue;
     entry.divert_connections();
@@ -75,20 +75,20 @@ void ListenerSet::close_listeners() {
   entries_.clear();
 }
 
-std::vector<FileDescriptor> ListenerSet::release_listeners() {
+std::vector<FileDescriptor> ListeningSockets::release_listeners() {
   std::vector<FileDescriptor> descriptors;
   for (const Entry& entry : std::exchange(entries_, {}))
     descriptors.push_back(entry.acceptor->release_descriptor());
   return descriptors;
 }
 
-void ListenerSet::Entry::divert_connections() {
+void ListeningSockets::Entry::divert_connections() {
   if (shared_state != nullptr) shared_state->forget_descriptor(make_store_name(*endpoint));
   if (std::exchange(is_stored, false)) remove_stored_descriptor(make_store_name(*endpoint));
   if (!std::exchange(is_diverted, true)) endpoint->divert_connections(acceptor->get_descriptor());
 }
 
-void ListenerSet::Entry::accept_remaining_connections() const {
+void ListeningSockets::Entry::accept_remaining_connections() const {
   acceptor->accept_connections(std::numeric_limits<int>::max());
 }
 

@@ -12,12 +12,12 @@ namespace holdfast {
 
 // The listening sockets of a gateway, which it gives up without refusing a connection: to a
 // successor that is already running, or through systemd to the next process of its service.
-class ListenerSet {
+class ListeningSockets {
  public:
   // `shared_state` may be null.
-  ListenerSet(SystemEventLoop& loop, std::vector<std::unique_ptr<ListenEndpoint>> endpoints,
-              const TcpAcceptor::DescriptorHandler& on_accept,
-              const std::function<bool()>& has_capacity, SharedGatewayState* shared_state);
+  ListeningSockets(SystemEventLoop& loop, std::vector<std::unique_ptr<ListenEndpoint>> endpoints,
+                   const TcpAcceptor::DescriptorHandler& on_accept,
+                   const std::function<bool()>& has_capacity, SharedGatewayState* shared_state);
 
   // Diverts new connections from each listener that has a successor, and closes those that the
   // previous call diverted. Returns whether one awaits the next call.
