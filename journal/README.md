@@ -80,6 +80,8 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Building an index beside writers](concurrent-index.md)
 - [Dumps](dumps.md)
 - [Enum values](enum-values.md)
+- [Exclusion constraints and GIN on B+trees](range-indexes.md)
+- [Partitions and domains](partitions-and-domains.md)
 - [The search path and cached plans](search-path.md)
 - [Migration tools](migration-tools.md)
 - [Regular expressions](regular-expressions.md)

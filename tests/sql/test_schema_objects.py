@@ -133,10 +133,9 @@ def test_errors_name_the_enum_type(server_uris):
     [
         "CREATE TRIGGER audit AFTER INSERT ON seats EXECUTE FUNCTION write_audit_row()",
         "CREATE FUNCTION get_one() RETURNS int RETURN 1",
-        "CREATE TABLE seats (seat int) PARTITION BY RANGE (seat)",
-        "CREATE TABLE seats (seat int, EXCLUDE (seat WITH =))",
         "CREATE TABLE seats (time timestamptz, day date GENERATED ALWAYS AS (time) STORED)",
-        "CREATE TYPE deck AS ENUM ('a'); ALTER TYPE deck RENAME VALUE 'a' TO 'b'",
+        "CREATE TYPE deck AS ENUM ('a'); CREATE VIEW decks AS SELECT 'a'::deck;"
+        "ALTER TYPE deck RENAME VALUE 'a' TO 'b'",
         "CREATE SCHEMA north; ALTER SCHEMA north RENAME TO south",
         "DROP SCHEMA public",
         "SELECT pg_export_snapshot()",

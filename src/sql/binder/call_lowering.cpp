@@ -182,7 +182,9 @@ ExpressionPtr add_generator(Scope& scope, const ExpressionPtr& call, const Value
 ExpressionPtr lower_call(Scope& scope, const ResolvedExpression& expression) {
   ExpressionPtr call = build_resolved_call(
       scope.state, expression,
-      lower_expressions(scope, list_call_inputs(expression, scope.state.context.catalog)));
+      expression.has_node<resolved::Call>()
+          ? lower_operands(scope, get_callee(expression), expression.arguments)
+          : lower_expressions(scope, list_call_inputs(expression, scope.state.context.catalog)));
   return is_set_returning_call(expression) ? add_generator(scope, call, expression.type) : call;
 }
 

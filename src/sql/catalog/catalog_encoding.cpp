@@ -244,10 +244,17 @@ constexpr std::tuple kNumberedFields<EnumLabel>{
 };
 
 template <>
+constexpr std::tuple kNumberedFields<EnumCast>{
+    Field{1, &EnumCast::id},          Field{2, &EnumCast::source_type},
+    Field{3, &EnumCast::target_type}, Field{4, &EnumCast::is_assignment},
+    Field{5, &EnumCast::is_implicit},
+};
+
+template <>
 constexpr std::tuple kNumberedFields<EnumDefinition>{
     Field{1, &EnumDefinition::id},      Field{2, &EnumDefinition::schema},
     Field{3, &EnumDefinition::name},    Field{4, &EnumDefinition::labels},
-    Field{5, &EnumDefinition::comment},
+    Field{5, &EnumDefinition::comment}, Field{6, &EnumDefinition::casts},
 };
 
 template <>

@@ -345,12 +345,22 @@ struct EnumLabel {
   std::string value;  // See types/enum_type.h.
 };
 
+// CREATE CAST ... WITH INOUT between an enum type and a string type.
+struct EnumCast {
+  ObjectId id{};
+  TypeId source_type{};
+  TypeId target_type{};
+  bool is_assignment = false;  // Also true for an implicit cast.
+  bool is_implicit = false;
+};
+
 struct EnumDefinition {
   ObjectId id{};
   std::string schema;
   std::string name;
   std::vector<EnumLabel> labels;  // In ascending order.
   std::string comment;
+  std::vector<EnumCast> casts;
 };
 
 // The name of the RoleDefinition that holds the privileges of PUBLIC.

@@ -33,13 +33,18 @@ void add_entries(const TreeDependencies& dependencies, DependencyEntry dependent
 
 }  // namespace
 
-std::set<DependencyEntry> list_dependencies(const TableDefinition& table) {
+std::set<DependencyEntry> list_dependencies(const TableDefinition& table,
+                                            std::string_view extension) {
   using enum DependentKind;
   std::set<DependencyEntry> entries;
-  const auto add_expression = [&](const StoredExpression& expression, const DependencyEntry& part) {
-    add_entries(collect_dependencies(expression, table.id), part, entries);
+  const auto add_part = [&](const TreeDependencies& dependencies, const DependencyEntry& part) {
+    if (extension.empty()) return add_entries(dependencies, part, entries);
+    if (dependencies.extensions.contains(extension)) entries.insert(part);
   };
-  add_entries(collect_dependencies(table.view_query), {.table_id = table.id}, entries);
+  const auto add_expression = [&](const StoredExpression& expression, const DependencyEntry& part) {
+    add_part(collect_dependencies(expression, table.id), part);
+  };
+  add_part(collect_dependencies(table.view_query), {.table_id = table.id});
   for (const IndexKey& key : table.partition_keys)
     add_expression(key.expression, {.table_id = table.id});
   for (const ColumnDefinition& column : table.columns) {
@@ -52,7 +57,7 @@ std::set<DependencyEntry> list_dependencies(const TableDefinition& table) {
     TreeDependencies type_dependencies;
     type_dependencies.add_type(column.type_id);
     type_dependencies.relation_ids.insert(column.domain_id);
-    add_entries(type_dependencies, part, entries);
+    add_part(type_dependencies, part);
     add_expression(column.generation_expression, part);
     part.dependent_kind = kDefault;
     add_expression(column.default_expression, part);

@@ -48,7 +48,9 @@ struct DependencyEntry {
   auto operator<=>(const DependencyEntry&) const = default;
 };
 
-std::set<DependencyEntry> list_dependencies(const TableDefinition& table);
+// With `extension`, returns instead the parts that use its members. Those entries are not stored.
+std::set<DependencyEntry> list_dependencies(const TableDefinition& table,
+                                            std::string_view extension = "");
 std::set<DependencyEntry> list_dependencies(const RoutineDefinition& routine);
 
 // Returns the prefix of the keys of all entries with `referenced_id`.

@@ -45,7 +45,7 @@ bool is_table_change_harmless(std::string_view old_value, std::string_view lates
            index.constraint_id == kNoObject;
   });
   // Foreign key checks and actions read the latest definition of the other table themselves.
-  if (!is_written(old->id)) {
+  if (!is_written(old->id) && old->kind != RelationKind::kDomain) {
     remove_additions(latest->columns, old->columns);
     remove_additions(latest->indexes, old->indexes);
     remove_additions(latest->foreign_keys, old->foreign_keys);

@@ -19,7 +19,7 @@ namespace {
 constexpr auto kFirstRevisionNames = std::to_array<std::string_view>(
     {"lower", "upper", "initcap", "~~*", "!~~*", "~", "!~", "~*", "!~*", "regexp_like",
      "regexp_split_to_array", "regexp_count", "similar_to_escape", "timezone", "date_trunc",
-     "to_char", "jsonb_extract_path", "jsonb_extract_path_text"});
+     "to_char", "jsonb_extract_path", "jsonb_extract_path_text", "to_tsvector"});
 constexpr auto kSecondRevisionNames = std::to_array<std::string_view>(
     {"regexp_match", "regexp_replace", "regexp_instr", "regexp_substr", "substring", "#>", "#>>",
      "json_extract_path", "json_extract_path_text", "ln", "log", "log10"});
@@ -89,6 +89,7 @@ bool is_writing_action(ReferentialAction action) {
 }  // namespace
 
 std::optional<std::string> find_function_version(const IndexDefinition& index) {
+  if (index.is_primary) return std::nullopt;
   int revision = 0;
   std::string zone_versions;
   const auto add_node = [&](const ResolvedExpression& node, EnclosingQueries /*queries*/) {
@@ -99,7 +100,12 @@ std::optional<std::string> find_function_version(const IndexDefinition& index) {
     if (!expression.bytes.empty()) visit_nodes(*decode_expression(expression), {add_node});
   };
   add_expression(index.predicate);
-  for (const IndexKey& key : index.keys) add_expression(key.expression);
+  for (const IndexKey& key : index.keys) {
+    add_expression(key.expression);
+    if (key.type_id == TypeId::kCitext || key.type_id == TypeId::kCitextArray ||
+        key.strategy == KeyStrategy::kTrigrams)
+      revision = std::max(revision, 1);
+  }
   if (revision == 0 && zone_versions.empty()) return std::nullopt;
   return fmt::format("{}, Unicode {}{}", revision, get_unicode_version(), zone_versions);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_tables.h"
@@ -16,8 +17,8 @@ namespace {
 
 // These implement syntax, and PostgreSQL has no functions with their names.
 constexpr auto kUnlistedNames = std::to_array<std::string_view>(
-    {"array_slice", "array_subscript", "current_date", "is_complete_row", "is_null_row",
-     "localtime", "localtimestamp", "name_subscript", "named_row", "row"});
+    {"array_slice", "assign_subscript", "array_subscript", "current_date", "is_complete_row",
+     "is_null_row", "localtime", "localtimestamp", "name_subscript", "named_row", "row"});
 
 RoutinePtr describe_function(const Function& function, RoutineKind kind) {
   RoutineDefinition routine{.id = ObjectId{to_integer(function.id)},
@@ -83,12 +84,38 @@ const std::vector<RoutinePtr>& get_builtin_routines() {
   return kRoutines;
 }
 
+std::string_view get_routine_extension(const RoutineDefinition& builtin) {
+  const Function* function =
+      get_function_registry().find_function(FunctionId{to_integer(builtin.id)});
+  return function != nullptr ? get_owning_extension(*function) : "";
+}
+
+// Returns `builtin` with the schema of `extension`, if any, or null if that is not installed.
+RoutinePtr locate_builtin(const RoutinePtr& builtin, std::string_view extension,
+                          CatalogReader& catalog) {
+  if (extension.empty()) return builtin;
+  const auto installed = catalog.find_extension(extension);
+  if (!installed) return nullptr;
+  const auto routine = std::make_shared<RoutineDefinition>(*builtin);
+  routine->schema = installed->schema.name;
+  return routine;
+}
+
 std::vector<RoutinePtr> find_schema_routines(std::string_view schema, std::string_view name,
                                              CatalogReader& catalog) {
-  if (schema != kCatalogSchema) return catalog.find_stored_routines(schema, name);
-  const auto matches =
-      std::ranges::equal_range(get_builtin_routines(), name, {}, &RoutineDefinition::name);
-  return {matches.begin(), matches.end()};
+  std::vector<RoutinePtr> routines;
+  if (schema != kCatalogSchema) routines = catalog.find_stored_routines(schema, name);
+  for (const RoutinePtr& builtin :
+       std::ranges::equal_range(get_builtin_routines(), name, {}, &RoutineDefinition::name)) {
+    // pgcrypto has an alias of the core function.
+    const bool is_alias = name == "gen_random_uuid" && schema != kCatalogSchema;
+    RoutinePtr routine =
+        locate_builtin(builtin, is_alias ? "pgcrypto" : get_routine_extension(*builtin), catalog);
+    if (schema == kPublicSchema && name == "uuid_generate_v4")
+      return routines.empty() ? std::vector{builtin} : routines;
+    if (routine && routine->schema == schema) routines.push_back(std::move(routine));
+  }
+  return routines;
 }
 
 }  // namespace
@@ -119,6 +146,8 @@ std::vector<RoutinePtr> find_routines(std::string_view schema, std::string_view 
 
 std::vector<RoutinePtr> list_all_routines(CatalogReader& catalog) {
   std::vector<RoutinePtr> routines = get_builtin_routines();
+  std::erase_if(routines,
+                [](const RoutinePtr& routine) { return !get_routine_extension(*routine).empty(); });
   std::ranges::move(catalog.list_stored_routines(), std::back_inserter(routines));
   return routines;
 }

@@ -2,11 +2,13 @@
 #include <fmt/format.h>
 #include <algorithm>
 #include <ranges>
+#include "sql/catalog/extensions.h"
 #include "sql/parser/name_text.h"
 #include "sql/parser/sql_text.h"
 #include "sql/parser/tokens.h"
 #include "sql/resolved/row_types.h"
 #include "sql/types/ascii.h"
+#include "sql/types/range.h"
 #include "sql/types/record_input.h"
 #include "sql/types/type_info.h"
 #include "sql/types/type_modifier.h"
@@ -211,15 +213,18 @@ Value is_type_visible(Arguments arguments, const CallContext& context) {
 
 std::optional<TypeId> find_type(std::string_view schema, std::string_view name,
                                 CatalogReader& catalog) {
-  if (schema.empty() || schema == kCatalogSchema) {
-    if (const auto type = find_type_by_name(name)) return type;
-  }
+  const std::optional<TypeId> builtin_type = find_type_by_name(name);
+  const std::string_view extension = builtin_type ? get_owning_extension(*builtin_type) : "";
+  if (builtin_type && extension.empty() && (schema.empty() || schema == kCatalogSchema))
+    return builtin_type;
+  const auto installed = extension.empty() ? std::nullopt : catalog.find_extension(extension);
   if (const std::optional<TypeId> type = parse_reference_schema(schema)) {
     return find_definition_name(*type, catalog) ? type : std::nullopt;
   }
   catalog.check_schema_usage(schema);
   for (const std::string& searched_schema :
        schema.empty() ? catalog.list_searched_schemas() : std::vector{std::string(schema)}) {
+    if (installed && installed->schema.name == searched_schema) return builtin_type;
     if (const auto type = find_defined_type(searched_schema, name, catalog)) return type;
     if (!name.starts_with('_')) continue;
     if (const auto type = find_defined_type(searched_schema, name.substr(1), catalog))
@@ -230,10 +235,11 @@ std::optional<TypeId> find_type(std::string_view schema, std::string_view name,
 
 TypeId get_type(std::string_view schema, std::string_view name, CatalogReader& catalog) {
   if (const auto type = find_type(schema, name, catalog)) return *type;
-  if (schema.empty() || schema == kCatalogSchema) return get_type_by_name(name);
+  if ((schema.empty() || schema == kCatalogSchema) && !find_type_by_name(name))
+    return get_type_by_name(name);
   catalog.check_schema_exists(schema);
-  throw_sql_error(sqlstate::kUndefinedObject,
-                  fmt::format("type \"{}.{}\" does not exist", schema, name));
+  throw_sql_error(sqlstate::kUndefinedObject, fmt::format("type \"{}{}{}\" does not exist", schema,
+                                                          schema.empty() ? "" : ".", name));
 }
 
 std::optional<TypeId> parse_user_type_name(std::string_view text, CatalogReader& catalog) {
@@ -268,6 +274,15 @@ std::optional<ast::RelationName> find_definition_name(TypeId type, CatalogReader
 }
 
 std::string replace_type_references(std::string text, CatalogReader& catalog) {
+  if (text == "citext" || text == "citext[]")
+    return format_extension_qualifier("citext", catalog) + text;
+  if (const auto type = text.starts_with("pg_") ? find_type_by_name(text) : std::nullopt;
+      type && is_anonymous_range_type(*type)) {
+    for (const TablePtr& domain : catalog.list_type_relations(RelationKind::kDomain)) {
+      if (get_declared_type(domain->columns[0]) == type)
+        text = format_type_name(make_row_type(domain->id));
+    }
+  }
   replace_references(text, scan_sql_references(text), catalog);
   return text;
 }

@@ -8,6 +8,7 @@
 #include "sql/binder/row_security.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/index_versions.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/copy/copy_reader.h"
@@ -326,9 +327,13 @@ WritePlanPtr open_table(const ast::CopyFrom& statement, ExecutionContext& contex
       throw_unsupported("COPY FROM with row-level security");
     plan = bind_write_plan(table, {get_function_registry(), catalog, context});
     lock_table(context.access, table->id, LockMode::kRowExclusive);
+    if (!table->is_partitioned()) return;
+    for (const TablePtr& member : list_hierarchy(table, catalog))
+      lock_table(context.access, member->id, LockMode::kRowExclusive);
   };
-  read_catalog_under_locks(context, read_and_lock,
-                           [&](ObjectId id) { return id == plan->table->id; });
+  read_catalog_under_locks(context, read_and_lock, [&](ObjectId id) {
+    return id == plan->table->id || plan->member_plans.contains(id);
+  });
   // A REVOKE may have committed during the wait for the lock.
   check_any_privilege(context, plan->table->id, kInsertPrivilege);
   catch_up_new_indexes(context);

@@ -25,6 +25,8 @@
 #include "sql/parser/parser.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolved/tree_walk.h"
+#include "sql/types/range.h"
+#include "sql/types/type_info.h"
 
 namespace holdfast::sql {
 namespace {
@@ -41,7 +43,9 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
       Overloaded{
           [](const ast::CreateTable& create) {
             if (create.kind == RelationKind::kTable) return "CREATE TABLE";
-            return create.kind == RelationKind::kDomain ? "CREATE DOMAIN" : "CREATE TYPE";
+            if (create.kind != RelationKind::kDomain) return "CREATE TYPE";
+            const auto type = find_type_by_name(create.columns[0].type.name);
+            return type && is_anonymous_range_type(*type) ? "CREATE TYPE" : "CREATE DOMAIN";
           },
           [](const ast::RefreshView&) { return "REFRESH MATERIALIZED VIEW"; },
           [](const ast::Reindex&) { return "REINDEX"; },
@@ -70,6 +74,8 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
           [](const ast::DropSchema&) { return "DROP SCHEMA"; },
           [](const ast::CommentOnSchema&) { return "COMMENT"; },
           [](const ast::CreateEnum&) { return "CREATE TYPE"; },
+          [](const ast::RenameEnumLabel&) { return "ALTER TYPE"; },
+          [](const ast::ChangeCast& cast) { return cast.is_drop ? "DROP CAST" : "CREATE CAST"; },
           [](const ast::AddEnumLabel&) { return "ALTER TYPE"; },
           [](const ast::AlterType& alter) {
             return alter.is_domain ? "ALTER DOMAIN" : "ALTER TYPE";
@@ -238,6 +244,8 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
       [&](const ast::DropSchema& node) { drop_schemas(editor, node); },
       [&](const ast::CommentOnSchema& node) { set_schema_comment(editor, node); },
       [&](const ast::CreateEnum& node) { create_enum(editor, node); },
+      [&](const ast::RenameEnumLabel& node) { rename_enum_label(editor, node); },
+      [&](const ast::ChangeCast& node) { change_cast(editor, node); },
       [&](const ast::AddEnumLabel& node) { add_enum_label(editor, node); },
       [&](const ast::AlterType& node) { alter_type(editor, node); },
       [&](const ast::DropType& node) { drop_types(editor, node); },

@@ -217,6 +217,13 @@ class ObjectDropper {
     access.get_writer().erase_entry(kCatalogTree, make_extension_key(name));
     access.get_writer().erase_entry(kCatalogTree, make_extension_schema_key(name));
     for (const TablePtr& table : editor_.open_reader().list_tables()) {
+      for (const DependencyEntry& entry : list_dependencies(*table, name)) {
+        require_cascade(describe_dependent(*table, entry), target_);
+        if (editor_.is_removed(table->id)) break;
+        TableDefinition& edited_table = editor_.edit_table(table->id);
+        if (list_dependencies(edited_table, name).contains(entry))
+          drop_dependent(edited_table, entry);
+      }
       for (const IndexDefinition& index : table->indexes) {
         const auto is_member = [&](const IndexKey& key) {
           return get_class_extension(index, key) == name;

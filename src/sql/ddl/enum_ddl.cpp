@@ -3,6 +3,7 @@
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/alter_table.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/enum_renaming.h"
 #include "sql/ddl/role_ddl.h"
 #include "sql/types/type_info.h"
 #include "sql/types/value_errors.h"
@@ -69,18 +70,22 @@ void add_type_name(CatalogEditor& editor, const EnumDefinition& definition) {
   }
 }
 
-void insert_label(CatalogEditor& editor, EnumDefinition& definition,
-                  std::vector<EnumLabel>::const_iterator position, const std::string& label) {
-  std::vector<EnumLabel>& labels = definition.labels;
+void check_new_label(const EnumDefinition& definition, const std::string& label) {
   if (label.size() > kMaxNameSize) {
     throw SqlException({.sqlstate = sqlstate::kInvalidName,
                         .message = "invalid enum label " + quote_input(label),
                         .detail = fmt::format("Labels must be {} bytes or less.", kMaxNameSize)});
   }
-  if (find_enum_label(definition, label) != labels.end()) {
+  if (find_enum_label(definition, label) != definition.labels.end()) {
     throw_sql_error(sqlstate::kDuplicateObject,
                     fmt::format("enum label \"{}\" already exists", label));
   }
+}
+
+void insert_label(CatalogEditor& editor, EnumDefinition& definition,
+                  std::vector<EnumLabel>::const_iterator position, const std::string& label) {
+  std::vector<EnumLabel>& labels = definition.labels;
+  check_new_label(definition, label);
   if (labels.size() == kMaxLabelCount) {
     throw_sql_error(sqlstate::kProgramLimitExceeded,
                     fmt::format("an enum type can have at most {} labels", kMaxLabelCount));
@@ -124,6 +129,47 @@ void add_enum_label(CatalogEditor& editor, const ast::AddEnumLabel& statement) {
     if (statement.is_after) ++position;
   }
   insert_label(editor, definition, position, statement.label);
+  store_enum(editor, definition);
+}
+
+void rename_enum_label(CatalogEditor& editor, const ast::RenameEnumLabel& statement) {
+  EnumDefinition definition =
+      *lock_enum(editor, statement.name, LockMode::kForUpdate, /*if_exists=*/false);
+  const auto label = find_enum_label(definition, statement.old_label);
+  if (label == definition.labels.end())
+    throw_sql_error(sqlstate::kInvalidParameterValue,
+                    quote_input(statement.old_label) + " is not an existing enum label");
+  check_new_label(definition, statement.new_label);
+  std::string& value = definition.labels[label - definition.labels.cbegin()].value;
+  const std::string old_value = value;
+  value.replace(value.size() - statement.old_label.size(), std::string::npos, statement.new_label);
+  store_enum(editor, definition);
+  replace_enum_value(editor, make_enum_type(definition.id), old_value, value);
+}
+
+void change_cast(CatalogEditor& editor, const ast::ChangeCast& statement) {
+  for (const ast::TypeName& type : {statement.source_type, statement.target_type}) {
+    if (statement.if_exists && !find_type(type.schema, type.name, editor.open_reader())) return;
+  }
+  const TypeId source = resolve_type_or_domain(statement.source_type, editor.open_reader()).type_id;
+  const TypeId target = resolve_type_or_domain(statement.target_type, editor.open_reader()).type_id;
+  const auto [string_type, enum_type] = std::minmax(source, target);
+  if (!is_enum_type(enum_type) || (string_type != TypeId::kText && string_type != TypeId::kVarchar))
+    throw_unsupported("a cast that is not between an enum type and text or varchar");
+  const ast::TypeName& name = source == enum_type ? statement.source_type : statement.target_type;
+  EnumDefinition definition = lock_altered_enum(editor, {name.schema, name.name});
+  const bool has_existed = std::erase_if(definition.casts, [&](const EnumCast& cast) {
+                             return cast.source_type == source && cast.target_type == target;
+                           }) > 0;
+  if (has_existed != statement.is_drop && !statement.if_exists) {
+    throw_formatted_error(has_existed ? sqlstate::kDuplicateObject : sqlstate::kUndefinedObject,
+                          "cast from type {} to type {} {}", format_type_name(source),
+                          format_type_name(target),
+                          has_existed ? "already exists" : "does not exist");
+  }
+  if (!statement.is_drop)
+    definition.casts.push_back({editor.get_access().get_writer().allocate_id(), source, target,
+                                statement.is_assignment, statement.is_implicit});
   store_enum(editor, definition);
 }
 

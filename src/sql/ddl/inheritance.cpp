@@ -378,6 +378,7 @@ bool are_indexes_alike(CatalogEditor& editor, const TableDefinition& table,
   const auto format_index = [&](TableDefinition owner, IndexDefinition definition) {
     owner.schema = owner.name = definition.name = "unnamed";
     definition.storage_parameters.clear();
+    owner.partition_keys.clear();
     return format_index_definition(owner, definition, {editor.open_reader(), editor.get_context()});
   };
   return (index.constraint_id == kNoObject || other_index.constraint_id != kNoObject) &&

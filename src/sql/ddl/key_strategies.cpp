@@ -91,7 +91,8 @@ void resolve_key_class(IndexMethod method, IndexKey& key, CatalogReader& catalog
          .hint = entry ? fmt::format("Run CREATE EXTENSION {}.", entry->extension) : ""});
   }
   const bool is_other_string_class =
-      !entry->is_default && method <= kHash && category == TypeCategory::kString;
+      !entry->is_default && category == TypeCategory::kString &&
+      (method <= kHash || (key.type_id == TypeId::kCitext && entry->input_type == TypeId::kText));
   if (entry->input_type != get_class_input_type(key.type_id) && !is_other_string_class) {
     throw_formatted_error(sqlstate::kDatatypeMismatch,
                           "operator class \"{}\" does not accept data type {}", name,

@@ -230,12 +230,17 @@ void change_privileges(CatalogEditor& editor, const ast::Grant& statement) {
   lock_roles(editor);
   check_containers(statement, editor);
   PrivilegesByRelation changes;
+  if ((statement.target == Target::kSchema || statement.target == Target::kDatabase) &&
+      !statement.is_revoke && !statement.privileges) {
+    editor.send_notice(
+        "CREATE was not granted: only the owner of schema public can create objects");
+  }
   if (statement.target == Target::kRoutines) {
     for (const ObjectId id : change_public_execution(editor, statement))
       changes[id] = kExecutePrivilege;
   }
   for (const std::string& name : statement.container_names) {
-    if (statement.target != Target::kSchema) break;
+    if (statement.target != Target::kSchema || statement.privileges == 0) break;
     const std::optional<SchemaDefinition> schema = editor.open_reader().find_schema(name);
     if (schema && schema->id >= kFirstUserTree) {
       changes[schema->id] = kUsagePrivilege;

@@ -350,7 +350,7 @@ void add_aggregate_functions(FunctionBuilder& builder) {
   for (const TypeId type :
        {kInt2,     kInt4,    kInt8,  kOid,       kFloat4,      kFloat8,   kNumeric, kText,
         kBpchar,   kDate,    kTime,  kTimestamp, kTimestampTz, kInterval, kXid8,    kPgLsn,
-        kAnyArray, kAnyEnum, kBytea, kInet,      kRowId,       kRecord}) {
+        kAnyArray, kAnyEnum, kBytea, kInet,      kRowId,       kRecord,   kTimeTz,  kCitext}) {
     builder.add_aggregate<ExtremeAccumulator<std::less<>>>("min", {type}, type);
     builder.add_aggregate<ExtremeAccumulator<std::greater<>>>("max", {type}, type);
   }

@@ -31,6 +31,17 @@ FunctionTable make_builtin_functions() {
   add_period_functions(builder);
   add_uuid_functions(builder);
   add_unicode_functions(builder);
+  add_text_search_functions(builder);
+  add_trigram_functions(builder);
+  add_crypto_functions(builder);
+  add_unaccent_functions(builder);
+  add_citext_functions(builder);
+  add_zoned_time_functions(builder);
+  add_json_path_functions(builder);
+  add_json_editing_functions(builder);
+  add_text_parsing_functions(builder);
+  add_ordered_set_aggregates(builder);
+  add_subscript_assignment(builder);
   add_series_functions(builder);
   add_session_functions(builder);
   add_string_functions(builder);

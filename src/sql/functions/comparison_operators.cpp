@@ -38,11 +38,11 @@ void add_comparison(FunctionBuilder& builder, std::string_view name, ComparisonK
   for (const TypeId type : {kBool, kOid, kDate, kTime, kTimestamp, kTimestampTz, kXid8}) {
     add_pairs({type}, compare_integers);
   }
-  for (const TypeId type :
-       {kChar, kBytea, kUuid, kPgLsn, kAnyEnum, kInet, kMacAddress, kRowId, kBit, kVarbit})
+  for (const TypeId type : {kChar, kBytea, kUuid, kPgLsn, kAnyEnum, kInet, kMacAddress, kRowId,
+                            kBit, kVarbit, kTimeTz, kTsVector, kTsQuery, kRegconfig})
     add_pairs({type}, compare_strings);
-  for (const TypeId type :
-       {kNumeric, kBpchar, kInterval, kJsonb, kRecord, kAnyArray, kAnyRange, kAnyMultirange}) {
+  for (const TypeId type : {kNumeric, kBpchar, kInterval, kJsonb, kRecord, kAnyArray, kAnyRange,
+                            kAnyMultirange, kCitext}) {
     add_pairs({type}, compare_others);
   }
 }

@@ -263,13 +263,20 @@ Value edit_document(Arguments arguments, const CallContext&) {
       normalize_jsonb(edit_path(json, arguments[1].get_elements(), replacement, creates_missing)));
 }
 
-std::string strip_nulls(string_view json) {
-  check_stack_depth();
-  if (!is_json_container(json)) return std::string(json);
-  return edit_members(json, [](JsonWriter& writer, const JsonMember& member) {
-    if (member.key.empty() || member.value != "null")
-      writer.append_member({member.key, strip_nulls(member.value)});
-  });
+// The arguments are the document, the path, the value and insert_after.
+Value insert_member(Arguments arguments, const CallContext& context) {
+  const string_view json = arguments[0].get_string();
+  const Arguments path = arguments[1].get_elements();
+  const OptionalJson sibling = path.empty() ? std::nullopt : find_descendant(json, path);
+  if (!sibling) return edit_document(arguments.first(3), context);
+  const Arguments parent_path = path.first(path.size() - 1);
+  if (is_object(*find_descendant(json, parent_path)))
+    throw_sql_error(sqlstate::kInvalidParameterValue, "cannot replace existing key");
+  const bool is_after = arguments.size() > 3 && arguments[3].get_bool();
+  const std::string value(arguments[2].get_string());
+  return Value::from_string(normalize_jsonb(
+      std::string(json).insert((is_after ? sibling->end() : sibling->begin()) - json.begin(),
+                               is_after ? "," + value : value + ",")));
 }
 
 // Generates the key if kHasKey, then the value as kValueType unless that is kUnspecified.
@@ -380,7 +387,19 @@ void add_json_operators(FunctionBuilder& builder) {
   builder.add_operator("#-", {kJsonb, kTextArray}, kJsonb, edit_document);
   builder.add_with_optional_parameter("jsonb_set", {kJsonb, kTextArray, kJsonb, kBool}, kJsonb,
                                       edit_document);
-  builder.add_function("jsonb_strip_nulls", {kJsonb}, kJsonb, call_adapted<strip_nulls>);
+  builder.add_with_optional_parameter("jsonb_insert", {kJsonb, kTextArray, kJsonb, kBool}, kJsonb,
+                                      insert_member);
+  // JDBC applications call these, because ? is their parameter marker.
+  builder.add_function("jsonb_exists", {kJsonb, kText}, kBool, call_adapted<has_names<true>>);
+  builder.add_function("jsonb_exists_all", {kJsonb, kTextArray}, kBool,
+                       call_adapted<has_names<true>>);
+  builder.add_function("jsonb_exists_any", {kJsonb, kTextArray}, kBool,
+                       call_adapted<has_names<false>>);
+  builder.add_function("jsonb_contains", {kJsonb, kJsonb}, kBool, call_adapted<contains_document>);
+  builder.add_function("jsonb_contained", {kJsonb, kJsonb}, kBool,
+                       call_commuted<call_adapted<contains_document>>);
+  builder.add_function("jsonb_concat", {kJsonb, kJsonb}, kJsonb,
+                       call_adapted<concatenate_documents>);
   builder.add_function("jsonb_pretty", {kJsonb}, kText, [](string_view json) {
     std::string output;
     append_indented(output, json, 0);

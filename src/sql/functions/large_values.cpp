@@ -72,10 +72,16 @@ Value call_with_large_argument(const Function& function, Arguments arguments,
     access.check_interrupts();
     return function.evaluate(arguments, context);
   }
+  return call_in_background(function.evaluate, arguments, context);
+}
+
+Value call_in_background(ScalarFunction evaluate, Arguments arguments, const CallContext& context) {
+  if (context.execution == nullptr) return evaluate(arguments, context);
+  DataAccess& access = context.execution->access;
   std::vector<Value> copies(arguments.begin(), arguments.end());
   return compute_in_background(
       access.get_scheduler(),
-      [evaluate = function.evaluate, copies = std::move(copies), result_type = context.result_type,
+      [evaluate, copies = std::move(copies), result_type = context.result_type,
        types = std::vector(context.argument_types.begin(), context.argument_types.end())](
           const std::atomic<bool>& is_abandoned) {
         return evaluate(copies, {types, result_type, nullptr, &is_abandoned});

@@ -15,6 +15,9 @@ inline constexpr std::size_t kMinSizeForInterruptCheck = 1024;
 Value call_with_large_argument(const Function& function, Arguments arguments,
                                const CallContext& context);
 
+// Calls `evaluate` in a job, without an execution. May suspend. No argument may be a list.
+Value call_in_background(ScalarFunction evaluate, Arguments arguments, const CallContext& context);
+
 // Returns function.evaluate(arguments, context). May suspend. Precondition: `context.execution`.
 inline Value call_scalar_function(const Function& function, Arguments arguments,
                                   const CallContext& context) {

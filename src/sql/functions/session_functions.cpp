@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/distribution/distribution_context.h"
 #include "sql/execution_context.h"
@@ -197,6 +198,10 @@ Value format_type(const Value& oid, const Value& modifier, const CallContext& co
   const auto type = static_cast<TypeId>(oid.get_integer());
   if (is_user_type(type)) {
     return Value::from_string(find_user_type_name(type, context).value_or("???"));
+  }
+  if (!get_owning_extension(type).empty()) {
+    CatalogReader catalog(*context.execution);
+    return Value::from_string(replace_type_references(format_type_name(type), catalog));
   }
   if (modifier.is_null()) return Value::from_string(format_type_name(type));
   // "character" without a length would mean character(1).

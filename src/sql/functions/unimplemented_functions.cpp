@@ -15,15 +15,13 @@ using enum TypeId;
 constexpr auto kMissingNames = std::to_array<std::string_view>({
   "any_value", "casefold", "current_query", "has_any_column_privilege", "has_column_privilege",
   "has_database_privilege", "has_function_privilege", "has_type_privilege", "inet_client_addr",
-  "inet_client_port", "inet_server_addr", "inet_server_port", "json_object",
-  "json_populate_record", "json_populate_recordset", "json_strip_nulls", "json_to_record",
-  "json_to_recordset", "jsonb_insert", "jsonb_object", "jsonb_path_exists", "jsonb_path_match",
-  "jsonb_path_query", "jsonb_path_query_array", "jsonb_path_query_first",
-  "jsonb_populate_record", "jsonb_populate_recordset", "jsonb_set_lax", "jsonb_to_record",
-  "jsonb_to_recordset", "parse_ident", "pg_column_size", "pg_database_size", "pg_has_role",
-   "pg_postmaster_start_time", "pg_sleep_until", "phraseto_tsquery",
-  "plainto_tsquery", "random_normal", "setseed", "string_to_table", "timeofday", "to_ascii",
-  "to_number", "to_tsquery", "to_tsvector", "websearch_to_tsquery",});
+  "inet_client_port", "inet_server_addr", "inet_server_port", "json_populate_record",
+  "json_populate_recordset", "json_to_record", "json_to_recordset", "jsonb_populate_record",
+  "jsonb_populate_recordset", "jsonb_set_lax", "jsonb_to_record", "jsonb_to_recordset",
+  "pg_column_size", "pg_database_size", "pg_has_role", "pg_postmaster_start_time",
+  "pg_sleep_until", "random_normal", "setseed", "timeofday", "to_ascii", "ts_headline",
+  "ts_rewrite", "encrypt", "decrypt", "pgp_sym_encrypt", "pgp_sym_decrypt", "set_limit",
+  "to_number",});
 // clang-format on
 
 std::vector<Function> list_missing_overloads() {
@@ -33,7 +31,6 @@ std::vector<Function> list_missing_overloads() {
           {"has_sequence_privilege", {kOid, kAny, kText}},
           {"has_table_privilege", {kOid, kAny, kText}},
           {"isfinite", {kInterval}},
-          {"jsonb_strip_nulls", {kJsonb, kBool}},
           {"length", {kBytea, kName}},
           {"like_escape", {kBytea, kBytea}},
           {"ltrim", {kBytea, kBytea}},

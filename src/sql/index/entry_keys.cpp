@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "sql/types/binary_io.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/numeric.h"
 #include "sql/types/range.h"
@@ -27,6 +28,19 @@ std::int64_t get_numeric_position(const Value& value) {
     for (const char digit : number.digits) position = 10 * position + (digit - '0');
   }
   return number.is_negative ? -position : position;
+}
+
+std::int64_t get_element_position(const Value& element) {
+  switch (const TypeId type = get_element_order_type(element)) {
+    case TypeId::kInt8:
+      return element.get_integer();
+    case TypeId::kUuid:
+      return BinaryInput(type, element.get_string()).read_number<std::int64_t>() ^ INT64_MIN;
+    case TypeId::kFloat8:
+      return get_numeric_position(convert_float_to_numeric(element.get_float()));
+    default:
+      return get_numeric_position(element);
+  }
 }
 
 std::int64_t get_bound_position(const RangeBound& bound) {
@@ -103,9 +117,7 @@ PositionInterval get_range_positions(const Value& ranges) {
 }
 
 PositionInterval get_element_positions(const Value& element) {
-  const std::int64_t position = element.get_kind() == Value::Kind::kInteger
-                                    ? element.get_integer()
-                                    : get_numeric_position(element);
+  const std::int64_t position = get_element_position(element);
   return {position, position};
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/text_search/documents.h"
 #include "sql/types/binary_io.h"
 #include "sql/types/json.h"
 #include "sql/types/key_encoding.h"
@@ -84,6 +85,9 @@ void visit_contained_tokens(const IndexKey& key, const Value& value, TokenVisito
     case KeyStrategy::kJsonKeysAndPaths:
     case KeyStrategy::kJsonPaths:
       return visit_path_tokens(value.get_string(), visit);
+    case KeyStrategy::kLexemes:
+      for (const auto& [lexeme, positions] : decode_document(value)) visit(lexeme);
+      return;
     case KeyStrategy::kTrigrams:
       for (const Trigram trigram : sort_distinct_trigrams(list_trigrams(value.get_string())))
         visit(format_trigram(trigram));
@@ -111,6 +115,29 @@ void visit_search_tokens(const IndexKey& key, SearchOperator search_operator, co
       return;
     default:
       return visit_contained_tokens(key, value, visit);
+  }
+}
+
+void append_lexeme_terms(std::vector<SearchTerm>& terms, std::size_t key_index,
+                         const SearchQuery& query) {
+  using enum SearchQuery::Kind;
+  if (query.kind == kLexeme) {
+    std::string prefix = make_token_prefix(
+        key_index, query.is_prefix ? query.lexeme.substr(0, kMaxTokenSize) : query.lexeme);
+    if (query.is_prefix) prefix.pop_back();
+    terms.push_back({make_prefix_range(prefix)});
+  } else if (query.kind == kOr) {
+    SearchTerm alternatives;
+    for (const SearchQuery& operand : query.operands) {
+      std::vector<SearchTerm> operand_terms;
+      append_lexeme_terms(operand_terms, key_index, operand);
+      if (operand_terms.empty()) return;
+      std::ranges::move(operand_terms[0], std::back_inserter(alternatives));
+    }
+    terms.push_back(std::move(alternatives));
+  } else if (query.kind != kNot && terms.size() < kMaxTermCount) {
+    for (const SearchQuery& operand : query.operands)
+      append_lexeme_terms(terms, key_index, operand);
   }
 }
 
@@ -149,6 +176,8 @@ std::string_view get_token_row_key(std::string_view entry_key) {
 void append_token_terms(std::vector<SearchTerm>& terms, const IndexDefinition& index,
                         std::size_t key_index, SearchOperator search_operator, const Value& value) {
   if (value.get_heap_size() >= Value::kLargeSize) return;
+  if (index.keys[key_index].strategy == KeyStrategy::kLexemes)
+    return append_lexeme_terms(terms, key_index, decode_search_query(value));
   const bool is_disjunction =
       search_operator == SearchOperator::kOverlaps || search_operator == SearchOperator::kHasAnyKey;
   const std::size_t max_size = terms.size() + kMaxTermCount;

@@ -362,9 +362,9 @@ using DdlStatement =
                  Drop, Truncate, AlterTable, Rename, Comment, LockTable, Vacuum, ChangeExtensions,
                  CreateRoutine, AlterRoutine, DropRoutine, CreateTrigger, DefinePolicy,
                  ChangeTableRule, EnableTableRules, CreateRole, AlterRole, DropRole, Grant,
-                 CreateSchema, DropSchema, CommentOnSchema, CreateEnum, AddEnumLabel, AlterType,
-                 DropType, CommentOnType, SetSchemaOwner, SetSessionDefault, AlterDefaultPrivileges,
-                 ChangeHierarchy, RefreshView, Reindex>;
+                 CreateSchema, DropSchema, CommentOnSchema, CreateEnum, AddEnumLabel,
+                 RenameEnumLabel, ChangeCast, AlterType, DropType, CommentOnType, SetSchemaOwner,
+                 SetSessionDefault, AlterDefaultPrivileges, ChangeHierarchy, RefreshView, Reindex>;
 
 }  // namespace ast
 }  // namespace holdfast::sql

@@ -39,6 +39,22 @@ struct AddEnumLabel {
   std::optional<std::string> neighbor;  // Absent: the last label.
 };
 
+struct RenameEnumLabel {
+  RelationName name;
+  std::string old_label;
+  std::string new_label;
+};
+
+// CREATE CAST ... WITH INOUT, or DROP CAST.
+struct ChangeCast {
+  TypeName source_type;
+  TypeName target_type;
+  bool is_assignment = false;
+  bool is_implicit = false;
+  bool is_drop = false;
+  bool if_exists = false;
+};
+
 // RENAME TO, SET SCHEMA or OWNER TO.
 struct AlterType {
   RelationName name;

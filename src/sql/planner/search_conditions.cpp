@@ -31,6 +31,9 @@ std::optional<SearchOperator> find_search_operator(KeyStrategy strategy, std::st
       if (name == "@>" || name == "=") return kContains;
       if (name == "&&") return kOverlaps;
       break;
+    case KeyStrategy::kLexemes:
+      if (name == "@@") return kMatches;
+      break;
     case KeyStrategy::kTrigrams:
       if (name == "~~" || name == "~~*") return kMatches;
       break;

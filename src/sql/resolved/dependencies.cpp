@@ -1,5 +1,6 @@
 #include "sql/resolved/dependencies.h"
 
+#include "sql/catalog/extensions.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolved/tree_walk.h"
 #include "sql/types/type_info.h"
@@ -36,6 +37,8 @@ class DependencyCollector {
       add_column(expression.arguments[0]->type.row_type->table_id, field->number);
     } else if (const auto* cast = expression.find_node<resolved::Cast>()) {
       if (cast->domain_id != kNoObject) dependencies_.relation_ids.insert(cast->domain_id);
+    } else if (expression.has_node<resolved::Call>()) {
+      dependencies_.extensions.insert(get_owning_extension(get_callee(expression)));
     } else if (const auto* call = expression.find_node<resolved::RoutineCall>()) {
       dependencies_.routine_ids.insert(call->routine_id);
     } else if (const auto* constant = expression.find_node<resolved::Constant>()) {
@@ -96,6 +99,7 @@ TreeDependencies list_unresolved_dependencies(const std::optional<Refusal>& refu
 }  // namespace
 
 void TreeDependencies::add_type(TypeId type) {
+  extensions.insert(get_owning_extension(type));
   if (!is_user_type(type)) return;
   (has_row_elements(type) ? relation_ids : enum_ids).insert(get_definition_id(type));
 }

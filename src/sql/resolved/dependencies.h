@@ -20,6 +20,7 @@ struct TreeDependencies {
   std::set<ObjectId> primary_key_table_ids;
 
   std::set<ObjectId> routine_ids;
+  std::set<std::string_view> extensions;
 
   // Adds the definition of `type`, if that is a user type.
   void add_type(TypeId type);

@@ -5,16 +5,20 @@
 #include <map>
 #include <utility>
 
+#include <fmt/format.h>
 #include "common/fiber.h"
 #include "common/scoped_assignment.h"
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/routines.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/function_registry.h"
+#include "sql/parser/ordered_set_aggregates.h"
 #include "sql/parser/sql_text.h"
 #include "sql/resolved/row_types.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolved/tree_printer.h"
+#include "sql/types/range.h"
 #include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
 
@@ -153,9 +157,11 @@ class NodePrinter {
   void operator()(const resolved::Call& node) {
     const Function& function = get_function(node.function_id);
     if (node.syntax == resolved::CallSyntax::kOperator)
-      return print_operator(expression_, function.name);
+      return print_operator(expression_, format_operator_name(function));
     if (node.syntax == resolved::CallSyntax::kSpecial && print_special_call(function.name)) return;
-    print_call(format_identifier(function.name));
+    if (is_anonymous_range_type(function.result_type))
+      return print_call(format_value_type(expression_.type, printer_.context.catalog));
+    print_call(format_qualifier(function) + format_identifier(function.name));
   }
 
   void operator()(const resolved::RoutineCall& node) {
@@ -184,11 +190,14 @@ class NodePrinter {
   }
 
   void operator()(const resolved::AggregateCall& node) {
-    printer_.append_text(format_identifier(get_function(node.function_id).name),
+    printer_.append_text(format_qualifier(get_function(node.function_id)),
+                         format_identifier(get_function(node.function_id).name),
                          node.is_distinct ? "(DISTINCT " : "(", arguments_.empty() ? "*" : "");
-    print_arguments();
+    const bool is_ordered_set = is_ordered_set_aggregate(get_function(node.function_id).name);
+    if (!is_ordered_set) print_arguments();
+    if (is_ordered_set && arguments_.size() > 1) print_expression(printer_, arguments_[0]);
     if (!node.order_by.empty()) {
-      printer_.append_text(" ORDER BY ");
+      printer_.append_text(is_ordered_set ? ") WITHIN GROUP (ORDER BY " : " ORDER BY ");
       print_sort_keys(printer_, node.is_distinct ? match_arguments(node.order_by) : node.order_by);
     }
     if (node.filter != nullptr) {
@@ -275,7 +284,7 @@ class NodePrinter {
     const ImplicitCasts array_casts = get_cast_visibility(function, *arguments_[1]);
     print_operation([&] {
       print_operand(expression_, 0, get_cast_visibility(function, *arguments_[0]));
-      printer_.append_text(" ", function.name, node.is_all ? " ALL (" : " ANY (");
+      printer_.append_text(" ", format_operator_name(function), node.is_all ? " ALL (" : " ANY (");
       print_expression(printer_, arguments_[1], array_casts);
       // Without the cast, the operator would be applied to each row of the subquery.
       if (const ResolvedExpression& array = get_printed_node(printer_, arguments_[1], array_casts);
@@ -425,6 +434,16 @@ class NodePrinter {
   }
 
   // Prints the operands of `call`, with `symbol` before the last.
+  [[nodiscard]] std::string format_qualifier(const Function& function) const {
+    return format_extension_qualifier(get_owning_extension(function), printer_.context.catalog);
+  }
+
+  [[nodiscard]] std::string format_operator_name(const Function& function) const {
+    const std::string qualifier = format_qualifier(function);
+    return qualifier.empty() ? std::string(function.name)
+                             : fmt::format("OPERATOR({}{})", qualifier, function.name);
+  }
+
   void print_operator(const ResolvedExpression& call, std::string_view symbol) {
     const Function& function = get_callee(call);
     const std::size_t last_index = call.arguments.size() - 1;

@@ -5,12 +5,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/catalog/user_types.h"
+#include "sql/parser/ordered_set_aggregates.h"
 #include "sql/resolved/tree_walk.h"
 #include "sql/resolver/coercion.h"
 #include "sql/resolver/collation_derivation.h"
 #include "sql/resolver/expression_resolver.h"
 #include "sql/resolver/record_types.h"
 #include "sql/resolver/routine_resolver.h"
+#include "sql/types/range.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -48,6 +51,8 @@ class CallResolver {
           sqlstate::kTooManyArguments,
           fmt::format("cannot pass more than {} arguments to a function", kMaxArgumentCount));
     }
+    if (ResolvedPtr call = try_resolve_range_constructor())
+      return check_plain_call(std::move(call));
     if (ResolvedPtr call = try_resolve_routine_call(scope_, node_, location_))
       return check_plain_call(std::move(call));
     const auto* window_function =
@@ -63,6 +68,7 @@ class CallResolver {
     std::erase_if(arguments, [](const ResolvedPtr& argument) {
       return argument->has_node<resolved::Parameter>() && argument->type.id == TypeId::kVoid;
     });
+    if (node_.name == "assign_subscript" && arguments.size() > 2) coerce_assignment(arguments);
     const bool is_set_returning = !overloads.empty() && overloads.front().is_set_returning();
     ResolvedPtr call = is_set_returning
                            ? make_set_returning_call(state_, node_.name, arguments, location_)
@@ -89,6 +95,38 @@ class CallResolver {
     using enum resolved::CallSyntax;
     return make_call(state_, select_function(state_, node_.name, arguments, location_),
                      node_.has_special_syntax ? kSpecial : kFunction, arguments, location_);
+  }
+
+  void coerce_assignment(ResolvedList& arguments) {
+    const TypeId type = arguments[0]->type.id;
+    const bool is_array = is_array_type(type);
+    if (!is_array && type != TypeId::kJsonb)
+      throw_error(sqlstate::kDatatypeMismatch, "cannot subscript type " + format_type_name(type));
+    if (is_array && arguments.size() > 3) throw_unsupported("a multidimensional array");
+    arguments[1] = coerce_argument(state_, arguments[1], is_array ? get_element_type(type) : type,
+                                   "a subscripted assignment", location_);
+    for (ResolvedPtr& subscript : std::span(arguments).subspan(2)) {
+      if (is_array || subscript->type.id == TypeId::kInt4)
+        subscript = coerce_argument(state_, subscript, is_array ? TypeId::kInt4 : TypeId::kText,
+                                    "a subscript", location_);
+    }
+  }
+
+  ResolvedPtr try_resolve_range_constructor() {
+    if (node_.arguments.size() < 2 || !state_.context.functions.find_functions(node_.name).empty())
+      return nullptr;
+    CatalogReader& catalog = state_.context.catalog;
+    const std::optional<TypeId> type = find_type(node_.schema, node_.name, catalog);
+    const TablePtr domain =
+        type && is_row_type(*type) ? catalog.find_table(get_definition_id(*type)) : nullptr;
+    if (!domain || domain->kind != RelationKind::kDomain || domain->columns.empty() ||
+        !is_anonymous_range_type(domain->columns[0].type_id))
+      return nullptr;
+    const ResolvedList arguments = resolve_expressions(scope_, node_.arguments);
+    return make_call(state_,
+                     select_function(state_, get_type_info(domain->columns[0].type_id).name,
+                                     arguments, location_),
+                     resolved::CallSyntax::kFunction, arguments, location_);
   }
 
   // As in PostgreSQL, a type's name is also a function that casts to it.
@@ -118,6 +156,9 @@ class CallResolver {
   }
 
   ResolvedPtr make_aggregate_call() {
+    if (is_ordered_set_aggregate(node_.name) &&
+        (node_.order_by.empty() || node_.order_by[0].expression != node_.arguments.back()))
+      throw_error(sqlstate::kWrongObjectType, "WITHIN GROUP is required for " + node_.name);
     const ResolvedPtr call = make_function_call(resolve_expressions(scope_, node_.arguments));
     if (node_.arguments.empty() && !node_.is_star) {
       throw_error(
@@ -263,7 +304,6 @@ ResolvedPtr make_set_returning_call(ResolverState& state, std::string_view name,
 ResolvedPtr resolve_keyword_function(const ResolverState& state, const ast::KeywordFunction& node,
                                      ast::Location location) {
   std::string_view name = node.name;
-  if (name == "current_time") throw_unsupported("CURRENT_TIME, of type time with time zone,");
   if (name == "current_timestamp") name = "now";
   if (name == "current_catalog") name = "current_database";
   if (name == "user" || name == "current_role") name = "current_user";

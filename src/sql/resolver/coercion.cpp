@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <absl/functional/function_ref.h>
+#include "sql/catalog/extensions.h"
 #include "sql/resolver/collation_derivation.h"
 #include "sql/resolver/literals.h"
 #include "sql/resolver/record_types.h"
@@ -45,6 +47,48 @@ ResolvedPtr apply_cast(ResolverState& state, ResolvedPtr expression, ResolvedTyp
                        {expression}, collate->location);
 }
 
+bool has_declared_cast(const ResolverState& state, TypeId source, TypeId target,
+                       CastContext context) {
+  const TypeId type = std::max(source, target);
+  const auto definition =
+      is_enum_type(type) ? state.context.catalog.find_enum(get_definition_id(type)) : std::nullopt;
+  return definition && std::ranges::any_of(definition->casts, [&](const EnumCast& cast) {
+           return cast.source_type == source && cast.target_type == target &&
+                  (context == CastContext::kImplicit ? cast.is_implicit : cast.is_assignment);
+         });
+}
+
+// The implicit casts of CREATE CAST apply if no overload accepts `types`, and in a comparison with
+// an untyped literal.
+ResolvedCall select_overload(
+    const ResolverState& state, std::span<const TypeId> types,
+    absl::FunctionRef<ResolvedCall(std::span<const TypeId>)> resolve_call) {
+  std::vector<TypeId> cast_types(types.begin(), types.end());
+  std::ranges::replace_if(
+      cast_types,
+      [&](TypeId type) {
+        return has_declared_cast(state, type, TypeId::kText, CastContext::kImplicit);
+      },
+      TypeId::kText);
+  try {
+    if (!std::ranges::equal(types, cast_types)) {
+      ResolvedCall call = resolve_call(types);
+      if (call.function->comparison_kind == ComparisonKind::kNone || types[0] == types[1])
+        return call;
+    }
+  } catch (const SqlException& exception) {
+    if (exception.get_error().sqlstate != sqlstate::kUndefinedFunction) throw;
+  }
+  ResolvedCall call = resolve_call(cast_types);
+  const std::string_view extension = get_owning_extension(*call.function);
+  if (!requires_extension(*call.function) || state.context.catalog.find_extension(extension))
+    return call;
+  throw SqlException(
+      {.sqlstate = sqlstate::kUndefinedFunction,
+       .message = fmt::format("function or operator {} does not exist", call.function->name),
+       .hint = fmt::format("Run CREATE EXTENSION \"{}\".", extension)});
+}
+
 [[noreturn]] void throw_undefined_cast(TypeId source, TypeId target, ast::Location location) {
   throw_error_at(
       location, sqlstate::kCannotCoerce,
@@ -56,7 +100,8 @@ ResolvedPtr apply_cast(ResolverState& state, ResolvedPtr expression, ResolvedTyp
 ResolvedPtr try_coerce(ResolverState& state, const ResolvedPtr& expression, ResolvedType target,
                        CastContext context) {
   if (expression->type.id != TypeId::kUnknown &&
-      !state.context.functions.find_cast(expression->type.id, target.type_id, context)) {
+      !state.context.functions.find_cast(expression->type.id, target.type_id, context) &&
+      !has_declared_cast(state, expression->type.id, target.type_id, context)) {
     return nullptr;
   }
   return apply_cast(state, expression, target, {.is_explicit = context == CastContext::kExplicit});
@@ -148,14 +193,19 @@ ResolvedPtr make_call(ResolverState& state, const ResolvedCall& call, resolved::
 ResolvedCall select_function(const ResolverState& state, std::string_view name,
                              const ResolvedList& arguments, ast::Location location) {
   return call_with_location(location, [&] {
-    return state.context.functions.resolve_function(name, get_types(arguments));
+    return select_overload(state, get_types(arguments), [&](std::span<const TypeId> types) {
+      return state.context.functions.resolve_function(name, types);
+    });
   });
 }
 
 ResolvedCall select_operator(const ResolverState& state, std::string_view name, TypeId left_type,
                              TypeId right_type, ast::Location location) {
   return call_with_location(location, [&] {
-    return state.context.functions.resolve_operator(name, left_type, right_type);
+    return select_overload(
+        state, std::array{left_type, right_type}, [&](std::span<const TypeId> types) {
+          return state.context.functions.resolve_operator(name, types[0], types[1]);
+        });
   });
 }
 

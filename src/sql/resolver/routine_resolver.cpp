@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/routines.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/parser/error_location.h"
@@ -158,7 +159,10 @@ ResolvedPtr try_resolve_routine_call(NameScope& scope, const ast::FunctionCall& 
   const auto is_builtin = [](const RoutinePtr& routine) {
     return routine->language == RoutineLanguage::kInternal;
   };
-  if (node.may_be_builtin && std::ranges::all_of(routines, is_builtin)) return nullptr;
+  const std::span<const Function> overloads = state.context.functions.find_functions(node.name);
+  const bool is_hidden = routines.empty() && !overloads.empty() && requires_extension(overloads[0]);
+  if (node.may_be_builtin && !is_hidden && std::ranges::all_of(routines, is_builtin))
+    return nullptr;
   catalog.check_schema_exists(node.schema);
 
   ResolvedList arguments = resolve_expressions(scope, node.arguments);
@@ -173,7 +177,7 @@ ResolvedPtr try_resolve_routine_call(NameScope& scope, const ast::FunctionCall& 
     if (std::ranges::none_of(routines, is_builtin) || node.is_procedure)
       throw_call_error(candidate ? sqlstate::kWrongObjectType : sqlstate::kUndefinedFunction,
                        "does not exist", node, arguments, location);
-    if (node.may_be_builtin) return nullptr;
+    if (node.argument_names.empty() && !node.is_variadic) return nullptr;
     throw_unsupported("a named or VARIADIC argument of this built-in function");
   }
   if ((candidate->routine->kind == RoutineKind::kProcedure) != node.is_procedure) {

@@ -133,7 +133,7 @@ Value get_view_definition(Arguments arguments, const CallContext& context) {
   const TablePtr view = context.argument_types[0] == TypeId::kText
                             ? get_named_table(catalog, arguments[0].get_string())
                             : catalog.find_table(get_object_id(arguments[0]));
-  if (!view || view->kind != RelationKind::kView) return {};
+  if (!view || view->view_query.is_empty()) return {};
   return Value::from_string(format_view_definition(
       *view, {catalog, *context.execution, get_optional_flag(arguments, 1)}));
 }

@@ -147,6 +147,10 @@ void emit_stored_dependencies(VirtualScan& scan, const TableDefinition& table) {
 }
 
 void generate_pg_depend(VirtualScan& scan) {
+  if (const auto extension = scan.catalog.find_extension("citext")) {
+    for (const TypeId type : {TypeId::kCitext, TypeId::kCitextArray})
+      emit_dependency(scan, make_type_address(type), {"pg_extension", extension->id}, "e");
+  }
   for (const RoutinePtr& routine : scan.catalog.list_stored_routines()) {
     emit_schema_dependency(scan, {"pg_proc", routine->id}, routine->schema);
     for (const DependencyEntry& entry : list_dependencies(*routine)) {

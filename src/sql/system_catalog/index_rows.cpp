@@ -146,11 +146,6 @@ void generate_pg_constraint(VirtualScan& scan) {
 }
 
 // Each B-tree class is also a hash class. PostgreSQL has no fixed OIDs for most of them.
-std::int64_t get_operator_class_oid(const OperatorClass& entry, bool is_hash) {
-  constexpr std::int64_t kFirstOid = 10000;
-  return kFirstOid + 2 * (&entry - get_operator_classes().data()) + (is_hash ? 1 : 0);
-}
-
 void generate_pg_opclass(VirtualScan& scan) {
   for (const OperatorClass& entry : get_operator_classes()) {
     for (const bool is_hash : {false, true}) {

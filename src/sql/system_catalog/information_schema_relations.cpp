@@ -62,6 +62,7 @@ TypeDescriptor describe_type(TypeId type, TypeModifier modifier) {
     case kDate:
       return {.datetime_precision = Value::from_integer(0)};
     case kTime:
+    case kTimeTz:
     case kTimestamp:
     case kTimestampTz:
       return {.datetime_precision =

@@ -2,6 +2,7 @@
 
 #include "sql/catalog/oid_input.h"
 #include "sql/catalog/virtual_tables.h"
+#include "sql/parser/name_text.h"
 #include "sql/parser/sql_text.h"
 #include "sql/system_catalog/definition_text.h"
 #include "sql/system_catalog/virtual_scan.h"
@@ -17,6 +18,9 @@ Value format_unnamed_oid(const Value& oid) {
 }
 
 Value find_regclass(Arguments arguments, const CallContext& context) {
+  if (const auto names = parse_identifier_list(arguments[0].get_string(), '.');
+      !names || names->empty())
+    return {};
   const ast::RelationName name =
       parse_relation_name(arguments[0].get_string(), context.execution->database_name);
   CatalogReader catalog(*context.execution);

@@ -95,9 +95,9 @@ void emit_class(VirtualScan& scan, const RelationEntry& entry, const TableDefini
        {"relnamespace", scan.get_schema_id(entry.schema)},
        {"reltype", table != nullptr ? make_row_type(entry.id) : TypeId::kUnspecified},
        {"relowner", is_virtual ? kInitialRoleId : scan.get_owner().id},
-       {"relam", is_table                             ? kHeapAccessMethodOid
-                 : entry.kind == RelationKind::kIndex ? index_method_oid
-                                                      : 0},
+       {"relam", is_table && (table == nullptr || !table->is_partitioned()) ? kHeapAccessMethodOid
+                 : entry.kind == RelationKind::kIndex                       ? index_method_oid
+                                                                            : 0},
        {"relfilenode", tree_id},
        {"reltuples", Value::from_float(static_cast<float>(row_count))},
        {"relhasindex", table != nullptr && !table->indexes.empty()},

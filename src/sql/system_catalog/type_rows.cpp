@@ -1,9 +1,11 @@
 // The virtual tables about types.
 
 #include <array>
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/resolved/deparser.h"
 #include "sql/system_catalog/virtual_scan.h"
+#include "sql/types/operator_classes.h"
 #include "sql/types/range.h"
 
 namespace holdfast::sql {
@@ -13,6 +15,9 @@ void generate_pg_collation(VirtualScan& scan) {
   for (std::size_t index = 0; index < kCollationOids.size(); ++index) {
     const auto collation = static_cast<Collation>(index);
     const bool is_builtin = collation == Collation::kUcsBasic || collation == Collation::kCUtf8;
+    const Value locale = is_builtin || collation == Collation::kDefault
+                             ? Value()
+                             : Value::from_string(get_collation_name(collation));
     scan.emit_row({{"oid", kCollationOids[index]},
                    {"collname", get_collation_name(collation)},
                    {"collnamespace", kCatalogSchemaOid},
@@ -21,7 +26,9 @@ void generate_pg_collation(VirtualScan& scan) {
                                     : is_builtin                     ? "b"
                                                                      : "c"},
                    {"collisdeterministic", true},
-                   {"collencoding", -1}});
+                   {"collencoding", -1},
+                   {"collcollate", locale},
+                   {"collctype", locale}});
   }
 }
 
@@ -82,7 +89,7 @@ void emit_domain(VirtualScan& scan, const TableDefinition& domain) {
        {"typnamespace", scan.get_schema_id(domain.schema)},
        {"typowner", scan.get_owner().id},
        {"typlen", base_type.length},
-       {"typtype", "d"},
+       {"typtype", is_anonymous_range_type(get_declared_type(value)) ? "r" : "d"},
        {"typcategory", std::string(1, to_integer(base_type.category))},
        {"typisdefined", true},
        {"typdelim", ","},
@@ -98,7 +105,12 @@ void emit_domain(VirtualScan& scan, const TableDefinition& domain) {
 
 void generate_pg_type(VirtualScan& scan) {
   for (const TypeInfo& type : get_all_types()) {
-    emit_type(scan, type, ObjectId{kCatalogSchemaOid}, kInitialRoleId);
+    const std::string_view extension = get_owning_extension(type.id);
+    if (extension.empty()) {
+      emit_type(scan, type, ObjectId{kCatalogSchemaOid}, kInitialRoleId);
+    } else if (const auto installed = scan.catalog.find_extension(extension)) {
+      emit_type(scan, type, installed->schema.id, kInitialRoleId);
+    }
   }
   for (const EnumDefinition& type : scan.catalog.list_enums()) {
     emit_user_type(scan, make_enum_type(type.id), type.schema, type.name);
@@ -112,10 +124,31 @@ void generate_pg_type(VirtualScan& scan) {
 }
 
 void generate_pg_range(VirtualScan& scan) {
+  for (const TablePtr& domain : scan.catalog.list_type_relations(RelationKind::kDomain)) {
+    const TypeId type = get_declared_type(domain->columns[0]);
+    if (!is_anonymous_range_type(type)) continue;
+    const TypeId subtype = find_range_type(type)->subtype;
+    scan.emit_row({{"rngtypid", make_row_type(domain->id)},
+                   {"rngsubtype", subtype},
+                   {"rngsubopc", get_operator_class_oid(*find_default_operator_class(subtype))}});
+  }
   for (const RangeType& type : kRangeTypes) {
     scan.emit_row({{"rngtypid", type.range_type},
                    {"rngsubtype", type.subtype},
                    {"rngmultitypid", type.multirange_type}});
+  }
+}
+
+void generate_pg_cast(VirtualScan& scan) {
+  for (const EnumDefinition& type : scan.catalog.list_enums()) {
+    for (const EnumCast& cast : type.casts) {
+      const std::string_view context_code = cast.is_assignment ? "a" : "e";
+      scan.emit_row({{"oid", cast.id},
+                     {"castsource", cast.source_type},
+                     {"casttarget", cast.target_type},
+                     {"castcontext", cast.is_implicit ? "i" : context_code},
+                     {"castmethod", "i"}});
+    }
   }
 }
 
@@ -135,13 +168,16 @@ void generate_pg_enum(VirtualScan& scan) {
 
 VirtualTableSources get_type_sources() {
   static constexpr auto kSources = std::to_array<VirtualTableSource>({
+      {2605, "pg_cast", generate_pg_cast,
+       "oid:oid castsource:oid casttarget:oid castfunc:oid castcontext:char castmethod:char"},
       {3456, "pg_collation", generate_pg_collation,
        "oid:oid collname:name collnamespace:oid collowner:oid collprovider:char "
-       "collisdeterministic:bool collencoding:int4"},
+       "collisdeterministic:bool collencoding:int4 collcollate:text? collctype:text?"},
       {3501, "pg_enum", generate_pg_enum,
        "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
       {3541, "pg_range", generate_pg_range,
-       "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid"},
+       "rngtypid:oid rngsubtype:oid rngmultitypid:oid? rngcollation:oid rngsubopc:oid "
+       "rngcanonical:regproc rngsubdiff:regproc"},
       {1247, "pg_type", generate_pg_type,
        "oid:oid typname:name typnamespace:oid typowner:oid typlen:int2 typtype:char "
        "typcategory:char typispreferred:bool typisdefined:bool typdelim:char typrelid:oid "

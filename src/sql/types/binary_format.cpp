@@ -245,6 +245,7 @@ void append_binary_value(std::string& output, TypeId type, const Value& value) {
       break;
     case TypeFamily::kRange:
     case TypeFamily::kString:
+    case TypeFamily::kCaselessString:
     case TypeFamily::kPaddedString:
       if (const TypeCodec* codec = find_type_codec(type))
         return codec->append_binary(output, type, value);

@@ -25,6 +25,7 @@ class BinaryInput {
   // These throw 08P01 at the end of the input.
   std::string_view read_bytes(std::size_t size);
   std::string_view read_terminated_text();
+  std::string_view read_remaining_bytes() { return read_bytes(input_.size()); }
   template <typename T>
   T read_number() {
     std::uint64_t bits = 0;

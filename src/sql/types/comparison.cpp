@@ -8,6 +8,7 @@
 #include "sql/types/key_encoding.h"
 #include "sql/types/numeric.h"
 #include "sql/types/type_info.h"
+#include "sql/types/unicode.h"
 #include "sql/types/value_errors.h"
 
 namespace holdfast::sql {
@@ -81,6 +82,9 @@ int compare_values_by_family(TypeId type, const Value& left, const Value& right)
     case TypeFamily::kString:
       if (type == TypeId::kJson) throw_missing_equality(type);
       return left.get_string().compare(right.get_string());
+    case TypeFamily::kCaselessString:
+      return map_to_lowercase(left.get_string(), Locale::kUnicode)
+          .compare(map_to_lowercase(right.get_string(), Locale::kUnicode));
     case TypeFamily::kPaddedString:
       return ascii::trim_padding(left.get_string())
           .compare(ascii::trim_padding(right.get_string()));

@@ -17,6 +17,7 @@
 #include "sql/types/range.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/type_info.h"
+#include "sql/types/unicode.h"
 
 namespace holdfast::sql {
 namespace {
@@ -156,6 +157,8 @@ void append_ascending_value(std::string& output, TypeId type, const Value& value
       return append_float(output, value.get_float());
     case TypeFamily::kString:
       return append_string(output, value.get_string());
+    case TypeFamily::kCaselessString:
+      return append_string(output, map_to_lowercase(value.get_string(), Locale::kUnicode));
     case TypeFamily::kPaddedString:
       return append_string(output, ascii::trim_padding(value.get_string()));
     case TypeFamily::kInterval: {

@@ -16,6 +16,29 @@ namespace {
                         quote_input(text), format_type_name(type));
 }
 
+// Accepts the prefixes 0x, 0o and 0b, and an underscore before a digit.
+template <typename T>
+T parse_formatted_integer(std::string_view text, TypeId type) {
+  std::string_view input = ascii::trim_spaces(text);
+  std::string digits = ascii::consume_sign(input) ? "-" : "";
+  int base = 10;
+  for (const auto& [prefix, prefix_base] : {std::pair("0x", 16), {"0o", 8}, {"0b", 2}}) {
+    if (ascii::equals_ignoring_case(input.substr(0, 2), prefix)) base = prefix_base;
+  }
+  if (input.starts_with('_')) throw_invalid_input(type, text);
+  for (input.remove_prefix(base == 10 ? 0 : 2); !input.empty(); input.remove_prefix(1)) {
+    ascii::consume_character(input, '_');
+    if (input.empty() || ascii::get_hex_value(input[0]) < 0) throw_invalid_input(type, text);
+    digits.push_back(input[0]);
+  }
+  T number{};
+  const auto [end, error] =
+      std::from_chars(digits.data(), digits.data() + digits.size(), number, base);
+  if (error == std::errc::result_out_of_range) throw_input_out_of_range(type, text);
+  if (error != std::errc() || *end != '\0') throw_invalid_input(type, text);
+  return number;
+}
+
 template <typename T>
 T parse_padded_number(std::string_view text, TypeId type) {
   std::string_view input = ascii::trim_spaces(text);
@@ -23,8 +46,12 @@ T parse_padded_number(std::string_view text, TypeId type) {
   T number{};
   const auto [end, error] = std::from_chars(input.data(), input.data() + input.size(), number);
   if (error == std::errc::result_out_of_range) throw_input_out_of_range(type, text);
-  if (error != std::errc() || end != input.data() + input.size()) throw_invalid_input(type, text);
-  return number;
+  if (error == std::errc() && end == input.data() + input.size()) return number;
+  if constexpr (std::is_integral_v<T>) {
+    if (type != TypeId::kOid && type != TypeId::kXid8)
+      return parse_formatted_integer<T>(text, type);
+  }
+  throw_invalid_input(type, text);
 }
 
 template <typename Float>

@@ -49,6 +49,11 @@ constexpr auto kClasses = std::to_array<OperatorClass>({
     {"multirange_ops", kAnyMultirange},
     {"range_ops", kAnyRange},
     {"varbit_ops", kVarbit},
+    {"citext_ops", kCitext},
+    {"citext_pattern_ops", kCitext, false, kBtree, Strategy::kOrdered, "citext"},
+    {"timetz_ops", kTimeTz},
+    {"tsvector_ops", kTsVector, true, kGin, Strategy::kLexemes},
+    {"tsvector_ops", kTsVector, true, kGist, Strategy::kLexemes},
     {"array_ops", kAnyArray, true, kGin, Strategy::kElements},
     {"jsonb_ops", kJsonb, true, kGin, Strategy::kJsonKeysAndPaths},
     {"jsonb_path_ops", kJsonb, false, kGin, Strategy::kJsonPaths},
@@ -66,6 +71,11 @@ constexpr auto kClasses = std::to_array<OperatorClass>({
 }  // namespace
 
 std::span<const OperatorClass> get_operator_classes() { return kClasses; }
+
+std::int64_t get_operator_class_oid(const OperatorClass& entry, bool is_hash) {
+  constexpr std::int64_t kFirstOid = 10000;
+  return kFirstOid + 2 * (&entry - kClasses.data()) + (is_hash ? 1 : 0);
+}
 
 const OperatorClass* find_operator_class(IndexMethod method, std::string_view name) {
   const auto* match = std::ranges::find_if(kClasses, [&](const OperatorClass& entry) {

@@ -20,6 +20,8 @@ struct OperatorClass {
 };
 
 std::span<const OperatorClass> get_operator_classes();
+// `entry` is an element of get_operator_classes().
+std::int64_t get_operator_class_oid(const OperatorClass& entry, bool is_hash = false);
 // These return null if there is no match. A hash index has the classes of a B-tree.
 const OperatorClass* find_operator_class(IndexMethod method, std::string_view name);
 const OperatorClass* find_default_operator_class(TypeId type,

@@ -13,9 +13,8 @@ namespace {
 constexpr char kInclusiveLowerFlag = 1;
 constexpr char kInclusiveUpperFlag = 2;
 
-// Every subtype but numeric is an integer, which compare_values() recognizes by itself.
 int compare_elements(const Value& left, const Value& right) {
-  return compare_values(TypeId::kNumeric, left, right);
+  return compare_values(get_element_order_type(left), left, right);
 }
 
 // Returns the bound at which the complement begins or ends.

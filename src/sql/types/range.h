@@ -24,7 +24,26 @@ inline constexpr auto kRangeTypes = std::to_array<RangeType>({
     {TypeId::kDateRange, TypeId::kDateMultirange, TypeId::kDate},
     {TypeId::kInt8Range, TypeId::kInt8Multirange, TypeId::kInt8},
     {TypeId::kNumericRange, TypeId::kNumericMultirange, TypeId::kNumeric},
+    {TypeId::kUuidRange, TypeId::kUuidMultirange, TypeId::kUuid},
+    {TypeId::kTimeRange, TypeId::kTimeMultirange, TypeId::kTime},
+    {TypeId::kFloat8Range, TypeId::kFloat8Multirange, TypeId::kFloat8},
 });
+
+// CREATE TYPE AS RANGE defines a domain over such a type.
+constexpr bool is_anonymous_range_type(TypeId type) {
+  return type == TypeId::kUuidRange || type == TypeId::kTimeRange || type == TypeId::kFloat8Range;
+}
+
+// Returns a type with the order of `element`, a value of any subtype. A numeric is a string only if
+// it is not finite or has more than 18 digits, so none has the size of a UUID.
+inline TypeId get_element_order_type(const Value& element) {
+  using enum Value::Kind;
+  const Value::Kind kind = element.get_kind();
+  if (kind == kInteger) return TypeId::kInt8;
+  if (kind == kFloat) return TypeId::kFloat8;
+  return kind != kSmallNumeric && element.get_string().size() == 16 ? TypeId::kUuid
+                                                                    : TypeId::kNumeric;
+}
 
 // Returns null unless `type` is a range or a multirange type.
 constexpr const RangeType* find_range_type(TypeId type) {

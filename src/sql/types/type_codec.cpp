@@ -31,6 +31,17 @@ const TypeCodec* find_type_codec(TypeId type) {
       return &kMacAddressCodec;
     case TypeId::kRowId:
       return &kRowIdCodec;
+    case TypeId::kRegconfig:
+    case TypeId::kRegdictionary:
+      return &kSearchObjectCodec;
+    case TypeId::kTsVector:
+      return &kSearchDocumentCodec;
+    case TypeId::kTsQuery:
+      return &kSearchQueryCodec;
+    case TypeId::kTimeTz:
+      return &kZonedTimeCodec;
+    case TypeId::kJsonPath:
+      return &kJsonPathCodec;
     default:
       break;
   }

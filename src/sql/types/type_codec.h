@@ -24,6 +24,11 @@ extern const TypeCodec kMacAddressCodec;
 extern const TypeCodec kMultirangeCodec;
 extern const TypeCodec kNetworkCodec;
 extern const TypeCodec kRangeCodec;
+extern const TypeCodec kSearchDocumentCodec;
+extern const TypeCodec kSearchObjectCodec;
+extern const TypeCodec kSearchQueryCodec;
+extern const TypeCodec kZonedTimeCodec;
+extern const TypeCodec kJsonPathCodec;
 
 // Returns null for a type whose formats wire_format.h implements itself.
 const TypeCodec* find_type_codec(TypeId type);

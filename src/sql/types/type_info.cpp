@@ -100,6 +100,32 @@ constexpr auto kTypes = std::to_array<TypeInfo>({
   {kInt8Multirange, "int8multirange", "int8multirange", -1, Category::kRange,
    Family::kRange, false, kInt8MultirangeArray},
   {kRowId, "tid", "tid", 6, Category::kUserDefined, Family::kString, false, kRowIdArray},
+  {kTimeTz, "timetz", "time with time zone", 12, Category::kDateTime,
+   Family::kString, false, kTimeTzArray},
+  {kTsVector, "tsvector", "tsvector", -1, Category::kUserDefined,
+   Family::kString, false, kTsVectorArray},
+  {kTsQuery, "tsquery", "tsquery", -1, Category::kUserDefined,
+   Family::kString, false, kTsQueryArray},
+  {kRegconfig, "regconfig", "regconfig", 4, Category::kUserDefined,
+   Family::kString, false, kRegconfigArray},
+  {kRegdictionary, "regdictionary", "regdictionary", 4, Category::kUserDefined,
+   Family::kString, false, kRegdictionaryArray},
+  {kJsonPath, "jsonpath", "jsonpath", -1, Category::kUserDefined,
+   Family::kString, false, kJsonPathArray},
+  {kCitext, "citext", "citext", -1, Category::kString,
+   Family::kCaselessString, false, kCitextArray},
+  {kUuidRange, "pg_uuid_range", "pg_uuid_range", -1, Category::kRange,
+   Family::kRange, false, kUuidRangeArray},
+  {kUuidMultirange, "pg_uuid_multirange", "pg_uuid_multirange", -1, Category::kRange,
+   Family::kRange, false, kUuidMultirangeArray},
+  {kTimeRange, "pg_time_range", "pg_time_range", -1, Category::kRange,
+   Family::kRange, false, kTimeRangeArray},
+  {kTimeMultirange, "pg_time_multirange", "pg_time_multirange", -1, Category::kRange,
+   Family::kRange, false, kTimeMultirangeArray},
+  {kFloat8Range, "pg_float8_range", "pg_float8_range", -1, Category::kRange,
+   Family::kRange, false, kFloat8RangeArray},
+  {kFloat8Multirange, "pg_float8_multirange", "pg_float8_multirange", -1, Category::kRange,
+   Family::kRange, false, kFloat8MultirangeArray},
   make_pseudo_info(kAny, "any", "\"any\""),
   make_pseudo_info(kAnyArray, "anyarray", "anyarray"),
   make_pseudo_info(kVoid, "void", "void"),
@@ -163,6 +189,22 @@ constexpr auto kTypes = std::to_array<TypeInfo>({
   make_array_info(kInt8RangeArray, "_int8range", "int8range[]", kInt8Range),
   make_array_info(kInt8MultirangeArray, "_int8multirange", "int8multirange[]", kInt8Multirange),
   make_array_info(kRowIdArray, "_tid", "tid[]", kRowId),
+  make_array_info(kTimeTzArray, "_timetz", "time with time zone[]", kTimeTz),
+  make_array_info(kTsVectorArray, "_tsvector", "tsvector[]", kTsVector),
+  make_array_info(kTsQueryArray, "_tsquery", "tsquery[]", kTsQuery),
+  make_array_info(kRegconfigArray, "_regconfig", "regconfig[]", kRegconfig),
+  make_array_info(kRegdictionaryArray, "_regdictionary", "regdictionary[]", kRegdictionary),
+  make_array_info(kJsonPathArray, "_jsonpath", "jsonpath[]", kJsonPath),
+  make_array_info(kCitextArray, "_citext", "citext[]", kCitext),
+  make_array_info(kUuidRangeArray, "_pg_uuid_range", "pg_uuid_range[]", kUuidRange),
+  make_array_info(kUuidMultirangeArray, "_pg_uuid_multirange", "pg_uuid_multirange[]",
+                  kUuidMultirange),
+  make_array_info(kTimeRangeArray, "_pg_time_range", "pg_time_range[]", kTimeRange),
+  make_array_info(kTimeMultirangeArray, "_pg_time_multirange", "pg_time_multirange[]",
+                  kTimeMultirange),
+  make_array_info(kFloat8RangeArray, "_pg_float8_range", "pg_float8_range[]", kFloat8Range),
+  make_array_info(kFloat8MultirangeArray, "_pg_float8_multirange", "pg_float8_multirange[]",
+                  kFloat8Multirange),
   make_array_info(kXid8Array, "_xid8", "xid8[]", kXid8),
 });
 // clang-format on
@@ -183,9 +225,9 @@ constexpr auto kTypeIndexes = [] {
   return indexes;
 }();
 
-constexpr auto kUnsupportedTypeNames = std::to_array<std::string_view>(
-    {"box", "circle", "jsonpath", "line", "lseg", "macaddr8", "money", "path", "point", "polygon",
-     "regrole", "timetz", "tsquery", "tsvector", "xid", "xml"});
+constexpr auto kUnsupportedTypeNames =
+    std::to_array<std::string_view>({"box", "circle", "line", "lseg", "macaddr8", "money", "path",
+                                     "point", "polygon", "regrole", "xid", "xml"});
 
 // PostgreSQL adds the size of its length header to length and numeric modifiers.
 constexpr std::int32_t kModifierOffset = 4;
@@ -285,7 +327,8 @@ bool is_oid_alias_type(TypeId type) {
 }
 
 bool is_comparable_type(TypeId type) {
-  return type != kJson && type != kJsonArray && type != kVoid;
+  return type != kJson && type != kJsonArray && type != kVoid && type != kJsonPath &&
+         type != kJsonPathArray;
 }
 
 std::string format_type_name(TypeId type, TypeModifier modifier) {
@@ -309,6 +352,7 @@ std::string format_type_name(TypeId type, TypeModifier modifier) {
       return fmt::format("{}({},{})", name, precision, scale);
     }
     case kTime:
+    case kTimeTz:
     case kTimestamp:
     case kTimestampTz:
       return name.insert(name.find(' '), fmt::format("({})", modifier));
@@ -348,6 +392,7 @@ TypeModifier pack_type_modifier(TypeId type, std::span<const std::int32_t> modif
       return (precision << 16 | (scale & 0x7FF)) + kModifierOffset;
     }
     case kTime:
+    case kTimeTz:
     case kTimestamp:
     case kTimestampTz:
       check_modifier_count(1);

@@ -38,7 +38,8 @@ enum class TypeFamily : std::uint8_t {
   kFloat,
   kNumeric,
   kString,
-  kPaddedString,  // char(n): trailing spaces are insignificant.
+  kPaddedString,    // char(n): trailing spaces are insignificant.
+  kCaselessString,  // citext.
   kInterval,
   kJsonb,
   kArray,

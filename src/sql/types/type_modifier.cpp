@@ -8,6 +8,7 @@
 #include "sql/types/type_info.h"
 #include "sql/types/utf8.h"
 #include "sql/types/value_errors.h"
+#include "sql/types/zoned_time.h"
 
 namespace holdfast::sql {
 namespace {
@@ -61,6 +62,10 @@ Value apply_type_modifier(TypeId type, TypeModifier modifier, const Value& value
       return apply_bit_length(type, static_cast<std::size_t>(modifier), value, is_explicit_cast);
     case TypeId::kNumeric:
       return apply_numeric_modifier(unpack_numeric_modifier(modifier), value);
+    case TypeId::kTimeTz: {
+      const auto [time, offset] = decode_zoned_time(value);
+      return encode_zoned_time({round_microseconds(time, modifier), offset});
+    }
     case TypeId::kTime:
     case TypeId::kTimestamp:
     case TypeId::kTimestampTz:

@@ -13,7 +13,7 @@ SELECT range_agg(span), range_intersect_agg(span), unnest(range_agg(span)) FROM 
 SELECT int4range(1, 2) + int4range(3, 4)
 SELECT int4range(1, 9) - int4range(3, 4)
 SELECT int4range(1, 2) && int8range(1, 2)
-SELECT rngtypid::regtype, rngsubtype::regtype, typtype, typcategory FROM pg_range JOIN pg_type ON oid IN (rngtypid, rngmultitypid) ORDER BY oid
+SELECT rngtypid::regtype, rngsubtype::regtype, typtype, typcategory FROM pg_range JOIN pg_type ON oid IN (rngtypid, rngmultitypid) WHERE oid < 9000 ORDER BY oid
 CREATE TABLE sales (id int PRIMARY KEY, seat int, legs int4range, state text, EXCLUDE USING gist (seat WITH =, legs WITH &&) WHERE (state <> 'void'))
 CREATE EXTENSION btree_gist
 CREATE TABLE sales (id int PRIMARY KEY, seat int, legs int4range, state text DEFAULT 'sold', EXCLUDE USING gist (legs WITH &&, seat WITH =) WHERE (state <> 'void'))

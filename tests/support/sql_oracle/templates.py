@@ -61,7 +61,7 @@ SCALAR_TEMPLATES = split_templates(
     {any} <= {any}; {string} < {string}; {string} = {string}; {time} < {time}; {time} = {time};
     {number}::int2; {number}::int4; {number}::int8; {number}::float8; {number}::float4;
     {number}::numeric; {number}::numeric(5,2); {any}::text; {any}::varchar(3); {any}::char(5);
-    {any}::int4; {any}::bool; {any}::numeric; {any}::date; {any}::timestamp; {any}::timestamptz;
+    {text}::int4; {any}::bool; {any}::numeric; {any}::date; {any}::timestamp; {any}::timestamptz;
     {any}::interval; {any}::uuid; {any}::jsonb; {any}::float8; {text}::bytea; {text}::int4[];
     {time}::timestamp(0); {timestamp}::time; coalesce({any}, {any}); nullif({number}, {number});
     greatest({number}, {number}); least({time}, {time}); coalesce({string}, {string});

@@ -75,8 +75,11 @@ class Converter {
   ast::Select convert_select_body(const SelectStmt& statement);
   void append_group_keys(const List* list, ast::ExpressionList& keys);
   ast::Insert convert_insert(const InsertStmt& statement);
-  ast::OnConflict convert_on_conflict(const OnConflictClause& clause);
-  std::vector<ast::Assignment> convert_assignments(const List* list);
+  ast::OnConflict convert_on_conflict(const OnConflictClause& clause, const RangeVar& table);
+  void add_subscript_assignment(std::vector<ast::Assignment>& assignments, const ResTarget& target,
+                                const RangeVar& table);
+  std::vector<ast::Assignment> convert_assignments(const List* list,
+                                                   const RangeVar* table = nullptr);
   ast::ExpressionPtr convert_assigned_row(const Node* source);
   std::vector<ast::SelectItem> convert_select_items(const List* list);
   std::vector<ast::FromItemPtr> convert_from_items(const List* list);

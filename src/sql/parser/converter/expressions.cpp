@@ -6,6 +6,7 @@
 #include <set>
 #include "common/check.h"
 #include "sql/parser/converter/converter.h"
+#include "sql/parser/ordered_set_aggregates.h"
 
 namespace holdfast::sql::converter {
 namespace {
@@ -16,9 +17,7 @@ bool is_builtin_name(const std::vector<std::string>& names) {
   // The helper functions of information_schema are told apart by their prefix.
   const std::string_view schema =
       names.back().starts_with("_pg_") ? "information_schema" : "pg_catalog";
-  // PostgreSQL's dumps name the schema of the extension uuid-ossp.
-  return names.size() == 1 || (names.size() == 2 && names.front() == schema) ||
-         names == std::vector<std::string>{"public", "uuid_generate_v4"};
+  return names.size() == 1 || (names.size() == 2 && names.front() == schema);
 }
 
 // Returns the name of a built-in operator or collation without its schema.
@@ -30,6 +29,8 @@ std::string get_builtin_name(const List* list, std::string_view object_kind, Sql
 }
 
 std::string get_operator_name(const List* list) {
+  // An extension can be in any schema, and the operand types select its operator.
+  if (const std::vector<std::string> names = get_strings(list); names.size() == 2) return names[1];
   return get_builtin_name(list, "operator", sqlstate::kUndefinedFunction);
 }
 
@@ -366,7 +367,6 @@ ast::ExpressionPtr Converter::convert_subquery(const SubLink& link) {
 }
 
 ast::ExpressionPtr Converter::convert_function_call(const FuncCall& call) {
-  reject_feature_if(call.agg_within_group, "WITHIN GROUP");
   const ast::RelationName name = make_relation_name(get_strings(call.funcname));
   ast::FunctionCall converted{.name = name.name,
                               .arguments = convert_expressions(call.args),
@@ -388,6 +388,10 @@ ast::ExpressionPtr Converter::convert_function_call(const FuncCall& call) {
   if (std::set(names.begin(), names.end()).size() != names.size())
     throw_error_at(call.location, sqlstate::kSyntaxError, "argument name used more than once");
   if (!names.empty() && name.name == "make_interval") order_interval_arguments(converted);
+  const bool is_ordered_set = is_ordered_set_aggregate(name.name);
+  reject_feature_if(call.agg_within_group && (!is_ordered_set || converted.order_by.size() != 1),
+                    "this use of WITHIN GROUP");
+  if (call.agg_within_group) converted.arguments.push_back(converted.order_by[0].expression);
   if (call.func_variadic) expand_variadic_array(converted);
   converted.may_be_builtin =
       names.empty() && !converted.is_variadic && is_builtin_name(get_strings(call.funcname));
@@ -516,9 +520,13 @@ ast::TypeName Converter::convert_type_name(const TypeName& type) const {
 std::vector<ast::SortItem> Converter::convert_sort_items(const List* list) {
   std::vector<ast::SortItem> items;
   for (const SortBy* item : get_elements<SortBy>(list)) {
-    reject_feature_if(item->sortby_dir == SORTBY_USING, "ORDER BY USING");
-    items.push_back(
-        make_sort_item(convert_expression(item->node), item->sortby_dir, item->sortby_nulls));
+    SortByDir direction = item->sortby_dir;
+    if (direction == SORTBY_USING) {
+      const std::string name = get_operator_name(item->useOp);
+      reject_feature_if(name != "<" && name != ">", "ORDER BY USING " + name);
+      direction = name == "<" ? SORTBY_ASC : SORTBY_DESC;
+    }
+    items.push_back(make_sort_item(convert_expression(item->node), direction, item->sortby_nulls));
   }
   return items;
 }

@@ -52,12 +52,13 @@ ast::QueryPtr Converter::convert_query(const Node& node) {
     case T_UpdateStmt: {
       const auto& statement = cast_node<UpdateStmt>(&node);
       convert_with_clause(statement.withClause, *query);
-      query->body = ast::Update{.table = convert_relation_name(*statement.relation),
-                                .alias = convert_alias(statement.relation->alias).name,
-                                .assignments = convert_assignments(statement.targetList),
-                                .from = convert_from_items(statement.fromClause),
-                                .where = convert_expression(statement.whereClause),
-                                .returning = convert_select_items(statement.returningList)};
+      query->body =
+          ast::Update{.table = convert_relation_name(*statement.relation),
+                      .alias = convert_alias(statement.relation->alias).name,
+                      .assignments = convert_assignments(statement.targetList, statement.relation),
+                      .from = convert_from_items(statement.fromClause),
+                      .where = convert_expression(statement.whereClause),
+                      .returning = convert_select_items(statement.returningList)};
       break;
     }
     case T_DeleteStmt: {
@@ -184,14 +185,15 @@ ast::Insert Converter::convert_insert(const InsertStmt& statement) {
   }
   if (statement.selectStmt != nullptr) insert.source = convert_query(*statement.selectStmt);
   if (statement.onConflictClause != nullptr) {
-    insert.on_conflict = convert_on_conflict(*statement.onConflictClause);
+    insert.on_conflict = convert_on_conflict(*statement.onConflictClause, *statement.relation);
   }
   return insert;
 }
 
-ast::OnConflict Converter::convert_on_conflict(const OnConflictClause& clause) {
+ast::OnConflict Converter::convert_on_conflict(const OnConflictClause& clause,
+                                               const RangeVar& table) {
   ast::OnConflict converted{.is_update = clause.action == ONCONFLICT_UPDATE,
-                            .assignments = convert_assignments(clause.targetList),
+                            .assignments = convert_assignments(clause.targetList, &table),
                             .where = convert_expression(clause.whereClause),
                             .location = convert_location(clause.location)};
   if (clause.infer != nullptr) {
@@ -207,11 +209,46 @@ ast::OnConflict Converter::convert_on_conflict(const OnConflictClause& clause) {
   return converted;
 }
 
-std::vector<ast::Assignment> Converter::convert_assignments(const List* list) {
+// `SET a[i] = x, a[j] = y` becomes `SET a = assign_subscript(assign_subscript(a, x, i), y, j)`.
+void Converter::add_subscript_assignment(std::vector<ast::Assignment>& assignments,
+                                         const ResTarget& target, const RangeVar& table) {
+  reject_feature_if(target.val->type == T_MultiAssignRef || target.val->type == T_SetToDefault,
+                    "this assignment to an array element");
+  ast::FunctionCall call{.name = "assign_subscript",
+                         .arguments = {nullptr, convert_expression(target.val)}};
+  for (const Node* step : get_elements(target.indirection)) {
+    reject_feature_if(step->type != T_A_Indices || cast_node<A_Indices>(step).is_slice,
+                      "assignment to a slice or to a field of a column");
+    call.arguments.push_back(convert_expression(cast_node<A_Indices>(step).uidx));
+  }
+  auto assignment = std::ranges::find_if(assignments, [&](const ast::Assignment& other) {
+    const auto* other_call = std::get_if<ast::FunctionCall>(&other.value->node);
+    return other.columns[0].name == target.name && other_call != nullptr &&
+           other_call->name == call.name;
+  });
+  if (assignment == assignments.end()) {
+    const ast::ColumnReference column{
+        {table.alias != nullptr ? table.alias->aliasname : table.relname,
+         std::string(target.name)}};
+    assignment = assignments.insert(assignment, {{{target.name, convert_location(target.location)}},
+                                                 ast::make_expression(column)});
+  }
+  call.arguments[0] = assignment->value;
+  assignment->value = ast::make_expression(std::move(call));
+}
+
+std::vector<ast::Assignment> Converter::convert_assignments(const List* list,
+                                                            const RangeVar* table) {
+  constexpr int kMaxSubscriptedCount = 100;  // It bounds the depth of the tree.
   std::vector<ast::Assignment> assignments;
+  int subscripted_count = 0;
   for (const ResTarget* target : get_elements<ResTarget>(list)) {
-    reject_feature_if(target->indirection != nullptr,
-                      "assignment to an array element or to a field of a column");
+    if (target->indirection != nullptr) {
+      reject_feature_if(table == nullptr || ++subscripted_count > kMaxSubscriptedCount,
+                        "this assignment to a part of a column");
+      add_subscript_assignment(assignments, *target, *table);
+      continue;
+    }
     if (target->val == nullptr || target->val->type != T_MultiAssignRef) {
       assignments.push_back({.value = convert_expression(target->val)});
     } else if (const auto& field = cast_node<MultiAssignRef>(target->val); field.colno == 1) {

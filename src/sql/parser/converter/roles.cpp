@@ -67,13 +67,20 @@ std::optional<PrivilegeSet> convert_privileges(const List* list) {
   return privileges;
 }
 
-void check_container_privilege(const GrantStmt& statement, std::string_view privilege_name) {
-  const auto privileges = get_elements<AccessPriv>(statement.privileges);
-  const bool is_revocable = statement.objtype == OBJECT_SCHEMA &&
-                            std::ranges::count(get_strings(statement.objects), "public") == 0;
-  if ((statement.is_grant || is_revocable) && privileges.size() == 1 &&
-      privileges[0]->cols == nullptr && privileges[0]->priv_name == privilege_name) {
-    return;
+// Returns the privileges of ast::Grant for a schema or a database.
+std::optional<PrivilegeSet> convert_container_privileges(const GrantStmt& statement) {
+  const bool is_schema = statement.objtype == OBJECT_SCHEMA;
+  const bool is_revocable =
+      is_schema && std::ranges::count(get_strings(statement.objects), "public") == 0;
+  std::set<std::string> names;
+  for (const AccessPriv* entry : get_elements<AccessPriv>(statement.privileges))
+    names.insert(entry->cols == nullptr ? entry->priv_name : "");
+  const bool is_all = names.empty();
+  const bool has_usage = names.erase(is_schema ? "usage" : "connect") > 0 || is_all;
+  const bool has_create = names.erase("create") > 0 || is_all;
+  if (names.empty() && (statement.is_grant ? has_usage : is_revocable || !has_usage)) {
+    if (!has_usage) return 0;
+    return has_create ? std::nullopt : std::optional(kUsagePrivilege);
   }
   throw SqlException(
       {.sqlstate = sqlstate::kFeatureNotSupported,
@@ -181,7 +188,7 @@ ast::Grant Converter::convert_grant(const GrantStmt& statement) const {
   if (convert_routine_grant(statement, grant)) return grant;
   if (statement.objtype == OBJECT_SCHEMA || statement.objtype == OBJECT_DATABASE) {
     grant.target = statement.objtype == OBJECT_SCHEMA ? Target::kSchema : Target::kDatabase;
-    check_container_privilege(statement, grant.target == Target::kSchema ? "usage" : "connect");
+    grant.privileges = convert_container_privileges(statement);
     grant.container_names = get_strings(statement.objects);
     return grant;
   }

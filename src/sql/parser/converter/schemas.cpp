@@ -14,6 +14,25 @@ ast::RelationName convert_object_name(const void* node) {
 
 bool is_type_or_domain(ObjectType type) { return type == OBJECT_TYPE || type == OBJECT_DOMAIN; }
 
+// The type is a domain over an anonymous range type. Its indexes need no `subtype_diff`.
+ast::CreateTable convert_create_range(const CreateRangeStmt& statement) {
+  std::string subtype;
+  for (const DefElem* option : get_elements<DefElem>(statement.params)) {
+    const std::string name = option->defname;
+    if (name == "subtype_diff" || name == "multirange_type_name") continue;
+    reject_feature_if(
+        name != "subtype" || option->arg == nullptr || option->arg->type != T_TypeName,
+        "this option of a range type");
+    const auto& type = cast_node<TypeName>(option->arg);
+    subtype = type.arrayBounds == nullptr ? get_strings(type.names).back() : "";
+  }
+  reject_feature_if(subtype != "uuid" && subtype != "time" && subtype != "float8",
+                    "a range type with a subtype other than uuid, time or float8");
+  return {.name = convert_object_name(statement.typeName),
+          .columns = {{.name = "value", .type = {"pg_" + subtype + "_range"}}},
+          .kind = RelationKind::kDomain};
+}
+
 }  // namespace
 
 std::optional<ast::DdlStatement> Converter::convert_schema_statement(const Node& node) const {
@@ -110,13 +129,24 @@ std::optional<ast::DdlStatement> Converter::convert_type_statement(const Node& n
                              .name = convert_object_name(statement.typeName),
                              .actions = {convert_domain_action(statement)}};
     }
+    case T_CreateCastStmt: {
+      const auto& statement = cast_node<CreateCastStmt>(&node);
+      reject_feature_if(!statement.inout, "CREATE CAST, except WITH INOUT,");
+      return ast::ChangeCast{
+          convert_type_name(*statement.sourcetype), convert_type_name(*statement.targettype),
+          statement.context != COERCION_EXPLICIT, statement.context == COERCION_IMPLICIT};
+    }
+    case T_CreateRangeStmt:
+      return convert_create_range(cast_node<CreateRangeStmt>(&node));
     case T_CreateEnumStmt: {
       const auto& statement = cast_node<CreateEnumStmt>(&node);
       return ast::CreateEnum{convert_object_name(statement.typeName), get_strings(statement.vals)};
     }
     case T_AlterEnumStmt: {
       const auto& statement = cast_node<AlterEnumStmt>(&node);
-      reject_feature_if(statement.oldVal != nullptr, "ALTER TYPE RENAME VALUE");
+      if (statement.oldVal != nullptr)
+        return ast::RenameEnumLabel{convert_object_name(statement.typeName), statement.oldVal,
+                                    statement.newVal};
       ast::AddEnumLabel add{convert_object_name(statement.typeName), statement.newVal,
                             statement.skipIfNewValExists, statement.newValIsAfter};
       if (statement.newValNeighbor != nullptr) add.neighbor = statement.newValNeighbor;
@@ -154,6 +184,13 @@ std::optional<ast::DdlStatement> Converter::convert_type_statement(const Node& n
     }
     case T_DropStmt: {
       const auto& statement = cast_node<DropStmt>(&node);
+      if (statement.removeType == OBJECT_CAST) {
+        const auto types = get_elements<TypeName>(get_elements<List>(statement.objects)[0]);
+        return ast::ChangeCast{.source_type = convert_type_name(*types[0]),
+                               .target_type = convert_type_name(*types[1]),
+                               .is_drop = true,
+                               .if_exists = statement.missing_ok};
+      }
       if (!is_type_or_domain(statement.removeType)) return std::nullopt;
       ast::DropType drop{.if_exists = statement.missing_ok,
                          .is_cascade = statement.behavior == DROP_CASCADE,

@@ -1,0 +1,308 @@
+#include "sql/text_search/lexemes.h"
+
+#include <algorithm>
+
+#include "common/fiber.h"
+#include "sql/text_search/english.h"
+#include "sql/types/ascii.h"
+#include "sql/types/type_codec.h"
+#include "sql/types/unicode.h"
+#include "sql/types/utf8.h"
+#include "sql/types/value_errors.h"
+
+namespace holdfast::sql {
+namespace {
+
+using Kind = SearchQuery::Kind;
+using std::string_view;
+
+constexpr std::int64_t kUnaccentDictionaryOid = 9101;
+
+// Each measure function returns the size of its token at the start of `text`, or 0.
+
+std::size_t measure_word(string_view text) {
+  std::size_t size = 0;
+  for (string_view rest = text; !rest.empty(); size = text.size() - rest.size()) {
+    const char32_t character = read_code_point(rest);
+    const bool is_diacritic = size > 0 && character >= 0x300 && character < 0x370;
+    if (!is_diacritic && !is_in_class(character, CharacterClass::kAlphanumeric, Locale::kUnicode))
+      break;
+  }
+  return size;
+}
+
+bool is_alphanumeric(char character) {
+  return ascii::is_letter(character) || ascii::is_digit(character);
+}
+bool has_only_digits(string_view text) { return std::ranges::all_of(text, ascii::is_digit); }
+
+// Matches ASCII words, with one of `separators` between each two.
+std::size_t measure_name(string_view text, string_view separators) {
+  std::size_t size = 0;
+  for (string_view rest = text; !ascii::consume_while(rest, is_alphanumeric).empty();
+       rest.remove_prefix(1)) {
+    size = text.size() - rest.size();
+    if (rest.substr(0, 1).find_first_of(separators) != 0) break;
+  }
+  return size;
+}
+
+std::size_t measure_host(string_view text) {
+  string_view host = text.substr(0, measure_name(text, ".-_"));
+  for (std::size_t offset = 0; (offset = host.find_last_of(".-_")) != string_view::npos;
+       host = host.substr(0, offset)) {
+    if (host[offset] != '.' || host.size() - offset < 3 ||
+        !std::ranges::all_of(host.substr(offset + 1), ascii::is_letter))
+      continue;
+    string_view rest = text.substr(host.size());
+    const bool has_port =
+        ascii::consume_character(rest, ':') && !ascii::consume_digits(rest).empty();
+    return has_port ? text.size() - rest.size() : host.size();
+  }
+  return 0;
+}
+
+std::size_t measure_email(string_view text) {
+  const std::size_t user_size = measure_name(text, ".-_");
+  if (user_size == 0 || !text.substr(user_size).starts_with('@')) return 0;
+  const std::size_t host_size = measure_host(text.substr(user_size + 1));
+  return host_size == 0 ? 0 : user_size + 1 + host_size;
+}
+
+// Also matches a version number.
+std::size_t measure_number(string_view text) {
+  string_view rest = text;
+  const auto consume_part = [&](string_view prefix) {
+    if (!rest.starts_with(prefix) || rest.size() == prefix.size() ||
+        !ascii::is_digit(rest[prefix.size()]))
+      return false;
+    rest.remove_prefix(prefix.size());
+    return !ascii::consume_digits(rest).empty();
+  };
+  if (std::ranges::none_of(std::array{"", "-", "+"}, consume_part)) return 0;
+  while (consume_part(".")) continue;
+  std::ranges::any_of(std::array{"e", "E", "e-", "E-", "e+", "E+"}, consume_part);
+  const std::size_t size = text.size() - rest.size();
+  return has_only_digits(text.substr(0, size)) && measure_word(text) > size ? 0 : size;
+}
+
+std::size_t measure_file_path(string_view text) {
+  const std::size_t root_size = text.starts_with('/') ? 1 : 0;
+  const std::size_t size = root_size + measure_name(text.substr(root_size), "./-_");
+  const std::size_t offset = text.substr(0, size).find_first_of("./-_");
+  return size > root_size && offset < size && (text[offset] == '.' || text[offset] == '/') ? size
+                                                                                           : 0;
+}
+
+// Matches an XML tag, an entity or the scheme of a URL.
+std::size_t measure_markup(string_view text) {
+  string_view rest = text;
+  if (ascii::consume_character(rest, '<')) {
+    if (rest.substr(0, 1).find_first_of("/?!") == 0) rest.remove_prefix(1);
+    const std::size_t end = text.find_first_of("<>", 1);
+    const bool has_name = rest.starts_with("--") || (!rest.empty() && ascii::is_letter(rest[0]));
+    return has_name && end != string_view::npos && text[end] == '>' ? end + 1 : 0;
+  }
+  const bool is_entity = ascii::consume_prefix(rest, "&#") || ascii::consume_character(rest, '&');
+  const bool is_match = !ascii::consume_while(rest, is_alphanumeric).empty() &&
+                        ascii::consume_prefix(rest, is_entity ? ";" : "://");
+  return is_match ? text.size() - rest.size() : 0;
+}
+
+struct LexemeList {
+  SearchConfiguration configuration;
+  std::vector<std::string> lexemes;
+
+  void add_token(string_view token) {
+    lexemes.push_back(map_to_lowercase(token, Locale::kUnicode));
+  }
+
+  void add_word(string_view word) {
+    add_token(word);
+    std::string& lexeme = lexemes.back();
+    if (configuration == SearchConfiguration::kEnglish &&
+        std::ranges::none_of(word, ascii::is_digit))
+      lexeme = is_english_stop_word(lexeme) ? "" : stem_english_word(lexeme);
+  }
+
+  // These three return the size of the consumed text.
+
+  std::size_t add_url(string_view text, std::size_t host_size) {
+    string_view rest = text.substr(host_size);
+    string_view path = ascii::consume_while(rest, [](char character) {
+      return character > ' ' && string_view("\"<>\\^`{|}").find(character) == string_view::npos;
+    });
+    if (path.size() < 2 || path[0] != '/') path = "";
+    if (!path.empty()) add_token(text.substr(0, host_size + path.size()));
+    add_token(text.substr(0, host_size));
+    if (!path.empty()) add_token(path);
+    return host_size + path.size();
+  }
+
+  std::size_t add_compound_word(string_view text) {
+    std::size_t size = measure_word(text);
+    std::vector parts = {text.substr(0, size)};
+    while (text.substr(size).starts_with('-')) {
+      const string_view part = text.substr(size + 1, measure_word(text.substr(size + 1)));
+      if (has_only_digits(part)) break;
+      size += 1 + parts.emplace_back(part).size();
+    }
+    if (parts.size() > 1) add_word(text.substr(0, size));
+    for (const string_view part : parts) add_word(part);
+    // A hyphen after a compound word is no sign.
+    return parts.size() > 1 && text.substr(size).starts_with('-') ? size + 1 : size;
+  }
+
+  std::size_t add_next_tokens(string_view text) {
+    if (ascii::is_space(text[0])) return 1;
+    if (const std::size_t size = measure_markup(text); size > 0) return size;
+    if (const std::size_t size = measure_host(text); size > measure_email(text))
+      return add_url(text, size);
+    for (const auto measure_token : {measure_email, measure_number, measure_file_path}) {
+      if (const std::size_t size = measure_token(text); size > 0) {
+        add_token(text.substr(0, size));
+        return size;
+      }
+    }
+    return measure_word(text) > 0 ? add_compound_word(text) : get_character_prefix(text, 1).size();
+  }
+};
+
+// The gaps count the stop words that were removed at each end of a phrase.
+struct NormalizedQuery {
+  SearchQuery query;
+  int leading_gap = 0;
+  int trailing_gap = 0;
+};
+
+SearchQuery expand_operand(SearchConfiguration configuration, const SearchQuery& operand,
+                           Kind conjunction) {
+  SearchQuery query;
+  int distance = 0;
+  for (std::string& lexeme : list_lexemes(configuration, operand.lexeme)) {
+    ++distance;
+    if (lexeme.empty()) continue;
+    query = combine_queries(conjunction, std::move(query),
+                            {.kind = Kind::kLexeme,
+                             .lexeme = std::move(lexeme),
+                             .weight_mask = operand.weight_mask,
+                             .is_prefix = operand.is_prefix},
+                            std::exchange(distance, 0));
+  }
+  return query;
+}
+
+NormalizedQuery normalize_node(SearchConfiguration configuration, const SearchQuery& node,
+                               Kind conjunction) {
+  check_stack_depth();
+  if (node.operands.empty()) return {expand_operand(configuration, node, conjunction)};
+  NormalizedQuery left = normalize_node(configuration, node.operands[0], conjunction);
+  if (node.kind == Kind::kNot)
+    return {negate_query(std::move(left.query)), left.leading_gap, left.trailing_gap};
+  NormalizedQuery right = normalize_node(configuration, node.operands[1], conjunction);
+  const bool has_left = left.query.kind != Kind::kEmpty;
+  const bool has_right = right.query.kind != Kind::kEmpty;
+  if (node.kind != Kind::kPhrase && !(has_left && has_right)) return has_left ? left : right;
+  const int distance = left.trailing_gap + node.distance + right.leading_gap;
+  SearchQuery query =
+      combine_queries(node.kind, std::move(left.query), std::move(right.query), distance);
+  if (node.kind != Kind::kPhrase) return {std::move(query)};
+  return {std::move(query), has_left ? left.leading_gap : distance,
+          has_right ? right.trailing_gap : distance};
+}
+
+// A Value of regconfig or regdictionary is the name.
+Value parse_object_name(TypeId type, string_view text, const FormatSettings& /*settings*/) {
+  if (type == TypeId::kRegconfig)
+    return Value::from_string(
+        parse_search_configuration(text) == SearchConfiguration::kSimple ? "simple" : "english");
+  if (text != "unaccent" && !text.ends_with(".unaccent"))
+    throw_unsupported("text search dictionary " + quote_input(text));
+  return Value::from_string(text);
+}
+
+Value read_object_id(TypeId type, BinaryInput& input) {
+  const auto oid = input.read_number<std::uint32_t>();
+  if (type == TypeId::kRegdictionary) {
+    input.require_format(oid == kUnaccentDictionaryOid, "unknown dictionary");
+    return Value::from_string("unaccent");
+  }
+  const bool is_simple = oid == static_cast<std::uint32_t>(SearchConfiguration::kSimple);
+  input.require_format(
+      is_simple || oid == static_cast<std::uint32_t>(SearchConfiguration::kEnglish),
+      "unknown configuration");
+  return Value::from_string(is_simple ? "simple" : "english");
+}
+
+void append_object_id(std::string& output, TypeId type, const Value& value) {
+  append_big_endian(output,
+                    type == TypeId::kRegconfig
+                        ? static_cast<std::int64_t>(parse_search_configuration(value.get_string()))
+                        : kUnaccentDictionaryOid,
+                    4);
+}
+
+}  // namespace
+
+const TypeCodec kSearchObjectCodec{parse_object_name,
+                                   [](std::string& output, TypeId, const Value& value,
+                                      const FormatSettings&) { output += value.get_string(); },
+                                   read_object_id, append_object_id};
+
+SearchConfiguration parse_search_configuration(string_view name) {
+  ascii::consume_prefix(name, "pg_catalog.");
+  if (name.size() > 2 && name.starts_with('"') && name.ends_with('"'))
+    name = name.substr(1, name.size() - 2);
+  if (ascii::equals_ignoring_case(name, "english")) return SearchConfiguration::kEnglish;
+  if (ascii::equals_ignoring_case(name, "simple")) return SearchConfiguration::kSimple;
+  throw_unsupported("text search configuration " + quote_input(name));
+}
+
+std::vector<std::string> list_lexemes(SearchConfiguration configuration, string_view text) {
+  LexemeList list{configuration};
+  while (!text.empty()) {
+    const std::size_t word_size = measure_word(text);
+    text.remove_prefix(word_size > kMaxLexemeSize
+                           ? word_size
+                           : list.add_next_tokens(truncate_utf8(text, kMaxLexemeSize)));
+    check_value_size(list.lexemes.size() * sizeof(std::string));
+  }
+  return std::move(list.lexemes);
+}
+
+SearchQuery normalize_query(SearchConfiguration configuration, const SearchQuery& query,
+                            Kind conjunction) {
+  return normalize_node(configuration, query, conjunction).query;
+}
+
+SearchQuery parse_web_query(string_view text) {
+  constexpr string_view kSeparators = "\" \t\n\r\f\v!&|()<:";
+  SearchQuery alternatives;
+  SearchQuery conjunction;
+  bool is_negated = false;
+  while (true) {
+    text.remove_prefix(std::min(text.size(), text.find_first_not_of(kSeparators.substr(1))));
+    if (text.empty())
+      return combine_queries(Kind::kOr, std::move(alternatives), std::move(conjunction));
+    if (ascii::consume_character(text, '-')) {
+      is_negated = !is_negated;
+      continue;
+    }
+    const bool is_quoted = ascii::consume_character(text, '"');
+    const string_view term = text.substr(0, text.find_first_of(is_quoted ? "\"" : kSeparators));
+    text.remove_prefix(term.size());
+    if (is_quoted) ascii::consume_character(text, '"');
+    if (!is_quoted && !is_negated && conjunction.kind != Kind::kEmpty && !text.empty() &&
+        ascii::equals_ignoring_case(term, "or")) {
+      alternatives =
+          combine_queries(Kind::kOr, std::move(alternatives), std::exchange(conjunction, {}));
+      continue;
+    }
+    const SearchQuery operand{.kind = Kind::kLexeme, .lexeme = std::string(term)};
+    conjunction =
+        combine_queries(Kind::kAnd, std::move(conjunction),
+                        std::exchange(is_negated, false) ? negate_query(operand) : operand);
+  }
+}
+
+}  // namespace holdfast::sql

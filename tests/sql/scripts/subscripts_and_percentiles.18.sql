@@ -1,0 +1,17 @@
+CREATE TABLE coaches (id int PRIMARY KEY, seats int2[], codes varchar(2)[], options jsonb);
+INSERT INTO coaches VALUES (1, '{1,2}', '{a}', '{"a": [1]}'), (2, NULL, NULL, NULL);
+UPDATE coaches AS coach SET seats[1] = 7.6, options['a'][2]['b'] = '5', seats[4] = seats[1], options['c'] = NULL RETURNING *;
+INSERT INTO coaches VALUES (1) ON CONFLICT (id) DO UPDATE SET seats[0] = excluded.id RETURNING seats;
+UPDATE coaches SET codes[1] = 'abc';
+UPDATE coaches SET seats[NULL] = 1;
+UPDATE coaches SET seats = '{}', seats[1] = 1;
+UPDATE coaches SET options['a'][-9] = '1';
+UPDATE coaches SET id[1] = 1;
+CREATE VIEW delays AS SELECT percentile_cont(0.4) WITHIN GROUP (ORDER BY minutes DESC) AS continuous, percentile_disc(ARRAY[0, 0.5, NULL, 1]) WITHIN GROUP (ORDER BY minutes) FILTER (WHERE minutes > 1) AS discrete, mode() WITHIN GROUP (ORDER BY minutes), percentile_cont(0.9) WITHIN GROUP (ORDER BY minutes * interval '1 minute') FROM unnest('{9,1,4,NULL,4,2}'::int[]) minutes;
+SELECT * FROM delays;
+SELECT percentile_cont(2) WITHIN GROUP (ORDER BY 1);
+SELECT percentile_disc(0.5, 1);
+SELECT id FROM coaches ORDER BY id USING >;
+SELECT parse_ident(' A . "b""C"'), parse_ident('a.b()', false), pg_size_bytes('1.5 kB'), '-0x_8000'::int2, '1_000'::int8;
+SELECT '1__0'::int;
+SELECT string_to_table('a,,b', ',', ''), string_to_table('ab', NULL);
