@@ -38,6 +38,10 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
                                           : nullptr) {
     for (const auto& [name, cursor] : scope.routine_cursors_) cursor_names_.push_back(name);
     const Session& session = scope.session_;
+    if (session.distribution) {
+      ++session.distribution->subtransaction_depth;
+      operation_mark_ = session.distribution->mark_operations();
+    }
     if (session.transaction->keeps_every_lock()) return;
     const SavepointNumber number = session.transaction->get_savepoint_number(
         session.counters->savepoint_count + ++scope.subtransaction_count_);
@@ -46,10 +50,15 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
     if (!session.attempt.is_resumed()) first_released_number_ = number;
   }
 
+  ~StepSavepoint() override {
+    if (scope_.session_.distribution) --scope_.session_.distribution->subtransaction_depth;
+  }
+
   void roll_back() override {
     DataAccess& access = scope_.access_;
     Session& session = scope_.session_;
     session.handle->forget_locks();
+    if (session.distribution) session.distribution->roll_back_operations(operation_mark_);
     access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
       TransactionManager& manager = access.get_manager();
       if (!session.transaction->keeps_every_lock())
@@ -67,6 +76,7 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
  private:
   StatementScope& scope_;
   WriteId first_write_id_;
+  std::size_t operation_mark_ = 0;
   SavepointNumber first_released_number_{UINT64_MAX};
   std::unique_ptr<Settings> settings_;
   std::vector<std::string> cursor_names_;

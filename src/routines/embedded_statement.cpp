@@ -242,7 +242,8 @@ EmbeddedStatement::PlanPtr EmbeddedStatement::make_plan(const VariableScope& sco
       context);
   const sql::StatementPlan& planned = plan->prepared->get_plan();
   plan->transition_trigger_id = get_transition_trigger_id(context);
-  plan->is_simple = is_one_expression(get_syntax(), planned);
+  plan->is_simple = is_one_expression(get_syntax(), planned) &&
+                    plan->prepared->get_route().local_object_name.empty();
   if (planned.columns && !sql::is_call_without_result(get_syntax(), planned)) {
     std::vector<sql::RecordField> fields;
     for (const sql::ResultColumn& column : *planned.columns) {
@@ -315,7 +316,7 @@ std::uint64_t EmbeddedStatement::run_utility(const VariableScope& scope,
                              std::get_if<sql::ast::DdlStatement>(&get_syntax().node)) != nullptr;
   const ScopedAssignment<sql::VariableSource*> use_variables(context.variables,
                                                              has_query ? &resolver : nullptr);
-  return sql::run_nested_utility(get_syntax(), context).row_count.value_or(0);
+  return sql::run_nested_utility(data_, context).row_count.value_or(0);
 }
 
 }  // namespace holdfast::routines

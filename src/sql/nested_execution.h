@@ -19,6 +19,6 @@ std::optional<ExecutionResult> run_nested_plan(PreparedPlan& plan, const ast::St
                                                ExecutionContext& context, RowSink& sink);
 
 // For a statement without a query, other than COPY.
-ExecutionResult run_nested_utility(const ast::Statement& syntax, ExecutionContext& context);
+ExecutionResult run_nested_utility(const StatementData& statement, ExecutionContext& context);
 
 }  // namespace holdfast::sql

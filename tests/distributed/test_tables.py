@@ -163,3 +163,34 @@ def test_connection_to_one_pair_only_reads(database):
                 connection.execute(statement)
         connection.execute("ROLLBACK")
         assert query_value(connection, "SELECT holdfast_shard_key('seats')") == "service_id"
+
+
+def test_routine_runs_on_the_pair_of_its_statements(database):
+    first, second, _ = database.keys
+    with database.open_connection() as connection:
+        connection.execute(
+            """CREATE OR REPLACE FUNCTION add_seat(key int, number int) RETURNS bigint AS $$
+               BEGIN
+                   INSERT INTO stations VALUES (key || '/' || number);
+                   INSERT INTO seats VALUES (key, number);
+                   RETURN (SELECT count(*) FROM seats WHERE service_id = key);
+               EXCEPTION WHEN unique_violation THEN RETURN 0;
+               END $$ LANGUAGE plpgsql;
+               DO $$ BEGIN
+                   ALTER TABLE seats ADD fare int DEFAULT 7;
+                   BEGIN
+                       DROP TABLE stations;
+                       RAISE 'undo';
+                   EXCEPTION WHEN OTHERS THEN END;
+               END $$"""
+        )
+        for key in database.keys:
+            assert query_column(connection, f"SELECT add_seat({key}, generate_series(5, 7))") == [
+                0,
+                6,
+                7,
+            ]
+        with pytest.raises(errors.FeatureNotSupported, match="needs several pairs"):
+            connection.execute(f"SELECT add_seat({first}, 8), add_seat({second}, 8)")
+        assert query_value(connection, "SELECT sum(fare) FROM seats") == 7 * (SEAT_COUNT + 6)
+    assert database.query_each_pair("SELECT count(*) FROM stations") == [6, 6, 6]

@@ -554,6 +554,45 @@ MUTATIONS = {
     "lists: a released key is no longer skipped": [
         ("txn/lock_state.cpp", "if (entry.has_exposed_keys)", "if (false)")
     ],
+    "a commit across pairs needs every vote": [
+        (
+            "request/branch_coordinator.cpp",
+            "(type == postgres::BackendType::kErrorResponse)",
+            "(type == postgres::BackendType::kErrorResponse && "
+            "session_.routing->awaited_calls != AwaitedCalls::kVotes)",
+        )
+    ],
+    "a branch waits while its coordinator's transaction is open": [
+        (
+            "engine/branch_resolver.cpp",
+            "!= TransactionStatus::kAborted",
+            "== TransactionStatus::kUnknown",
+        )
+    ],
+    "a branch without a gateway asks its coordinator": [
+        ("engine/branch_resolver.cpp", "resolve_branches(old_references);", "")
+    ],
+    "a snapshot of one pair hides no prepared version": [
+        (
+            "sql/distribution/distributed_execution.cpp",
+            "context.access.has_hidden_prepared_version()",
+            "false",
+        )
+    ],
+    "a snapshot of all pairs waits for decided branches": [
+        (
+            "request/global_snapshot.cpp",
+            "return has_decided_branch(",
+            "return false && has_decided_branch(",
+        )
+    ],
+    "a snapshot of all pairs pauses commits": [(COMMITS, "if (pause_end &&", "if (false &&")],
+    "a branch undoes a savepoint that another pair rolled back to": [
+        ("request/portable_state.cpp", "if (own_branch.rolled_back_serial)", "if (false)")
+    ],
+    "deadlocks across pairs are broken": [
+        ("distributed/wait_graph.cpp", "verdict.broken_indexes.push_back(index);", "")
+    ],
 }
 
 

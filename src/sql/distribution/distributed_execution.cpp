@@ -1,9 +1,8 @@
 #include "sql/distribution/distributed_execution.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "common/overloaded.h"
 #include "common/scoped_assignment.h"
+#include "sql/catalog/authorizer.h"
 #include "sql/catalog/sequences.h"
 #include "sql/distribution/distributed_tables.h"
 #include "sql/distribution/row_forwarding.h"
@@ -20,6 +19,8 @@ RepeatedStatement make_repetition(const StatementCall& call, Kind kind, Executio
       .text = std::string(call.statement.get_text()),
       .is_inner = call.statement.is_inner(),
       .search_path = std::string(context.search_path),
+      .role_id = context.role_id,
+      .user_name = std::string(context.user_name),
       .parameter_types = {call.parameter_types.begin(), call.parameter_types.end()},
       .is_sole_ddl = context.is_sole_ddl};
   for (const Value& value : call.parameters) append_stored_value(repetition.parameters, value);
@@ -49,14 +50,8 @@ void check_snapshot(const ExecutionContext& context) {
   }
 }
 
-}  // namespace
-
-std::span<const std::string_view> route_statement(const StatementCall& call,
-                                                  const PreparedPlan& plan,
-                                                  std::span<const Value> literals,
-                                                  ExecutionContext& context) {
-  DistributionContext& distribution = *context.distribution;
-  const StatementRoute& route = plan.get_route();
+void check_route(const StatementRoute& route, const ExecutionContext& context) {
+  const DistributionContext& distribution = *context.distribution;
   if (!route.local_object_name.empty() && distribution.is_origin()) {
     throw_not_distributable(route.local_object_name,
                             "It describes one pair. Connect to that pair by its name.");
@@ -68,16 +63,59 @@ std::span<const std::string_view> route_statement(const StatementCall& call,
   if (reads_local_snapshot(context) && route.is_volatile) {
     DistributionContext::require_locks();
   }
-  const bool is_nested = distribution.statement_depth > 1;
-  if (distribution.get_role() == DistributionContext::Role::kInspector ||
-      (!distribution.is_origin() && !is_nested) ||
+}
+
+ExecutionResult run_and_repeat(RepeatedStatement repetition, ExecutionContext& context,
+                               absl::FunctionRef<ExecutionResult()> run_locally) {
+  DistributionContext& distribution = *context.distribution;
+  distribution.require_pair(kFirstPair);
+  const ScopedAssignment choices(distribution.ddl_choices, &repetition.choices);
+  ExecutionResult result = run_locally();
+  distribution.add_operation(std::move(repetition));
+  return result;
+}
+
+}  // namespace
+
+void route_nested_plan(const PreparedPlan& plan, std::span<const Value> parameters,
+                       ExecutionContext& context) {
+  check_route(plan.get_route(), context);
+  if (context.distribution->get_role() != DistributionContext::Role::kInspector &&
+      !require_key_owner(plan.get_route(), plan.get_plan(), parameters, {}, context)) {
+    throw_missing_key(plan.get_route());
+  }
+}
+
+ExecutionResult repeat_nested_utility(const StatementData& statement, ExecutionContext& context,
+                                      absl::FunctionRef<ExecutionResult()> run_locally) {
+  const std::optional<Kind> kind = classify_utility(statement.shape->syntax);
+  if (!kind) return run_locally();
+  if (!context.distribution->is_origin() || context.distribution->is_in_ddl()) {
+    throw_not_distributable("DDL in a routine that a statement of every pair calls");
+  }
+  return run_and_repeat({.kind = *kind,
+                         .text = statement.text,
+                         .search_path = std::string(context.search_path),
+                         .role_id = context.role_id,
+                         .user_name = std::string(context.user_name)},
+                        context, run_locally);
+}
+
+std::span<const std::string_view> route_statement(const StatementCall& call,
+                                                  const PreparedPlan& plan,
+                                                  std::span<const Value> literals,
+                                                  ExecutionContext& context) {
+  DistributionContext& distribution = *context.distribution;
+  const StatementRoute& route = plan.get_route();
+  check_route(route, context);
+  if (!distribution.is_origin() ||
       require_key_owner(route, plan.get_plan(), call.parameters, literals, context)) {
     return {};
   }
-  if (plan.get_plan().can_pause && !is_nested) {
+  if (plan.get_plan().can_pause) {
     return distribution.require_rows(make_repetition(call, Kind::kRead, context));
   }
-  if (!route.is_partitionable_write || is_nested) throw_missing_key(route);
+  if (!route.is_partitionable_write) throw_missing_key(route);
   distribution.require_pair(kFirstPair);  // Two such statements then queue there.
   distribution.add_operation(make_repetition(call, Kind::kWrite, context));
   return {};
@@ -89,22 +127,13 @@ ExecutionResult SqlProcessor::execute_distributed(const Statement& statement,
                                                   const PauseOptions& pause,
                                                   ExecutionContext& context, RowSink& sink) {
   DistributionContext& distribution = *context.distribution;
-  const ScopedAssignment depth(distribution.statement_depth, distribution.statement_depth + 1);
   const auto execute = [&] {
     return execute_on_own_pair(statement, parameter_types, parameters, pause, context, sink);
   };
-  distribution.end_row_batches();
-  const absl::Cleanup end_batches = [&] { distribution.end_row_batches(); };
-
   const std::optional<Kind> kind = classify_utility(statement.data_->shape->syntax);
   if (kind && distribution.is_origin()) {
-    distribution.require_pair(kFirstPair);
-    RepeatedStatement repetition =
-        make_repetition({statement, parameter_types, parameters}, *kind, context);
-    const ScopedAssignment choices(distribution.ddl_choices, &repetition.choices);
-    ExecutionResult result = execute();
-    distribution.add_operation(std::move(repetition));
-    return result;
+    return run_and_repeat(make_repetition({statement, parameter_types, parameters}, *kind, context),
+                          context, execute);
   }
 
   ExecutionResult result;
@@ -140,6 +169,8 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
                                        statement.is_ddl() ? &choices : nullptr);
     const ScopedAssignment search_path(context.search_path,
                                        std::string_view(repetition.search_path));
+    const ScopedAssignment role(context.role_id, repetition.role_id);
+    const ScopedAssignment user_name(context.user_name, std::string_view(repetition.user_name));
     context.is_sole_ddl = repetition.is_sole_ddl;
     if (repetition.kind == Kind::kRead && !statement.is_ddl()) {
       result.fragment_rows =
@@ -168,6 +199,7 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
         result.sequence = {read.sequence_id, read_sequence_position(read.sequence_id, context)};
       },
       [&](const SequenceAssignment& assignment) {
+        const ScopedAssignment role(context.role_id, kInitialRoleId);  // The origin has checked.
         set_sequence_position(assignment.sequence_id, assignment.position.value,
                               assignment.position.is_called, context);
       }};

@@ -21,4 +21,13 @@ std::span<const std::string_view> route_statement(const StatementCall& call,
                                                   std::span<const Value> literals,
                                                   ExecutionContext& context);
 
+// The same for a statement of a routine, which needs all of its rows on this pair.
+void route_nested_plan(const PreparedPlan& plan, std::span<const Value> parameters,
+                       ExecutionContext& context);
+
+// Calls `run_locally` for a utility statement of a routine, and makes the other pairs repeat it if
+// they must.
+ExecutionResult repeat_nested_utility(const StatementData& statement, ExecutionContext& context,
+                                      absl::FunctionRef<ExecutionResult()> run_locally);
+
 }  // namespace holdfast::sql

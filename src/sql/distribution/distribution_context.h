@@ -72,6 +72,9 @@ class DistributionContext final : public IdSource {
   // Has no effect unless is_origin().
   void add_operation(RemoteOperation operation);
   void add_row_change(std::optional<PairIndex> pair, const RowChange& change);
+  // A subtransaction passes the first result to the second function, to take back its operations.
+  [[nodiscard]] std::size_t mark_operations() { return first_open_index_ = operations_.size(); }
+  void roll_back_operations(std::size_t mark) { operations_.resize(first_open_index_ = mark); }
   // Later row changes belong to another statement.
   void end_row_batches() { first_open_index_ = operations_.size(); }
 
@@ -82,8 +85,8 @@ class DistributionContext final : public IdSource {
 
   bool needs_global_snapshot = false;  // Both describe the transaction.
   bool has_global_snapshot = false;
-  // The number of running statements, of which all but the first are nested.
-  int statement_depth = 0;
+  // The number of open exception blocks. They cannot catch the errors of other pairs.
+  int subtransaction_depth = 0;
   // Set while DDL runs. The origin records its choices, and a participant repeats them.
   DdlChoices* ddl_choices = nullptr;
 

@@ -47,6 +47,8 @@ struct RepeatedStatement {
   std::string text;
   bool is_inner = false;  // See Statement::get_inner_statement().
   std::string search_path;
+  RoleId role_id{};  // These two follow SECURITY DEFINER.
+  std::string user_name;
   std::vector<TypeId> parameter_types;
   std::string parameters;  // types/storage_encoding.h
   bool is_sole_ddl = false;

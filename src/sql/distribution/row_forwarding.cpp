@@ -61,6 +61,7 @@ bool route_insertion(const TableDefinition& table, std::span<const Value> row,
   if (table.shard_column != 0 && !distribution.is_in_ddl() && distribution.is_origin()) {
     const PairIndex owner = find_row_owner(table, row, distribution);
     if (owner == distribution.get_own_pair()) return true;
+    if (distribution.subtransaction_depth > 0) distribution.require_pair(owner);
     context.access.abandon_write_list();
     distribution.add_row_change(owner, change);
     return false;
@@ -92,6 +93,10 @@ void forward_change(const TableDefinition& table, std::span<const Value> new_row
   if (context.is_applying_rows) return;
   if (!distribution.is_origin()) {
     throw_not_distributable("a write to a copied table by a statement without a shard key");
+  }
+  if (distribution.subtransaction_depth > 0 && change.old_key &&
+      !table.referencing_foreign_keys.empty()) {
+    throw_not_distributable("changing a referenced copied table in a block with EXCEPTION");
   }
   // One pair numbers the rows of a table that has no primary key.
   if (!change.old_key && table.find_primary_key() == nullptr) distribution.require_pair(kFirstPair);

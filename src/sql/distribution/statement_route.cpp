@@ -142,7 +142,7 @@ bool require_key_owner(const StatementRoute& route, const StatementPlan& plan,
     }
   }
   // The remaining choices only save work, so they yield to a function that needs another pair.
-  if (!owner && !distribution.is_redirected() && distribution.statement_depth <= 1) {
+  if (!owner && !distribution.is_redirected() && context.caller == nullptr) {
     const Value key = route.inserted_key ? evaluator.evaluate_key(*route.inserted_key) : Value();
     if (!key.is_null()) {
       owner = distribution.find_owner(key);
