@@ -206,7 +206,8 @@ void SessionApplier::discard_changes() {
 void apply_session_content(Session& session, const SessionContent& content, TimePoint receive_time,
                            StatementPool& statement_pool, const StreamDictionary& dictionary) {
   const auto get_transaction = [&] {
-    return std::pair(session.transaction->block_state, session.transaction->start_time);
+    return std::tuple(session.transaction->block_state, session.transaction->start_time,
+                      session.routing->transaction_id, session.routing->has_ddl);
   };
   const auto previous_transaction = get_transaction();
   session.apply_changes(content.state, statement_pool, dictionary);

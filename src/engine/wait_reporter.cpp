@@ -15,7 +15,10 @@ constexpr Duration kConfirmationInterval = std::chrono::milliseconds(2);
 // Most waits are for a commit, and end sooner.
 constexpr Duration kMinWaitTime = std::chrono::milliseconds(5);
 constexpr Duration kAnswerTimeout = std::chrono::seconds(1);
-constexpr Duration kReceiverResetInterval = std::chrono::seconds(10);
+// While pairs report to different receivers, nobody sees their cycles. So a pair that alone missed
+// an answer returns soon, and the delay grows only if the first pair keeps failing.
+constexpr Duration kMinReceiverResetDelay = std::chrono::milliseconds(100);
+constexpr Duration kMaxReceiverResetDelay = std::chrono::seconds(10);
 // With many waiters, the searches get at most this part of the write thread, as a divisor.
 constexpr int kSearchTimeDivisor = 20;
 
@@ -122,16 +125,19 @@ void WaitReporter::follow_waits(const Waiter& start, const TransactionRank& rank
 }
 
 bool WaitReporter::send_report() {
-  const TimePoint now = transactions_.scheduler.get_loop().get_time();
-  if (now >= receiver_reset_time_) receiver_index_ = 0;
+  EventLoop& loop = transactions_.scheduler.get_loop();
+  if (loop.get_time() >= receiver_reset_time_) receiver_index_ = 0;
   const auto answers =
       peers_.send_work({{static_cast<PairIndex>(receiver_index_), report_}}, kAnswerTimeout);
   if (answers.empty()) {
     receiver_index_ = (receiver_index_ + 1) % pair_count_;
-    receiver_reset_time_ = now + kReceiverResetInterval;
+    receiver_reset_delay_ =
+        std::clamp(4 * receiver_reset_delay_, kMinReceiverResetDelay, kMaxReceiverResetDelay);
+    receiver_reset_time_ = loop.get_time() + receiver_reset_delay_;
     report_.reporter_id = random_.generate_value<std::uint64_t>();  // The report may still arrive.
     return false;
   }
+  if (receiver_index_ == 0) receiver_reset_delay_ = {};
   const auto verdict = decode_value<WaitVerdict>(answers.begin()->second);
   for (const std::uint32_t index : verdict.broken_indexes) {
     const WaitOrigin& origin = origins_.at(index);

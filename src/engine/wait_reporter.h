@@ -46,6 +46,7 @@ class WaitReporter {
   std::vector<WaitOrigin> origins_;  // Parallel to WaitReport::waits.
   std::size_t receiver_index_ = 0;
   TimePoint receiver_reset_time_;  // From then on, the first pair gets another try.
+  Duration receiver_reset_delay_{};
   Task task_;
 };
 
