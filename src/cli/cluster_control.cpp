@@ -397,7 +397,7 @@ void create_cluster_database(const ClusterLayout& layout, const ClusterStartFlag
 
 // Returns the distributed databases, and then the pairs that are part of none.
 std::vector<std::string> list_database_names(const ClusterLayout& layout,
-                                             const ClusterStatus& status) {
+                                             const ClusterStatus& status) try {
   FleetClient fleet(layout.build_etcd_options());
   const FleetDirectory& directory = fleet.fetch_directory();
   std::vector<std::string> names;
@@ -412,6 +412,8 @@ std::vector<std::string> list_database_names(const ClusterLayout& layout,
     if (!member_names.contains(pair.name)) names.push_back(pair.name);
   }
   return names;
+} catch (const EtcdUnavailableError&) {
+  return layout.read_service_names();
 }
 
 }  // namespace

@@ -72,6 +72,7 @@ class ClusterLayout {
   void store_options() const;
   // Writes a libpq service for each pair, so that no command line needs the password.
   void write_service_file(const std::vector<std::string>& pair_names) const;
+  [[nodiscard]] std::vector<std::string> read_service_names() const;
 
   [[nodiscard]] const ProcessLayout& get_etcd() const { return etcd_; }
   // The pairs and the pool that the cluster is created with. Nodes may move between them later.

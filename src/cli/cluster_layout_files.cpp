@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <fstream>
 
 #include "cli/certificates.h"
 #include "cli/cluster_layout.h"
@@ -81,6 +82,15 @@ void ClusterLayout::write_service_file(const std::vector<std::string>& pair_name
   const std::filesystem::path path = directory_ / kServiceFilePath;
   if (!std::filesystem::exists(path) || read_text_file(path) != content)
     write_private_file(path, content);
+}
+
+std::vector<std::string> ClusterLayout::read_service_names() const {
+  std::vector<std::string> names;
+  std::ifstream file(directory_ / kServiceFilePath);
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with('[')) names.push_back(line.substr(1, line.size() - 2));
+  }
+  return names;
 }
 
 std::string ClusterLayout::format_tls_option(CertificateRole role) const {
