@@ -7,6 +7,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 
 - [What to mirror, and how](mirroring.md)
 - [Commit protocol](commit-protocol.md)
+- [Transactions across pairs](distributed-databases.md)
 - [Where a reply waits for the standby](reply-release.md)
 - [Mirroring read replies, or regenerating them](reply-regeneration.md)
 - [Continuing a query](open-queries.md)

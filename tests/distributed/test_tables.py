@@ -128,6 +128,29 @@ def test_ddl_gives_every_pair_the_same_catalog_or_none(database):
                 connection.execute("INSERT INTO seats SELECT generate_series(1, 9), 9")
 
 
+def test_policies_and_views_apply_on_every_pair(database):
+    with database.open_connection() as connection:
+        connection.execute(
+            """CREATE ROLE clerk LOGIN PASSWORD 'secret';
+               GRANT ALL ON seats TO clerk;
+               ALTER TABLE seats ENABLE ROW LEVEL SECURITY;
+               CREATE POLICY first_seat ON seats USING (seat = 1 AND current_user = 'clerk');
+               CREATE VIEW free_seats AS SELECT * FROM seats WHERE owner IS NULL"""
+        )
+        row_count = query_value(connection, "SELECT count(*) FROM seats WHERE seat = 1")
+        with database.open_connection(user="clerk", password="secret") as clerk:
+            assert query_value(clerk, "SELECT count(*) FROM seats") == row_count
+            assert query_column(clerk, "SELECT seat FROM seats") == [1] * row_count
+            assert clerk.execute("UPDATE seats SET owner = 'Ada'").rowcount == row_count
+            for key in database.keys:
+                with pytest.raises(errors.InsufficientPrivilege):
+                    clerk.execute(f"INSERT INTO seats SELECT unnest(ARRAY[{key}]), 9")
+                update = f"UPDATE free_seats SET seat = 9 WHERE service_id = {key} AND seat = 2"
+                assert connection.execute(update).rowcount == 1
+        assert connection.execute("DELETE FROM free_seats WHERE seat = 9").rowcount == 3
+        assert query_value(connection, "SELECT count(owner) FROM seats") == row_count
+
+
 def test_unsupported_statements_are_refused(database):
     first, second, _ = database.keys
     update = f"UPDATE seats SET service_id = {second}, seat = 9 WHERE service_id = {first}"
@@ -142,6 +165,7 @@ def test_unsupported_statements_are_refused(database):
         "CREATE TABLE t (a int, b int, FOREIGN KEY (a, b) REFERENCES seats)": "from copied table",
         "ALTER TABLE seats ALTER service_id TYPE text": "changing the shard key",
         "ALTER TABLE seats ALTER service_id TYPE int USING -service_id": "changing the shard key",
+        "SELECT pg_create_restore_point('sale')": "pg_create_restore_point",
         "SELECT txid_current()": "txid_current",
         "SELECT (SELECT count(*) FROM pg_locks)": "pg_locks",
         "SELECT last_value FROM pg_sequences": "last_value",

@@ -22,6 +22,7 @@
 #include "storage/manifest.h"
 #include "storage/superblock.h"
 #include "stream/record_writer.h"
+#include "txn/commit_decisions.h"
 #include "txn/data_records.h"
 #include "txn/prepared_transaction_table.h"
 #include "txn/system_trees.h"
@@ -127,6 +128,19 @@ TEST(DurableFormatTest, PinsWalRecords) {
   expect_golden_encoding("wal/system_trees",
                          std::array{kCatalogTree, kDeferredCheckTree, kCommitOutcomeTree,
                                     kMovedRowTree, kFirstUserTree});
+}
+
+TEST(DurableFormatTest, PinsCommitsAcrossPairs) {
+  expect_golden_encoding("distributed/decision_tree", kDecisionTree);
+  expect_golden_encoding("distributed/commit_reference",
+                         CommitReference{.coordinator = PairIndex{3},
+                                         .history_id = HistoryId{77},
+                                         .transaction_id = TransactionId{5000},
+                                         .global_id = GlobalTransactionId{900}});
+  expect_golden_encoding("distributed/commit_decision",
+                         CommitDecision{.transaction_id = TransactionId{5000},
+                                        .global_id = GlobalTransactionId{900},
+                                        .participants = {PairIndex{1}, PairIndex{2}}});
 }
 
 TEST(DurableFormatTest, PinsPreparedTransactions) {
