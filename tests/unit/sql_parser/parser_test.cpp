@@ -170,7 +170,7 @@ TEST(ParserTest, TurnsColumnConstraintsIntoTableConstraints) {
   const auto& key = std::get<ast::ForeignKeyConstraint>(table.constraints[1].node);
   EXPECT_THAT(key.column_names, ElementsAre("b"));
   EXPECT_EQ(key.on_delete, ReferentialAction::kCascade);
-  EXPECT_TRUE(key.is_deferrable && key.is_initially_deferred);
+  EXPECT_TRUE(table.constraints[1].is_deferrable && table.constraints[1].is_initially_deferred);
 }
 
 TEST(ParserTest, ValidatesCopyOptions) {
