@@ -1,9 +1,11 @@
 """Seeded queries for each plan shape, compared with PostgreSQL."""
 
 import os
+import re
 
 import psycopg
 import pytest
+from holdfast_tools.cluster import REPOSITORY_ROOT
 from sql_oracle.comparison import EXACT_ORDER
 from sql_oracle.reports import SCHEMA, ReportGenerator
 
@@ -54,7 +56,32 @@ def test_plan_shape_matches_postgres(holdfast, servers, function_name, seed):
     assert shape_count >= 2
 
 
+@pytest.mark.parametrize("key", ["n / 3", "n % 9001", "nullif(n % 9001, 7)::text"])
+def test_batched_lookups_match_postgres(servers, key):
+    """The keys exceed RowBatch::kMinKeyCount, and repeat within a batch or only between batches."""
+    rows = f"(SELECT n, {key} AS key FROM generate_series(1, 60000) n)"
+    queries = [f"SELECT key, sum(n), count(*) FROM {rows} a GROUP BY key ORDER BY key"] + [
+        f"SELECT count(*), sum(a.n), sum(b.n) FROM {rows} a {kind} JOIN {rows} b "
+        "ON a.key = b.key AND a.n < b.n"
+        for kind in ("INNER", "LEFT", "FULL")
+    ]
+    for size in ("64MB", "1MB"):
+        for query in queries:
+            servers.compare_statement(f"SET work_mem = '{size}'; {query}", EXACT_ORDER)
+    assert not servers.differences, "\n".join(servers.differences[:3])
+
+
 def test_prepared_plan_follows_its_parameter(holdfast):
     query = "EXPLAIN SELECT * FROM events WHERE kind = %s ORDER BY day LIMIT 10"
     for kind, expected_index in [("most", "events_day_idx"), ("rare", "events_kind")] * 2:
         assert expected_index in str(holdfast.execute(query, [kind], prepare=True).fetchall())
+
+
+def test_plans_of_the_manual(holdfast):
+    text = (REPOSITORY_ROOT / "docs" / "large-queries.md").read_text()
+    [example] = re.findall(r"^```sql\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
+    for line in example.splitlines():
+        statement, _, expected_node = line.partition("-- ")
+        cursor = holdfast.execute(statement)
+        if expected_node:
+            assert expected_node in str(cursor.fetchall())

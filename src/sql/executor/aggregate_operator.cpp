@@ -1,7 +1,9 @@
 #include <algorithm>
 
+#include "sql/binder/expression_analysis.h"
 #include "sql/executor/external_sorter.h"
 #include "sql/executor/plan_executor.h"
+#include "sql/executor/row_batch.h"
 #include "sql/functions/function_failure.h"
 #include "sql/types/type_info.h"
 
@@ -55,6 +57,19 @@ class GroupedAggregate {
       evaluate_current_row(group_index);
     } else if (leaf_arguments_->empty() || !leaf_arguments_->front().is_null()) {
       accumulate_arguments(group_index, *leaf_arguments_);
+    }
+  }
+
+  // The new ones among `groups` have no accumulator yet.
+  void prefetch_groups(std::span<const KeyTable::Insertion> groups) const {
+    for (const KeyTable::Insertion& group : groups) {
+      if (group.index < accumulators_.size()) __builtin_prefetch(&accumulators_[group.index]);
+    }
+    for (const KeyTable::Insertion& group : groups) {
+      if (group.index >= accumulators_.size()) continue;
+      const auto* bytes = reinterpret_cast<const char*>(accumulators_[group.index].get());
+      __builtin_prefetch(bytes);
+      __builtin_prefetch(bytes + kAccumulatorSize - 1);
     }
   }
 
@@ -289,6 +304,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
     for (Value& value : key_values_) value.assign_null();
     trim_scratch_string(key_);
     trim_scratch_string(batch_key_);
+    trim_scratch_string(pending_states_);
     trim_scratch_string(row_);
   }
 
@@ -336,6 +352,8 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
   }
 
   void aggregate_adjacent_rows() {
+    const bool shares_slots = node_.phase == AggregatePhase::kFinal;
+    if (has_pending_row_ && shares_slots) restore_slots(pending_states_, slots_, node_.input_slots);
     if (!has_pending_row_ && !read_keyed_row()) return;
     add_group();
     batch_key_ = key_;
@@ -343,6 +361,9 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
       add_current_row(0);
       has_pending_row_ = read_keyed_row();
     } while (has_pending_row_ && key_ == batch_key_);
+    if (!has_pending_row_ || !shares_slots) return;
+    pending_states_.clear();
+    append_slots(pending_states_, slots_, node_.input_slots);
   }
 
   void aggregate_hashed_rows() {
@@ -352,7 +373,46 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
       add_current_row(insertion.index);
       if (insertion.is_new && runtime_.is_hash_table_full(get_table_size()))
         return divert_new_groups();
+      if (node_.reads_ahead && group_keys_.get_key_count() == RowBatch::kMinKeyCount)
+        return aggregate_in_batches();
     }
+  }
+
+  // The slots of the group keys hold `key_values_` of each row.
+  void aggregate_in_batches() {
+    SlotSet slots(node_.input_slots.begin(), node_.input_slots.end());
+    for (const SlotAssignment& key : node_.group_keys) slots.insert(key.slot);
+    RowBatch batch(slots_, {slots.begin(), slots.end()});
+    while (read_keyed_row()) {
+      for (std::size_t index = 0; index < key_values_.size(); ++index)
+        slots_[group_slots_[index]] = std::move(key_values_[index]);
+      batch.add_current_row(key_, group_keys_);
+      if (!batch.is_full()) continue;
+      add_batch(batch);
+      if (!runtime_.is_hash_table_full(get_table_size())) continue;
+      // The parts of a parallel scan have decided where the batch ends.
+      if (node_.phase == AggregatePhase::kFinal) runtime_.get_spill_policy().mark_irreproducible();
+      return divert_new_groups();
+    }
+    add_batch(batch);
+  }
+
+  void add_batch(RowBatch& batch) {
+    std::array<KeyTable::Insertion, RowBatch::kCapacity> storage;
+    const std::span groups = std::span(storage).first(batch.get_row_count());
+    for (std::size_t index = 0; index < groups.size(); ++index)
+      groups[index] = group_keys_.insert_key(batch.get_key(index));
+    for (const GroupedAggregate& aggregate : aggregates_) aggregate.prefetch_groups(groups);
+    for (std::size_t row_index = 0; row_index < groups.size(); ++row_index) {
+      batch.restore_row(row_index);
+      if (groups[row_index].is_new) {
+        for (std::size_t index = 0; index < key_values_.size(); ++index)
+          key_values_[index] = slots_[group_slots_[index]];
+        add_group();
+      }
+      add_current_row(groups[row_index].index);
+    }
+    batch.clear();
   }
 
   [[nodiscard]] std::size_t get_table_size() const {
@@ -428,6 +488,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
   std::vector<Value> key_values_;   // Of the input's current row, like `key_`.
   std::string key_;
   std::string batch_key_;
+  std::string pending_states_;  // Of the pending row, if the results overwrite them.
   std::string row_;
   bool has_batch_ = false;        // Also if an error has left it incomplete.
   bool has_pending_row_ = false;  // The input's current row starts the next batch.

@@ -98,6 +98,8 @@ void SpillingRowBuffer::serialize_rows(OperatorState& state) {
   }
 }
 
+HashedKey::HashedKey(std::string_view key_bytes) : bytes(key_bytes), hash(hash_key(key_bytes)) {}
+
 std::size_t KeyTable::find_bucket(std::string_view key, std::uint32_t hash) const {
   const std::size_t mask = buckets_.size() - 1;
   const std::uint64_t packed_key = pack_short_key(key);
@@ -111,16 +113,16 @@ std::size_t KeyTable::find_bucket(std::string_view key, std::uint32_t hash) cons
   }
 }
 
-std::optional<std::size_t> KeyTable::find_key(std::string_view key) const {
+std::optional<std::size_t> KeyTable::find_key(HashedKey key) const {
   if (buckets_.empty()) return std::nullopt;
-  const Bucket bucket = buckets_[find_bucket(key, hash_key(key))];
+  const Bucket bucket = buckets_[find_bucket(key.bytes, key.hash)];
   if (bucket.key_number == 0) return std::nullopt;
   return bucket.key_number - 1;
 }
 
-KeyTable::Insertion KeyTable::insert_key(std::string_view key) {
+KeyTable::Insertion KeyTable::insert_key(HashedKey hashed_key) {
   if (2 * get_key_count() >= buckets_.size()) grow_buckets();
-  const std::uint32_t hash = hash_key(key);
+  const auto [key, hash] = hashed_key;
   Bucket& bucket = buckets_[find_bucket(key, hash)];
   const bool is_new = bucket.key_number == 0;
   if (is_new) {

@@ -186,6 +186,18 @@ class SpillingRowBuffer {
   ChunkedVector<PackedPosition> positions_;
 };
 
+struct HashedKey {
+  HashedKey(std::string_view key_bytes, std::uint32_t key_hash)
+      : bytes(key_bytes), hash(key_hash) {}
+  // NOLINTBEGIN(google-explicit-constructor)
+  HashedKey(std::string_view key_bytes);
+  HashedKey(const std::string& key_bytes) : HashedKey(std::string_view(key_bytes)) {}
+  // NOLINTEND(google-explicit-constructor)
+
+  std::string_view bytes;
+  std::uint32_t hash;
+};
+
 // A hash set of byte strings that numbers them in insertion order. Values that compare equal have
 // equal key encodings, so it serves joins, grouping and DISTINCT. Insertion may suspend.
 class KeyTable {
@@ -204,8 +216,11 @@ class KeyTable {
   [[nodiscard]] std::size_t get_size_bytes() const {
     return key_size_ + get_key_count() * (sizeof(std::string_view) + 3 * sizeof(Bucket));
   }
-  [[nodiscard]] std::optional<std::size_t> find_key(std::string_view key) const;
-  Insertion insert_key(std::string_view key);
+  [[nodiscard]] std::optional<std::size_t> find_key(HashedKey key) const;
+  Insertion insert_key(HashedKey key);
+  void prefetch_bucket(std::uint32_t hash) const {
+    if (!buckets_.empty()) __builtin_prefetch(&buckets_[hash & (buckets_.size() - 1)]);
+  }
   void clear() {
     key_size_ = 0;
     buckets_.clear();

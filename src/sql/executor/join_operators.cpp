@@ -2,6 +2,7 @@
 #include "sql/executor/join_partitions.h"
 #include "sql/executor/join_table.h"
 #include "sql/executor/plan_executor.h"
+#include "sql/executor/row_batch.h"
 
 namespace holdfast::sql {
 namespace {
@@ -102,6 +103,8 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
 
   void start_rows() override {
     if (!node_.is_inner_reusable || partitions_) finish_execution();
+    if (batch_ != nullptr)
+      batch_ = std::make_unique<ProbeBatch>(RowBatch(slots_, node_.outer_slots));
     ++start_number_;
     matched_row_ids_.clear();
     unmatched_row_index_.reset();
@@ -117,6 +120,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   void finish_execution() override {
     if (partitions_) partitions_->clear();
     partitions_.reset();
+    batch_.reset();
     ordered_rows_.clear();
     is_output_sorted_ = false;
     is_built_ = is_extending_table_ = false;
@@ -153,6 +157,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   bool start_outer_row() {
     if (partitions_) [[unlikely]]
       return start_partition_row();
+    if (batch_ != nullptr) return start_batched_row();
     if (!outer_.read_next()) return false;
     if (!is_built_ && !is_extending_table_ && ++probe_count_ > node_.unbuffered_probe_count) {
       node_.is_lazy ? start_lazy_table() : build_table();
@@ -160,6 +165,8 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
         partition_outer_rows();
         return false;
       }
+      if (node_.reads_ahead && table_.get_keys().get_key_count() >= RowBatch::kMinKeyCount)
+        batch_ = std::make_unique<ProbeBatch>(RowBatch(slots_, node_.outer_slots));
     }
     start_matches();
     return true;
@@ -185,6 +192,41 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
  private:
+  struct ProbeBatch {
+    RowBatch rows;
+    std::array<JoinTable::Row*, RowBatch::kCapacity> first_matches{};
+    std::size_t next_index = 0;
+    bool is_last = false;
+  };
+
+  void fill_batch(ProbeBatch& batch) {
+    batch.next_index = 0;
+    for (batch.rows.clear(); !batch.rows.is_full() && !batch.is_last;) {
+      batch.is_last = !outer_.read_next();
+      if (batch.is_last) break;
+      outer_key_.clear();
+      if (!evaluator_.append_key_values(outer_key_, node_.outer_keys)) outer_key_.clear();
+      batch.rows.add_current_row(outer_key_, table_.get_keys());
+    }
+    const std::span matches = std::span(batch.first_matches).first(batch.rows.get_row_count());
+    for (std::size_t index = 0; index < matches.size(); ++index) {
+      matches[index] = table_.find_first_row(batch.rows.get_key(index));
+      __builtin_prefetch(matches[index]);
+    }
+    for (const JoinTable::Row* match : matches) {
+      if (match != nullptr) __builtin_prefetch(match->values);
+    }
+  }
+
+  bool start_batched_row() {
+    ProbeBatch& batch = *batch_;
+    if (batch.next_index == batch.rows.get_row_count()) fill_batch(batch);
+    if (batch.rows.get_row_count() == 0) return false;
+    batch.rows.restore_row(batch.next_index);
+    next_row_ = batch.first_matches[batch.next_index++];
+    return true;
+  }
+
   void start_matches() {
     next_row_ = nullptr;
     outer_key_.clear();
@@ -352,6 +394,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   RowStore matched_row_ids_;  // Of the rows that are marked with `start_number_`.
   JoinTable::Row* next_row_ = nullptr;
   std::optional<std::size_t> unmatched_row_index_;  // Present after the last outer row.
+  std::unique_ptr<ProbeBatch> batch_;               // Present while the outer rows are read ahead.
   std::unique_ptr<JoinPartitions> partitions_;      // Present after a spill.
   Value outer_row_number_;
   ExternalSorter ordered_rows_;  // By that number.

@@ -56,7 +56,7 @@ bool JoinPartitions::try_load_partition(Partition& partition) {
     }
     table_.insert_row(*row);
     // No division separates the rows of one key.
-    if (partition.depth < kMaxDepth && table_.get_key_count() != 1 &&
+    if (partition.depth < kMaxDepth && table_.get_keys().get_key_count() != 1 &&
         runtime_.is_hash_table_full(table_.get_size_bytes()))
       start_division(partition.depth + 1);
   }

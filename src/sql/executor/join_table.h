@@ -41,9 +41,9 @@ class JoinTable {
     insert_row(row.key.empty() ? std::nullopt : std::optional(row.key), row.row);
   }
   [[nodiscard]] std::optional<KeyedRow> read_row(RowStore::Position& position) const;
-  [[nodiscard]] std::size_t get_key_count() const { return keys_.get_key_count(); }
+  [[nodiscard]] const KeyTable& get_keys() const { return keys_; }
   [[nodiscard]] std::size_t get_size_bytes() const { return keys_.get_size_bytes() + row_size_; }
-  [[nodiscard]] Row* find_first_row(std::string_view key) {
+  [[nodiscard]] Row* find_first_row(HashedKey key) {
     const std::optional<std::size_t> index = keys_.find_key(key);
     return index ? &first_rows_[*index] : nullptr;
   }

@@ -77,6 +77,15 @@ class SortOperator final : public NodeOperator<SortNode> {
     if (input_.read_next()) sort_batch();
   }
 
+  // Returns false as soon as the keys show that the row is past the limit.
+  bool append_other_keys() {
+    for (const SortKey& key : other_keys_) {
+      append_sort_keys(key_, {&key, 1});
+      if (sorter_.is_past_limit(key_)) return false;
+    }
+    return true;
+  }
+
   // Precondition: the slots hold the first row of the batch.
   void sort_batch() {
     clear_batch();
@@ -92,8 +101,7 @@ class SortOperator final : public NodeOperator<SortNode> {
         }
         if (row_count == kMinBatchRowCount) last_prefix_ = key_;
       }
-      append_sort_keys(key_, other_keys_);
-      if (sorter_.is_past_limit(key_)) continue;
+      if (!append_other_keys()) continue;
       row_.clear();
       append_slots(row_, slots_, node_.kept_slots);
       sorter_.add_row(key_, row_);

@@ -193,7 +193,8 @@ class JoinSearch {
     HashJoinNode join;
     split_hash_conditions(conditions, slots, subtract_slots(graph_.slots, slots), join);
     if (join.inner_keys.empty() || join.condition != nullptr) return;
-    Path path = add_distinct(state_, item_plans_[index].full_path, join.inner_keys, false);
+    Path path = add_distinct(state_, item_plans_[index].full_path, join.inner_keys,
+                             DistinctMethod::kHashInOrder);
     // Without statistics, every key may be distinct and stay in memory.
     path.total_cost += get_hash_build_cost(item_plans_[index].full_path.rows);
     path.is_ordered = false;

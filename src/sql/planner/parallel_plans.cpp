@@ -215,6 +215,38 @@ bool can_aggregate_in_parts(const AggregateNode& node) {
 
 }  // namespace
 
+bool drains_input(const PlanNode& node, bool is_drained) {
+  return std::visit(
+      Overloaded{[&](const AggregateNode& aggregate) {
+                   return is_drained || !aggregate.is_input_grouped || aggregate.group_keys.empty();
+                 },
+                 [&](const SortNode& sort) { return is_drained || sort.presorted_key_count == 0; },
+                 [&](const NestedLoopNode& loop) {
+                   return is_drained && loop.kind != JoinKind::kSemi &&
+                          loop.kind != JoinKind::kAnti;
+                 },
+                 [&]<typename Node>(const Node&) {
+                   return is_drained &&
+                          (std::is_same_v<Node, FilterNode> || std::is_same_v<Node, ProjectNode> ||
+                           std::is_same_v<Node, HashJoinNode> || std::is_same_v<Node, AppendNode>);
+                 }},
+      node.operation);
+}
+
+AggregateNode make_equivalent_aggregate(const DistinctNode& node) {
+  AggregateNode aggregate{.input = node.input};
+  SlotSet other_slots(node.kept_slots.begin(), node.kept_slots.end());
+  for (const TypedSlot& key : node.keys) {
+    aggregate.group_keys.push_back({key.slot, make_slot(key.slot, key.type_id)});
+    other_slots.erase(key.slot);
+  }
+  for (const Slot slot : other_slots) {
+    aggregate.dependent_values.push_back({slot, make_slot(slot, TypeId::kUnspecified)});
+    aggregate.input_slots.push_back(slot);
+  }
+  return aggregate;
+}
+
 void parallelize_input(PlanPtr& input, const std::vector<Slot>& slots) {
   check_stack_depth();
   if (input->estimated_cost < 2 * kMinPartCost || !is_worth_gathering(*input)) return;
@@ -244,10 +276,10 @@ void parallelize_sort(SortNode& node) {
 void parallelize_aggregate(AggregateNode& node, double group_count) {
   constexpr double kMinRowsPerGroup = 8;
   constexpr double kPreferredRowsPerGroup = 100;  // In each part.
-  if (node.is_input_grouped && !node.group_keys.empty()) return;
   std::optional<GatherNode> gather;
   if (can_aggregate_in_parts(node) &&
-      (node.group_keys.empty() || node.input->estimated_rows >= kMinRowsPerGroup * group_count))
+      (node.group_keys.empty() ||
+       node.input->estimated_rows >= (node.is_input_grouped ? 3 : kMinRowsPerGroup) * group_count))
     gather = try_make_gather(node.input, {});
   if (!gather) {
     SlotSet slots(node.input_slots.begin(), node.input_slots.end());
@@ -255,8 +287,9 @@ void parallelize_aggregate(AggregateNode& node, double group_count) {
     return parallelize_input(node.input, {slots.begin(), slots.end()});
   }
   constexpr double kMaxPartSize = 1e9;
-  gather->preferred_part_size = static_cast<std::uint32_t>(std::clamp<double>(
-      kPreferredRowsPerGroup * group_count, gather->preferred_part_size, kMaxPartSize));
+  gather->preferred_part_size = static_cast<std::uint32_t>(
+      std::clamp<double>(node.is_input_grouped ? 0 : kPreferredRowsPerGroup * group_count,
+                         gather->preferred_part_size, kMaxPartSize));
   AggregateNode partial_aggregate = node;
   partial_aggregate.input = gather->input;
   partial_aggregate.phase = AggregatePhase::kPartial;

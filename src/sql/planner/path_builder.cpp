@@ -69,8 +69,12 @@ TypedSlot assign_to_slot(PlannerState& state, const ExpressionPtr& value,
 }
 
 Path add_distinct(PlannerState& state, Path input, const ExpressionList& keys,
-                  bool is_input_grouped) {
-  DistinctNode node{.is_input_grouped = is_input_grouped};
+                  DistinctMethod method) {
+  const bool is_input_grouped = method == DistinctMethod::kAdjacent;
+  DistinctNode node{.is_input_grouped = is_input_grouped,
+                    .may_aggregate = method == DistinctMethod::kHashInAnyOrder && !keys.empty() &&
+                                     state.statistics != nullptr && !state.defers_side_effects &&
+                                     !state.is_for_cursor};
   std::vector<SlotAssignment> assignments;
   for (const ExpressionPtr& key : keys)
     node.keys.push_back(assign_to_slot(state, key, assignments));

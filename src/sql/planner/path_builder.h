@@ -8,6 +8,12 @@
 
 namespace holdfast::sql {
 
+enum class DistinctMethod : std::uint8_t {
+  kAdjacent,
+  kHashInOrder,
+  kHashInAnyOrder,  // See DistinctNode::may_aggregate.
+};
+
 // These return `input` itself if there is nothing to evaluate.
 Path add_filter(PlannerState& state, Path input, const ExpressionList& conditions);
 Path add_projection(Path input, std::vector<SlotAssignment> assignments);
@@ -24,6 +30,6 @@ bool is_order_prefix(const std::vector<SortExpression>& prefix,
 TypedSlot assign_to_slot(PlannerState& state, const ExpressionPtr& value,
                          std::vector<SlotAssignment>& assignments);
 Path add_distinct(PlannerState& state, Path input, const ExpressionList& keys,
-                  bool is_input_grouped);
+                  DistinctMethod method);
 
 }  // namespace holdfast::sql

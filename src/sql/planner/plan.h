@@ -193,6 +193,7 @@ struct HashJoinNode {
   // matches that are already buffered, so the effects are those of a nested loop.
   bool is_lazy = false;
   bool keeps_order = false;  // Also after a spill, which then needs a sort.
+  bool reads_ahead = false;  // All rows are read without a pause, and have no side effects.
 };
 
 enum class AggregatePhase : std::uint8_t {
@@ -214,6 +215,7 @@ struct AggregateNode {
   bool is_input_grouped = false;
   std::vector<Slot> input_slots;  // Those that `dependent_values` and `calls` read.
   AggregatePhase phase = AggregatePhase::kComplete;
+  bool reads_ahead = false;  // Neither the input nor a call has a side effect.
 };
 
 struct SortKey {
@@ -242,6 +244,8 @@ struct DistinctNode {
   std::vector<TypedSlot> keys;
   bool is_input_grouped = false;
   std::vector<Slot> kept_slots;  // Includes the keys.
+  // Neither the order nor the time of the first row matters, so an AggregateNode may replace it.
+  bool may_aggregate = false;
 };
 
 // `limit` and `offset` are int8 and may be null. They are evaluated at each start. NULL means no

@@ -167,7 +167,9 @@ class Finalizer {
   bool finalize_nested_source(RowSource& source, const BoundQuery& query, Context context) {
     return finalize_in_context(context, [&] {
       has_effects_ = query.is_volatile;
+      const bool is_drained = std::exchange(is_drained_, false);
       finalize_source(source);
+      is_drained_ = is_drained;
     });
   }
 
@@ -266,8 +268,10 @@ class Finalizer {
     check_stack_depth();
     PlanNode node = *plan;
     const Position start = get_position();
+    const bool is_drained = std::exchange(is_drained_, drains_input(node, is_drained_));
     std::visit([this](auto& operation) { this->finalize_node(operation); }, node.operation);
-    parallelize_node(node, start);
+    is_drained_ = is_drained;
+    optimize_node(node, start);
     const auto* projection = std::get_if<ProjectNode>(&node.operation);
     plan = projection != nullptr && projection->assignments.empty()
                ? projection->input
@@ -280,13 +284,20 @@ class Finalizer {
            !has_outer_reads(start);
   }
 
-  [[gnu::noinline]] void parallelize_node(PlanNode& node, Position start) const {
+  [[gnu::noinline]] void optimize_node(PlanNode& node, Position start) const {
+    if (const auto* distinct = std::get_if<DistinctNode>(&node.operation);
+        distinct != nullptr && distinct->may_aggregate)
+      node.operation = make_equivalent_aggregate(*distinct);
     if (auto* aggregate = std::get_if<AggregateNode>(&node.operation)) {
-      if (can_parallelize(start)) parallelize_aggregate(*aggregate, node.estimated_rows);
+      aggregate->reads_ahead = !has_effects_;
+      if (drains_input(node, is_drained_) && can_parallelize(start))
+        parallelize_aggregate(*aggregate, node.estimated_rows);
     } else if (auto* sort = std::get_if<SortNode>(&node.operation)) {
       if (can_parallelize(start)) parallelize_sort(*sort);
     } else if (auto* join = std::get_if<HashJoinNode>(&node.operation)) {
-      if (join->is_lazy || join->unbuffered_probe_count > 0 || !can_parallelize(start)) return;
+      if (join->is_lazy || join->unbuffered_probe_count > 0) return;
+      join->reads_ahead = is_drained_ && !has_effects_ && !has_lock_rows_node_;
+      if (!can_parallelize(start)) return;
       SlotSet slots(join->inner_slots.begin(), join->inner_slots.end());
       for (const ExpressionPtr& key : join->inner_keys) collect_slots(*key, slots);
       parallelize_input(join->inner, {slots.begin(), slots.end()});
@@ -582,6 +593,7 @@ class Finalizer {
   StatementPlan& plan_;
   bool has_scan_or_loop_ = false;
   bool has_lock_rows_node_ = false;
+  bool is_drained_ = false;                 // Of the next node. See drains_input().
   std::map<Slot, std::size_t> need_order_;  // Numbers the slots in the order of their first read.
   std::vector<Slot> reads_;
   std::vector<Slot> writes_;

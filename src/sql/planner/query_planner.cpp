@@ -66,6 +66,18 @@ bool is_window_streamed(const BoundQuery& query) {
          std::ranges::none_of(window.calls, reads_whole_partition);
 }
 
+// Returns whether all aggregates of `query` are plain DISTINCT calls with the same argument.
+bool has_one_distinct_argument(const BoundQuery& query) {
+  return !query.aggregates.empty() && query.dependent_values.empty() &&
+         std::ranges::all_of(query.aggregates, [&](const AggregateCall& aggregate) {
+           const Expression& call = *aggregate.call;
+           return aggregate.is_distinct && aggregate.filter == nullptr &&
+                  aggregate.order_by.empty() && call.arguments.size() == 1 &&
+                  call.arguments[0]->type_id == call.argument_types[0] &&
+                  are_keys_equal(call.arguments[0], query.aggregates[0].call->arguments[0]);
+         });
+}
+
 bool is_distinct_after_sort(const BoundQuery& query) {
   return query.is_distinct_on && !query.order_by.empty();
 }
@@ -201,6 +213,8 @@ class QueryPlanner {
   [[gnu::noinline]] void plan_groups() {
     if (std::optional<Path> extrema = plan_index_extrema()) {
       path_ = std::move(*extrema);
+    } else if (can_skip_rows() && query_.group_keys.empty() && has_one_distinct_argument(query_)) {
+      add_two_aggregates();
     } else {
       add_aggregate();
     }
@@ -224,15 +238,41 @@ class QueryPlanner {
       }
     }
     path_ = plan_join(state_, query_.from, query_.conditions, order).path;
-    const bool is_input_grouped = path_.is_ordered;
-    path_.total_cost += path_.rows * (is_input_grouped ? kExpressionCost : kHashProbeCost);
-    if (!is_input_grouped || keys.empty()) path_.startup_cost = path_.total_cost;
+    add_aggregate_node({path_.plan, query_.group_keys, query_.dependent_values, query_.aggregates,
+                        path_.is_ordered});
+    path_.is_ordered &= !order.is_grouping;
+  }
+
+  // Groups by the DISTINCT argument, which can use an index or run in parallel, and aggregates
+  // that.
+  void add_two_aggregates() {
+    const SlotAssignment key{state_.statement.allocate_slot(),
+                             query_.aggregates.front().call->arguments.front()};
+    const OrderRequest order{.keys = make_ascending_keys({key.value}), .is_grouping = true};
+    AggregateNode first{.group_keys = {key}};
+    AggregateNode second{.calls = query_.aggregates};
+    const ExpressionPtr argument = make_slot_like(key.slot, *key.value);
+    for (AggregateCall& call : second.calls) {
+      call.is_distinct = false;
+      call.call = replace_arguments(*call.call, {argument});
+    }
+    path_ = plan_join(state_, query_.from, query_.conditions, order).path;
+    first.is_input_grouped = path_.is_ordered;
+    add_aggregate_node(std::move(first));
+    add_aggregate_node(std::move(second));
+    path_.is_ordered = false;
+  }
+
+  void add_aggregate_node(AggregateNode node) {
+    ExpressionList keys;
+    for (const SlotAssignment& key : node.group_keys) keys.push_back(key.value);
+    path_.total_cost += path_.rows * (node.is_input_grouped ? kExpressionCost : kHashProbeCost);
+    if (!node.is_input_grouped || keys.empty()) path_.startup_cost = path_.total_cost;
     path_.rows = estimate_group_count(state_, keys, path_.rows);
-    for (const SlotAssignment& key : query_.group_keys)
+    for (const SlotAssignment& key : node.group_keys)
       state_.derived_columns.emplace(key.slot, DerivedColumn{key.value, path_.rows});
-    path_.is_ordered = is_input_grouped && !order.is_grouping;
-    path_ = attach_plan(path_, AggregateNode{path_.plan, query_.group_keys, query_.dependent_values,
-                                             query_.aggregates, is_input_grouped});
+    node.input = path_.plan;
+    path_ = attach_plan(path_, std::move(node));
   }
 
   std::vector<SortKey> add_key_projection(const std::vector<SortExpression>& keys) {
@@ -295,7 +335,12 @@ class QueryPlanner {
 
   void add_distinct_and_sort() {
     if (!query_.distinct_keys.empty() && !is_distinct_after_sort(query_)) {
-      path_ = add_distinct(state_, path_, query_.distinct_keys, false);
+      const bool is_streamed = query_.order_by.empty()
+                                   ? row_goal_ != kAllRows
+                                   : path_.is_ordered || join_.ordered_prefix.key_count > 0;
+      path_ = add_distinct(
+          state_, path_, query_.distinct_keys,
+          is_streamed ? DistinctMethod::kHashInOrder : DistinctMethod::kHashInAnyOrder);
     }
     // The join cannot provide an order by a projection, which it takes for an invariant.
     const bool is_sorted = path_.is_ordered && query_.projections.empty();
@@ -312,7 +357,7 @@ class QueryPlanner {
                join_.ordered_prefix);
     }
     if (is_distinct_after_sort(query_))
-      path_ = add_distinct(state_, path_, query_.distinct_keys, true);
+      path_ = add_distinct(state_, path_, query_.distinct_keys, DistinctMethod::kAdjacent);
   }
 
   // A query with row locks or a side effect may pause after its sort. As in PostgreSQL, its outputs

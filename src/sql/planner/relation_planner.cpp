@@ -304,7 +304,10 @@ class RelationPlanner {
         state_.derived_columns.emplace(column.slot, DerivedColumn{.rows = path.rows});
     }
     path = attach_plan(path, std::move(append));
-    return node.is_all ? path : add_distinct(state_, path, keys, false);
+    return node.is_all ? path
+                       : add_distinct(state_, path, keys,
+                                      path.is_ordered ? DistinctMethod::kHashInOrder
+                                                      : DistinctMethod::kHashInAnyOrder);
   }
 
   std::optional<Path> plan_merged_union(const SetRelation& node, OrderRequest order) {

@@ -172,7 +172,13 @@ class ReportGenerator:
     def make_duplicate_removal(self):
         order = self.make_order("owner", "day", "id")
         operation = self.choose_text("EXCEPT", "EXCEPT ALL", "INTERSECT", "INTERSECT ALL")
+        key = self.choose_text("owner", "day", "note")
         return self.choose_text(
+            f"SELECT count(DISTINCT {key}) FROM events WHERE {self.make_condition()}",
+            f"""SELECT {key}, count(*), max(id) FROM events GROUP BY 1 ORDER BY 2, 3
+                {self.make_limit()}""",
+            f"""SELECT DISTINCT day % 50 + tier, {key} IS NULL FROM {self.make_source()}
+                ORDER BY 1, 2""",
             f"""SELECT id FROM (SELECT DISTINCT ON (owner) * FROM events ORDER BY {order}) d
                 WHERE {self.make_condition()} ORDER BY 1""",
             f"""SELECT DISTINCT day, note FROM events WHERE {self.make_condition()}
