@@ -52,6 +52,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 ## Storage, transactions and scheduling
 
 - [Storage layout](storage-layout.md)
+- [Reading pages that the buffer pool lacks](uncached-reads.md)
 - [Row versions, rollback and locks](versions-and-locks.md)
 - [Long lock queues](lock-queues.md)
 - [Which keys a serializable list query locks, and in which order](key-lists-and-lock-order.md)
@@ -71,6 +72,9 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Binder and planner](planner-design.md)
 - [Definitions are stored as resolved trees](resolved-trees.md)
 - [Executor design](executor-design.md)
+- [Statistics without ANALYZE](planner-statistics.md)
+- [Spilling, and cursors that have spilled](spilling.md)
+- [Parallel scans and batches](parallel-scans.md)
 - [Statement and plan caches](plan-cache.md)
 - [Value representation](value-representation.md)
 - [The catalog is entries of an ordinary tree](catalog-as-rows.md)
