@@ -253,7 +253,8 @@ Value Interpreter::convert_result(TypedValue source) {
 }
 
 Value Interpreter::collect_output_parameters() const {
-  if (routine_->output_variables.empty()) return Value::from_string("");
+  if (routine_->output_variables.empty())
+    return definition_.language == sql::RoutineLanguage::kSql ? Value() : Value::from_string("");
   std::vector<Value> values;
   values.reserve(routine_->output_variables.size());
   for (const VariableIndex variable : routine_->output_variables)

@@ -47,7 +47,10 @@ def replace_primary(cluster):
     cluster.wait_until_in_sync()
 
 
-@pytest.mark.parametrize("isolation, commits", [("serializable", False), ("read committed", True)])
+@pytest.mark.parametrize(
+    "isolation, commits",
+    [("serializable", False), ("serializable", True), ("read committed", True)],
+)
 def test_call_waits_for_a_lock_during_each_takeover(cluster, isolation, commits):
     caller, listener = cluster.open_connection(), cluster.open_connection()
     caller.execute(SCHEMA)

@@ -131,7 +131,7 @@ def test_errors_name_the_enum_type(server_uris):
 @pytest.mark.parametrize(
     "statement",
     [
-        "CREATE TRIGGER audit AFTER INSERT ON seats EXECUTE FUNCTION write_audit_row()",
+        "CREATE EVENT TRIGGER audit ON sql_drop EXECUTE FUNCTION write_audit_row()",
         "CREATE FUNCTION get_one() RETURNS int RETURN 1",
         "CREATE TABLE seats (time timestamptz, day date GENERATED ALWAYS AS (time) STORED)",
         "CREATE TYPE deck AS ENUM ('a'); CREATE VIEW decks AS SELECT 'a'::deck;"

@@ -47,6 +47,12 @@ PrivilegeSet get_insert_privileges(const ResolvedQuery& query, const resolved::I
                                               : kInsertPrivilege;
 }
 
+// Only a view can give a column two names.
+[[noreturn]] void throw_repeated_assignment() {
+  throw_sql_error(sqlstate::kSyntaxError,
+                  "multiple assignments to the same column of a view's table");
+}
+
 std::vector<ColumnAssignment> lower_assignments(Scope& scope,
                                                 const std::vector<resolved::Assignment>& items) {
   std::vector<ColumnAssignment> assignments;
@@ -66,6 +72,9 @@ std::vector<ColumnAssignment> lower_assignments(Scope& scope,
     first->value = make_let(record->index, subquery, first->value);
   }
   std::ranges::sort(assignments, {}, &ColumnAssignment::column_number);
+  if (std::ranges::adjacent_find(assignments, {}, &ColumnAssignment::column_number) !=
+      assignments.end())
+    throw_repeated_assignment();
   return assignments;
 }
 
@@ -211,8 +220,9 @@ void lower_write(Scope& scope, const resolved::Insert& source) {
   if (table->kind == RelationKind::kView) insert.replaced_event = TriggerEvent::kInsert;
   if (!scope.source->from.empty()) scope.query->from = lower_relation(scope, scope.source->from[0]);
   for (const resolved::ColumnValue& column : source.values) {
-    insert.values[write_target.map_assigned_column(column) - 1] =
-        lower_expression(scope, column.value);
+    ExpressionPtr& value = insert.values[write_target.map_assigned_column(column) - 1];
+    if (value != nullptr) throw_repeated_assignment();
+    value = lower_expression(scope, column.value);
   }
   for (const ColumnDefinition& column : table->columns) {
     ExpressionPtr& value = insert.values[static_cast<std::size_t>(column.number - 1)];

@@ -72,6 +72,26 @@ bool is_leakproof(const ExpressionPtr& expression) {
 
 }  // namespace
 
+bool is_updatable(const TableDefinition& relation, ColumnNumber column_number,
+                  CatalogReader& catalog) {
+  std::set<ObjectId> view_ids;
+  TablePtr source;
+  for (const TableDefinition* table = &relation; table != nullptr; table = source.get()) {
+    if (table->kind != RelationKind::kView)
+      return table->kind == RelationKind::kTable && !table->is_materialized_view();
+    if (table->view_query.refusal || !view_ids.insert(table->id).second) break;
+    const ResolvedQueryPtr query = decode_query(table->view_query);
+    if (!is_simple_selection(*query)) break;
+    if (column_number != 0) {
+      const auto* column = query->outputs[column_number - 1].value->find_node<resolved::Column>();
+      if (column == nullptr || column->number < 0) break;
+      column_number = column->number;
+    }
+    source = catalog.find_table(query->find_body<resolved::Table>()->id);
+  }
+  return false;
+}
+
 WriteTarget::WriteTarget(Scope& scope)
     : scope_(scope), event_(get_write_event(scope.source->write)) {
   const auto replaces_write = [&](const TriggerDefinition& trigger) {
@@ -80,7 +100,8 @@ WriteTarget::WriteTarget(Scope& scope)
   for (const ResolvedQuery* query = scope.source;;) {
     table_ = get_relation_definition(query->find_body<resolved::Table>()->id,
                                      scope.state.context.catalog);
-    if (table_->kind == RelationKind::kTable ||
+    if ((table_->kind == RelationKind::kTable &&
+         (views_.empty() || !table_->is_materialized_view())) ||
         std::ranges::any_of(table_->triggers, replaces_write))
       break;
     if (table_->view_query.refusal) throw_refusal(*table_->view_query.refusal);
@@ -117,7 +138,7 @@ void WriteTarget::require_access(PrivilegeSet privileges) const {
 ColumnNumber WriteTarget::map_column(ColumnNumber number) const {
   for (const View& view : views_) {
     const auto* column = view.query->outputs[number - 1].value->find_node<resolved::Column>();
-    if (column == nullptr) {
+    if (column == nullptr || column->number < 0) {
       throw_formatted_error(sqlstate::kFeatureNotSupported,
                             R"(cannot write the computed column "{}" of view "{}")",
                             view.definition->get_column(number).name, view.definition->name);

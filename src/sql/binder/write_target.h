@@ -52,4 +52,9 @@ class WriteTarget {
   std::optional<RoleId> restricted_role_id_;
 };
 
+// Returns whether `relation` is a table or an automatically updatable view. Unless `column_number`
+// is 0, that column must also be assignable.
+bool is_updatable(const TableDefinition& relation, ColumnNumber column_number,
+                  CatalogReader& catalog);
+
 }  // namespace holdfast::sql

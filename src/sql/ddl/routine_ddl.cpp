@@ -142,6 +142,7 @@ void apply_options(const ExecutionContext& context, RoutineDefinition& routine,
   routine.is_leakproof = options.is_leakproof.value_or(routine.is_leakproof);
   routine.parallel_safety = options.parallel_safety.value_or(routine.parallel_safety);
   routine.cost = options.cost.value_or(routine.cost);
+  if (routine.cost == "100") routine.cost.clear();  // The default.
   routine.row_estimate = options.row_estimate.value_or(routine.row_estimate);
   for (const ast::RoutineSetting& change : options.settings)
     change_setting(context, routine, change);

@@ -167,8 +167,9 @@ void update_partitions(CatalogEditor& editor, const TableDefinition& table) {
 }
 
 void set_trigger_state(CatalogEditor& editor, const TableDefinition& table,
-                       TriggerDefinition& trigger, TriggerState state) {
+                       TriggerDefinition& trigger, TriggerState state, bool is_only = false) {
   trigger.state = state;
+  if (is_only) return;
   for (const auto& child : table.children) {
     TableDefinition& partition = editor.edit_table(child.id, LockMode::kShareRowExclusive);
     for (TriggerDefinition& copy : partition.triggers) {
@@ -326,11 +327,11 @@ void enable_table_rules(CatalogEditor& editor, const ast::EnableTableRules& stat
   for (const auto& [name, state] : statement.trigger_states) {
     if (name.empty()) {
       for (TriggerDefinition& trigger : table->triggers)
-        set_trigger_state(editor, *table, trigger, state);
+        set_trigger_state(editor, *table, trigger, state, statement.table.is_only);
       continue;
     }
     TriggerDefinition trigger = extract_rule(table->triggers, name, "trigger", *table);
-    set_trigger_state(editor, *table, trigger, state);
+    set_trigger_state(editor, *table, trigger, state, statement.table.is_only);
     insert_rule(table->triggers, std::move(trigger), "trigger", *table);
   }
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/binder/write_target.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/user_types.h"
 #include "sql/system_catalog/definition_text.h"
@@ -163,7 +164,7 @@ void emit_column(VirtualScan& scan, const TableDefinition& table, const ColumnDe
        {"is_generated", column.is_generated() ? "ALWAYS" : "NEVER"},
        {"generation_expression", make_nullable_text(format_resolved_expression(
                                      column.generation_expression, table, deparse_context))},
-       {"is_updatable", format_yes_or_no(table.kind == RelationKind::kTable)}});
+       {"is_updatable", format_yes_or_no(is_updatable(table, column.number, scan.catalog))}});
 }
 
 void generate_columns(VirtualScan& scan) {
@@ -207,13 +208,26 @@ void generate_sequences(VirtualScan& scan) {
   }
 }
 
+bool is_insertable(const TableDefinition& table, CatalogReader& catalog) {
+  return table.kind == RelationKind::kTable ||
+         std::ranges::any_of(table.columns, [&](const ColumnDefinition& column) {
+           return is_updatable(table, column.number, catalog);
+         });
+}
+
+bool has_replacing_trigger(const TableDefinition& view, TriggerEvent event) {
+  return std::ranges::any_of(view.triggers, [&](const TriggerDefinition& trigger) {
+    return trigger.timing == TriggerTiming::kInsteadOf && trigger.has_event(event);
+  });
+}
+
 void generate_tables(VirtualScan& scan) {
   for (const TablePtr& table : list_all_accessible_tables(scan, kGrantableTablePrivileges)) {
     scan.emit_row({{"table_catalog", scan.context.database_name},
                    {"table_schema", table->schema},
                    {"table_name", table->name},
                    {"table_type", is_listed_as_view(*table) ? "VIEW" : "BASE TABLE"},
-                   {"is_insertable_into", format_yes_or_no(table->kind == RelationKind::kTable)},
+                   {"is_insertable_into", format_yes_or_no(is_insertable(*table, scan.catalog))},
                    {"is_typed", "NO"}});
   }
 }
@@ -230,11 +244,14 @@ void generate_views(VirtualScan& scan) {
           make_nullable_text(
               needs_definition ? format_view_definition(*view, {scan.catalog, scan.context}) : "")},
          {"check_option", "NONE"},
-         {"is_updatable", "NO"},
-         {"is_insertable_into", "NO"},
-         {"is_trigger_updatable", "NO"},
-         {"is_trigger_deletable", "NO"},
-         {"is_trigger_insertable_into", "NO"}});
+         {"is_updatable", format_yes_or_no(is_updatable(*view, 0, scan.catalog))},
+         {"is_insertable_into", format_yes_or_no(is_insertable(*view, scan.catalog))},
+         {"is_trigger_updatable",
+          format_yes_or_no(has_replacing_trigger(*view, TriggerEvent::kUpdate))},
+         {"is_trigger_deletable",
+          format_yes_or_no(has_replacing_trigger(*view, TriggerEvent::kDelete))},
+         {"is_trigger_insertable_into",
+          format_yes_or_no(has_replacing_trigger(*view, TriggerEvent::kInsert))}});
   }
 }
 
@@ -288,14 +305,7 @@ VirtualTableSources get_information_schema_relation_sources() {
        "user_defined_type_name:name? is_insertable_into:varchar is_typed:varchar "
        "commit_action:varchar?",
        kInformationSchema},
-      {13006, "triggers", nullptr,
-       "trigger_catalog:name trigger_schema:name trigger_name:name event_manipulation:varchar "
-       "event_object_catalog:name event_object_schema:name event_object_table:name "
-       "action_order:int4 action_condition:varchar? action_statement:varchar "
-       "action_orientation:varchar action_timing:varchar action_reference_old_table:name? "
-       "action_reference_new_table:name? action_reference_old_row:name? "
-       "action_reference_new_row:name? created:timestamptz?",
-       kInformationSchema},
+
       {13007, "views", generate_views,
        "table_catalog:name table_schema:name table_name:name view_definition:varchar? "
        "check_option:varchar is_updatable:varchar is_insertable_into:varchar "

@@ -138,7 +138,7 @@ VirtualTableSources get_trigger_sources() {
        "tgisinternal:bool tgconstrrelid:oid tgconstrindid:oid tgconstraint:oid tgdeferrable:bool "
        "tginitdeferred:bool tgnargs:int2 tgattr:int2vector tgargs:bytea tgqual:pg_node_tree? "
        "tgoldtable:name? tgnewtable:name?"},
-      {13700, "triggers", generate_triggers,
+      {13006, "triggers", generate_triggers,
        "trigger_catalog:name trigger_schema:name trigger_name:name event_manipulation:varchar "
        "event_object_catalog:name event_object_schema:name event_object_table:name "
        "action_order:int4 action_condition:varchar? action_statement:varchar "
