@@ -38,7 +38,7 @@ session may pass to another connection in the next event. The profile can be lar
 
 ## Measurements
 
-10,000 TCP sessions at 8,000 statements/s, on 32 cores at a load average of 80: two kills and an upgrade caused no error, and the longest stall was 247 ms.
+10,000 TCP sessions at 8,000 statements/s, on 32 cores at a load average of 80: two kills and an upgrade caused no error, and the longest stall was 247 ms. The two tests under load also passed with 1,000 kills each (`HOLDFAST_GATEWAY_KILL_COUNT`).
 
 ## Not built
 
