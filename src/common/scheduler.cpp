@@ -280,7 +280,14 @@ void Scheduler::run_first_task(TaskList& list, Duration slice_budget) {
   calls_until_clock_check_ = calls_per_clock_check_ = kCallsPerClockCheck;
   resume_task(task);
   if (stack_retry_timer_.is_pending() && task.fiber.has_finished()) retry_stackless_tasks(1);
-  if (task.failure) on_failure_(std::exchange(task.failure, nullptr));
+  if (!task.failure) return;
+  // A handler that ends the process must name the request, or it would end the next primary too.
+  const std::optional<TaskLabel> label = task.label;
+  const absl::Cleanup restore_label = [caller_label =
+                                           std::exchange(running_task_label, get_pointer(label))] {
+    running_task_label = caller_label;
+  };
+  on_failure_(std::exchange(task.failure, nullptr));
 }
 
 void Scheduler::resume_task(TaskState& task) {

@@ -76,6 +76,12 @@ void install_crash_handler() {
   sigaction(kStuckTaskSignal, &action, nullptr);
 }
 
+void abort_with_exception(const std::exception_ptr& failure) try {
+  std::rethrow_exception(failure);
+} catch (...) {
+  std::terminate();
+}
+
 void install_signal_stack() { thread_local const SignalStack kStack; }
 
 }  // namespace holdfast

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <exception>
+
 #include <csignal>
 
 namespace holdfast {
@@ -13,5 +15,8 @@ void install_crash_handler();
 
 // Gives the calling thread a stack on which the handler can run after a stack overflow. Idempotent.
 void install_signal_stack();
+
+// Logs `failure` and aborts. In a scheduler's failure handler, that names the failed task.
+[[noreturn]] void abort_with_exception(const std::exception_ptr& failure);
 
 }  // namespace holdfast

@@ -18,9 +18,7 @@ SystemWorkerThread::SystemWorkerThread(SystemEventLoop& write_loop, std::string 
       name_(std::move(name)),
       loop_(write_loop.get_polling_mode()),
       // Storage failures occur only on the write thread.
-      scheduler_(
-          loop_, [](const std::exception_ptr& failure) { std::rethrow_exception(failure); },
-          kMaxRoundBudget),
+      scheduler_(loop_, abort_with_exception, kMaxRoundBudget),
       thread_([=, this] {
         pthread_setname_np(pthread_self(), name_.c_str());
         install_signal_stack();

@@ -86,5 +86,21 @@ TEST_F(StepWatchdogTest, AbortsAndNamesATaskThatNeverYields) {
   EXPECT_TRUE(read_notices().ends_with(encode_notice(CrashNotice{kLabel})));
 }
 
+TEST_F(StepWatchdogTest, UncaughtExceptionNamesItsTask) {
+  constexpr TaskLabel kLabel = {'t', 'h', 'r', 'o', 'w'};
+  const auto run_throwing_task = [&] {
+    enable_notices();
+    install_crash_handler();
+    Scheduler worker_scheduler(loop, abort_with_exception);
+    const Task task = worker_scheduler.start_task([&] {
+      worker_scheduler.set_task_label(kLabel);
+      throw std::logic_error("no handler expects this");
+    });
+    loop.run_until_stopped();
+  };
+  EXPECT_EXIT(run_throwing_task(), ::testing::KilledBySignal(SIGABRT), "no handler expects this");
+  EXPECT_TRUE(read_notices().ends_with(encode_notice(CrashNotice{kLabel})));
+}
+
 }  // namespace
 }  // namespace holdfast
