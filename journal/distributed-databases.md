@@ -37,6 +37,7 @@ The rounds differ by 1%, 18% and 6%, so the last target is neither met nor misse
   functions that describe one pair are refused.
 - **A foreign key can be checked for each batch of forwarded rows.** A row may refer to one of a later batch.
 - **A table's definition survives a rewrite.** The new table lacked its shard key.
+- **Any copy of a row serves a query.** Two sessions got `FOR UPDATE` on different copies. Such locks are now taken on the first pair.
 - **A standby keeps its copy of a session's global id current.** It did so only when the transaction began or ended. After a takeover,
   the branch counted as a local transaction, and its deadlock lasted for ever. `JourneysSurviveTakeovers` found it.
 - **A collector of waits fails for all pairs alike.** A primary that did not have the directory yet turned to the second pair for 10 s,

@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 
 import psycopg
 import pytest
+from distributed_database import make_cluster_options
 from postgres_tools import query_column, query_value
 
 REFERENCE_URI = os.environ.get("POSTGRES_REFERENCE_URI")
@@ -20,11 +21,27 @@ DIRECTORY = Path(__file__).parent
 JAVA_LIBRARIES = ["postgresql", "HikariCP", "slf4j-api", "slf4j-nop"]
 
 
+def pytest_generate_tests(metafunc):
+    if "takeover" in metafunc.fixturenames:
+        metafunc.parametrize("pair_count", [1, 2], ids=["one_pair", "distributed"])
+
+
 @pytest.fixture
-def cluster(create_cluster):
+def pair_count():
+    """Several pairs form one database, in which each write to a table reaches all of them."""
+    return 1
+
+
+@pytest.fixture
+def cluster_options(pair_count):
+    return make_cluster_options(pair_count) if pair_count > 1 else {"buffer_pool": "64MB"}
+
+
+@pytest.fixture
+def cluster(create_cluster, cluster_options):
     if REFERENCE_URI:
         pytest.skip("the test needs a Holdfast cluster")
-    return create_cluster(buffer_pool="64MB")
+    return create_cluster(**cluster_options)
 
 
 @pytest.fixture
@@ -55,7 +72,8 @@ class Takeover:
     Afterwards it sets that of seat 1 to 'Grace', and commits.
     """
 
-    def __init__(self, cluster, connection):
+    def __init__(self, cluster, pair_count, connection):
+        self.pair_count = pair_count
         self.cluster = cluster
         self.connection = connection
         self.initial_epoch = cluster.fetch_pair().epoch
@@ -72,7 +90,8 @@ class Takeover:
 
     def kill_primary(self):
         self.check_open_transaction()
-        self.cluster.kill_node("primary")
+        for pair_index in range(self.pair_count):
+            self.cluster.kill_node("primary", pair_index)
         self.check_open_transaction()
         assert self.cluster.fetch_pair().epoch > self.initial_epoch
 
@@ -95,9 +114,9 @@ class Takeover:
 
 
 @pytest.fixture
-def takeover(cluster, booking_uri):
+def takeover(cluster, pair_count, booking_uri):
     with cluster.open_connection() as connection:
-        yield Takeover(cluster, connection)
+        yield Takeover(cluster, pair_count, connection)
 
 
 @pytest.fixture(scope="session")

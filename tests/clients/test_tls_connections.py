@@ -13,8 +13,8 @@ BOOK_SEAT = "UPDATE seats SET passenger = '{}' WHERE seat = {}"
 
 
 @pytest.fixture
-def cluster(create_cluster):
-    cluster = create_cluster(has_tls=True, buffer_pool="64MB")
+def cluster(create_cluster, cluster_options):
+    cluster = create_cluster(has_tls=True, **cluster_options)
     assert "sslmode=verify-full" in cluster.uri
     return cluster
 

@@ -52,6 +52,19 @@ def test_distributing_a_table_divides_its_rows(database, connection, key_type, k
         ]
 
 
+def test_lock_on_a_copied_row_excludes_sessions_of_every_pair(database, connection):
+    connection.execute("INSERT INTO stations VALUES ('A')")
+    with database.open_connection() as holder, holder.transaction():
+        fetch_owners(holder, database.keys)
+        holder.execute("SELECT FROM stations FOR UPDATE")
+        for key in database.keys:
+            fetch_owners(connection, [key])
+            with pytest.raises(errors.LockNotAvailable):
+                connection.execute("SELECT (SELECT code FROM stations FOR UPDATE NOWAIT)")
+    update = "UPDATE stations SET opened = NULL FROM seats WHERE service_id = %s"
+    assert [connection.execute(update, [key]).rowcount for key in database.keys] == [1] * 3
+
+
 def test_copied_table_is_equal_on_every_pair_and_cascades_there(database):
     with database.open_connection() as connection:
         connection.execute(
@@ -166,6 +179,7 @@ def test_unsupported_statements_are_refused(database):
         "ALTER TABLE seats ALTER service_id TYPE text": "changing the shard key",
         "ALTER TABLE seats ALTER service_id TYPE int USING -service_id": "changing the shard key",
         "SELECT pg_create_restore_point('sale')": "pg_create_restore_point",
+        "SELECT FROM seats, stations WHERE service_id = 1 FOR SHARE": "rows of a copied table",
         "SELECT txid_current()": "txid_current",
         "SELECT (SELECT count(*) FROM pg_locks)": "pg_locks",
         "SELECT last_value FROM pg_sequences": "last_value",

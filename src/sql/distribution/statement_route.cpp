@@ -90,6 +90,7 @@ StatementRoute analyze_route(BoundStatement& statement, DataAccess& access) {
                        .is_volatile = statement.query->is_volatile};
   const auto visit_table = [&](const TableRelation& relation, const KeyFacts& facts) {
     const TablePtr& table = relation.table;
+    route.locks_copied_rows |= table->shard_column == 0 && relation.lock;
     if (table->shard_column == 0) return;
     if (!route.first_table) route.first_table = table;
     const auto fact = facts.find(relation.get_column_slot(table->shard_column));
@@ -99,7 +100,9 @@ StatementRoute analyze_route(BoundStatement& statement, DataAccess& access) {
       route.keyless_table = table;
     }
   };
+  bool has_locking_clause = false;
   const auto visit_query = [&](const BoundQuery& query, const KeyFacts& facts) {
+    has_locking_clause |= query.has_locking_clause;
     const TableDefinition* table = find_written_table(query);
     if (table == nullptr) return;
     route.writes_copied_table |= table->shard_column == 0;
@@ -109,6 +112,7 @@ StatementRoute analyze_route(BoundStatement& statement, DataAccess& access) {
     }
   };
   KeyFactWalker(statement, access, {visit_table, visit_query}).walk_statement();
+  route.locks_copied_rows &= has_locking_clause;  // A write locks every copy.
   route.is_partitionable_write = is_partitionable_write(statement, access);
   return route;
 }
@@ -129,6 +133,15 @@ bool require_key_owner(const StatementRoute& route, const StatementPlan& plan,
                        ExecutionContext& context) {
   DistributionContext& distribution = *context.distribution;
   if (distribution.get_pair_count() == 1) return true;
+  // Locks on different copies of a row would not conflict.
+  if (route.locks_copied_rows) {
+    if (route.first_table) {
+      throw_not_distributable("locking rows of a copied table while reading a distributed table",
+                              "Use FOR UPDATE OF, or a separate statement.");
+    }
+    distribution.require_pair(kFirstPair);
+    return true;
+  }
   if (route.keyless_table) return false;
   const KeyEvaluator evaluator(plan, parameters, literals, context);
   std::optional<PairIndex> owner;

@@ -27,6 +27,7 @@ struct StatementRoute {
   ExpressionPtr inserted_key;
   std::string local_object_name;  // See find_local_object().
   bool writes_copied_table = false;
+  bool locks_copied_rows = false;
   bool is_volatile = false;
   // An UPDATE or DELETE that each pair can run for its own rows.
   bool is_partitionable_write = false;
