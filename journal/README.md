@@ -157,6 +157,8 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Cancelling a task during a disk call blocked the event loop until the call returned](bugs/cancelled-disk-call-blocks-loop.md)
 - [Consecutive array subscripts were applied one after the other](bugs/chained-array-subscripts.md)
 - [ROLLBACK AND CHAIN kept the READ ONLY of a savepoint](bugs/chained-rollback-read-only.md)
+- [COMMIT in a serializable CALL ended every node of a pair](bugs/commit-in-serializable-call.md)
+- [A function's update was lost, and its read left the transaction's snapshot](bugs/nested-statement-anomalies.md)
 - [A checkpoint filled the disks of all three nodes, which then could not restart](bugs/checkpoint-space.md)
 - [A clone of a disk replaced a member that still served](bugs/clone-replaces-member.md)
 - [After a takeover, an acknowledged commit still held its locks](bugs/committed-locks-after-takeover.md)

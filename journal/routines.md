@@ -31,3 +31,19 @@ so committers never wait for each other. A listener that the ring overtakes is e
 ## Evidence
 
 `tests/fault/test_routines.py` and `tests/clients/test_job_queues.py` kill the primary three times in each test.
+
+CPU time of all server processes in µs a transaction, at 922e9fda's features, beside PostgreSQL 18 with a synchronous standby. pgbench ran 8 serializable
+sessions on 50 services, in three alternating runs of 3 s. Other work kept the load average above 100 on 32 cores, so rates are not reported.
+
+| | Holdfast, with its gateway | PostgreSQL |
+|---|---|---|
+| `book.pgbench`, ten statements | 3,272 to 3,475 | 1,659 to 1,792 |
+| `book_call.pgbench`, one call | 801 to 992 | 1,090 to 1,370 |
+| The same with the audit trigger | 1,001 to 1,215 | 1,324 to 1,421 |
+| An `INSERT` with `pg_notify` | 720 to 840 | 891 to 1,272 |
+
+## What is left
+
+A trigger, and a routine that a serializable or a writing statement calls, usually run on the write thread, where they yield like other tasks. One core
+thus limits their rate. Nested statements use no [write lists](write-lists.md): a list does not record its sequence values in `session.attempt`, and a
+restarted statement could then draw other values than those that its notices have shown.

@@ -30,8 +30,7 @@ class SettingScope {
   SettingScope(const SettingScope&) = delete;
   SettingScope& operator=(const SettingScope&) = delete;
   ~SettingScope() {
-    for (auto& [name, value] : replaced_values_)
-      session_.exchange_local_setting(name, std::move(value));
+    for (auto& [name, value] : replaced_values_) session_.exchange_local_setting(name, value);
   }
 
  private:

@@ -122,3 +122,25 @@ def test_function_keeps_the_snapshot_of_a_large_serializable_read(cluster, admin
     with cluster.open_connection() as writer:
         writer.execute("SET lock_timeout = '5s'; INSERT INTO numbers VALUES (0); DELETE FROM notes")
     assert query_value(admin, "SELECT count_notes()") == 2
+
+
+@pytest.mark.parametrize("mode", ["ISOLATION LEVEL REPEATABLE READ", "READ ONLY"])
+def test_snapshot_does_not_evade_later_policies(admin, app, mode):
+    admin.execute("GRANT SELECT ON notes TO app")
+    app.execute(f"BEGIN {mode}; SELECT 1")
+    admin.execute("ALTER TABLE notes ENABLE ROW LEVEL SECURITY")
+    with pytest.raises(errors.SerializationFailure):
+        app.execute("TABLE notes")
+
+
+def test_locking_read_needs_the_update_policy(admin, app):
+    admin.execute(
+        """GRANT ALL ON notes TO app; ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
+        INSERT INTO notes VALUES (2, 'app');
+        CREATE POLICY readable ON notes FOR SELECT USING (lower(tenant) = current_user);
+        CREATE POLICY writable ON notes FOR UPDATE USING (id IN (SELECT generate_series(0, 1)))"""
+    )
+    assert query_column(app, "SELECT id FROM notes WHERE 2 / id > 0 FOR UPDATE") == [1]
+    app.execute("BEGIN; SELECT FROM notes FOR UPDATE")
+    with pytest.raises(errors.LockNotAvailable):
+        admin.execute("SELECT FROM notes WHERE id = 1 FOR UPDATE NOWAIT")

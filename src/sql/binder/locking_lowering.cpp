@@ -6,8 +6,10 @@
 
 #include "common/fiber.h"
 #include "common/overloaded.h"
+#include "sql/binder/expression_analysis.h"
 #include "sql/binder/from_lowering.h"
 #include "sql/binder/hierarchy_lowering.h"
+#include "sql/binder/row_security.h"
 #include "sql/parser/sql_text.h"
 
 namespace holdfast::sql {
@@ -39,7 +41,22 @@ RowLock merge_locks(const std::optional<RowLock>& existing, RowLock added) {
 }
 
 // As in PostgreSQL, a lock through a view needs the privilege on the view, and not on its tables.
-void lock_relation(BoundStatement& statement, Relation& relation, RowLock lock, bool is_in_view) {
+// If `node` applies the SELECT policies of a table, adds those for UPDATE and returns true.
+bool add_update_policies(Scope& scope, const QueryRelation& node, bool is_in_view) {
+  const auto* rows = std::get_if<TableRelation>(&node.query->from->node);
+  if (rows == nullptr || rows->table->id != node.view_id) return false;
+  const TableDefinition& table = *rows->table;
+  if (const auto role_id = find_restricted_role(table, is_in_view, scope.state.context)) {
+    append_conjuncts(
+        lower_policies(scope, {table, *role_id, make_row_values(table, rows->first_slot)},
+                       PolicyCommand::kUpdate, PolicyClause::kUsing),
+        node.query->conditions);
+  }
+  return true;
+}
+
+void lock_relation(Scope& scope, Relation& relation, RowLock lock, bool is_in_view) {
+  BoundStatement& statement = scope.state.statement;
   check_stack_depth();
   std::visit(Overloaded{
                  [&](TableRelation& node) {
@@ -53,21 +70,22 @@ void lock_relation(BoundStatement& statement, Relation& relation, RowLock lock, 
                  },
                  [&](QueryRelation& node) {
                    check_lockable(*node.query, lock.mode);
-                   // A role that may update the rows needs no barrier (planner/condition_order.h).
-                   node.query->has_view_rows = false;
+                   // A role that may update a view's rows needs no barrier
+                   // (planner/condition_order.h).
+                   node.query->has_view_rows = add_update_policies(scope, node, is_in_view);
                    const bool is_view = node.view_id != kNoObject;
                    if (is_view && !is_in_view)
                      statement.required_privileges[node.view_id] |= kUpdatePrivilege;
-                   lock_relation(statement, *node.query->from, lock, is_in_view || is_view);
+                   lock_relation(scope, *node.query->from, lock, is_in_view || is_view);
                  },
                  [&](InnerJoin& node) {
                    for (const RelationPtr& input : node.inputs) {
-                     lock_relation(statement, *input, lock, is_in_view);
+                     lock_relation(scope, *input, lock, is_in_view);
                    }
                  },
                  [&](OuterJoin& node) {
-                   lock_relation(statement, *node.left, lock, is_in_view);
-                   lock_relation(statement, *node.right, lock, is_in_view);
+                   lock_relation(scope, *node.left, lock, is_in_view);
+                   lock_relation(scope, *node.right, lock, is_in_view);
                  },
                  [](auto&) {},
              },
@@ -83,10 +101,9 @@ void lower_locking_clauses(Scope& scope) {
     check_lockable(query, clause.mode);
     query.has_locking_clause = true;
     const RowLock lock{clause.mode, clause.wait_action};
-    if (clause.relation_indexes.empty())
-      lock_relation(state.statement, *query.from, lock, state.is_in_view);
+    if (clause.relation_indexes.empty()) lock_relation(scope, *query.from, lock, state.is_in_view);
     for (const std::uint32_t index : clause.relation_indexes) {
-      lock_relation(state.statement, *scope.relations[index].relation, lock, state.is_in_view);
+      lock_relation(scope, *scope.relations[index].relation, lock, state.is_in_view);
     }
   }
 }

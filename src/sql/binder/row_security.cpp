@@ -3,6 +3,7 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/expression_lowering.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/standard_functions.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolved/tree_walk.h"
 #include "sql/types/value_errors.h"
@@ -46,6 +47,21 @@ std::optional<RoleId> find_restricted_role(const TableDefinition& table, bool is
   throw_formatted_error(sqlstate::kInsufficientPrivilege,
                         "query would be affected by row-level security policy for table \"{}\"",
                         table.name);
+}
+
+bool has_newer_policies(ObjectId table_id, ExecutionContext& context) {
+  CatalogReader catalog(context, ReadMode::kLatest);
+  const TablePtr latest = catalog.find_table(table_id);
+  if (latest == nullptr || !find_restricted_role(*latest, /*is_in_view=*/false,
+                                                 {get_function_registry(), catalog, context}))
+    return false;
+  const TablePtr old = CatalogReader(context).find_table(table_id);
+  const auto is_same_rule = [](const PolicyDefinition& left, const PolicyDefinition& right) {
+    return left.id == right.id && left.role_ids == right.role_ids && left.filter == right.filter;
+  };
+  return old != nullptr &&
+         (!old->has_row_security || old->forces_row_security != latest->forces_row_security ||
+          !std::ranges::equal(old->policies, latest->policies, is_same_rule));
 }
 
 ExpressionPtr lower_policies(Scope& scope, const SecuredRow& row, PolicyCommand command,

@@ -11,6 +11,10 @@ namespace holdfast::sql {
 std::optional<RoleId> find_restricted_role(const TableDefinition& table, bool is_in_view,
                                            const BindingContext& context);
 
+// Returns whether the latest policies of a table restrict the statement's role, and are not those
+// of its snapshot.
+bool has_newer_policies(ObjectId table_id, ExecutionContext& context);
+
 // A row that policies test. `values` is parallel to the table's columns.
 struct SecuredRow {
   const TableDefinition& table;

@@ -294,6 +294,7 @@ void drop_routines(CatalogEditor& editor, const ast::DropRoutine& statement) {
 
 std::vector<ObjectId> change_public_execution(CatalogEditor& editor, const ast::Grant& statement) {
   std::vector<ObjectId> ids;
+  ids.reserve(statement.routines.size());
   for (const ast::RoutineName& name : statement.routines)
     ids.push_back(find_named_routine(editor.open_reader(), name, /*if_exists=*/false)->id);
   for (const std::string& schema : statement.container_names) {

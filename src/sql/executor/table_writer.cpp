@@ -85,6 +85,10 @@ bool TableWriter::fire_before_triggers(std::string_view key, std::span<const Val
                                        std::span<Value> new_row,
                                        std::span<const ColumnNumber> assigned_columns) {
   if (has_members_) return hierarchy_->prepare_write(key, old_row, new_row, assigned_columns);
+  // As in PostgreSQL, NEW has no generated values yet.
+  for (const BoundGeneration& generation : plan_->generations) {
+    if (!new_row.empty()) new_row[get_column_index(generation.column_number)] = {};
+  }
   if (!triggers_->fire_before_row(plan_, old_row, new_row, assigned_columns)) return false;
   if (!old_row.empty() && plan_->may_change_rows_early && is_row_written(key))
     throw_row_changed_by_routine();
