@@ -25,6 +25,15 @@ entry, even if a page read suspends one in between. The first search spares most
 Reading without a lock is serializable here, because every later writer runs the same check against the new entry.
 The check runs on the write thread.
 
+`bench/leg-bookings` gave these bookings a second, for synchronous pairs at READ COMMITTED. Each is one run of 5 s, on 8 cores of a
+machine with 32 whose load average was about 100. So they show no more than that no scenario collapses.
+
+| Scenario | Clients | Holdfast | PostgreSQL 18 | Ratio |
+|---|---|---|---|---|
+| 200,000 keys | 32; 64 | 4,481; 8,192 | 3,111; 6,728 | 1.4; 1.2 |
+| 10 keys | 32; 64 | 4,265; 9,343 | 3,345; 5,890 | 1.3; 1.6 |
+| No equality column | 32; 64 | 5,303; 8,879 | 3,397; 5,136 | 1.6; 1.7 |
+
 ## GIN
 
 An entry is a token and a row key. Posting lists would be smaller, but two rows with one token would then write the same entry and

@@ -137,6 +137,8 @@ def test_errors_name_the_enum_type(server_uris):
         "CREATE TYPE deck AS ENUM ('a'); CREATE VIEW decks AS SELECT 'a'::deck;"
         "ALTER TYPE deck RENAME VALUE 'a' TO 'b'",
         "CREATE SCHEMA north; ALTER SCHEMA north RENAME TO south",
+        "CREATE TABLE seats (); CREATE VIEW seat_tables AS SELECT tableoid AS id FROM seats",
+        "SELECT mode() WITHIN GROUP (ORDER BY random())",
         "DROP SCHEMA public",
         "SELECT pg_export_snapshot()",
     ],

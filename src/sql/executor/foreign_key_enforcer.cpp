@@ -74,7 +74,14 @@ Value cast_for_assignment(const Value& value, TypeId source_type, const ColumnDe
 // An action writes by the latest definition, and its transaction reads by that of its snapshot.
 void check_snapshot_definition(ObjectId table_id, const ExecutionContext& context) {
   CatalogReader catalog(context.access, ReadMode::kSnapshot);
-  if (!catalog.find_table(table_id) ||
+  const TablePtr table = catalog.find_table(table_id);
+  const TablePtr latest_table =
+      CatalogReader(context.access, ReadMode::kLatest).find_table(table_id);
+  // An action maintains only the latest indexes, but later queries read those of the snapshot.
+  const auto is_dropped = [&](const IndexDefinition& index) {
+    return latest_table->find_index(index.id) == nullptr;
+  };
+  if (!table || std::ranges::any_of(table->indexes, is_dropped) ||
       !has_only_harmless_changes(catalog.get_read_set(), context, [](ObjectId) { return true; }))
     throw_concurrent_definition_change();
 }

@@ -9,6 +9,7 @@
 #include "common/numbered_fields.h"
 #include "common/sql_error.h"
 #include "sql/resolved/tree_validation.h"
+#include "sql/resolved/tree_walk.h"
 #include "sql/types/enum_type.h"
 #include "sql/types/wire_format.h"
 
@@ -289,7 +290,14 @@ StoredExpression encode_expression(const ResolvedPtr& expression) {
   return {encode_tree(expression)};
 }
 
-StoredQuery encode_query(const ResolvedQueryPtr& query) { return {encode_tree(query)}; }
+StoredQuery encode_query(const ResolvedQueryPtr& query) {
+  const auto reject_system_column = [](const ResolvedExpression& node, EnclosingQueries) {
+    const auto* column = node.find_node<resolved::Column>();
+    if (column != nullptr && column->number < 0) throw_unsupported("a system column in a view");
+  };
+  visit_nodes(*query, {reject_system_column});
+  return {encode_tree(query)};
+}
 
 void throw_refusal(const Refusal& refusal) {
   throw SqlException({.sqlstate = sqlstate::kObjectNotInPrerequisiteState,

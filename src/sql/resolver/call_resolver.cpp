@@ -160,6 +160,9 @@ class CallResolver {
         (node_.order_by.empty() || node_.order_by[0].expression != node_.arguments.back()))
       throw_error(sqlstate::kWrongObjectType, "WITHIN GROUP is required for " + node_.name);
     const ResolvedPtr call = make_function_call(resolve_expressions(scope_, node_.arguments));
+    // The key would be evaluated twice.
+    if (is_ordered_set_aggregate(node_.name) && compute_properties(*call).is_volatile)
+      throw_unsupported("a volatile function in WITHIN GROUP");
     if (node_.arguments.empty() && !node_.is_star) {
       throw_error(
           sqlstate::kWrongObjectType,

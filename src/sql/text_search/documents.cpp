@@ -277,13 +277,13 @@ SearchDocument decode_document(const Value& value) {
 }
 
 SearchQuery combine_queries(Kind kind, SearchQuery left, SearchQuery right, int distance) {
+  if (left.kind == Kind::kEmpty) return right;
+  if (right.kind == Kind::kEmpty) return left;
   if (kind == Kind::kPhrase && (distance < 0 || distance > kMaxWordPosition + 1)) {
     throw_formatted_error(sqlstate::kInvalidParameterValue,
                           "distance in phrase operator must be between 0 and {}",
                           kMaxWordPosition + 1);
   }
-  if (left.kind == Kind::kEmpty) return right;
-  if (right.kind == Kind::kEmpty) return left;
   SearchQuery query{.kind = kind,
                     .distance = kind == Kind::kPhrase ? distance : 0,
                     .depth = std::max(left.depth, right.depth) + 1};

@@ -70,6 +70,7 @@ class Stemmer {
   }
 
   [[nodiscard]] bool has_short_syllable_before(std::size_t offset) const {
+    while (offset > 1 && (word_[offset - 1] & 0xC0) == 0x80) --offset;
     if (offset < 2 || is_vowel(word_[offset - 1]) || !is_vowel(word_[offset - 2])) return false;
     return offset == 2 || (!is_vowel(word_[offset - 3]) && !is_one_of(word_[offset - 1], "wxY"));
   }
