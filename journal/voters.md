@@ -96,6 +96,7 @@ every snapshot, because requests can be repeated; with that, and votes only for 
   once counted as suspect for 10 s. That suspicion now ends when a third node blames the partner, which leaves 3, all within 0.8 s of the first lost packet.
 - Those 3 seeds were ties, which the standby won if it noticed first. It now waits 500 ms while an arbiter hears both members. That alone let a primary win that could no longer send to
   its standby or its clients, so a client now reports a primary whose heartbeat is overdue, and then does not count for it.
+  At first the standby did not wait if an arbiter rated its link better. On a busy host, a pause of 25 ms in the primary gave that rating, so a delay now counts from 75 ms.
 - I ordered records by version. After every voter had returned to a snapshot, a retired node brought a record with a higher version and a lower epoch, which gateways refused. The epoch now comes first.
 - I asserted that `published_lsn` never decreases. A running spare's log can end in frames without a WAL entry, so its promotion aborted on real processes. The simulator had promoted only restarted nodes.
 

@@ -83,7 +83,6 @@ PartnerLoss FailureDetector::get_partner_loss() const {
   const PeerStatus* partner = peers_.find_last_status(partner_name);
   const Configuration& record = register_.get_record();
   const std::vector<LinkReport> reports = list_link_reports(partner_name);
-  const bool is_own_link_better = has_better_link(reports, context_.timeouts);
   const auto hears_both_members = [](const LinkReport& report) {
     return report.own_time_since_delay && report.partner_time_since_delay > Duration{};
   };
@@ -93,10 +92,10 @@ PartnerLoss FailureDetector::get_partner_loss() const {
           .has_reachable_client = count_clients(context_.timeouts.late_message) > count_clients({}),
           .client_count = count_clients(context_.timeouts.recent_client),
           .partner_client_count = partner != nullptr ? partner->reachable_client_count : 0,
-          .is_repeated = context_.loop.get_time() < suspicion_end_time_ && !is_own_link_better,
+          .is_repeated = context_.loop.get_time() < suspicion_end_time_ &&
+                         !has_better_link(reports, context_.timeouts),
           .link_rating = get_link_rating(partner_name),
           .is_primary_preferred = !record.has_spare() && record.primary != context_.self &&
-                                  !is_own_link_better &&
                                   std::ranges::any_of(reports, hears_both_members)};
 }
 

@@ -27,7 +27,7 @@ struct PartnerLoss {
   // This node has recently replaced another silent partner, and no third node blames this one.
   bool is_repeated = false;
   LinkRating link_rating = LinkRating::kGood;
-  // This node is the standby of a pair without a spare, and an arbiter hears the primary no worse.
+  // This node is the standby of a pair without a spare, and an arbiter hears both members.
   bool is_primary_preferred = false;
 };
 

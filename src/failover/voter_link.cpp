@@ -69,7 +69,8 @@ void VoterLink::handle_reply(VoterReply reply) {
   if (reply.request_time) {
     if (reply.is_disk_working) working_time_ = now;
     echo_time_ = reply.request_time;
-    if (context_.clock.get_time_since(*echo_time_) >= context_.timeouts.tick) delay_time_ = now;
+    // A pause of this process adds up to two ticks, and is no fault of its link.
+    if (context_.clock.get_time_since(*echo_time_) >= 3 * context_.timeouts.tick) delay_time_ = now;
   }
   last_reply_ = std::move(reply);
   on_reply_(*last_reply_);
