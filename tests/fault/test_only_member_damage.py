@@ -150,7 +150,8 @@ def test_many_cached_pages_are_repaired_together(create_cluster):
     node = cluster.find_node("primary")
     keys = range(2000, 4000, 100)
     connection = cluster.open_connection()
-    for key in keys:
+    # A full buffer pool admits a leaf only once it is used again.
+    for key in [*keys] * 4:
         connection.execute("SELECT payload FROM large WHERE key = %s", [key])
     standby = cluster.kill_node("standby")
     wait_until(lambda: node.fetch_status()["standby"] is None)
