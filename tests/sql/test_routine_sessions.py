@@ -144,3 +144,11 @@ def test_locking_read_needs_the_update_policy(admin, app):
     app.execute("BEGIN; SELECT FROM notes FOR UPDATE")
     with pytest.raises(errors.LockNotAvailable):
         admin.execute("SELECT FROM notes WHERE id = 1 FOR UPDATE NOWAIT")
+
+
+def test_serializable_block_binds_a_call_with_a_literal_and_a_parameter(admin):
+    admin.execute("CREATE FUNCTION echo_text(text) RETURNS text LANGUAGE sql AS 'SELECT $1'")
+    admin.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1")
+    for prepare in (False, True):
+        cursor = admin.execute("SELECT echo_text(format('%%s', %s::int))", [1], prepare=prepare)
+        assert cursor.fetchall() == [("1",)]
