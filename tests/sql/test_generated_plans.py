@@ -71,6 +71,20 @@ def test_batched_lookups_match_postgres(servers, key):
     assert not servers.differences, "\n".join(servers.differences[:3])
 
 
+def test_large_scans_call_routines(servers):
+    servers.compare_statement(
+        """CREATE FUNCTION get_remainder(n bigint) RETURNS int IMMUTABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN n % 13; END';
+        CREATE DOMAIN checked_id AS bigint CHECK (get_remainder(VALUE) < 13);
+        CREATE TABLE numbers AS SELECT generate_series(1, 100000) AS id"""
+    )
+    for output in ("sum(get_remainder(id))", "sum(id::checked_id)"):
+        servers.compare_statement(f"SELECT {output} FROM numbers")
+    servers.compare_statement("SELECT count(*) FROM numbers WHERE get_remainder(id) = 3")
+    assert not servers.differences, "\n".join(servers.differences[:3])
+    assert servers.counts["errors"] == 0
+
+
 def test_prepared_plan_follows_its_parameter(holdfast):
     query = "EXPLAIN SELECT * FROM events WHERE kind = %s ORDER BY day LIMIT 10"
     for kind, expected_index in [("most", "events_day_idx"), ("rare", "events_kind")] * 2:

@@ -5,6 +5,7 @@
 
 #include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/functions/routine_calls.h"
 #include "sql/planner/prefilters.h"
 #include "sql/types/type_info.h"
 
@@ -239,7 +240,7 @@ bool can_evaluate_in_planner(const Expression& expression) {
   if (const Function* function = expression.function) {
     const bool is_time_function = is_time_type(expression.type_id) ||
                                   std::ranges::any_of(expression.argument_types, is_time_type);
-    if (!is_builtin_function(*function) ||
+    if (!is_builtin_function(*function) || is_routine_caller(*function) ||
         (function->volatility != Volatility::kImmutable && !is_time_function))
       return false;
   }
