@@ -121,15 +121,19 @@ def test_input_past_a_fixed_limit_is_refused(stable_cluster):
 def test_statement_and_transaction_memory_are_limited(stable_cluster):
     cluster = stable_cluster(statement_memory_limit="16MB", transaction_memory_limit="8MB")
     connection = cluster.open_connection()
+    wide_rows = "SELECT lpad(g::text, 1000) FROM generate_series(1, 100000) g"
+    # None of these can spill.
     for statement in (
-        "SELECT g FROM generate_series(1, 10000000) g ORDER BY -g",
+        "SELECT cardinality(array_agg(g)) FROM generate_series(1, 10000000) g",
         "DECLARE held CURSOR WITH HOLD FOR SELECT g FROM generate_series(1, 10000000) g",
-        "SELECT DISTINCT lpad(g::text, 1000) FROM generate_series(1, 100000) g",
+        f"SELECT n FROM generate_series(1, 1000) n WHERE n::text NOT IN ({wide_rows})",
         "SELECT " + join_numbered("repeat('x', 1000000 + {})", 40),
         f"SELECT 1 IN ({join_numbered('{}', 100_000)})",
     ):
         error = get_error(connection, statement)
         assert error.sqlstate == OUT_OF_MEMORY and "statement_memory_limit" in str(error)
+    spilled_rows = f"SELECT DISTINCT * FROM ({wide_rows}) w"
+    assert query_value(connection, f"SELECT count(*) FROM ({spilled_rows}) s") == 100_000
     streamed_rows = "SELECT lpad(g::text, 1000) FROM generate_series(1, 40000) g"
     assert connection.execute(streamed_rows).rowcount == 40_000
     many_values = "SELECT sum(length(repeat('x', 1000000 + g))) FROM generate_series(1, 100) g"
