@@ -78,3 +78,19 @@ runs at a load average of 35, in ms:
 | COPY out | 466, 523, 494 | 423, 393, 513 | 5793, 6197, 4311 | 4219, 4308, 3901 |
 
 COPY out still misses. In an earlier run of 4.5 s, its worker was busy for only 2.7 s, which fits the wait after each chunk.
+
+## The undo index
+
+A write set's undo was indexed by an ordered map, whose comparisons were 39% of a DELETE with three indexes. It is now a hash table. With a million rows, in one
+simultaneous run of both builds on a busy machine:
+
+| ms | ordered map | hash table |
+|---|---|---|
+| DELETE of 500,000 rows, three indexes | 6,962 | 4,363 |
+| UPDATE of an indexed column, 250,000 rows | 1,293 | 1,080 |
+| UPDATE of another column, 500,000 rows in key order | 1,312 | 1,619 |
+
+Ascending keys were the map's best case. Of the DELETE, the hash table is now 18%, descents 23%, leaf changes 9% and row locks 8%.
+
+Sorting each index's changes in large batches was not built. A row would be locked long before its index entries, and a serializable reader that
+locks one of those meanwhile would deadlock with the statement. PostgreSQL leaves a DELETE's index entries to VACUUM, and stays several times faster.

@@ -70,3 +70,15 @@ A queue with 256 clients that each insert one job and delete one, in two alterna
 | Lists, both tables and worker links | 12,186, 8,042 | 62, 78 | 276, 345 |
 
 In the last row 1.7% of the lists were refused, and 26 statements of 120,000 needed a call.
+
+Batches of 50 jobs first gained little, because nearly every statement ended in a call. A call takes rows that lists have claimed, so each refusal
+caused more. Counting the reasons found three, in runs that followed each other at load averages over 100:
+
+| with 256 clients | transactions/s | write thread, µs a transaction | workers |
+|---|---|---|---|
+| Calls | 85, 111 | 9,083, 7,269 | 500, 471 |
+| A claim is atomic: a scan catches up with the one ahead, so both reached each free row together | 118, 129 | 5,482, 5,797 | 3,361, 2,059 |
+| A taken row is skipped before anything reads it again, and a refused list is retried 16 times | 150, 153 | 1,155, 1,179 | 9,323, 7,983 |
+| The tombstones of one write set are passed with one test | 344, 230, 453 | 654, 913, 557 | 5,337, 8,663, 5,254 |
+
+Each scan still passes up to 12,800 held rows.

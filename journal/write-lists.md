@@ -39,3 +39,25 @@ average between 20 and 90, so both builds ran at the same time at a fixed 60,000
 
 So by themselves lists gain nothing at that rate, and cost 3% in total: the write thread then still had the client sockets, and its time went to
 wake-ups and sends. I had expected a fifth less.
+
+Once workers had the clients' connections, the same comparison at saturation (bdafa16e, in which commits and single locks are lists in both
+variants):
+
+| | thousand statements/s | write thread | workers | both nodes |
+|---|---|---|---|---|
+| Plans as calls | 88, 48, 27 | 7.1, 7.3, 9.0 | 26.9, 26.3, 29.6 | 41.1, 43.1, 50.7 |
+| Plans as lists | 85, 49, 25 | 5.9, 6.1, 7.9 | 28.6, 28.3, 33.8 | 41.8, 43.9, 54.7 |
+
+Lists take 13 to 17% off the write thread, and add 2 to 8% in total. They pay where that thread is the limit, and not on few cores. One list in 190
+was refused, and nothing else needed a call.
+
+## Fewer records
+
+With 2,048 sessions, applying lists was 26% of the write thread. All lock records together were 10% of it, and 11% of the standby's.
+
+| change | result |
+|---|---|
+| A write under a lock of the transaction searches for no conflict | Part of the lists |
+| A transaction's lock is created by its first waiter; a weak table lock searches nothing while no strong one exists | Kept. It removes one record of a booking, which was not timed by itself. |
+| Weak table locks in the mirrored session | Not built. They are a part of that 10%, and a strong request would have to collect them from every worker, also after a takeover. |
+| Two WAL syncs in progress | Not built. Each write starts in the last block of the previous one, so the log would need padding, and recovery a rule for a gap. On the busy disk, a test with one and two writers gave medians from 0.2 to 3.6 ms, and so no answer. |

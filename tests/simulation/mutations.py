@@ -503,6 +503,15 @@ MUTATIONS = {
             "versions.get_table().get_stable_catalog_version().value_or(0)",
         )
     ],
+    "a transaction's lock precedes its waiter": [
+        ("txn/lock_client_writers.cpp", "create_transaction_lock(write_set);", "")
+    ],
+    "a report's reads are validated before it writes": [
+        ("txn/snapshot_reader.cpp", "if (entry.is_newer_than_snapshot) return true;", "")
+    ],
+    "a marked writer catches up before it commits": [
+        ("request/request_steps.cpp", "sql::catch_up_before_commit(scope.get_context());", "")
+    ],
     "lists: a list waits for holders": [
         (LISTS, "!locks.is_contended(header_.session_id, request)", "true")
     ],
