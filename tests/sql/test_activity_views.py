@@ -177,6 +177,8 @@ def test_shows_key_ranges(admin, connect):
     keys_by_condition = {}
     for condition in KEYS_BY_CONDITION:
         reader.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+        # After a locking statement, a large read takes locks too.
+        reader.execute("SELECT FROM seats LIMIT 0 FOR SHARE")
         reader.execute(f"SELECT count(*) FROM seats WHERE {condition}")
         keys_by_condition[condition] = query_value(
             admin, "SELECT key FROM pg_locks WHERE key IS NOT NULL ORDER BY locktype LIMIT 1"

@@ -119,7 +119,7 @@ const Race kRaces[] = {
     {"ErrorOfAnOutdatedRow", "SERIALIZABLE", "SELECT 100 / fare AS share FROM seats WHERE id = 4",
      "UPDATE seats SET fare = 50 WHERE id = 4", "T:share|D:2|C:SELECT 1|Z:T"},
     {"CatalogChangeWithoutAStrongLock", "READ COMMITTED", "INSERT INTO seats VALUES (5)",
-     "COMMENT ON TABLE seats IS 'changed'", "C:INSERT 0 1|Z:T"},
+     "CREATE ROLE visitor", "C:INSERT 0 1|Z:T"},
     {"NewConstraint", "READ COMMITTED", "INSERT INTO seats VALUES (5, -1)",
      "ALTER TABLE seats ADD CHECK (fare >= 0)", "E:23514|Z:E"},
     {"CommitUnderATableLock", "READ COMMITTED", "UPDATE seats SET fare = 1 WHERE id > 4",
@@ -162,6 +162,23 @@ TEST_F(WriteListTest, DoesNotOvertakeAWaiter) {
   EXPECT_EQ(first_session.wait_for_result(), "(waiting)");
   run_commands(second_session, "COMMIT");
   EXPECT_EQ(first_session.wait_for_result(), "T:fare|D:11|C:SELECT 1|Z:I");
+}
+
+TEST_F(WriteListTest, RefusesACommitWithoutAStandby) {
+  run_commands(first_session, "BEGIN; INSERT INTO seats VALUES (5)");
+  pair.set_commits_enabled(false);
+  first_session.send_query("COMMIT");
+  EXPECT_EQ(first_session.wait_for_result(6s), "E:40000|Z:I");
+}
+
+TEST_F(WriteListTest, RefusesACommitThatAnEvictionHasVoided) {
+  run_commands(first_session, "BEGIN; INSERT INTO seats VALUES (5)");
+  pair.is_publication_enabled = false;
+  EXPECT_EQ(first_session.run_query("COMMIT"), "(waiting)");
+  pair.set_commits_enabled(false);
+  pair.start_epoch(EpochKind::kContinuation);
+  EXPECT_EQ(first_session.wait_for_result(6s), "E:40000|Z:I");
+  EXPECT_EQ(first_session.run_query("SELECT id FROM seats WHERE id = 5"), "T:id|C:SELECT 0|Z:I");
 }
 
 TEST_F(WriteListTest, ReturnsNoCounterValueTwiceAcrossTakeovers) {
