@@ -235,7 +235,8 @@ def run_measurement(directory: Path, arguments: Arguments) -> bool:
             clusters.callback((cluster.directory / "logs").rename, directory / f"{name}-logs")
             return cluster
 
-        return MEASUREMENTS[arguments.measurement](create_cluster, arguments)
+        is_correct = MEASUREMENTS[arguments.measurement](create_cluster, arguments)
+    return is_correct
 
 
 if __name__ == "__main__":

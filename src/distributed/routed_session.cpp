@@ -241,7 +241,8 @@ void RoutedSession::handle_call_reply(BranchSession& branch, ReplyStatus status,
   const PairIndex pair = branch.get_pair();
   const auto output = call_->outputs.find(pair);
   if (output != call_->outputs.end()) {
-    if ((call_->output_size += payload.size()) <= kMaxTransferSize) {
+    call_->output_size += payload.size();
+    if (call_->output_size <= kMaxTransferSize) {
       output->second += payload;
     } else {
       postgres::append_error(output->second, make_transfer_size_error());

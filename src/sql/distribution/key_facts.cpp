@@ -121,6 +121,7 @@ void KeyFactWalker::walk_relation(Relation& relation, const KeyFacts& facts) {
       [&](QueryRelation& node) { walk_derived_query(*node.query, node.slots, facts); },
       [&](SetRelation& node) {
         std::vector<Slot> slots;
+        slots.reserve(node.slots.size());
         for (const TypedSlot& slot : node.slots) slots.push_back(slot.slot);
         if (node.recursive_cte != nullptr) slots.clear();
         walk_derived_query(*node.left, slots, facts);
