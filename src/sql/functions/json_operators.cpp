@@ -267,7 +267,9 @@ Value edit_document(Arguments arguments, const CallContext&) {
 Value insert_member(Arguments arguments, const CallContext& context) {
   const string_view json = arguments[0].get_string();
   const Arguments path = arguments[1].get_elements();
-  const OptionalJson sibling = path.empty() ? std::nullopt : find_descendant(json, path);
+  const OptionalJson sibling = path.empty() || std::ranges::any_of(path, &Value::is_null)
+                                   ? std::nullopt
+                                   : find_descendant(json, path);
   if (!sibling) return edit_document(arguments.first(3), context);
   const Arguments parent_path = path.first(path.size() - 1);
   if (is_object(*find_descendant(json, parent_path)))

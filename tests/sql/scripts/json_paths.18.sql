@@ -9,3 +9,4 @@ SELECT '$ ? (1)'::jsonpath;
 SELECT jsonb_insert('{"a": [0, 1]}', path::text[], '9', is_after) FROM unnest(ARRAY['{a,0}', '{a,-1}', '{a,7}', '{b}', '{x,y}'], ARRAY[false, true, false, true, true]) AS items (path, is_after);
 SELECT jsonb_insert('{"a": 1}', '{a}', '2');
 SELECT json_strip_nulls('{"a": null, "b": [null, {"c": null}]}'), jsonb_strip_nulls('[null, 1]', true), json_object('{a,1,b,NULL}'::text[]), jsonb_object('{a}', '{b}'), jsonb_exists('{"a": 1}', 'a');
+SELECT jsonb_insert('{}', '{NULL}', '2');
