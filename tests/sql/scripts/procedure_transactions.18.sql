@@ -1,0 +1,15 @@
+CREATE TABLE numbers (number int UNIQUE DEFERRABLE INITIALLY DEFERRED);
+CREATE PROCEDURE add_number(INOUT value int) LANGUAGE plpgsql AS $$ BEGIN INSERT INTO numbers VALUES (value); COMMIT; value := value + 1; END $$;
+CREATE PROCEDURE add_numbers(INOUT value int) LANGUAGE plpgsql AS $$ BEGIN CALL add_number(value); INSERT INTO numbers VALUES (-1); ROLLBACK AND CHAIN; CALL add_number(value); END $$;
+CALL add_numbers(1);
+CALL add_numbers(0);
+SELECT 1; CALL add_number(10);
+CREATE FUNCTION call_procedure() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE value int := 20; BEGIN CALL add_number(value); RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER call_procedure AFTER DELETE ON numbers INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION call_procedure();
+DO $$ BEGIN DELETE FROM numbers; COMMIT; END $$;
+DO $$ BEGIN BEGIN COMMIT; EXCEPTION WHEN division_by_zero THEN END; END $$;
+DO $$ BEGIN EXECUTE 'CALL add_number(30)'; END $$;
+DO $$ DECLARE item record; BEGIN FOR item IN SELECT * FROM numbers LOOP UPDATE numbers SET number = number + 100 WHERE number = item.number; COMMIT; END LOOP; END $$;
+CREATE SEQUENCE counter START 40;
+CALL add_number(nextval('counter')::int);
+SELECT * FROM numbers ORDER BY 1;
