@@ -8,6 +8,7 @@ from invariant_checker.workload import Rows, Session, Workload
 
 ROUTE_COUNT = 4
 LEG_COUNT = 3
+READ_ONLY_MODES = ("SERIALIZABLE READ ONLY", "REPEATABLE READ READ ONLY")
 
 
 def list_services(route: int) -> list[int]:
@@ -30,6 +31,10 @@ class Journeys(Workload):
     queries = (
         "SELECT sale_count FROM legs WHERE service = %s",
         "SELECT count(*) FROM leg_tickets WHERE service = %s",
+        # These have no equality on the shard key, and so read every pair.
+        "SELECT count(*) FROM leg_tickets WHERE service + 0 = %s",
+        f"SELECT CASE min(sale_count) WHEN max(sale_count) THEN min(sale_count) ELSE -1 END"
+        f" FROM legs WHERE service / {LEG_COUNT} = %s / {LEG_COUNT}",
     )
 
     def __init__(self) -> None:
@@ -38,11 +43,13 @@ class Journeys(Workload):
         self.known_counts: Counter[int] = Counter()
 
     async def read_route(self, session: Session, route: int) -> None:
-        mode = session.random.choice((None, None, *MODES, "SERIALIZABLE READ ONLY"))
-        counts = set()
+        mode = session.random.choice((None, None, *MODES, *READ_ONLY_MODES))
+        counts: set[int] = set()
         async with session.run_block(mode):
             for service in session.random.choices(list_services(route), k=3):
-                known_count = self.known_counts[route]
+                # The first query of that mode takes a snapshot.
+                if not counts or mode != "REPEATABLE READ READ ONLY":
+                    known_count = self.known_counts[route]
                 count = await session.query_value(session.random.choice(self.queries), service)
                 if count < known_count:
                     self.violations.append(
