@@ -221,7 +221,8 @@ class PathEvaluator {
         report_structural_error(node, {"22033"}, "a subscript within the array");
       std::int64_t index = -1;
       visit_members(array, [&](string_view element) {
-        if (++index >= first && index <= last) visit(element);
+        ++index;
+        if (index >= first && index <= last) visit(element);
       });
     }
   }

@@ -175,7 +175,7 @@ bool is_english_stop_word(std::string_view word) {
   return kWords.contains({word.data(), word.size()});
 }
 
-std::string stem_english_word(std::string word) {
+std::string stem_english_word(const std::string& word) {
   static const std::map<std::string_view, std::string> kExceptions = {
       {"skis", "ski"},    {"skies", "sky"},  {"dying", "die"},    {"lying", "lie"},
       {"tying", "tie"},   {"idly", "idl"},   {"gently", "gentl"}, {"ugly", "ugli"},

@@ -184,7 +184,7 @@ std::vector<Occurrence> list_occurrences(const SearchDocument& document, const S
 
 // Returns the last element of the shortest prefix of the range that matches `query`, or `end`.
 template <typename Iterator>
-Iterator find_cover_end(Iterator begin, Iterator end, const SearchQuery& query,
+Iterator find_cover_end(const Iterator& begin, const Iterator& end, const SearchQuery& query,
                         const CallContext& context) {
   SearchDocument cover;
   return std::find_if(begin, end, [&](const Occurrence& occurrence) {
