@@ -3,7 +3,26 @@
 import pytest
 from sql_oracle.comparison import EXACT_ORDER
 
-SCRIPTS_BY_CAUSE = {}
+DOMAIN_SCHEMA = ["CREATE DOMAIN price AS int CHECK (VALUE > 0)", "CREATE TABLE fares (price price)"]
+SCRIPTS_BY_CAUSE = {
+    "a column of a row type lacks its domains": [
+        *DOMAIN_SCHEMA,
+        "CREATE TABLE offers (fare fares)",
+        "INSERT INTO offers VALUES ('(0)')",
+    ],
+    "a variable declared by %TYPE lacks its domain": [
+        *DOMAIN_SCHEMA,
+        "DO 'DECLARE amount fares.price%TYPE; BEGIN amount := 0; END'",
+    ],
+    "dropping a referenced partition checks rows instead of dependencies": [
+        "CREATE TABLE services (id int PRIMARY KEY) PARTITION BY LIST (id)",
+        "CREATE TABLE first_services PARTITION OF services FOR VALUES IN (1)",
+        "CREATE TABLE stops (service_id int REFERENCES services)",
+        "INSERT INTO services VALUES (1)",
+        "INSERT INTO stops VALUES (1)",
+        "DROP TABLE first_services",
+    ],
+}
 
 
 @pytest.mark.parametrize(
