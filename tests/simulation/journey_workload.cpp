@@ -76,7 +76,13 @@ bool JourneyWorkload::append_to_list(DatabaseConnection& connection, std::size_t
 bool JourneyWorkload::run_block(DatabaseConnection& connection, std::size_t id) {
   SeededRandom& random = world_.random;
   const bool is_read_only = random.generate_bool(0.25);
-  if (!check_result(connection.run_query(is_read_only ? "BEGIN READ ONLY" : "BEGIN"))) return false;
+  const bool takes_snapshot = is_read_only && random.generate_bool(0.5);
+  if (!check_result(connection.run_query(fmt::format("BEGIN{}{}", is_read_only ? " READ ONLY" : "",
+                                                     takes_snapshot ? " DEFERRABLE" : "")))) {
+    return false;
+  }
+  if (takes_snapshot && random.generate_bool(0.5))
+    return read_all_lengths(connection, history_[id]);
   if (!is_read_only && random.generate_bool(0.04)) {
     return check_result(connection.run_query(
         random.generate_bool(0.5) ? fmt::format("CREATE SEQUENCE numbers{}", id)
