@@ -5,11 +5,6 @@ from sql_oracle.comparison import EXACT_ORDER
 
 DOMAIN_SCHEMA = ["CREATE DOMAIN price AS int CHECK (VALUE > 0)", "CREATE TABLE fares (price price)"]
 SCRIPTS_BY_CAUSE = {
-    "a column of a row type lacks its domains": [
-        *DOMAIN_SCHEMA,
-        "CREATE TABLE offers (fare fares)",
-        "INSERT INTO offers VALUES ('(0)')",
-    ],
     "a variable declared by %TYPE lacks its domain": [
         *DOMAIN_SCHEMA,
         "DO 'DECLARE amount fares.price%TYPE; BEGIN amount := 0; END'",

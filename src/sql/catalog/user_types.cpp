@@ -279,7 +279,7 @@ std::string replace_type_references(std::string text, CatalogReader& catalog) {
   if (const auto type = text.starts_with("pg_") ? find_type_by_name(text) : std::nullopt;
       type && is_anonymous_range_type(*type)) {
     for (const TablePtr& domain : catalog.list_type_relations(RelationKind::kDomain)) {
-      if (get_declared_type(domain->columns[0]) == type)
+      if (!domain->columns.empty() && get_declared_type(domain->columns[0]) == type)
         text = format_type_name(make_row_type(domain->id));
     }
   }

@@ -289,8 +289,9 @@ void CatalogEditor::flush_changes() {
     if (table != nullptr) update_not_null_names(*table);
     std::string value = encode_catalog_entry(edited.definition);
     if (value == edited.stored_value) continue;
+    CatalogReader catalog(get_access(), ReadMode::kLatest);
+    if (table != nullptr) reject_nested_domain_constraints(*table, catalog);
     if (table != nullptr && !edited.stored_value.empty()) {
-      CatalogReader catalog(get_access(), ReadMode::kLatest);
       check_row_type_change(
           std::get<TableDefinition>(decode_catalog_entry<StoredDefinition>(edited.stored_value)),
           *table, catalog);
