@@ -66,7 +66,7 @@ std::optional<std::string> find_list_anomaly(const std::vector<ListTransaction>&
                          static_cast<int>(transaction.outcome), stored_keys[id].size(),
                          transaction.appended_keys.size());
     }
-    for (const auto [key, length] : transaction.read_lengths) {
+    for (const auto& [key, length] : transaction.read_lengths) {
       const std::vector<std::size_t>& ids = lists[key];
       if (length > std::ssize(ids)) return fmt::format("transaction {} read a lost append", id);
       if (length > 0) graph[ids[length - 1]].push_back(id);
