@@ -306,7 +306,7 @@ def test_invalid_role_statement_names_its_cause(admin):
         ("DROP ROLE migrations", "2BP01", "owns schema public"),
         ("GRANT migrations TO app", "0A000", "role membership"),
         ("GRANT SELECT (seat) ON seats TO app", "0A000", "columns"),
-        ("REVOKE GRANT OPTION FOR SELECT ON seats FROM app", "0A000", "GRANT OPTION"),
+        ("GRANT SELECT ON seats TO app WITH GRANT OPTION", "0A000", "GRANT OPTION"),
         ("GRANT SELECT ON absent TO app", "42P01", "does not exist"),
         ("GRANT USAGE ON seats TO app", "0LP01", "invalid privilege type"),
         ("GRANT CREATE ON SCHEMA public TO app", "0A000", "OWNER TO"),

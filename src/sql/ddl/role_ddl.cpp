@@ -235,9 +235,6 @@ void change_privileges(CatalogEditor& editor, const ast::Grant& statement) {
     editor.send_notice(
         "CREATE was not granted: only the owner of schema public can create objects");
   }
-  if (statement.has_grant_option)
-    editor.send_notice(
-        "the grant option was not granted: only the owner of schema public can grant privileges");
   if (statement.target == Target::kRoutines) {
     for (const ObjectId id : change_public_execution(editor, statement))
       changes[id] = kExecutePrivilege;

@@ -46,7 +46,6 @@ struct Grant {
   std::vector<RoleName> grantees;
   std::vector<RoutineName> routines;
   std::optional<RoutineKind> routine_kind;  // Absent for ROUTINES.
-  bool has_grant_option = false;
 };
 
 // ALTER ROLE or ALTER DATABASE with SET or RESET.

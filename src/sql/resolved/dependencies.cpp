@@ -1,6 +1,7 @@
 #include "sql/resolved/dependencies.h"
 
 #include "sql/catalog/extensions.h"
+#include "sql/functions/function_registry.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolved/tree_walk.h"
 #include "sql/types/type_info.h"
@@ -37,8 +38,10 @@ class DependencyCollector {
       add_column(expression.arguments[0]->type.row_type->table_id, field->number);
     } else if (const auto* cast = expression.find_node<resolved::Cast>()) {
       if (cast->domain_id != kNoObject) dependencies_.relation_ids.insert(cast->domain_id);
-    } else if (expression.has_node<resolved::Call>()) {
-      dependencies_.extensions.insert(get_owning_extension(get_callee(expression)));
+    } else if (const auto* builtin_call = expression.find_node<resolved::Call>()) {
+      if (const Function* function =
+              get_function_registry().find_function(builtin_call->function_id))
+        dependencies_.extensions.insert(get_owning_extension(*function));
     } else if (const auto* call = expression.find_node<resolved::RoutineCall>()) {
       dependencies_.routine_ids.insert(call->routine_id);
     } else if (const auto* constant = expression.find_node<resolved::Constant>()) {

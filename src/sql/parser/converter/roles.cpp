@@ -181,13 +181,10 @@ ast::AlterDefaultPrivileges Converter::convert_default_privileges(
 }
 
 ast::Grant Converter::convert_grant(const GrantStmt& statement) const {
-  reject_feature_if(
-      statement.grant_option && (!statement.is_grant || statement.targtype == ACL_TARGET_DEFAULTS),
-      "this use of GRANT OPTION");
+  reject_feature_if(statement.grant_option, "GRANT OPTION");
   reject_feature_if(statement.grantor != nullptr, "GRANTED BY");
   ast::Grant grant{.is_revoke = !statement.is_grant,
-                   .grantees = convert_role_names(statement.grantees),
-                   .has_grant_option = statement.grant_option};
+                   .grantees = convert_role_names(statement.grantees)};
   if (convert_routine_grant(statement, grant)) return grant;
   if (statement.objtype == OBJECT_SCHEMA || statement.objtype == OBJECT_DATABASE) {
     grant.target = statement.objtype == OBJECT_SCHEMA ? Target::kSchema : Target::kDatabase;
