@@ -18,6 +18,7 @@
 #include "cli/backup_commands.h"
 #include "cli/cluster_status.h"
 #include "cli/database_commands.h"
+#include "cli/directory_cache.h"
 #include "cli/option_values.h"
 #include "cli/process.h"
 #include "coordination/directory_records.h"
@@ -360,6 +361,18 @@ void initialize_directory(const ClusterLayout& layout,
   }
 }
 
+// An upgraded pair enters the directory after the gateways have started. They cannot learn of it
+// while etcd is down, so the wait has a timeout.
+void wait_for_gateway_directories(const ClusterLayout& layout, std::size_t pair_count) {
+  const auto has_all_pairs = [&](const ProcessLayout& gateway) {
+    const auto directory = read_directory_cache(gateway.cache_path);
+    return directory && directory->pairs.size() >= pair_count;
+  };
+  const auto deadline = Clock::now() + std::chrono::seconds(2);
+  while (!std::ranges::all_of(layout.get_gateways(), has_all_pairs) && Clock::now() < deadline)
+    std::this_thread::sleep_for(kPollInterval);
+}
+
 ClusterStatus wait_until_ready(const ClusterLayout& layout,
                                const std::vector<ClusterProcess>& started_processes) {
   HttpClient client(layout.load_status_tls_context());
@@ -369,7 +382,10 @@ ClusterStatus wait_until_ready(const ClusterLayout& layout,
     check_processes_are_running(started_processes);
     const auto poll_time = Clock::now();
     ClusterStatus status = fetch_cluster_status(layout, client);
-    if (is_cluster_ready(status, started_processes)) return status;
+    if (is_cluster_ready(status, started_processes)) {
+      wait_for_gateway_directories(layout, status.pairs.size());
+      return status;
+    }
     if (Clock::now() > deadline) {
       throw std::runtime_error(fmt::format("the cluster is not ready after {} minutes:\n{}",
                                            kStartTimeout.count(),

@@ -1,7 +1,7 @@
 #include "sql/resolved/dependencies.h"
 
 #include "sql/catalog/extensions.h"
-#include "sql/functions/function_registry.h"
+#include "sql/catalog/standard_functions.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolved/tree_walk.h"
 #include "sql/types/type_info.h"
