@@ -27,7 +27,7 @@ Only the chosen ones were built.
 ## Each change
 
 The read stall of `bench/stalls` in ms, from single runs at a load average of 16 to 40. The cost of a page fault varied severalfold
-between runs, so only large differences count. `docs/performance.md` has figures from an idle machine.
+between runs, so only large differences count.
 
 | after | parameter | query text | result | COPY out | INSERT | COPY in |
 |---|---|---|---|---|---|---|

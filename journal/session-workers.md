@@ -20,7 +20,7 @@ interval, which makes the whole node silent after 0.5 to 1 s.
 ## Measurements that guided the defaults
 
 These are single runs of a build without profile guidance, on an idle 32-core virtual machine. They show large differences only;
-[performance.md](../docs/performance.md) has the repeated ones.
+[performance.md](../docs/performance.md) has current ones.
 
 | booking mix, servers on 20 cores | thousand statements/s |
 |---|---|
