@@ -4,6 +4,7 @@ import functools
 import http.client
 import json
 import os
+import select
 import signal
 import ssl
 import subprocess
@@ -48,6 +49,22 @@ def kill_serving_process(gateway_pid: int) -> None:
     os.kill(process_id, signal.SIGKILL)
     while Path(f"/proc/{process_id}").exists():
         time.sleep(0.001)
+
+
+def kill_gateway(gateway_pid: int) -> None:
+    """Kill a supervisor, and wait for its serving process, which outlives it briefly."""
+    descriptors = [os.pidfd_open(pid) for pid in (gateway_pid, find_serving_process(gateway_pid))]
+    os.kill(gateway_pid, signal.SIGKILL)
+    for descriptor in descriptors:
+        poller = select.poll()
+        poller.register(descriptor, select.POLLIN)
+        poller.poll()
+        os.close(descriptor)
+
+
+def is_process_stopped(pid: int) -> bool:
+    """Return whether the main thread has stopped, after which no other thread runs user code."""
+    return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
 
 
 def run_holdfast(*arguments: object, timeout_s: float = 120) -> subprocess.CompletedProcess[str]:
@@ -175,11 +192,15 @@ class Cluster:
         node.send_signal(signal.SIGKILL)
         return node
 
+    def kill_gateway(self) -> None:
+        kill_gateway(self.fetch_status()["gateways"][0]["pid"])
+
     @contextmanager
     def pause_node(self, role: str) -> Iterator[Node]:
         node = self.find_node(role)
         node.send_signal(signal.SIGSTOP)
         try:
+            wait_until(lambda: node.pid and is_process_stopped(node.pid))
             yield node
         finally:
             node.send_signal(signal.SIGCONT)

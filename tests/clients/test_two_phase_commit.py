@@ -2,7 +2,6 @@
 
 import os
 import re
-import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -81,7 +80,7 @@ def test_example_resolves_the_transactions_of_a_dead_gateway(cluster, booking_ur
     example = {}
     exec(read_example("transaction-ids.md", "python"), example)
     open_id = query_value(example["connection"], "SELECT pg_current_xact_id()")
-    os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
+    cluster.kill_gateway()
     with pytest.raises(psycopg.OperationalError):
         example["connection"].commit()
     cluster.start_processes()

@@ -1,8 +1,6 @@
 """Transactions across pairs while nodes, gateways and etcd fail."""
 
-import os
 import shutil
-import signal
 import time
 
 import pytest
@@ -61,7 +59,7 @@ def test_branch_in_doubt_keeps_its_locks_until_its_coordinator_returns(create_da
     cluster.kill_node("standby", 1)
     commit = start_call(connection.execute, "COMMIT")
     wait_until(lambda: database.query_pair(0, PREPARED_COUNT) == 1)
-    os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
+    cluster.kill_gateway()
     cluster.kill_node("primary", 1)
     assert commit.exception(timeout=10)
 

@@ -94,8 +94,7 @@ def test_port_in_use_is_reported_and_nothing_is_created(tmp_path, port_offset):
 
 
 def test_failed_child_is_reported_and_only_new_processes_are_stopped(cluster):
-    gateway_pid = cluster.fetch_status()["gateways"][0]["pid"]
-    os.kill(gateway_pid, signal.SIGKILL)
+    cluster.kill_gateway()
     spare = cluster.kill_node("spare")
     remaining_pids = list_pids(cluster)
     with (cluster.directory / f"config/{spare.name}.toml").open("a") as config:

@@ -11,7 +11,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from disk_faults import limit_disk_capacity, preload_injector
-from holdfast_tools.cluster import Node, run_holdfast, wait_until
+from holdfast_tools.cluster import Node, kill_gateway, run_holdfast, wait_until
 from holdfast_tools.ports import HOST, reserve_ports
 from node_tools import (
     FULL_SUITE_ONLY,
@@ -229,7 +229,7 @@ def test_gateway_restarts_and_serves_while_etcd_is_paused(cluster):
     create_seat(cluster.open_connection())
     status = cluster.fetch_status()
     os.kill(status["etcd"]["pid"], signal.SIGSTOP)
-    os.kill(status["gateways"][0]["pid"], signal.SIGKILL)
+    kill_gateway(status["gateways"][0]["pid"])
     cluster.start_processes()
     connection = cluster.open_connection()
     connection.execute("UPDATE seats SET seat = 8")

@@ -3,7 +3,6 @@
 import ctypes
 import os
 import re
-import signal
 import socket
 import struct
 import subprocess
@@ -54,8 +53,7 @@ def receive_bytes(stream, size):
 
 
 def replace_gateway(cluster, resources, *options, prefix=()):
-    os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
-    wait_until(lambda: not cluster.fetch_status()["gateways"][0]["pid"])
+    cluster.kill_gateway()
     ready_path = cluster.directory / "replacement.ready"
     arguments = ["--config", cluster.directory / "config/gateway1.toml", "--ready-file", ready_path]
     command = [*prefix, HOLDFAST_PROGRAM, "gateway", *arguments, *options]

@@ -1,7 +1,6 @@
 """`holdfast promote` after a double failure or the loss of etcd's data."""
 
 import json
-import os
 import shutil
 import signal
 import time
@@ -140,7 +139,7 @@ def test_members_with_old_disks_wait_for_the_operator(create_cluster, tmp_path):
     lsn = cluster.find_node("primary").fetch_status()["stream"]["published_lsn"]
     key = f"/holdfast/witnesses/{nodes[0].fetch_status()['pair_id']}"
     wait_until(lambda: json.loads(read_etcd_value(cluster, key))["last_commit"][1] >= lsn)
-    os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
+    cluster.kill_gateway()
     power_off(cluster, cluster.fetch_pair().nodes)
     for node in nodes:
         shutil.rmtree(node.data_directory)
@@ -225,7 +224,7 @@ def test_evicted_standby_does_not_pass_for_a_member(cluster):
     kill_nodes(cluster, [standby])
     commit_sale(cluster, 2)
     # The gateway would be a witness.
-    os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
+    cluster.kill_gateway()
     kill_nodes(cluster, [primary, spare, *cluster.list_arbiters()])
 
     with run_nodes(cluster, [standby]):

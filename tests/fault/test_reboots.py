@@ -1,6 +1,5 @@
 """Nodes that lose their tmpfs recover by themselves, unless an absent node may know more."""
 
-import os
 import signal
 import time
 
@@ -118,7 +117,7 @@ def test_members_on_old_disks_wait_for_the_only_node_that_has_seen_more(cluster)
     take_disk_snapshots(old_voters)
     commit_sale(cluster, 2)
     wait_for_durable_commit(cluster, spare)
-    os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
+    cluster.kill_gateway()
     power_off(cluster, [*old_voters, spare])
     restore_snapshots(cluster)
 

@@ -215,7 +215,7 @@ def test_gateway_refuses_a_primary_without_a_commit_that_it_saw(create_cluster):
 @pytest.mark.parametrize("witness", ["tmpfs", "arbiters"])
 def test_members_on_old_disks_do_not_serve_without_a_spare_or_a_gateway(cluster, witness):
     primary, standby, *arbiters = commit_around_snapshots(cluster)
-    os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
+    cluster.kill_gateway()
     data_nodes = [primary, standby, cluster.find_node("spare")]
     if witness == "tmpfs":
         power_off(cluster, arbiters)
@@ -234,7 +234,7 @@ def test_late_spare_keeps_the_last_copy_after_a_wrong_confirmation(cluster):
     nodes = commit_around_snapshots(cluster)
     spare = cluster.find_node("spare")
     wait_for_durable_commit(cluster, spare)
-    os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
+    cluster.kill_gateway()
     power_off(cluster, [*nodes, spare])
     restore_snapshots(cluster)
 
