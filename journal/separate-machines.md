@@ -132,3 +132,11 @@ No node was declared dead or silent, but the roles changed once, so `bench/false
 The old primary's steal time had risen from 0.1 to 1.3 cores for 3 s, and its rate had fallen from 103,000 to 45,000 statements/s. So
 the [rule for slow members](slow-members.md) acted as designed. No statement of that interval took over 242 ms. Another measurement,
 on machines that may share these hosts, had started its load 18 s earlier.
+
+## With worker connections
+
+[Worker connections](worker-connections.md) took the sockets off the write thread, but they divide a gateway thread's requests among more
+connections, and so send more and smaller packets. On loopback a packet costs 3 µs, and here about ten times that.
+
+The question, which loopback cannot answer: does a pair on 8-core machines with TLS now serve the peak with a p99 of at most three times that at
+3,000 statements/s, and with a stall of at most 1 s after SIGKILL? If not, which thread or link limits it? It needs three nodes and two load machines.
