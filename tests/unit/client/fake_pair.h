@@ -19,7 +19,7 @@ namespace holdfast::testing {
 //
 // A request is answered with a CopyData message that holds its payload. One that contains "wait"
 // is answered only when it is cancelled, and one that contains "large" with kLargeChunkCount
-// chunks.
+// chunks. An empty request, with which a gateway reports activity, gets an empty reply.
 class FakePair {
  public:
   static constexpr Lsn kMissingCommitLsn{99};
@@ -162,6 +162,7 @@ class FakePair {
       data.assign(kChunkSize, 'x');
       if (--session.remaining_chunk_count > 0) session.reply->status = ReplyStatus::kPartial;
     }
+    if (data.empty()) return;
     postgres::append_message(session.reply->payload, postgres::BackendType::kCopyData, data);
   }
 
