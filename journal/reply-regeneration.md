@@ -83,3 +83,7 @@ Running a repeated request on a newer snapshot would avoid that, but would chang
 snapshot, which the session pins until its next request. An idle session would then block the purge, so after 20 ms the rows are mirrored after all.
 Busy connections thus save the copies, and others only the wait. It covers single scans of at least 32 rows that fit one reply; joins and larger results are still mirrored.
 The gain was not measured by itself.
+
+At first, a failed repetition of such a scan ended its session, as that of a FETCH does. But its transaction has ended without an effect, so an
+error describes the session's state as truly as the rows do, and the statement now fails with 40001. That does not hold in a transaction block.
+A client may still get the former primary's reply after it has repeated the request, and would then not know that its transaction has failed.

@@ -12,7 +12,8 @@ std::optional<RepeatableRead> make_sole_read(Session& session, const ReadView& v
                                              const sql::OpenQuery& query,
                                              const std::string& parameters) {
   if (session.distribution || view.mode == sql::ConcurrencyMode::kTwoPhaseLocking ||
-      session.transaction->initial_settings || session.handle->get_summary().has_writes)
+      !session.transaction_portals.empty() || session.transaction->initial_settings ||
+      session.handle->get_summary().has_writes)
     return std::nullopt;
   auto pin =
       std::make_shared<Snapshot>(session.handle->get_link().pin_snapshot(view.snapshot_sequence));
@@ -45,6 +46,16 @@ bool regenerate_rows(SessionEnvironment& environment, Session& session) {
     return false;
   }
   return session.reply.restore_rows(rows.get_output());
+}
+
+std::string make_failed_scan_reply(const ReplyBuffer& reply) {
+  std::string payload(reply.get_bytes_before_rows());
+  postgres::append_error(payload,
+                         {.sqlstate = sqlstate::kSerializationFailure,
+                          .message = "could not read the rows of the query again after a takeover",
+                          .hint = "Retry the statement."});
+  postgres::append_ready_for_query(payload, postgres::TransactionStatus::kIdle);
+  return payload;
 }
 
 }  // namespace holdfast

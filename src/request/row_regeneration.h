@@ -37,7 +37,8 @@ struct RowRecipe {
   std::vector<postgres::Format> formats;
 };
 
-// Returns nothing if the end of the session's transaction could change the rows or their text.
+// Returns nothing unless the commit and the rollback of the implicit transaction would leave the
+// session in the same state.
 // Precondition: the snapshot of `view` is pinned.
 [[nodiscard]] std::optional<RepeatableRead> make_sole_read(Session& session, const ReadView& view,
                                                            const sql::OpenQuery& query,
@@ -46,5 +47,8 @@ struct RowRecipe {
 // Restores the rows that the session's reply lacks, and changes nothing else. Returns false if the
 // query fails or returns other bytes. Suspends.
 [[nodiscard]] bool regenerate_rows(SessionEnvironment& environment, Session& session);
+
+// Returns the reply with which an autocommit query fails if regenerate_rows() has returned false.
+[[nodiscard]] std::string make_failed_scan_reply(const ReplyBuffer& reply);
 
 }  // namespace holdfast

@@ -78,7 +78,10 @@ class ReplyBuffer {
   void discard_recipe();
   // Returns whether the reply was mirrored to this node without its rows.
   [[nodiscard]] bool lacks_rows() const { return lacks_rows_; }
-  // The precondition of these two is lacks_rows().
+  // The precondition of these three is lacks_rows().
+  [[nodiscard]] std::string_view get_bytes_before_rows() const {
+    return get_accepted_bytes().substr(0, omitted_rows_->offset);
+  }
   [[nodiscard]] std::string_view get_row_recipe() const { return omitted_rows_->recipe; }
   // Returns false, and changes nothing, if `rows` differs from the omitted bytes.
   [[nodiscard]] bool restore_rows(std::string_view rows);

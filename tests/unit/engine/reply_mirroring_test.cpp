@@ -268,6 +268,26 @@ TEST_F(ReplyMirroringTest, RepeatsALargeAutocommitResultFromItsSnapshot) {
   }
 }
 
+TEST_F(ReplyMirroringTest, FailsOnlyTheAutocommitScanThatCannotBeReadAgain) {
+  pair.corrupt_mirrored_frame = [](std::string& records) {
+    absl::StrReplaceAll({{"original", "modified"}}, &records);
+  };
+  writer.run_query("UPDATE seats SET owner = 'original' WHERE id = 3");
+  reader.run_query(kWideScan);
+  pair.take_over();
+  EXPECT_EQ(reader.repeat_request(), "T:id,repeat|E:40001|Z:I");
+  pair.loop.run_for(std::chrono::milliseconds(50));  // The snapshot is no longer pinned.
+  EXPECT_EQ(reader.repeat_request(), "T:id,repeat|E:40001|Z:I");
+  EXPECT_EQ(reader.run_query("SELECT count(*) FROM seats"), "T:count|D:50|C:SELECT 1|Z:I");
+}
+
+TEST_F(ReplyMirroringTest, MirrorsTheRowsOfAScanInATransactionBlock) {
+  reader.run_query("BEGIN ISOLATION LEVEL READ COMMITTED");
+  const std::string result = reader.run_query(kWideScan);
+  EXPECT_TRUE(is_in_stream("passenger7"));
+  expect_repeated_result(result);
+}
+
 class TransactionLimitMirroringTest : public ReplyMirroringTest {
  protected:
   TransactionLimitMirroringTest() : ReplyMirroringTest({.transaction_memory_limit = 32 << 10}) {}
