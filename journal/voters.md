@@ -97,6 +97,9 @@ every snapshot, because requests can be repeated; with that, and votes only for 
 - Those 3 seeds were ties, which the standby won if it noticed first. It now waits 500 ms while an arbiter hears both members. That alone let a primary win that could no longer send to
   its standby or its clients, so a client now reports a primary whose heartbeat is overdue, and then does not count for it.
   At first the standby did not wait if an arbiter rated its link better. On a busy host, a pause of 25 ms in the primary gave that rating, so a delay now counts from 75 ms.
+- I let a record name each voter's current id. A voter stops being empty when a record names that id or the one under which its state was created. If it rebooted both before the
+  proposal and before it had synced the chosen record, it knew neither. Two power failures during a pair's creation thus left several empty voters with votes, and no quorum.
+  An empty voter now offers its synced creation id, and the following record renews it. Storing every past id would have changed the voter's file.
 - I ordered records by version. After every voter had returned to a snapshot, a retired node brought a record with a higher version and a lower epoch, which gateways refused. The epoch now comes first.
 - I asserted that `published_lsn` never decreases. A running spare's log can end in frames without a WAL entry, so its promotion aborted on real processes. The simulator had promoted only restarted nodes.
 

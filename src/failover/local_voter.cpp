@@ -102,6 +102,7 @@ VoterReply LocalVoter::make_reply(const Sender& sender) const {
   VoterReply reply{
       .node_name = context_.self.node_name,
       .condition = {context_.self.continuity_id, !has_record() || get_state().is_empty()},
+      .offered_id = get_offered_id(),
       .is_disk_working = store_.is_disk_working(),
       .is_sender_rejected = is_clone(sender),
       .last_commit = get_last_commit(),
@@ -137,8 +138,10 @@ void LocalVoter::send_vote_if_due(Sender& sender) {
 }
 
 void LocalVoter::handle_sync() {
+  const bool has_new_id = std::exchange(announced_id_, get_offered_id()) != get_offered_id();
   for (Sender& sender : senders_) {
     send_vote_if_due(sender);
+    if (has_new_id) send_reply(sender, make_reply(sender));
     if (sender.awaited_commit && *sender.awaited_commit <= store_.get_synced().last_commit) {
       sender.awaited_commit.reset();
       VoterReply reply = make_reply(sender);

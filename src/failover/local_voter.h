@@ -31,6 +31,9 @@ class LocalVoter {
   [[nodiscard]] bool is_disk_working() const { return store_.is_disk_working(); }
   [[nodiscard]] bool has_record() const { return get_state().record.pair_id != PairId{}; }
 
+  [[nodiscard]] ContinuityId get_offered_id() const {
+    return select_offered_id(store_.get_synced().state, context_.self.continuity_id);
+  }
   // Adds the stored state to `inspection`. Precondition: has_record().
   void complete_inspection(NodeInspection& inspection) const;
 
@@ -70,6 +73,7 @@ class LocalVoter {
   Sender own_sender_;
   std::list<Sender> senders_;
   TimePoint next_progress_time_;
+  ContinuityId announced_id_{};  // get_offered_id() after the last sync.
   Signal synced_{context_.scheduler};
   VoterStore store_;
 };

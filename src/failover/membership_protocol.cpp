@@ -105,6 +105,11 @@ void check_successor(const Configuration& previous, const Configuration& next) {
   }
 }
 
+ContinuityId select_offered_id(const VoterState& synced_state, ContinuityId continuity_id) {
+  if (synced_state.record.pair_id == PairId{}) return {};
+  return synced_state.is_empty() ? synced_state.creation_id : continuity_id;
+}
+
 bool apply_record(VoterState& state, const Configuration& record, const std::string& node_name,
                   ContinuityId continuity_id) {
   if (state.record.pair_id == PairId{}) {

@@ -81,6 +81,11 @@ std::optional<std::string> find_successor_error(const Configuration& previous,
 // Aborts with both records if find_successor_error() returns an error.
 void check_successor(const Configuration& previous, const Configuration& next);
 
+// Returns the id that the next record should name for a voter with `synced_state`, or 0 if that has
+// no record. An empty voter offers its creation id, because it knows no other after a reboot, and
+// would stay empty although it has a vote.
+ContinuityId select_offered_id(const VoterState& synced_state, ContinuityId continuity_id);
+
 // The two steps of a voter. Each returns whether it has changed `state`.
 
 // Precondition: `record` is chosen, is a pair's first record, or starts a lineage.

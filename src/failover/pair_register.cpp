@@ -81,7 +81,7 @@ void PairRegister::update_replica_addresses() {
 
 VoterConditions PairRegister::list_reachable_voters(Duration max_age) const {
   VoterConditions conditions;
-  if (voter_.is_disk_working())
+  if (voter_.is_disk_working() && voter_.get_offered_id() != ContinuityId{})
     conditions[context_.self.node_name] = {context_.self.continuity_id,
                                            voter_.get_state().is_empty()};
   for (const auto& [node_name, link] : links_) {
@@ -193,8 +193,10 @@ Configuration PairRegister::complete_successor(Configuration successor) const {
   successor.write_time = std::chrono::floor<std::chrono::seconds>(context_.loop.get_wall_time());
   const VoterConditions conditions = list_reachable_voters(context_.timeouts.voter_silence);
   for (Voter& voter : successor.voters) {
-    if (const auto entry = conditions.find(voter.node_name); entry != conditions.end())
-      voter.continuity_id = entry->second.continuity_id;
+    if (!conditions.contains(voter.node_name)) continue;
+    voter.continuity_id = voter.node_name == context_.self.node_name
+                              ? voter_.get_offered_id()
+                              : links_.at(voter.node_name).get_last_reply()->offered_id;
   }
   return successor;
 }
@@ -261,7 +263,7 @@ void PairRegister::handle_reply(const VoterReply& reply) {
   if (replica_ != nullptr && !get_record().has_member(reply.node_name))
     replica_->on_witness(reply.synced_commit);
   if (!reply.vote) {
-    // The voter has just connected.
+    // The voter has just connected, or offers another id.
     if (!reply.request_time && !reply.confirms_commit) request_timer_.start_soon();
     return;
   }

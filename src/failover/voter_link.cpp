@@ -50,7 +50,8 @@ void VoterLink::handle_tick() {
 
 bool VoterLink::is_reachable(Duration max_age) const {
   return is_established() && echo_time_ && last_reply_->is_disk_working &&
-         !last_reply_->is_sender_rejected && get_silence() <= max_age;
+         last_reply_->offered_id != ContinuityId{} && !last_reply_->is_sender_rejected &&
+         get_silence() <= max_age;
 }
 
 bool VoterLink::is_echo_overdue() const {

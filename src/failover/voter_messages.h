@@ -1,7 +1,8 @@
 #pragma once
 
 // The messages on a connection that a VoterSubscription has opened. The voter sends a first reply
-// without a request. Both messages describe a state, so repeating or dropping one is harmless.
+// without a request, and another when its offered id changes. Both messages describe a state, so
+// repeating or dropping one is harmless.
 
 #include <map>
 #include <optional>
@@ -28,6 +29,7 @@ struct VoterRequest {
 struct VoterReply {
   std::string node_name;
   VoterCondition condition;
+  ContinuityId offered_id{};  // See select_offered_id().
   bool is_disk_working = true;
   // The voter hears the process that the record names for the sender's node, and that is another.
   bool is_sender_rejected = false;

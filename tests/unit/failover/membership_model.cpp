@@ -171,8 +171,12 @@ class Explorer {
                                                            Configuration record) const {
     ++record.version;
     record.spare_count = state.ballot_count;  // Makes the proposals differ.
-    for (Voter& voter : record.voters)
-      voter.continuity_id = get_continuity_id(state, voter.node_name.back() - '0');
+    for (Voter& voter : record.voters) {
+      const std::size_t index = voter.node_name.back() - '0';
+      const ContinuityId offered_id = select_offered_id(voters_.get_value(state.voters.at(index)),
+                                                        get_continuity_id(state, index));
+      if (offered_id != ContinuityId{}) voter.continuity_id = offered_id;
+    }
     std::vector successors{record};
     if (const std::string name = get_node_name(bounds_.voter_count);
         bounds_.replaces_voter && record.find_voter(name) == nullptr) {
