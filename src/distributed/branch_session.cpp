@@ -5,11 +5,13 @@
 namespace holdfast {
 namespace {
 
-// Such a request has had no lasting effect.
-bool is_rollback_report(std::string_view payload) {
+// A sponsor may end, or its pair may have no primary, while it is being checked.
+constexpr std::uint8_t kMaxSponsorCount = 8;
+
+bool starts_with_error(std::string_view payload, SqlState state) {
   const postgres::BackendMessage message = postgres::take_backend_message(payload);
   return message.type == postgres::BackendType::kErrorResponse &&
-         postgres::decode_error(message.body).sqlstate == sqlstate::kSessionLost.code;
+         postgres::decode_error(message.body).sqlstate == state.code;
 }
 
 }  // namespace
@@ -18,6 +20,7 @@ void BranchSession::resume_session(const SessionHandle& handle,
                                    const postgres::BackendKeyData& key) {
   session_.resume_session(handle);
   session_.set_key(key);
+  login_.open_sessions.push_back(*this);
 }
 
 void BranchSession::send_request(const ProfilePointer& profile, std::string_view context,
@@ -34,11 +37,7 @@ void BranchSession::send_first_request() {
     end_timer_ = std::make_unique<Timer>(loop_, [this] { report_end(end_payload_); });
     return end_timer_->start_soon();
   }
-  if (!session_.is_open()) {
-    is_replaceable_ = false;
-    profile_ = nullptr;
-    return session_.open_with_proof(login_.user, {}, {{kTicketParameter, login_.ticket}});
-  }
+  if (!session_.is_open()) return open_session();
   const QueuedRequest& request = queue_.front();
   std::string payload;
   if (!request.context.empty()) {
@@ -56,7 +55,22 @@ void BranchSession::send_first_request() {
   if (request.is_cancelled) session_.cancel_request();
 }
 
+void BranchSession::open_session() {
+  is_replaceable_ = false;
+  profile_ = nullptr;
+  unlink();
+  login_.opening_sessions.push_back(*this);
+  StartupParameters parameters{{kTicketParameter, login_.credentials.ticket}};
+  if (BranchLogin::SessionList& sponsors = login_.open_sessions; !sponsors.empty()) {
+    sponsors.splice(sponsors.end(), sponsors, sponsors.begin());
+    parameters[kSponsorParameter] =
+        format_sponsor({sponsors.back().pair_, sponsors.back().session_.get_handle().token});
+  }
+  session_.open_with_proof(login_.credentials.user, {}, std::move(parameters));
+}
+
 void BranchSession::abandon_session(const SqlError& error) {
+  unlink();
   session_.close_session();
   postgres::append_error(end_payload_, error, postgres::Severity::kFatal);
   send_first_request();
@@ -69,7 +83,15 @@ void BranchSession::cancel_request() {
 }
 
 void BranchSession::handle_open_reply(const OpenReply& reply) {
-  if (!reply.token) return report_end(reply.payload);
+  if (!reply.token) {
+    const bool should_retry = starts_with_error(reply.payload, sqlstate::kInvalidPassword) &&
+                              !login_.open_sessions.empty() &&
+                              ++refused_sponsor_count_ < kMaxSponsorCount;
+    return should_retry ? open_session() : report_end(reply.payload);
+  }
+  refused_sponsor_count_ = 0;
+  unlink();
+  login_.open_sessions.push_back(*this);
   send_first_request();
   observer_->handle_branch_change();
 }
@@ -77,7 +99,8 @@ void BranchSession::handle_open_reply(const OpenReply& reply) {
 void BranchSession::handle_reply(ReplyStatus status, std::string_view payload) {
   if (status == ReplyStatus::kSessionEnded || status == ReplyStatus::kRejected) {
     session_.close_session();
-    if (is_replaceable_ && !queue_.empty() && is_rollback_report(payload)) {
+    // The request of a lost session has had no lasting effect.
+    if (is_replaceable_ && !queue_.empty() && starts_with_error(payload, sqlstate::kSessionLost)) {
       send_first_request();
       return observer_->handle_branch_change();
     }
@@ -96,6 +119,7 @@ void BranchSession::handle_reply(ReplyStatus status, std::string_view payload) {
 
 // The observer may destroy this session, so it gets a copy of the payload.
 void BranchSession::report_end(std::string payload) {  // NOLINT(*-unnecessary-value-param)
+  unlink();
   end_payload_ = payload;
   queue_.clear();
   observer_->handle_branch_reply(*this, ReplyStatus::kSessionEnded, payload);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -15,12 +16,24 @@ class BranchSession;
 
 using ProfilePointer = std::shared_ptr<const SessionProfile>;
 
-// What opens a session of a distributed database without a password.
-struct BranchLogin {
+struct BranchCredentials {
   std::string user;
   std::string ticket;
 
-  friend auto operator<=>(const BranchLogin&, const BranchLogin&) = default;
+  friend auto operator<=>(const BranchCredentials&, const BranchCredentials&) = default;
+};
+
+using LoginHook =
+    boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+// What opens a session of a distributed database without a password; see engine/branch_login.h.
+struct BranchLogin {
+  using SessionList = boost::intrusive::list<BranchSession, boost::intrusive::base_hook<LoginHook>,
+                                             boost::intrusive::constant_time_size<false>>;
+
+  BranchCredentials credentials;
+  SessionList open_sessions;  // They take turns as the sponsor.
+  SessionList opening_sessions;
 };
 
 class BranchObserver {
@@ -36,12 +49,12 @@ class BranchObserver {
 
 // A session on one pair of a distributed database, which serves one connection at a time. It opens
 // at its first request, and sends its requests in order.
-class BranchSession final : private SessionObserver {
+class BranchSession final : public LoginHook, private SessionObserver {
  public:
   enum class ReplyUse : std::uint8_t { kReported, kDropped };
 
   // `login` must outlive the session.
-  BranchSession(EventLoop& loop, PairClient& client, PairIndex pair, const BranchLogin& login)
+  BranchSession(EventLoop& loop, PairClient& client, PairIndex pair, BranchLogin& login)
       : loop_(loop), session_(client, *this), pair_(pair), login_(login) {}
 
   // Takes over the session that a password has opened.
@@ -64,6 +77,7 @@ class BranchSession final : private SessionObserver {
   void abandon_session(const SqlError& error);
   // Leaves the session open on the pair. Only destruction may follow.
   void detach_session() {
+    unlink();
     if (session_.is_open()) session_.detach_session();
   }
   // Makes the reply to the last request reach the observer.
@@ -74,7 +88,7 @@ class BranchSession final : private SessionObserver {
   void restore_image(const BranchImage& image, const ProfilePointer& connection_profile);
 
   [[nodiscard]] PairIndex get_pair() const { return pair_; }
-  [[nodiscard]] const BranchLogin& get_login() const { return login_; }
+  [[nodiscard]] BranchLogin& get_login() const { return login_; }
   [[nodiscard]] const ProfilePointer& get_profile() const { return profile_; }
   [[nodiscard]] bool has_ended() const { return !end_payload_.empty(); }
   [[nodiscard]] bool has_request() const { return session_.has_request() || !queue_.empty(); }
@@ -95,13 +109,15 @@ class BranchSession final : private SessionObserver {
   void handle_open_reply(const OpenReply& reply) override;
   void handle_reply(ReplyStatus status, std::string_view payload) override;
   void send_first_request();
+  void open_session();
   void report_end(std::string payload);
 
   EventLoop& loop_;
   ClientSession session_;
   PairIndex pair_;
   bool is_replaceable_ = false;
-  const BranchLogin& login_;
+  std::uint8_t refused_sponsor_count_ = 0;
+  BranchLogin& login_;
   BranchObserver* observer_ = nullptr;
   ProfilePointer profile_;
   // The first one is in progress. A plain request to an open, idle session bypasses the queue.

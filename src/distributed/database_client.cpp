@@ -31,8 +31,10 @@ PairIndex DatabaseClient::choose_pair() {
   return static_cast<PairIndex>(last_chosen_index_);
 }
 
-const BranchLogin& DatabaseClient::intern_login(BranchLogin login) {
-  return idle_sessions_.try_emplace(std::move(login)).first->first;
+BranchLogin& DatabaseClient::intern_login(const BranchCredentials& credentials) {
+  const auto [entry, is_new] = pools_.try_emplace(credentials);
+  if (is_new) entry->second.credentials = credentials;
+  return entry->second;
 }
 
 ProfilePointer DatabaseClient::intern_profile(SessionProfile profile) {
@@ -45,17 +47,16 @@ ProfilePointer DatabaseClient::intern_profile(SessionProfile profile) {
 }
 
 DatabaseClient::IdleSessions& DatabaseClient::get_idle_sessions(PairIndex pair,
-                                                                const BranchLogin& login) {
-  return idle_sessions_.find(login)->second[pair];
+                                                                BranchLogin& login) {
+  // NOLINTNEXTLINE(*-static-cast-downcast): every login is a result of intern_login().
+  return static_cast<LoginPool&>(login).idle_sessions[pair];
 }
 
-std::unique_ptr<BranchSession> DatabaseClient::create_session(PairIndex pair,
-                                                              const BranchLogin& login) {
+std::unique_ptr<BranchSession> DatabaseClient::create_session(PairIndex pair, BranchLogin& login) {
   return std::make_unique<BranchSession>(loop_, *pairs_.at(to_integer(pair)), pair, login);
 }
 
-std::unique_ptr<BranchSession> DatabaseClient::acquire_session(PairIndex pair,
-                                                               const BranchLogin& login,
+std::unique_ptr<BranchSession> DatabaseClient::acquire_session(PairIndex pair, BranchLogin& login,
                                                                const ProfilePointer& profile) {
   for (IdleSessions& sessions = get_idle_sessions(pair, login); !sessions.empty();) {
     const auto end = sessions.rbegin() + std::min(std::ssize(sessions), kMaxSearchedSessionCount);
@@ -104,9 +105,13 @@ bool DatabaseClient::close_idle_sessions() {
 }
 
 void DatabaseClient::close_sessions_released_before(TimePoint time) {
-  for (auto& [login, sessions_by_pair] : idle_sessions_) {
-    for (auto& [pair, sessions] : sessions_by_pair) {
-      while (!sessions.empty() && sessions.front().release_time < time) sessions.pop_front();
+  for (auto& [credentials, pool] : pools_) {
+    // The only sponsor of a connection that changes its pair may be the session that it released.
+    const std::size_t kept_count =
+        time == TimePoint::max() || pool.opening_sessions.empty() ? 0 : 1;
+    for (auto& [pair, sessions] : pool.idle_sessions) {
+      while (sessions.size() > kept_count && sessions.front().release_time < time)
+        sessions.pop_front();
     }
   }
 }

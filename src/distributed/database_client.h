@@ -32,12 +32,12 @@ class DatabaseClient final : private BranchObserver {
   PairIndex choose_pair();
 
   // Both return one object for equal arguments. A login lasts as long as the client.
-  const BranchLogin& intern_login(BranchLogin login);
+  BranchLogin& intern_login(const BranchCredentials& credentials);
   ProfilePointer intern_profile(SessionProfile profile);
 
-  std::unique_ptr<BranchSession> create_session(PairIndex pair, const BranchLogin& login);
+  std::unique_ptr<BranchSession> create_session(PairIndex pair, BranchLogin& login);
   // Prefers an idle session, and among those one that has `profile`.
-  std::unique_ptr<BranchSession> acquire_session(PairIndex pair, const BranchLogin& login,
+  std::unique_ptr<BranchSession> acquire_session(PairIndex pair, BranchLogin& login,
                                                  const ProfilePointer& profile);
   // Precondition: the session has no state of its connection once its notifications have run.
   void release_session(std::unique_ptr<BranchSession> session);
@@ -54,6 +54,10 @@ class DatabaseClient final : private BranchObserver {
   };
   using IdleSessions = std::deque<IdleSession>;  // Oldest first.
 
+  struct LoginPool : BranchLogin {
+    std::map<PairIndex, IdleSessions> idle_sessions;
+  };
+
   struct NotifyingSession {
     std::unique_ptr<BranchSession> session;
     bool is_reusable;
@@ -61,14 +65,14 @@ class DatabaseClient final : private BranchObserver {
 
   void handle_branch_reply(BranchSession& branch, ReplyStatus status,
                            std::string_view payload) override;
-  IdleSessions& get_idle_sessions(PairIndex pair, const BranchLogin& login);
+  static IdleSessions& get_idle_sessions(PairIndex pair, BranchLogin& login);
   void close_sessions_released_before(TimePoint time);
   void expire_unused();
 
   EventLoop& loop_;
   std::vector<PairClient*> pairs_;
   std::size_t last_chosen_index_ = 0;
-  std::map<BranchLogin, std::map<PairIndex, IdleSessions>> idle_sessions_;
+  std::map<BranchCredentials, LoginPool> pools_;
   absl::flat_hash_map<const BranchSession*, NotifyingSession> notifying_sessions_;
   absl::flat_hash_map<std::string, std::weak_ptr<const SessionProfile>> profiles_by_signature_;
   Timer expiry_timer_{loop_, [this] { expire_unused(); }};

@@ -1,7 +1,8 @@
 #pragma once
 
 // Authenticates what one pair sends to another through a gateway, which could otherwise claim any
-// role, or write rows without a privilege. Only the pairs of a database know its key.
+// role, or write rows without a privilege. Only the pairs of a database know the keys; see
+// engine/branch_login.h.
 
 #include <array>
 #include <cstdint>

@@ -105,7 +105,7 @@ class RoutedSession final : private BranchObserver {
 
   DatabaseClient& database_;
   SessionObserver& observer_;
-  const BranchLogin* login_ = nullptr;
+  BranchLogin* login_ = nullptr;
   BranchSession* active_ = nullptr;
   bool has_request_ = false;
   Change change_ = Change::kLoginAndProgress;

@@ -1,5 +1,6 @@
 #include "distributed/routing_messages.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
 #include <boost/endian/conversion.hpp>
@@ -20,6 +21,18 @@ void append_framed(std::string& output, Type type, const Message& message) {
 }
 
 }  // namespace
+
+std::string format_sponsor(const Sponsor& sponsor) {
+  return absl::Base64Escape(encode_value(sponsor));
+}
+
+std::optional<Sponsor> parse_sponsor(const std::string& text) try {
+  std::string bytes;
+  if (!absl::Base64Unescape(text, &bytes)) return std::nullopt;
+  return decode_value<Sponsor>(bytes);
+} catch (const DecodeError&) {
+  return std::nullopt;
+}
 
 SqlError make_transfer_size_error() {
   return {.sqlstate = sqlstate::kProgramLimitExceeded,

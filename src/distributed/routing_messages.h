@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "common/event_loop.h"
+#include "common/ids.h"
 #include "distributed/shard_map.h"
 #include "protocol/postgres_messages.h"
 
@@ -28,6 +29,18 @@ inline constexpr auto kDirectiveType = static_cast<postgres::BackendType>('!');
 inline constexpr const char* kDatabaseParameter = "holdfast.database";
 // Replaces the password. Its value is that of a LoginTicket.
 inline constexpr const char* kTicketParameter = "holdfast.ticket";
+// Accompanies a ticket, in case that is outdated. See engine/branch_login.h.
+inline constexpr const char* kSponsorParameter = "holdfast.sponsor";
+
+// An open session of the same login.
+struct Sponsor {
+  PairIndex pair{};
+  SessionToken token{};
+};
+
+std::string format_sponsor(const Sponsor& sponsor);
+// Returns nothing if `text` is malformed.
+std::optional<Sponsor> parse_sponsor(const std::string& text);
 
 // What one step may send to, or receive from, other pairs. It must fit a request.
 inline constexpr std::size_t kMaxTransferSize = std::size_t{48} << 20;

@@ -8,7 +8,7 @@ namespace holdfast {
 namespace {
 
 struct LoginImage {
-  BranchLogin login;
+  BranchCredentials credentials;
   SessionProfile profile;
 };
 
@@ -101,7 +101,7 @@ void BranchSession::restore_image(const BranchImage& image,
 }
 
 std::string RoutedSession::make_login_image() const {
-  return encode_value(LoginImage{*login_, *profile_});
+  return encode_value(LoginImage{login_->credentials, *profile_});
 }
 
 void RoutedSession::append_progress_image(std::string& output) const {
@@ -123,8 +123,8 @@ void RoutedSession::append_progress_image(std::string& output) const {
 RoutedSession::RoutedSession(DatabaseClient& database, SessionObserver& observer,
                              const RoutedSessionImage& bytes)
     : database_(database), observer_(observer) {
-  auto [login, profile] = decode_value<LoginImage>(bytes.login);
-  login_ = &database.intern_login(std::move(login));
+  auto [credentials, profile] = decode_value<LoginImage>(bytes.login);
+  login_ = &database.intern_login(credentials);
   profile_ = database.intern_profile(std::move(profile));
 
   const auto image = decode_value<ProgressImage>(bytes.progress);

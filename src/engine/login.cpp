@@ -4,8 +4,6 @@
 #include <fmt/core.h>
 
 #include "protocol/client_address.h"
-#include "protocol/digest.h"
-#include "request/branch_messages.h"
 #include "request/commit_outcomes.h"
 #include "request/portable_state.h"
 #include "session/setting_definitions.h"
@@ -108,21 +106,15 @@ void initialize_session(Session& session, ClientId client_id, const OpenRequest&
     if (name == "replication") {
       reject_replication_mode(value);
     } else if (name != "options" && name != kDatabaseParameter && name != kTicketParameter &&
+               name != kSponsorParameter &&
                !set_address_part(session.identity.edit(), name, value)) {
       settings.set_startup_value(name, value);
     }
   }
 }
 
-bool has_valid_ticket(const OpenRequest& request, const sql::DatabaseMember& database,
-                      sql::RoleId role_id) {
-  const auto ticket = request.parameters.find(kTicketParameter);
-  return ticket != request.parameters.end() &&
-         are_digests_equal(ticket->second, make_signer(database, role_id).make_ticket());
-}
-
 void set_session_database(Session& session, const OpenRequest& request,
-                          const sql::DatabaseMember* database) {
+                          const sql::DatabaseMember* database, std::string login_key) {
   const auto name = request.parameters.find(kDatabaseParameter);
   const bool has_name = name != request.parameters.end();
   if (has_name && (database == nullptr || database->database_name != name->second)) {
@@ -132,8 +124,10 @@ void set_session_database(Session& session, const OpenRequest& request,
                                 name->second));
   }
   if (database == nullptr) return;
-  session.identity.edit().database = *database;
-  session.identity.edit().is_routed = has_name || request.parameters.contains(kTicketParameter);
+  SessionIdentity& identity = session.identity.edit();
+  identity.database.emplace(*database).signing_key = std::move(login_key);
+  identity.has_ticket = request.parameters.contains(kTicketParameter);
+  identity.is_routed = has_name || identity.has_ticket;
 }
 
 std::string make_login_payload(const Session& session) {
@@ -143,7 +137,8 @@ std::string make_login_payload(const Session& session) {
   postgres::append_backend_key_data(payload,
                                     {to_integer(session.id), session.identity->secret_key});
   postgres::append_ready_for_query(payload, postgres::TransactionStatus::kIdle);
-  if (session.identity->is_routed) append_login_directives(payload, session);
+  if (session.identity->is_routed && !session.identity->has_ticket)
+    append_login_directives(payload, session);
   return payload;
 }
 

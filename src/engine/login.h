@@ -8,12 +8,9 @@
 
 namespace holdfast {
 
-// Returns whether `request` has a ticket that a pair of `database` has given to `role_id`.
-bool has_valid_ticket(const OpenRequest& request, const sql::DatabaseMember& database,
-                      sql::RoleId role_id);
 // Throws 3D000 if `request` names a distributed database other than `database`, which may be null.
 void set_session_database(Session& session, const OpenRequest& request,
-                          const sql::DatabaseMember* database);
+                          const sql::DatabaseMember* database, std::string login_key);
 
 struct LoginRole {
   sql::RoleDefinition definition;

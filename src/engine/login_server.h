@@ -3,6 +3,7 @@
 #include <deque>
 #include <variant>
 
+#include "engine/branch_login.h"
 #include "engine/branch_resolver.h"
 #include "engine/login.h"
 #include "engine/wait_reporter.h"
@@ -24,12 +25,22 @@ class LoginServer {
   void queue_call(ClientId client_id, std::variant<SaltRequest, OpenRequest> request);
 
  private:
+  struct Authentication {
+    std::string server_signature;  // Empty without a password.
+    std::string login_key;         // Empty unless the database is distributed.
+  };
+
   void answer_calls();
   // A pair can join a database at any time, and that has no effect before the next login.
   void look_up_database();
   void answer_call(ClientId client_id, const SaltRequest& request);
   void answer_call(ClientId client_id, const OpenRequest& request);
-  Session& open_session(ClientId client_id, const OpenRequest& request, const LoginRole& role);
+  [[nodiscard]] std::optional<Authentication> authenticate_user(const OpenRequest& request,
+                                                                const LoginRole& role) const;
+  void finish_login(ClientId client_id, const OpenRequest& request, const LoginRole& role,
+                    const std::optional<Authentication>& authentication);
+  Session& open_session(ClientId client_id, const OpenRequest& request, const LoginRole& role,
+                        std::string login_key);
 
   PrimaryHost& host_;
   const EngineOptions& options_;
@@ -47,6 +58,7 @@ class LoginServer {
   std::optional<sql::Membership> membership_;
   std::optional<BranchResolver> branch_resolver_;
   std::optional<WaitReporter> wait_reporter_;
+  std::optional<SponsorChecker> sponsor_checker_;
   Task task_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/branch_login.h"
 #include "sql/catalog/authorizer.h"
 
 namespace holdfast {
@@ -20,12 +21,15 @@ class PeerSessions::Peer final : private BranchObserver {
 
   void send_work(const BranchWork& work) {
     if (!session_ || session_->has_ended()) {
-      session_.emplace(owner_.scheduler_.get_loop(), *client_, pair_, owner_.login_);
+      login_key_ =
+          derive_login_key(owner_.membership_, owner_.options_.initial_role_verifier.get_current());
+      login_.credentials = {owner_.options_.initial_role_name, make_signer().make_ticket()};
+      session_.emplace(owner_.scheduler_.get_loop(), *client_, pair_, login_);
       session_->set_observer(*this);
     }
     std::string payload;
     append_routing_input(
-        payload, WorkInput{owner_.signer_.sign_message(SignedKind::kWork, encode_value(work))});
+        payload, WorkInput{make_signer().sign_message(SignedKind::kWork, encode_value(work))});
     is_awaited_ = true;
     session_->send_request(payload);
   }
@@ -43,7 +47,7 @@ class PeerSessions::Peer final : private BranchObserver {
       const auto [type, body] = postgres::take_backend_message(rest);
       if (type == postgres::BackendType::kErrorResponse) return std::nullopt;
       if (const auto bytes = type == kDirectiveType ? decode_work_answer(body) : std::nullopt) {
-        answer = owner_.signer_.verify_message(SignedKind::kAnswer, *bytes);
+        answer = make_signer().verify_message(SignedKind::kAnswer, *bytes);
       }
     }
     return answer;
@@ -59,6 +63,10 @@ class PeerSessions::Peer final : private BranchObserver {
   }
 
  private:
+  [[nodiscard]] MessageSigner make_signer() const {
+    return {login_key_, to_integer(sql::kInitialRoleId)};
+  }
+
   void handle_branch_reply(BranchSession& branch, ReplyStatus status,
                            std::string_view payload) override {
     if (!is_awaited_) return;
@@ -70,6 +78,8 @@ class PeerSessions::Peer final : private BranchObserver {
   PeerSessions& owner_;
   PairIndex pair_;
   std::unique_ptr<PairClient> client_;
+  std::string login_key_;
+  BranchLogin login_;
   std::optional<BranchSession> session_;
   bool is_awaited_ = false;
   std::string output_;
@@ -81,8 +91,6 @@ PeerSessions::PeerSessions(Scheduler& scheduler, const EngineOptions& options,
     : scheduler_(scheduler),
       options_(options),
       membership_(membership),
-      signer_(make_signer(membership.member, sql::kInitialRoleId)),
-      login_{options.initial_role_name, signer_.make_ticket()},
       reply_arrived_(scheduler),
       disconnect_timer_(scheduler.get_loop(), [this] { disconnect_unused_peers(); }) {}
 

@@ -33,8 +33,6 @@ class PeerSessions {
   Scheduler& scheduler_;
   const EngineOptions& options_;
   const sql::Membership& membership_;
-  MessageSigner signer_;
-  BranchLogin login_;
   Signal reply_arrived_;
   std::map<PairIndex, std::unique_ptr<Peer>> peers_;
   Timer disconnect_timer_;

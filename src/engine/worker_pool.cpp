@@ -59,6 +59,11 @@ void WorkerPool::run_on_owner(SessionId session_id, absl::FunctionRef<void()> fu
   link.wait_for_barrier(link.post_barrier());
 }
 
+const SessionIdentity* WorkerPool::find_identity(const SessionToken& token) const {
+  const SessionRoute* route = sessions_.find_by_token(token);
+  return route == nullptr ? nullptr : &*route->session->identity;
+}
+
 std::optional<sql::RoleId> WorkerPool::find_session_role(SessionId session_id) const {
   const Session* session = sessions_.find_by_id(session_id);
   return session == nullptr ? std::nullopt : std::optional(session->identity->role_id);

@@ -35,6 +35,7 @@ class WorkerPool final : public SessionDirectory {
 
   void run_on_owner(SessionId session_id, absl::FunctionRef<void()> function) override;
   std::optional<sql::RoleId> find_session_role(SessionId session_id) const override;
+  const SessionIdentity* find_identity(const SessionToken& token) const override;
   SequenceNumber fetch_active_number(SessionId session_id) override;
   void announce_notifications(const std::set<std::string>& channels) override {
     for (SessionWorker& worker : get_workers()) worker.announce_notifications(channels);

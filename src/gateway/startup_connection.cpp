@@ -166,6 +166,7 @@ void StartupConnection::start_login(postgres::StartupMessage message) {
   parameters_[kClientPortParameter] = std::move(endpoint.port);
   parameters_.erase(kDatabaseParameter);
   parameters_.erase(kTicketParameter);
+  parameters_.erase(kSponsorParameter);
   user_ = take_parameter(parameters_, "user");
   if (user_.empty()) {
     throw_sql_error(sqlstate::kInvalidAuthorizationSpecification,

@@ -57,16 +57,25 @@ struct OutcomeQuery {
 // The answer is the result of list_prepared_branches().
 struct PreparedQuery {};
 
+struct SponsorQuery {
+  std::vector<SessionToken> tokens;
+};
+
+struct SponsorAnswer {
+  sql::RoleId role_id{};
+  std::string login_key;
+};
+
+// Has the sessions of a SponsorQuery that are open, and no timestamp.
+using SponsorAnswers = std::map<SessionToken, SponsorAnswer>;
+
 // The answer to a WaitReport is a WaitVerdict, and that to a SnapshotWork a SnapshotAnswer.
 using BranchWork = std::variant<ContinueWork, OperationWork, VoteWork, FinishWork, OutcomeQuery,
-                                PreparedQuery, WaitReport, SnapshotWork>;
+                                PreparedQuery, WaitReport, SnapshotWork, SponsorQuery>;
 
-inline MessageSigner make_signer(const sql::DatabaseMember& member, sql::RoleId role_id) {
-  return {member.signing_key, to_integer(role_id)};
-}
 // Precondition: the session belongs to a distributed database.
 inline MessageSigner make_signer(const SessionState& session) {
-  return make_signer(*session.identity->database, session.identity->role_id);
+  return {session.identity->database->signing_key, to_integer(session.identity->role_id)};
 }
 
 void append_work_answer(Session& session, const auto& answer) {

@@ -109,6 +109,18 @@ class WorkVisitor {
     return send_answer(run_snapshot_stage(commits_, session_, work));
   }
 
+  WorkOutcome operator()(const SponsorQuery& query) {
+    return send_answer(call_write_thread([&](TransactionManager&) {
+      SponsorAnswers answers;
+      for (const SessionToken& token : query.tokens) {
+        const SessionIdentity* identity = environment_.directory.find_identity(token);
+        if (identity != nullptr && identity->is_routed)
+          answers[token] = {identity->role_id, identity->database->signing_key};
+      }
+      return answers;
+    }));
+  }
+
  private:
   template <typename Function>
   std::invoke_result_t<Function, TransactionManager&> call_write_thread(Function function) {

@@ -39,6 +39,8 @@ class SessionDirectory {
   // Returns nothing if there is no such session. Never suspends.
   [[nodiscard]] virtual std::optional<sql::RoleId> find_session_role(
       SessionId session_id) const = 0;
+  // Returns null if there is no such session. Never suspends.
+  [[nodiscard]] virtual const SessionIdentity* find_identity(const SessionToken& token) const = 0;
   // Returns the number of the session's request, or 0 if it has none.
   virtual SequenceNumber fetch_active_number(SessionId session_id) = 0;
   // Delivering a message twice has one effect.

@@ -39,6 +39,7 @@ struct SessionIdentity {
   std::optional<std::int32_t> client_port;
   std::optional<sql::DatabaseMember> database;  // Present if the pair is part of a distributed one.
   bool is_routed = false;                       // The client is a RoutedSession.
+  bool has_ticket = false;  // It was opened without a password, for an established connection.
 };
 
 // The latest statement of a session that has stayed idle; see engine/idle_statement_mirror.h.

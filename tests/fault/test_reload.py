@@ -8,12 +8,14 @@ from contextlib import ExitStack
 
 import psycopg
 import pytest
+from distributed_database import Database, make_cluster_options, sell_seat
 from holdfast_tools.cluster import Node, run_holdfast, wait_until
 from node_tools import expect_log_text, kill_and_restart, list_all_nodes
 from recorded_workload import run_recorded_workload
 from recovery_tools import run_command
 
 NEW_SECRET = "0123456789abcdef-new"
+ROTATION_STEPS = "{old}\n{new}\n", "{new}\n{old}\n", "{new}\n"
 RELOAD_MESSAGE = "reloaded the secrets"
 DAY_S = 24 * 3600
 
@@ -37,7 +39,7 @@ def test_secrets_are_rotated_under_load(cluster):
     old_secrets = [path.read_text().strip() for path in paths]
     old_secret_path = shutil.copy(paths[0], cluster.directory / "secrets/old")
     with run_recorded_workload(lambda: psycopg.connect(cluster.fetch_pair().uri, autocommit=True)):
-        for content in "{old}\n{new}\n", "{new}\n{old}\n", "{new}\n":
+        for content in ROTATION_STEPS:
             for path, old_secret in zip(paths, old_secrets):
                 path.write_text(content.format(old=old_secret, new=NEW_SECRET))
             # The restarted node has the new files, and all other processes the previous ones.
@@ -51,6 +53,34 @@ def test_secrets_are_rotated_under_load(cluster):
         cluster.open_connection(password=old_secrets[1])
     arguments = ["switchover", "--all", "--cluster-secret-file", old_secret_path]
     run_command(cluster, *arguments, expected_error="different cluster secret")
+
+
+def test_distributed_connections_outlive_their_credentials(create_cluster):
+    database = Database(create_cluster(**make_cluster_options(3, spares=0)))
+    cluster = database.cluster
+    administrator = database.open_connection()
+    administrator.execute("CREATE USER clerk PASSWORD 'old'; GRANT ALL ON seats TO clerk")
+    clerks = [database.open_connection(user="clerk", password="old") for _ in range(2)]
+
+    def start_journey(connection, seat):
+        """Its open transaction keeps the next journey from reusing its sessions."""
+        connection.execute("BEGIN")
+        for key in database.keys:
+            sell_seat(connection, key, "Ada", seat)
+
+    administrator.execute("ALTER ROLE clerk NOLOGIN PASSWORD 'new'")
+    start_journey(clerks[0], seat=1)
+    paths = [cluster.directory / "secrets" / name for name in ("cluster_secret", "password")]
+    old_secrets = [path.read_text().strip() for path in paths]
+    for content in ROTATION_STEPS:
+        for path, old_secret in zip(paths, old_secrets):
+            path.write_text(content.format(old=old_secret, new=NEW_SECRET))
+        reload_processes(cluster, list_processes(cluster))
+    start_journey(clerks[1], seat=2)
+    start_journey(administrator, seat=3)
+    for connection in (*clerks, administrator):
+        connection.execute("COMMIT")
+    assert administrator.execute("SELECT count(owner) FROM seats").fetchone() == (9,)
 
 
 def test_administration_functions_need_an_administrator(cluster):

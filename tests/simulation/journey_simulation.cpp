@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <ranges>
 
 #include "common/digest.h"
 #include "simulation/journey_workload.h"
@@ -80,31 +79,16 @@ class JourneySimulation {
   // Runs `function` with a connection of a gateway that has no faults.
   void use_connection(std::optional<PairIndex> only_pair,
                       const std::function<void(DatabaseConnection&)>& function) {
-    const Task task = inspector_->scheduler.start_task([&] {
+    phase_ = "inspecting the data";
+    inspector_->run_task([&] {
       DatabaseConnection connection(world_, *inspector_, "inspector", only_pair);
       function(connection);
     });
-    wait_until("inspecting the data", [&] { return !task.is_active(); });
   }
 
   void create_database() {
     inspector_.emplace(world_, "inspector");
-    std::string key;
-    for (std::size_t index = 0; index < kPairCount; ++index) {
-      use_connection(static_cast<PairIndex>(index), [&](DatabaseConnection& connection) {
-        const QueryResult result = connection.run_query(fmt::format(
-            "SELECT ascii(substr(encode(key, 'hex'), index, 1)) "
-            "FROM holdfast_join_database('{}', '{{{}}}', {}, '\\x{}', false) key, "
-            "generate_series(1, 32) index ORDER BY index",
-            kDatabaseName,
-            fmt::join(world_.client_options_by_pair | std::views::keys |
-                          std::views::transform([](PairId id) { return to_integer(id); }),
-                      ","),
-            index + 1, std::exchange(key, {})));
-        if (!result.sqlstate.empty()) world_.report_violation(result.error_message);
-        for (const auto& row : result.rows) key += static_cast<char>(row.at(0));
-      });
-    }
+    inspector_->run_task([&] { join_pairs(world_, *inspector_, kPairCount); });
     use_connection(std::nullopt,
                    [&](DatabaseConnection& connection) { workload_.create_tables(connection); });
   }

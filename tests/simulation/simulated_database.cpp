@@ -2,16 +2,41 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 namespace holdfast::testing {
 
 SimulatedGateway::SimulatedGateway(SimulatedWorld& world, const std::string& host)
-    : SimulatedProcess(world, host, std::rethrow_exception) {
+    : SimulatedProcess(world, host, std::rethrow_exception), world_scheduler(world.scheduler) {
   std::vector<PairClient*> pairs;
   pairs.reserve(world.client_options_by_pair.size());
   for (const auto& [pair_id, options] : world.client_options_by_pair) {
     pairs.push_back(&clients.emplace_back(loop, *network, random, options));
   }
   database.emplace(loop, std::move(pairs));
+}
+
+void SimulatedGateway::run_task(const std::function<void()>& function) {
+  const Task task = scheduler.start_task([&] { function(); });
+  while (task.is_active()) world_scheduler.sleep_for(std::chrono::milliseconds(20));
+}
+
+void join_pairs(SimulatedWorld& world, SimulatedGateway& gateway, std::size_t pair_count) {
+  std::vector<std::uint64_t> pair_ids;
+  for (const PairId id : world.client_options_by_pair | std::views::keys)
+    pair_ids.push_back(to_integer(id));
+  pair_ids.resize(pair_count);
+  std::string key;
+  for (std::size_t index = 0; index < pair_count; ++index) {
+    DatabaseConnection connection(world, gateway, "creator", static_cast<PairIndex>(index));
+    const QueryResult result = connection.run_query(
+        fmt::format("SELECT ascii(substr(encode(key, 'hex'), index, 1)) "
+                    "FROM holdfast_join_database('{}', '{{{}}}', {}, '\\x{}', false) key, "
+                    "generate_series(1, 32) index ORDER BY index",
+                    kDatabaseName, fmt::join(pair_ids, ","), index + 1, std::exchange(key, {})));
+    if (!result.sqlstate.empty()) world.report_violation(result.error_message);
+    for (const auto& row : result.rows) key += static_cast<char>(row.at(0));
+  }
 }
 
 DatabaseConnection::DatabaseConnection(SimulatedWorld& world, SimulatedGateway& gateway,
@@ -60,14 +85,14 @@ void DatabaseConnection::open_session() {
   SessionObserver& observer = *this;
   pair_session_.emplace(gateway_.clients[to_integer(pair)], observer);
   pair_session_->open_with_password(
-      kUserName, kPassword,
+      user, password,
       only_pair_ ? StartupParameters() : StartupParameters{{kDatabaseParameter, kDatabaseName}});
   wait_for_reply();
-  const std::string payload = std::exchange(received_payload_, {});
+  login_payload = std::exchange(received_payload_, {});
   if (only_pair_ || !pair_session_->is_open()) return;
   routed_session_.emplace(*gateway_.database, observer,
-                          FirstSession{pair, kUserName, pair_session_->detach_session(),
-                                       pair_session_->get_key(), payload});
+                          FirstSession{pair, user, pair_session_->detach_session(),
+                                       pair_session_->get_key(), login_payload});
 }
 
 void DatabaseConnection::handle_open_reply(const OpenReply& reply) {

@@ -17,9 +17,16 @@ inline constexpr const char* kDatabaseName = "rail";
 struct SimulatedGateway : SimulatedProcess {
   SimulatedGateway(SimulatedWorld& world, const std::string& host);
 
+  // Runs `function` in a task of the gateway, and suspends a task of the world meanwhile.
+  void run_task(const std::function<void()>& function);
+
+  Scheduler& world_scheduler;
   std::deque<PairClient> clients;  // One for each pair of the world.
   std::optional<DatabaseClient> database;
 };
+
+// Makes the first `pair_count` pairs of the world a database. Suspends a task of `gateway`.
+void join_pairs(SimulatedWorld& world, SimulatedGateway& gateway, std::size_t pair_count);
 
 // A connection whose calls suspend a task of its gateway.
 class DatabaseConnection final : private SessionObserver {
@@ -36,6 +43,10 @@ class DatabaseConnection final : private SessionObserver {
   [[nodiscard]] bool is_open() const {
     return routed_session_ ? routed_session_->is_open() : pair_session_ && pair_session_->is_open();
   }
+
+  std::string user = kUserName;  // These two apply to the next login.
+  std::string password = kPassword;
+  std::string login_payload;  // Of the latest one.
 
  private:
   void open_session();

@@ -16,7 +16,8 @@ struct DatabaseMember {
   std::string database_name;
   PairIndex own_pair{};
   std::uint16_t pair_count = 0;
-  std::string signing_key;  // See distributed/message_signer.h.
+  // In the catalog, the database's secret. In a session, its login key; see engine/branch_login.h.
+  std::string signing_key;
 };
 
 // The catalog entry that makes a pair part of a distributed database.
