@@ -53,19 +53,32 @@ std::vector<SortExpression> lower_order(Scope& scope, const std::vector<resolved
   return order;
 }
 
+// Floats round, and intervals can overflow, at each addition.
+bool is_order_sensitive(const Function& aggregate) {
+  return aggregate.name.ends_with("_agg") ||
+         (aggregate.name != "min" && aggregate.name != "max" &&
+          std::ranges::any_of(aggregate.parameter_types, [](TypeId type) {
+            return type == TypeId::kFloat4 || type == TypeId::kFloat8 || type == TypeId::kInterval;
+          }));
+}
+
 void prepare_distinct_aggregate(AggregateCall& aggregate, ast::Location location) {
+  const auto is_key_of = [](const SortExpression& key, const ExpressionPtr& argument) {
+    return are_expressions_equal(strip_relabeling(argument), key.expression);
+  };
+  const ExpressionList& arguments = aggregate.call->arguments;
   for (const SortExpression& key : aggregate.order_by) {
-    const bool is_argument =
-        std::ranges::any_of(aggregate.call->arguments, [&](const ExpressionPtr& argument) {
-          return are_expressions_equal(strip_relabeling(argument), key.expression);
-        });
-    if (is_argument) continue;
+    if (std::ranges::any_of(arguments, [&](const auto& value) { return is_key_of(key, value); }))
+      continue;
     throw_error_at(
         location, sqlstate::kInvalidColumnReference,
         "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
   }
-  if (aggregate.order_by.empty() && aggregate.call->function->name.ends_with("_agg")) {
-    aggregate.order_by.push_back({aggregate.call->arguments.front()});
+  if (!is_order_sensitive(*aggregate.call->function)) return;
+  for (const ExpressionPtr& argument : arguments) {
+    if (std::ranges::none_of(aggregate.order_by,
+                             [&](const auto& key) { return is_key_of(key, argument); }))
+      aggregate.order_by.push_back({argument});
   }
 }
 
