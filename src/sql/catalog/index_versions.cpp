@@ -25,6 +25,7 @@ constexpr auto kSecondRevisionNames = std::to_array<std::string_view>(
      "json_extract_path", "json_extract_path_text", "ln", "log", "log10"});
 
 int get_name_revision(std::string_view name) {
+  if (name == "^" || name == "pow" || name == "power") return 4;
   if (std::ranges::count(kSecondRevisionNames, name) > 0) return 2;
   return std::ranges::count(kFirstRevisionNames, name) > 0 ? 1 : 0;
 }

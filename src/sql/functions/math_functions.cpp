@@ -158,6 +158,16 @@ Value get_numeric_logarithm(const Value& base, const Value& value) {
                          select_result_scale(weight, base, value));
 }
 
+// Returns the decimal weight of base^exponent, exactly if `base` is a power of ten.
+int estimate_integer_power_weight(const Value& base, double exponent) {
+  const NumericDigits number = get_numeric_digits(base);
+  if (number.digits.empty()) return 0;
+  const std::string leading_digits = number.digits.substr(0, kMinSignificantDigits);
+  const double weight = exponent * (std::log10(std::stod(leading_digits)) +
+                                    (number.exponent - static_cast<int>(leading_digits.size())));
+  return static_cast<int>(std::clamp<double>(weight, -kMaxResultScale, kMaxResultScale));
+}
+
 Value raise_numeric(const Value& base, const Value& exponent) {
   if (!is_finite_numeric(base) || !is_finite_numeric(exponent)) {
     return convert_float_to_numeric(
@@ -167,7 +177,10 @@ Value raise_numeric(const Value& base, const Value& exponent) {
   const int sign = get_numeric_sign(base);
   check_power_arguments(sign, get_numeric_sign(exponent), is_integer_exponent);
   const BigFloat power = convert_to_big_float(exponent);
-  const int integer_power_scale = select_result_scale(0, base, base);
+  const bool is_int4_exponent = is_integer_exponent && power >= INT32_MIN && power <= INT32_MAX;
+  const int integer_power_scale = select_result_scale(
+      is_int4_exponent ? estimate_integer_power_weight(base, power.convert_to<double>()) : 0, base,
+      exponent);
   const BigDecimal number = convert_to_big_decimal(base);
   const int digit_count = std::max(get_numeric_exponent(base), 1) + number.scale;
   if (is_integer_exponent && power >= 0 && power * digit_count <= kMaxNumericIntegerDigits) {
@@ -176,14 +189,15 @@ Value raise_numeric(const Value& base, const Value& exponent) {
     return convert_to_numeric(
         {rescale_coefficient(exact, integer_power_scale), integer_power_scale});
   }
-  if (sign == 0) return round_numeric(base, kMinSignificantDigits);
+  if (sign == 0)
+    return round_numeric(base, is_int4_exponent ? integer_power_scale : kMinSignificantDigits);
   const BigFloat logarithm = log(abs(convert_to_big_float(base))) * power;
   const bool is_negative =
       sign < 0 && get_numeric_sign(get_numeric_remainder(exponent, make_numeric(2))) != 0;
   return round_big_float(
       raise_euler_number(logarithm) * (is_negative ? -1 : 1),
-      is_integer_exponent ? integer_power_scale
-                          : select_result_scale(estimate_power_weight(logarithm), base, exponent));
+      is_int4_exponent ? integer_power_scale
+                       : select_result_scale(estimate_power_weight(logarithm), base, exponent));
 }
 
 template <RoundingMode kMode>

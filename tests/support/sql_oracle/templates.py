@@ -57,7 +57,8 @@ SCALAR_TEMPLATES = split_templates(
     ceil({number}); floor({number}); sign({number}); round({numeric}, {count}); sqrt({number});
     trunc({numeric}, - {count}); mod({integer}, {integer}); div({numeric}, {numeric});
     {integer} & {integer}; {integer} | {integer}; {integer} # {integer}; {integer} << {count};
-    power({amount}, {count}); {number} < {number}; {number} = {number}; {any} = {any};
+    power({amount}::float8, {count});
+    {number} < {number}; {number} = {number}; {any} = {any};
     {any} <= {any}; {string} < {string}; {string} = {string}; {time} < {time}; {time} = {time};
     {number}::int2; {number}::int4; {number}::int8; {number}::float8; {number}::float4;
     {number}::numeric; {number}::numeric(5,2); {any}::text; {any}::varchar(3); {any}::char(5);
