@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "sql/binder/definition_binder.h"
+#include "sql/catalog/range_types.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/definition_cloning.h"
@@ -104,6 +105,10 @@ void create_table(CatalogEditor& editor, const ast::CreateTable& statement) {
                     fmt::format("type \"{}\" already exists", name.name));
   }
   if (editor.is_creation_skipped(name, statement.if_not_exists)) return;
+  if (statement.kind == RelationKind::kDomain) {
+    if (const std::optional<TypeId> type = find_type_by_name(statement.columns[0].type.name))
+      reject_shared_range_subtype(*type, editor.open_reader(), name.name);
+  }
   TableDefinition& table = editor.create_table(name, statement.kind);
   table.storage_parameters = statement.storage_parameters;
   std::vector<ast::ColumnDeclaration> local_columns = statement.columns;
