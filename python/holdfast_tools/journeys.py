@@ -21,6 +21,7 @@ from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, Cluster, C
 WORKLOAD_DIRECTORY = REPOSITORY_ROOT / "bench/workload"
 # One statement may send only 48 MiB of rows to other pairs.
 SERVICES_PER_INSERT = 50
+LOADER_COUNT = 8
 INCREMENT = "UPDATE counters SET value = value + 1 WHERE key = %s"
 
 Arguments = argparse.Namespace
@@ -33,12 +34,38 @@ def load_workload(uri: str, service_count: int, is_distributed: bool) -> None:
     head, separator, tail = script.partition("INSERT INTO seat_legs")
     with psycopg.connect(uri, autocommit=True) as connection:
         connection.execute(head.replace(":service_count", str(service_count)).encode())
-        for first_index in range(0, service_count, SERVICES_PER_INSERT):
-            end_index = min(first_index + SERVICES_PER_INSERT, service_count)
-            bounds = f"{8000 * first_index}, {8000 * end_index}"
+
+    def insert_seats(first_index: int) -> None:
+        end_index = min(first_index + SERVICES_PER_INSERT, service_count)
+        bounds = f"{8000 * first_index}, {8000 * end_index}"
+        with psycopg.connect(uri, autocommit=True) as connection:
             connection.execute(
                 (separator + tail.replace("0, 8000 * :service_count", bounds)).encode()
             )
+
+    with ThreadPoolExecutor(LOADER_COUNT if is_distributed else 1) as executor:
+        list(executor.map(insert_seats, range(0, service_count, SERVICES_PER_INSERT)))
+
+
+def check_bookings(uri: str, result_paths: list[Path]) -> bool:
+    """Return whether the database has exactly the loaded and the acknowledged bookings."""
+    acknowledged_count = sum(
+        len(database["acknowledged_bookings"])
+        for path in result_paths
+        for database in json.loads(path.read_text())["databases"].values()
+    )
+    with psycopg.connect(uri, autocommit=True) as connection:
+        [(service_count, booking_count, ticket_count, unticketed_count)] = connection.execute(
+            """SELECT (SELECT count(*) FROM services), (SELECT count(*) FROM bookings), count(*),
+                      (SELECT sum(sale_count) FROM seat_legs) - sum(last_leg - first_leg + 1)
+               FROM tickets"""
+        )
+    expected_count = 400 * service_count + acknowledged_count
+    print(
+        f"{booking_count} bookings and {ticket_count} tickets, expected {expected_count}; "
+        f"{unticketed_count} sold legs without a ticket"
+    )
+    return bool(booking_count == ticket_count == expected_count and unticketed_count == 0)
 
 
 def start_load(
@@ -180,17 +207,7 @@ def kill_primaries(create_cluster: ClusterFactory, arguments: Arguments) -> bool
             for node in nodes:
                 if node["role"] == "primary":
                     os.kill(node["pid"], signal.SIGKILL)
-    with cluster.open_connection() as connection:
-        [(booking_count, ticket_count, unticketed_count)] = connection.execute(
-            """SELECT (SELECT count(*) FROM bookings), count(*),
-                      (SELECT sum(sale_count) FROM seat_legs) - sum(last_leg - first_leg + 1)
-               FROM tickets"""
-        )
-    [result] = json.loads((cluster.directory / "result.json").read_text())["databases"].values()
-    expected_count = 400 * service_count + len(result["acknowledged_bookings"])
-    print(f"{booking_count} bookings and {ticket_count} tickets, expected {expected_count}")
-    is_whole = booking_count == ticket_count == expected_count and unticketed_count == 0
-    return load.wait() == 0 and bool(is_whole)
+    return load.wait() == 0 and check_bookings(cluster.uri, [cluster.directory / "result.json"])
 
 
 MEASUREMENTS = {
@@ -203,7 +220,9 @@ MEASUREMENTS = {
 
 def parse_arguments() -> Arguments:
     parser = argparse.ArgumentParser("bench/journeys", description=__doc__)
-    parser.add_argument("measurement", choices=MEASUREMENTS)
+    parser.add_argument("measurement", choices=[*MEASUREMENTS, "load", "check"])
+    parser.add_argument("--uri", help="of an existing database, for load and check")
+    parser.add_argument("--results", type=Path, nargs="*", default=[], help="for check")
     parser.add_argument("--pairs", type=int, default=4)
     parser.add_argument("--services", type=int, default=100, help="for each pair")
     parser.add_argument("--sessions", type=int, default=512)
@@ -214,7 +233,10 @@ def parse_arguments() -> Arguments:
     parser.add_argument("--gateways", type=int, default=1)
     parser.add_argument("--buffer-pool", default="256MB")
     parser.add_argument("--port", type=int, default=18000)
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if (arguments.measurement in MEASUREMENTS) == bool(arguments.uri):
+        parser.error("load and check need --uri, and the measurements start their own cluster")
+    return arguments
 
 
 def run_measurement(directory: Path, arguments: Arguments) -> bool:
@@ -241,4 +263,9 @@ def run_measurement(directory: Path, arguments: Arguments) -> bool:
 
 if __name__ == "__main__":
     options = parse_arguments()
-    sys.exit(run_benchmark("journeys", lambda directory: run_measurement(directory, options)))
+    if options.measurement == "load":
+        load_workload(options.uri, options.services * options.pairs, is_distributed=True)
+    elif options.measurement == "check":
+        sys.exit(0 if check_bookings(options.uri, options.results) else 1)
+    else:
+        sys.exit(run_benchmark("journeys", lambda path: run_measurement(path, options)))
