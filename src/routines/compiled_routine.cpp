@@ -21,49 +21,54 @@ ResolvedType resolve_reference(const TypeReference& reference, const CompiledRou
   }
   if (const auto match = routine.program.find_variable(reference.scope, names)) {
     const VariableType& type = routine.variable_types[match->variable];
-    if (match->name_count == names.size()) return {type.id, type.modifier};
+    if (match->name_count == names.size()) return {type.id, type.modifier, type.domain_id};
     if (const auto index = type.layout ? type.layout->find_field(names.back()) : std::nullopt) {
-      return {type.layout->fields[*index].type_id, type.layout->fields[*index].type_modifier};
+      const sql::RecordField& field = type.layout->fields[*index];
+      return {field.type_id, field.type_modifier, field.domain_id};
     }
   }
   const sql::ColumnDefinition column = sql::get_referenced_column(names, catalog);
-  return {column.type_id, column.type_modifier};
+  return {column.type_id, column.type_modifier, column.domain_id};
 }
 
 ResolvedType resolve_declared_type(const VariableDeclaration& declaration,
                                    const CompiledRoutine& routine, sql::CatalogReader& catalog) {
   return std::visit(
-      Overloaded{
-          [](TypeId type) { return ResolvedType{type}; },
-          [&](const sql::ast::TypeName& name) {
-            const ResolvedType type = sql::resolve_type_name(name, catalog);
-            if (type.type_id == TypeId::kRecord ||
-                sql::get_type_info(type.type_id).category != sql::TypeCategory::kPseudo)
-              return type;
-            sql::throw_formatted_error(sqlstate::kFeatureNotSupported,
-                                       "variable \"{}\" has pseudo-type {}", declaration.name,
-                                       sql::format_type_name(type.type_id));
-          },
-          [&](const TypeReference& reference) {
-            ResolvedType type = resolve_reference(reference, routine, catalog);
-            if (reference.is_array && !sql::is_array_type(type.type_id))
-              type.type_id = sql::get_array_type(type.type_id);
-            return type;
-          },
-          [&](ParameterType type) -> ResolvedType {
-            if (routine.trigger_table_id != sql::kNoObject)
-              return {sql::make_row_type(routine.trigger_table_id)};
-            if (!type.parameter_index) return {routine.result_type.id};
-            const sql::RoutineDefinition& definition = *routine.definition;
-            return {sql::instantiate_type(definition.parameters[*type.parameter_index].type_id,
-                                          definition, routine.argument_types)};
-          }},
+      Overloaded{[](TypeId type) { return ResolvedType{type}; },
+                 [&](const sql::ast::TypeName& name) {
+                   const ResolvedType type = sql::resolve_type_or_domain(name, catalog);
+                   if (type.type_id == TypeId::kRecord ||
+                       sql::get_type_info(type.type_id).category != sql::TypeCategory::kPseudo)
+                     return type;
+                   sql::throw_formatted_error(
+                       sqlstate::kFeatureNotSupported, "variable \"{}\" has pseudo-type {}",
+                       declaration.name, sql::format_type_name(type.type_id));
+                 },
+                 [&](const TypeReference& reference) {
+                   ResolvedType type = resolve_reference(reference, routine, catalog);
+                   if (reference.is_array && type.domain_id != sql::kNoObject)
+                     throw_unsupported("an array of a domain");
+                   if (reference.is_array && !sql::is_array_type(type.type_id))
+                     type.type_id = sql::get_array_type(type.type_id);
+                   return type;
+                 },
+                 [&](ParameterType type) -> ResolvedType {
+                   if (routine.trigger_table_id != sql::kNoObject)
+                     return {sql::make_row_type(routine.trigger_table_id)};
+                   if (!type.parameter_index) return {routine.result_type.id};
+                   const sql::RoutineParameter& parameter =
+                       routine.definition->parameters[*type.parameter_index];
+                   return {.type_id = sql::instantiate_type(parameter.type_id, *routine.definition,
+                                                            routine.argument_types),
+                           .domain_id = parameter.domain_id};
+                 }},
       declaration.type);
 }
 
 VariableType describe_type(ResolvedType type, sql::CatalogReader& catalog) {
   return {type.type_id, type.type_modifier,
-          sql::is_row_type(type.type_id) ? read_layout(type.type_id, catalog) : nullptr};
+          sql::is_row_type(type.type_id) ? read_layout(type.type_id, catalog) : nullptr,
+          type.domain_id};
 }
 
 std::string describe_routine(const sql::RoutineDefinition& definition,
@@ -87,7 +92,9 @@ CompiledPtr compile_routine(sql::RoutinePtr definition, const CallSignature& sig
   routine->program = parse_program(source, [&] { context.access.check_interrupts(); });
   routine->description = describe_routine(source, catalog);
   routine->result_type = describe_type(
-      {sql::instantiate_type(source.result_type, source, routine->argument_types)}, catalog);
+      {.type_id = sql::instantiate_type(source.result_type, source, routine->argument_types),
+       .domain_id = source.result_domain_id},
+      catalog);
   if (source.result_type == TypeId::kRecord && source.has_output_parameter()) {
     routine->result_type.layout = std::make_shared<const RowLayout>(
         TypeId::kRecord, sql::list_output_fields(source, routine->argument_types));

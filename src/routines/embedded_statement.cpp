@@ -28,6 +28,13 @@ sql::ObjectId get_transition_trigger_id(const ExecutionContext& context) {
              : sql::kNoObject;
 }
 
+sql::NameConflictRule read_conflict_setting(const sql::SessionServices& session) {
+  using enum sql::NameConflictRule;
+  const std::optional<std::string> value = session.get_setting("plpgsql.variable_conflict");
+  if (value == "use_variable") return kUseVariable;
+  return value == "use_column" ? kUseColumn : kError;
+}
+
 }  // namespace
 
 // The variable, or the field of one, that a parameter stands for.
@@ -65,6 +72,7 @@ struct EmbeddedStatement::Plan {
   std::vector<VariableIndex> call_targets;
   LayoutPtr layout;
   sql::ObjectId transition_trigger_id{};
+  std::optional<sql::NameConflictRule> conflict_setting;  // Set if it has resolved a conflict.
   bool is_simple = false;
   std::vector<std::unique_ptr<SimpleEvaluator>> idle_evaluators;
 };
@@ -77,9 +85,12 @@ class ScopeResolver final : public sql::VariableSource {
   ScopeResolver(const VariableScope& scope, NameIndex name_scope, EmbeddedStatement::Plan* plan)
       : scope_(scope), name_scope_(name_scope), plan_(plan) {}
 
-  [[nodiscard]] sql::NameConflictRule get_conflict_rule() const override {
-    return scope_.program != nullptr ? scope_.program->conflict_rule
-                                     : sql::NameConflictRule::kUseColumn;
+  sql::NameConflictRule resolve_conflict(const sql::SessionServices& session) override {
+    if (scope_.program == nullptr) return sql::NameConflictRule::kUseColumn;
+    if (scope_.program->conflict_rule) return *scope_.program->conflict_rule;
+    const sql::NameConflictRule rule = read_conflict_setting(session);
+    if (plan_ != nullptr) plan_->conflict_setting = rule;
+    return rule;
   }
 
   [[nodiscard]] bool has_variable(std::span<const std::string> names) const override {
@@ -213,6 +224,8 @@ EmbeddedStatement::PlanPtr EmbeddedStatement::get_plan(const VariableScope& scop
   const auto match = std::ranges::find_if(plans_, [&](const PlanPtr& plan) {
     return plan->prepared->get_read_set().matches_session(context) &&
            plan->transition_trigger_id == get_transition_trigger_id(context) &&
+           (!plan->conflict_setting ||
+            plan->conflict_setting == read_conflict_setting(context.session)) &&
            std::ranges::all_of(plan->uses,
                                [&](const VariableUse& use) { return use.matches_scope(scope); });
   });

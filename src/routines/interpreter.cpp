@@ -4,6 +4,7 @@
 
 #include "common/fiber.h"
 #include "routines/routine_runtime.h"
+#include "sql/catalog/user_types.h"
 #include "sql/distribution/distribution_context.h"
 #include "sql/executor/snapshot_reads.h"
 #include "sql/types/type_info.h"
@@ -99,11 +100,13 @@ void Interpreter::run_instructions() {
 void Interpreter::execute_operation(const Assign& assign) {
   if (assign.value) return assign_target(assign.target, evaluate_expression(*assign.value));
   const VariableType& type = routine_->variable_types[assign.target.variable];
+  sql::check_domain_value(type.domain_id, {}, context_);
   frame_.variables[assign.target.variable] = {{}, type.id, type.layout};
 }
 
 void Interpreter::execute_operation(const Jump& jump) {
   if (!jump.condition ||
+      (jump.is_assertion && context_.session.get_setting("plpgsql.check_asserts") == "off") ||
       evaluate_expression(*jump.condition, TypeId::kBool).is_true() != jump.is_negated)
     frame_.next_instruction = jump.destination;
 }
@@ -205,8 +208,9 @@ void Interpreter::assign_target(const Target& target, TypedValue source) {
                          ? PathStep(std::string_view(*name))
                          : evaluate_expression(std::get<SqlIndex>(step), TypeId::kInt4));
     }
-    variable.value =
-        replace_part(variable, type.modifier, path, source, declaration.name, context_);
+    Value value = replace_part(variable, type.modifier, path, source, declaration.name, context_);
+    sql::check_domain_value(type.domain_id, value, context_);
+    variable.value = std::move(value);
   } else if (declaration.is_not_null && source.value.is_null()) {
     throw_formatted_error(sqlstate::kNullValueNotAllowed,
                           "null value cannot be assigned to variable \"{}\" declared NOT NULL",
@@ -221,8 +225,9 @@ void Interpreter::assign_row(std::span<const Target> targets, std::span<const Va
   const VariableType& type = routine_->variable_types[targets[0].variable];
   if (targets.size() == 1 && targets[0].path.empty() && sql::is_record_type(type.id)) {
     const LayoutPtr& target_layout = type.layout ? type.layout : layout;
-    frame_.variables[targets[0].variable] = {
-        target_layout->convert_row(row, layout->field_types, context_), type.id, target_layout};
+    Value record = target_layout->convert_row(row, layout->field_types, context_);
+    sql::check_domain_value(type.domain_id, record, context_);
+    frame_.variables[targets[0].variable] = {std::move(record), type.id, target_layout};
     return;
   }
   for (std::size_t index = 0; index < targets.size(); ++index) {

@@ -4,6 +4,7 @@
 #include "routines/interpreter.h"
 #include "routines/routine_runtime.h"
 #include "sql/catalog/standard_functions.h"
+#include "sql/catalog/user_types.h"
 #include "sql/functions/value_conversion.h"
 #include "sql/nested_execution.h"
 #include "sql/notifications.h"
@@ -165,9 +166,11 @@ void Interpreter::return_rows(const QueryResult& rows) {
   const bool has_fields = check_result_columns(rows.layout.get());
   const auto make_result = [&](std::uint64_t index) {
     const std::span<const TypeId> types = rows.layout->field_types;
-    return has_fields ? (type.layout ? type.layout : rows.layout)
-                            ->convert_row(rows.get_row(index), types, context_)
-                      : convert_result({rows.get_row(index)[0], types[0]});
+    if (!has_fields) return convert_result({rows.get_row(index)[0], types[0]});
+    Value record = (type.layout ? type.layout : rows.layout)
+                       ->convert_row(rows.get_row(index), types, context_);
+    sql::check_domain_value(type.domain_id, record, context_);
+    return record;
   };
   if (!definition_.returns_set) {
     result_ = rows.row_count == 0 ? Value() : make_result(0);

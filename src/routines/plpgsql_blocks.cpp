@@ -47,6 +47,7 @@ void PlpgsqlParser::parse_options() {
       program_.conflict_rule = sql::NameConflictRule::kUseColumn;
     } else {
       tokens_.expect_word("error");
+      program_.conflict_rule = sql::NameConflictRule::kError;
     }
   }
 }
@@ -179,8 +180,7 @@ void PlpgsqlParser::parse_declaration() {
   }
   tokens_.expect_word(";");
   const VariableIndex variable = declare_variable(std::move(declaration));
-  // The outermost block is entered only once.
-  if (value || !constructs_.empty()) emit_instruction(Assign{{variable}, value});
+  emit_instruction(Assign{{variable}, value});
 }
 
 void PlpgsqlParser::parse_cursor_declaration(const std::string& name) {

@@ -201,7 +201,8 @@ void PlpgsqlParser::parse_raise_options(Raise& raise) {
 
 void PlpgsqlParser::parse_assert() {
   statement_name_ = "ASSERT";
-  const InstructionIndex test = emit_instruction(Jump{.condition = parse_expression({",", ";"})});
+  const InstructionIndex test =
+      emit_instruction(Jump{.condition = parse_expression({",", ";"}), .is_assertion = true});
   const std::string_view text = tokens_.accept_word(",") ? tokens_.read_text_until({";"}) : "NULL";
   const SqlIndex message =
       add_expression(fmt::format("coalesce(({})::text, 'assertion failed')", text));

@@ -83,7 +83,8 @@ struct Assign {
 struct Jump {
   InstructionIndex destination = 0;
   std::optional<SqlIndex> condition;
-  bool is_negated = false;  // It jumps unless the condition is true.
+  bool is_negated = false;    // It jumps unless the condition is true.
+  bool is_assertion = false;  // It always jumps while plpgsql.check_asserts is off.
 };
 
 // The three following instructions initialize a loop, and Iterate advances it.
@@ -242,7 +243,7 @@ struct Program {
   VariableIndex found_variable = 0;
   LoopIndex loop_count = 0;
   BlockIndex block_count = 0;
-  sql::NameConflictRule conflict_rule = sql::NameConflictRule::kError;
+  std::optional<sql::NameConflictRule> conflict_rule;  // Absent: plpgsql.variable_conflict.
 
   struct NameMatch {
     VariableIndex variable;

@@ -5,8 +5,13 @@
 #include "common/scoped_assignment.h"
 #include "routines/interpreter.h"
 #include "routines/program_parser.h"
+#include "sql/binder/domain_lowering.h"
+#include "sql/binder/expression_builder.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/routines.h"
+#include "sql/catalog/standard_functions.h"
+#include "sql/executor/evaluator.h"
+#include "sql/resolved/row_types.h"
 #include "sql/types/value_errors.h"
 
 namespace holdfast::routines {
@@ -167,6 +172,32 @@ void RoutineRuntime::check_body(const sql::RoutineDefinition& routine, Execution
       std::make_shared<const sql::RoutineDefinition>(routine), {argument_types}, context);
   if (routine.language == sql::RoutineLanguage::kSql)
     Interpreter(*this, compiled, context).check_sql_body();
+}
+
+void RoutineRuntime::check_domain_value(sql::ObjectId domain_id, const Value& value,
+                                        const ExecutionContext& caller) {
+  ExecutionContext context = caller.make_nested_context();
+  auto& cache = get_cache(context).domain_checks;
+  const std::string key = encode_value(domain_id);
+  const auto* cached_check = cache.find_value(key);
+  std::shared_ptr<const DomainCheck> check = cached_check != nullptr ? *cached_check : nullptr;
+  if (!check || !check->read_set.is_current(context.access,
+                                            sql::get_catalog_read_mode(context.concurrency_mode))) {
+    sql::CatalogReader catalog(context);
+    const sql::BindingContext binding{sql::get_function_registry(), catalog, context};
+    sql::BinderState state{.context = binding};
+    const TypeId type = sql::get_relation_definition(domain_id, catalog)->columns[0].type_id;
+    const sql::ExpressionPtr expression = sql::bind_domain_checks(
+        state, domain_id, sql::make_slot(state.statement.allocate_slot(), type));
+    check = std::make_shared<const DomainCheck>(
+        DomainCheck{expression, state.statement.slots.size(), catalog.get_read_set()});
+    cache.insert_value(key, check,
+                       estimate_size({}) + expression->node_count * sizeof(sql::Expression));
+  }
+  sql::StatementRuntime runtime(context);
+  sql::Evaluator evaluator(runtime, check->slot_count);
+  evaluator.load_table_row({&value, 1});
+  evaluator.evaluate_expression(*check->expression);
 }
 
 RoutineRuntime::StatementList RoutineRuntime::get_dynamic_statements(

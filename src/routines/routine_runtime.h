@@ -19,6 +19,8 @@ class RoutineRuntime final : public sql::RoutineRunner {
   void run_block(std::string_view body, ExecutionContext& context) override;
   Value resume_call(std::string_view suspended_call, ExecutionContext& context) override;
   void check_body(const sql::RoutineDefinition& routine, ExecutionContext& context) override;
+  void check_domain_value(sql::ObjectId domain_id, const Value& value,
+                          const ExecutionContext& caller) override;
 
   [[nodiscard]] sql::SampleCache& get_samples() { return samples_; }
 
@@ -28,10 +30,18 @@ class RoutineRuntime final : public sql::RoutineRunner {
  private:
   static constexpr std::size_t kCacheCapacity = std::size_t{16} << 20;
 
+  // The constraints of a domain, on the value in slot 0.
+  struct DomainCheck {
+    sql::ExpressionPtr expression;
+    std::size_t slot_count;
+    sql::CatalogReadSet read_set;
+  };
+
   struct alignas(kFalseSharingSize) ThreadCache {
     LruCache<std::vector<CompiledPtr>> routines{
         2 * kCacheCapacity};  // By the ids of routine and table.
     LruCache<StatementList> dynamic_statements{kCacheCapacity / 2};
+    LruCache<std::shared_ptr<const DomainCheck>> domain_checks{kCacheCapacity / 4};
   };
 
   ThreadCache& get_cache(const ExecutionContext& context) {

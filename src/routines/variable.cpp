@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/fiber.h"
+#include "sql/catalog/user_types.h"
 #include "sql/functions/value_conversion.h"
 #include "sql/resolved/row_types.h"
 #include "sql/types/type_info.h"
@@ -78,6 +79,7 @@ Value RowLayout::convert_row(std::span<const Value> values, std::span<const Type
     converted[index] = sql::convert_value(values[index], types[index], field_types[index],
                                           fields[index].type_modifier, context);
   }
+  sql::check_field_domains(fields, converted, context);
   return make_record(std::move(converted));
 }
 
@@ -97,14 +99,16 @@ TypedValue convert_to_type(TypedValue source, const VariableType& target,
     throw_sql_error(sqlstate::kDatatypeMismatch,
                     "cannot assign non-composite value to a record variable");
   }
-  if (is_record && target.layout &&
+  const bool converts_fields =
+      is_record && target.layout &&
       (source.type != target.id ||
-       !std::ranges::equal(value.get_field_types(), target.layout->field_types))) {
-    return {target.layout->convert_row(value.get_elements(), value.get_field_types(), context),
-            target.id, target.layout};
-  }
-  return {sql::convert_value(value, source.type, target.id, target.modifier, context), target.id,
-          target.layout};
+       !std::ranges::equal(value.get_field_types(), target.layout->field_types));
+  Value result =
+      converts_fields
+          ? target.layout->convert_row(value.get_elements(), value.get_field_types(), context)
+          : sql::convert_value(value, source.type, target.id, target.modifier, context);
+  sql::check_domain_value(target.domain_id, result, context);
+  return {std::move(result), target.id, target.layout};
 }
 
 Value replace_part(const TypedValue& container, sql::TypeModifier modifier,
@@ -132,6 +136,7 @@ Value replace_part(const TypedValue& container, sql::TypeModifier modifier,
     const RowLayout& layout = *container.layout;
     elements.resize(layout.fields.size());
     replace_element(layout.fields[index].type_id, layout.fields[index].type_modifier);
+    sql::check_domain_value(layout.fields[index].domain_id, elements[index], context);
     return layout.make_record(std::move(elements));
   }
   std::int64_t lower_bound =

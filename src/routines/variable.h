@@ -41,6 +41,7 @@ struct VariableType {
   TypeId id = TypeId::kUnspecified;
   sql::TypeModifier modifier = sql::kNoTypeModifier;
   LayoutPtr layout;  // Set for a row type.
+  sql::ObjectId domain_id = sql::kNoObject;
 };
 
 // The value of a variable or an expression.

@@ -149,6 +149,12 @@ OptionalText normalize_message_level(std::string_view value) {
   return std::ranges::find(kLevels, level) == kLevels.end() ? std::nullopt : OptionalText(level);
 }
 
+OptionalText normalize_variable_conflict(std::string_view value) {
+  std::string rule = convert_to_lowercase(value);
+  return rule == "error" || rule == "use_variable" || rule == "use_column" ? OptionalText(rule)
+                                                                           : std::nullopt;
+}
+
 constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"application_name", "", normalize_application_name, true},
     {"bytea_output", kHex, require_value<kHex>},
@@ -173,6 +179,11 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"max_identifier_length", "63", nullptr},
     {"max_index_keys", "32", nullptr},
     {"max_prepared_transactions", "65536", nullptr},  // kMaxPreparedCount.
+    {"plpgsql.check_asserts", kOn, normalize_boolean},
+    {"plpgsql.extra_errors", kNone, require_value<kNone>},
+    {"plpgsql.extra_warnings", kNone, require_value<kNone>},
+    {"plpgsql.print_strict_params", kOff, require_value<kOff>},
+    {"plpgsql.variable_conflict", "error", normalize_variable_conflict, false, true},
     {"role", kNone, require_value<kNone>},
     {"search_path", "\"$user\", public", normalize_search_path, true},
     {"server_encoding", "UTF8", nullptr, true},

@@ -66,6 +66,9 @@ class RoutineRunner {
   virtual Value resume_call(std::string_view suspended_call, ExecutionContext& context) = 0;
   // Throws the errors that CREATE FUNCTION reports about a body.
   virtual void check_body(const RoutineDefinition& routine, ExecutionContext& context) = 0;
+  // Tests a value that no plan of the statement tests, such as a variable or the input of a record.
+  virtual void check_domain_value(TreeId domain_id, const Value& value,
+                                  const ExecutionContext& caller) = 0;
 };
 
 }  // namespace holdfast::sql

@@ -139,8 +139,6 @@ def test_errors_name_the_enum_type(server_uris):
         "CREATE SCHEMA north; ALTER SCHEMA north RENAME TO south",
         "CREATE TABLE seats (); CREATE VIEW seat_tables AS SELECT tableoid AS id FROM seats",
         "SELECT mode() WITHIN GROUP (ORDER BY random())",
-        "CREATE DOMAIN price int NOT NULL; CREATE TABLE fares (price price);"
-        "CREATE TABLE offers (fares fares[])",
         "CREATE DOMAIN price int; CREATE TYPE fare AS (price price);"
         "CREATE TABLE offers (fare fare); ALTER DOMAIN price ADD CHECK (VALUE > 0)",
         "DROP SCHEMA public",

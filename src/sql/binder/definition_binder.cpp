@@ -24,7 +24,8 @@ std::vector<QueryColumn> describe_columns(const ResolvedQuery& query) {
           fmt::format("could not determine which collation to use for column \"{}\"", output.name),
           "Use the COLLATE clause to set the collation explicitly.");
     }
-    columns.push_back({output.name, {type.id, type.modifier}, type.collation.collation});
+    columns.push_back(
+        {output.name, {type.id, type.modifier, type.domain_id}, type.collation.collation});
   }
   return columns;
 }

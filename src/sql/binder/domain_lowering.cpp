@@ -16,7 +16,7 @@ using enum TypeId;
 
 // The arguments are the value, the result of a constraint, and the names of the domain and of that
 // constraint, which is empty for NOT NULL.
-Value check_domain_value(Arguments arguments, const CallContext& /*context*/) {
+Value report_domain_violation(Arguments arguments, const CallContext& /*context*/) {
   if (arguments[1].is_null() || arguments[1].get_bool()) return arguments[0];
   const std::string_view domain_name = arguments[2].get_string();
   const std::string name(arguments[3].get_string());
@@ -64,7 +64,7 @@ const Function& get_domain_check_function() {
       make_internal_function("domain check", {.name = "domain_check",
                                               .parameter_types = {kAnyElement, kBool, kText, kText},
                                               .result_type = kAnyElement,
-                                              .evaluate = check_domain_value,
+                                              .evaluate = report_domain_violation,
                                               .is_strict = false});
   return kFunction;
 }

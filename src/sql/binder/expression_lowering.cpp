@@ -96,6 +96,8 @@ class NodeLowering {
       throw_unsupported(fmt::format("a stored constructor of type {} whose fields have changed",
                                     format_type_name(type.id)));
     }
+    for (std::size_t index = 0; index < fields.size(); ++index)
+      values[index] = bind_domain_checks(state_, fields[index].domain_id, values[index]);
     return build_record(state_, std::move(values), fields, type.id);
   }
 

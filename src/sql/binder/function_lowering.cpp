@@ -29,12 +29,15 @@ void append_result_fields(const ValueType& type, CatalogReader& catalog,
                     "could not determine the row type of a function's result");
   const std::vector<RecordField> fields = list_row_fields(*type.row_type, catalog);
   std::vector<Value> modifiers;
-  modifiers.reserve(fields.size());
-  for (const RecordField& field : fields)
+  std::vector<Value> domain_ids;
+  for (const RecordField& field : fields) {
     modifiers.push_back(Value::from_integer(field.type_modifier));
+    domain_ids.push_back(Value::from_integer(to_integer(field.domain_id)));
+  }
   arguments.push_back(
       make_constant(make_record_value(fields, std::vector<Value>(fields.size())), TypeId::kRecord));
   arguments.push_back(make_constant(Value::from_array(std::move(modifiers)), TypeId::kInt4Array));
+  arguments.push_back(make_constant(Value::from_array(std::move(domain_ids)), TypeId::kInt8Array));
 }
 
 }  // namespace

@@ -220,7 +220,11 @@ void lower_write(Scope& scope, const resolved::Insert& source) {
   if (table->kind == RelationKind::kView) insert.replaced_event = TriggerEvent::kInsert;
   if (!scope.source->from.empty()) scope.query->from = lower_relation(scope, scope.source->from[0]);
   for (const resolved::ColumnValue& column : source.values) {
-    ExpressionPtr& value = insert.values[write_target.map_assigned_column(column) - 1];
+    const ColumnNumber number = write_target.map_assigned_column(column, source.overriding);
+    if (source.overriding == ast::Insert::Overriding::kUserValue &&
+        table->get_column(number).identity != IdentityKind::kNone)
+      continue;
+    ExpressionPtr& value = insert.values[number - 1];
     if (value != nullptr) throw_repeated_assignment();
     value = lower_expression(scope, column.value);
   }

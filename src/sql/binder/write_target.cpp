@@ -148,10 +148,12 @@ ColumnNumber WriteTarget::map_column(ColumnNumber number) const {
   return number;
 }
 
-ColumnNumber WriteTarget::map_assigned_column(const resolved::ColumnValue& column) const {
+ColumnNumber WriteTarget::map_assigned_column(const resolved::ColumnValue& column,
+                                              ast::Insert::Overriding overriding) const {
   const ColumnDefinition& written = table_->get_column(map_column(column.number));
   if (!views_.empty() && !column.value->has_node<resolved::ColumnDefault>() &&
-      (written.is_generated() || written.identity == IdentityKind::kAlways)) {
+      (written.is_generated() || (written.identity == IdentityKind::kAlways &&
+                                  overriding == ast::Insert::Overriding::kNone))) {
     throw_formatted_error(sqlstate::kGeneratedAlways, "column \"{}\" can only be assigned DEFAULT",
                           written.name);
   }

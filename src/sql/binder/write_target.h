@@ -23,7 +23,8 @@ class WriteTarget {
   // Returns the written column for a column of the named relation. Throws 0A000 if there is none.
   [[nodiscard]] ColumnNumber map_column(ColumnNumber number) const;
   // Also throws 428C9 if a view's column is one that cannot be assigned `column.value`.
-  [[nodiscard]] ColumnNumber map_assigned_column(const resolved::ColumnValue& column) const;
+  [[nodiscard]] ColumnNumber map_assigned_column(const resolved::ColumnValue& column,
+                                                 ast::Insert::Overriding overriding = {}) const;
 
   // Makes references to a relation of the statement read the written row at `first_slot`.
   void bind_row(std::size_t relation_index, Slot first_slot) const;

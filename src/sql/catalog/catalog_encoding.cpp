@@ -259,10 +259,9 @@ constexpr std::tuple kNumberedFields<EnumDefinition>{
 
 template <>
 constexpr std::tuple kNumberedFields<RoutineParameter>{
-    Field{1, &RoutineParameter::name},
-    Field{2, &RoutineParameter::type_id},
-    Field{3, &RoutineParameter::mode},
-    Field{4, &RoutineParameter::default_expression},
+    Field{1, &RoutineParameter::name},      Field{2, &RoutineParameter::type_id},
+    Field{3, &RoutineParameter::mode},      Field{4, &RoutineParameter::default_expression},
+    Field{5, &RoutineParameter::domain_id},
 };
 
 template <>
@@ -286,6 +285,7 @@ constexpr std::tuple kNumberedFields<RoutineDefinition>{
     Field{17, &RoutineDefinition::row_estimate},
     Field{18, &RoutineDefinition::is_executable_by_public},
     Field{19, &RoutineDefinition::comment},
+    Field{20, &RoutineDefinition::result_domain_id},
 };
 
 template <>

@@ -23,6 +23,7 @@
 #include "sql/resolved/stored_tree.h"
 #include "sql/trigger_kinds.h"
 #include "sql/types/collation.h"
+#include "sql/types/user_type.h"
 #include "sql/types/value.h"
 
 namespace holdfast::sql {
@@ -36,6 +37,11 @@ using ColumnNumber = std::int16_t;
 
 inline constexpr std::string_view kPublicSchema = "public";
 inline constexpr std::string_view kCatalogSchema = "pg_catalog";
+
+// The OID of a domain is computed like that of a row type, but no value has it.
+constexpr TypeId get_declared_type(TypeId base_type, ObjectId domain_id) {
+  return domain_id != kNoObject ? make_row_type(domain_id) : base_type;
+}
 
 struct SchemaDefinition {
   ObjectId id{};

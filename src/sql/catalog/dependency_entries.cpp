@@ -96,9 +96,9 @@ std::set<DependencyEntry> list_dependencies(const RoutineDefinition& routine) {
                                   .dependent_kind = DependentKind::kRoutine};
   std::set<DependencyEntry> entries;
   TreeDependencies types;
-  types.add_type(routine.result_type);
+  types.add_type(routine.get_declared_result_type());
   for (const RoutineParameter& parameter : routine.parameters) {
-    types.add_type(parameter.type_id);
+    types.add_type(parameter.get_declared_type());
     add_entries(collect_dependencies(parameter.default_expression, kNoObject), dependent, entries);
   }
   add_entries(types, dependent, entries);

@@ -12,6 +12,11 @@ struct RoutineParameter {
   TypeId type_id{};
   ParameterMode mode = ParameterMode::kIn;
   StoredExpression default_expression;  // May be empty.
+  ObjectId domain_id = kNoObject;       // If set, `type_id` is the base type of this domain.
+
+  [[nodiscard]] TypeId get_declared_type() const {
+    return sql::get_declared_type(type_id, domain_id);
+  }
 };
 
 // A function or a procedure. routines.h also presents the built-in functions in this form.
@@ -24,6 +29,7 @@ struct RoutineDefinition {
   std::vector<RoutineParameter> parameters;
   // With several output parameters, or any of a procedure, it is `record`.
   TypeId result_type{};
+  ObjectId result_domain_id = kNoObject;
   bool returns_set = false;
   Volatility volatility = Volatility::kVolatile;
   bool is_strict = false;
@@ -39,6 +45,9 @@ struct RoutineDefinition {
   bool is_executable_by_public = true;
   std::string comment;
 
+  [[nodiscard]] TypeId get_declared_result_type() const {
+    return get_declared_type(result_type, result_domain_id);
+  }
   [[nodiscard]] bool has_output_parameter() const {
     return std::ranges::any_of(parameters, is_output_mode, &RoutineParameter::mode);
   }

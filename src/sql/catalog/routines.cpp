@@ -172,6 +172,9 @@ ResolvedList list_routine_inputs(const RoutineDefinition& routine,
     inputs.push_back(match == call.parameter_indexes.end()
                          ? decode_expression(parameter.default_expression)
                          : arguments[match - call.parameter_indexes.begin()]);
+    if (parameter.domain_id == kNoObject) continue;
+    inputs.back() = make_resolved(resolved::Cast{.domain_id = parameter.domain_id},
+                                  inputs.back()->type, {inputs.back()});
   }
   return inputs;
 }
@@ -213,6 +216,7 @@ std::vector<RecordField> list_output_fields(const RoutineDefinition& routine,
     const auto number = static_cast<ColumnNumber>(fields.size() + 1);
     fields.push_back({parameter.name.empty() ? fmt::format("column{}", number) : parameter.name,
                       number, instantiate_type(parameter.type_id, routine, input_types)});
+    fields.back().domain_id = parameter.domain_id;
   }
   return fields;
 }
@@ -238,8 +242,10 @@ std::string format_routine_name(const RoutineDefinition& routine, CatalogReader&
 
 std::string format_routine_signature(const RoutineDefinition& routine, CatalogReader& catalog) {
   std::string type_names;
-  for (const TypeId type : routine.list_input_types()) {
-    type_names.append(type_names.empty() ? "" : ",").append(format_type_name(type));
+  for (const RoutineParameter& parameter : routine.parameters) {
+    if (!is_input_mode(parameter.mode)) continue;
+    type_names.append(type_names.empty() ? "" : ",")
+        .append(format_type_name(parameter.get_declared_type()));
   }
   return format_routine_name(routine, catalog) + "(" +
          replace_type_references(type_names, catalog) + ")";

@@ -7,6 +7,7 @@
 #include "sql/parser/sql_text.h"
 #include "sql/parser/tokens.h"
 #include "sql/resolved/row_types.h"
+#include "sql/routine_runner.h"
 #include "sql/types/ascii.h"
 #include "sql/types/range.h"
 #include "sql/types/record_input.h"
@@ -158,6 +159,7 @@ Value parse_record(std::span<const RecordField> fields, std::string_view bytes, 
                                   /*is_explicit_cast=*/false);
     }
   }
+  check_field_domains(fields, values, context);
   return make_record_value(fields, std::move(values));
 }
 
@@ -327,6 +329,28 @@ Value parse_user_type_input(TypeId type, std::string_view bytes, InputFormat for
     check_value_size(heap_size += values.back().get_heap_size());
   }
   return Value::from_array(std::move(values), inputs.is_zero_based());
+}
+
+void record_input_dependencies(TypeId type, CatalogReader& catalog) {
+  std::set<TypeId> visited_types;
+  for (std::vector pending_types = {type}; !pending_types.empty();) {
+    type = pending_types.back();
+    pending_types.pop_back();
+    if (!is_user_type(type) || !visited_types.insert(type).second) continue;
+    if (!find_definition_name(type, catalog) || !has_row_elements(type)) continue;
+    for (const ColumnDefinition& column : catalog.find_table(get_definition_id(type))->columns)
+      pending_types.push_back(get_declared_type(column));
+  }
+}
+
+void check_domain_value(ObjectId domain_id, const Value& value, const ExecutionContext& context) {
+  if (domain_id != kNoObject) context.get_routines().check_domain_value(domain_id, value, context);
+}
+
+void check_field_domains(std::span<const RecordField> fields, std::span<const Value> values,
+                         const ExecutionContext& context) {
+  for (std::size_t index = 0; index < fields.size(); ++index)
+    check_domain_value(fields[index].domain_id, values[index], context);
 }
 
 FunctionTable make_user_type_functions() {

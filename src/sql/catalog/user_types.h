@@ -2,6 +2,7 @@
 
 #include "sql/catalog/catalog_reader.h"
 #include "sql/functions/large_values.h"
+#include "sql/resolved/resolved_expression.h"
 #include "sql/types/enum_type.h"
 
 namespace holdfast::sql {
@@ -21,9 +22,8 @@ std::optional<std::string> find_user_type_name(TypeId type, const CallContext& c
 // Returns the schema and the name of the definition of a user type, if it exists.
 std::optional<ast::RelationName> find_definition_name(TypeId type, CatalogReader& catalog);
 
-// The OID of a domain is computed like that of a row type, but no value has it.
 inline TypeId get_declared_type(const ColumnDefinition& column) {
-  return column.domain_id != kNoObject ? make_row_type(column.domain_id) : column.type_id;
+  return get_declared_type(column.type_id, column.domain_id);
 }
 
 // Replaces each reference with the type's name, which is qualified unless the search path finds it.
@@ -41,6 +41,14 @@ std::vector<EnumLabel>::const_iterator find_enum_label(const EnumDefinition& def
 // snapshot. Throws 22P02 for an unknown label.
 Value parse_user_type_input(TypeId type, std::string_view bytes, InputFormat format,
                             const ExecutionContext& context);
+
+// Makes the read set of `catalog` cover the labels and constraints that the input of `type` obeys.
+void record_input_dependencies(TypeId type, CatalogReader& catalog);
+
+// These throw 23502 or 23514 if a value violates a constraint of its domain. kNoObject passes.
+void check_domain_value(ObjectId domain_id, const Value& value, const ExecutionContext& context);
+void check_field_domains(std::span<const RecordField> fields, std::span<const Value> values,
+                         const ExecutionContext& context);
 
 FunctionTable make_user_type_functions();
 

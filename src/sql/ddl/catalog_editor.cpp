@@ -290,7 +290,6 @@ void CatalogEditor::flush_changes() {
     std::string value = encode_catalog_entry(edited.definition);
     if (value == edited.stored_value) continue;
     CatalogReader catalog(get_access(), ReadMode::kLatest);
-    if (table != nullptr) reject_nested_domain_constraints(*table, catalog);
     if (table != nullptr && !edited.stored_value.empty()) {
       check_row_type_change(
           std::get<TableDefinition>(decode_catalog_entry<StoredDefinition>(edited.stored_value)),

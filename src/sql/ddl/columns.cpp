@@ -73,9 +73,6 @@ ColumnNumber declare_column(CatalogEditor& editor, TableDefinition& table,
     column.set_collation(
         editor.open_reader().find_table(column.domain_id)->columns[0].get_collation());
   }
-  // Nothing would test the constraints of a domain in a field.
-  if (table.kind == RelationKind::kCompositeType)
-    resolve_type_name(declaration.type, editor.open_reader());
   column.is_not_null = declaration.is_not_null || serial_type;
   if (!declaration.not_null_name.empty()) {
     check_constraint_name_unused(table, declaration.not_null_name);

@@ -21,6 +21,7 @@
 #include "sql/ddl/schema_ddl.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/ddl/trigger_ddl.h"
+#include "sql/ddl/truncate.h"
 #include "sql/migration/catalog_migration.h"
 #include "sql/parser/parser.h"
 #include "sql/resolved/tree_encoding.h"

@@ -14,59 +14,18 @@
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/generated_columns.h"
 #include "sql/ddl/key_strategies.h"
+#include "sql/ddl/object_descriptions.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/partition_ddl.h"
 #include "sql/ddl/pending_checks.h"
 #include "sql/ddl/routine_entries.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/ddl/table_data.h"
-#include "sql/executor/trigger_queue.h"
 #include "sql/parser/sql_text.h"
 #include "txn/table_lock_key.h"
 
 namespace holdfast::sql {
 namespace {
-
-std::string describe_relation(RelationKind kind, std::string_view name) {
-  return fmt::format("{} {}", get_kind_name(kind), format_identifier(name));
-}
-
-std::string describe_constraint(const TableDefinition& table, std::string_view name) {
-  return fmt::format("constraint {} on {}", name, describe_relation(table.kind, table.name));
-}
-
-std::string describe_column(const TableDefinition& table, std::string_view name) {
-  return fmt::format("column {} of {}", name, describe_relation(table.kind, table.name));
-}
-
-std::string describe_dependent(const TableDefinition& table, const DependencyEntry& entry) {
-  switch (entry.dependent_kind) {
-    case DependentKind::kRoutine:
-    case DependentKind::kView:
-      break;
-    case DependentKind::kTrigger:
-      return fmt::format(
-          "trigger {} on {}",
-          std::ranges::find(table.triggers, entry.dependent_id, &TriggerDefinition::id)->name,
-          describe_relation(table.kind, table.name));
-    case DependentKind::kPolicy:
-      return fmt::format(
-          "policy {} on {}",
-          std::ranges::find(table.policies, entry.dependent_id, &PolicyDefinition::id)->name,
-          describe_relation(table.kind, table.name));
-    case DependentKind::kIndex:
-      return describe_relation(RelationKind::kIndex, table.find_index(entry.dependent_id)->name);
-    case DependentKind::kCheck:
-      return describe_constraint(
-          table, std::ranges::find(table.checks, entry.dependent_id, &CheckDefinition::id)->name);
-    case DependentKind::kDefault:
-      return "default value for " +
-             describe_column(table, table.get_column(entry.dependent_column).name);
-    case DependentKind::kColumn:
-      return describe_column(table, table.get_column(entry.dependent_column).name);
-  }
-  return describe_relation(table.kind, table.name);
-}
 
 template <typename Predicate>
 std::vector<ObjectId> select_ids(const auto& objects, Predicate is_selected) {
@@ -284,8 +243,16 @@ class ObjectDropper {
       TableDefinition& parent = editor_.edit_table(parent_id);
       const auto count = std::erase_if(parent.children,
                                        [&](const ChildTable& link) { return link.id == table.id; });
-      if (std::exchange(table.is_partition, false) && count > 0)
-        check_partition_references(editor_, parent);
+      if (!std::exchange(table.is_partition, false) || count == 0) continue;
+      for (const ForeignKeyReference& reference :
+           list_row_references(parent, editor_.open_reader())) {
+        TableDefinition& owner = editor_.edit_table(reference.table_id);
+        const ForeignKeyDefinition* key = owner.find_foreign_key(reference.constraint_id);
+        if (key == nullptr || key->parent_id != kNoObject) continue;
+        if (!named_ids_.contains(owner.id))
+          require_cascade(describe_constraint(owner, key->name), description);
+        drop_foreign_key(owner, key->id);
+      }
     }
     for (const ChildTable& link : std::exchange(table.children, {})) {
       if (editor_.is_removed(link.id)) continue;
@@ -356,6 +323,10 @@ class ObjectDropper {
         table.get_column(entry.dependent_column).default_expression = {};
         return;
       case DependentKind::kColumn:
+        if (table.kind == RelationKind::kDomain || table.is_materialized_view() ||
+            std::ranges::count(table.partition_keys, entry.dependent_column,
+                               &IndexKey::column_number) > 0)
+          return drop_table(table.id);
         return drop_column(table, entry.dependent_column);
     }
   }
@@ -547,63 +518,6 @@ void drop_extension(CatalogEditor& editor, std::string_view name, bool is_cascad
 
 void drop_routine(CatalogEditor& editor, const RoutineDefinition& routine, bool is_cascade) {
   ObjectDropper(editor, is_cascade, describe_routine(editor, routine)).drop_routine(routine);
-}
-
-void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
-  std::vector<TableDefinition*> tables;
-  const auto is_listed = [&](TableDefinition& table) {
-    return std::ranges::count(tables, &table) != 0;
-  };
-  for (const ast::RelationName& name : statement.tables) {
-    const ObjectId id = editor.edit_table(name, LockMode::kAccessExclusive).id;
-    CatalogReader& catalog = editor.open_reader();
-    const TablePtr root = catalog.find_table(id);
-    if (root->is_materialized_view()) throw_wrong_kind(root->name, RelationKind::kTable);
-    if (name.is_only && root->is_partitioned())
-      throw_sql_error(sqlstate::kWrongObjectType, "cannot truncate only a partitioned table");
-    for (const TablePtr& member :
-         name.is_only ? std::vector{root} : list_hierarchy(root, catalog)) {
-      TableDefinition& table = editor.edit_table(member->id);
-      if (!is_listed(table)) tables.push_back(&table);
-    }
-  }
-  // CASCADE appends to the list during the iteration.
-  for (std::size_t index = 0; index < tables.size(); ++index) {
-    TableDefinition& table = *tables[index];
-    editor.reject_if_in_use(table.id, "TRUNCATE", table.name);
-    reject_pending_checks(table, "TRUNCATE", editor.get_access());
-    for (const ForeignKeyReference& reference : list_row_references(table, editor.open_reader())) {
-      TableDefinition& owner = editor.edit_table(reference.table_id);
-      if (is_listed(owner)) continue;
-      if (!statement.is_cascade) {
-        throw SqlException(
-            {.sqlstate = sqlstate::kFeatureNotSupported,
-             .message = "cannot truncate a table referenced in a foreign key constraint",
-             .detail = fmt::format("Table \"{}\" references \"{}\".", owner.name, table.name),
-             .hint =
-                 fmt::format("Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
-                             owner.name)});
-      }
-      editor.send_notice(fmt::format("truncate cascades to table \"{}\"", owner.name));
-      tables.push_back(&owner);
-    }
-  }
-  const auto fire_triggers = [&](TriggerTiming timing) {
-    editor.flush_changes();
-    for (const TableDefinition* table : tables)
-      fire_truncate_triggers(*table, timing, tables, editor.get_context());
-  };
-  fire_triggers(TriggerTiming::kBefore);
-  for (TableDefinition* truncated : tables) {
-    TableDefinition& table = *truncated;
-    replace_trees(editor.get_access(), table);
-    if (!statement.is_restart_identity) continue;
-    for (const ObjectId sequence_id : table.owned_sequence_ids) {
-      SequenceDefinition& sequence = editor.edit_sequence(sequence_id);
-      restart_sequence(editor.get_access(), sequence, sequence.start);
-    }
-  }
-  fire_triggers(TriggerTiming::kAfter);
 }
 
 }  // namespace holdfast::sql

@@ -25,6 +25,4 @@ void drop_extension(CatalogEditor& editor, std::string_view name, bool is_cascad
 // Precondition: the catalog entry of `routine` is locked.
 void drop_routine(CatalogEditor& editor, const RoutineDefinition& routine, bool is_cascade);
 
-void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement);
-
 }  // namespace holdfast::sql

@@ -27,9 +27,10 @@ void merge_declaration(CatalogEditor& editor, ast::ColumnDeclaration& column,
                        const ast::ColumnDeclaration& other, bool is_local) {
   // A column of PARTITION OF has no type.
   if (!other.type.name.empty()) {
-    const ResolvedType type = resolve_type_name(column.type, editor.open_reader());
+    const ResolvedType type = resolve_type_or_domain(column.type, editor.open_reader());
     const ResolvedType other_type = resolve_column_type(editor, other.type);
-    if (type.type_id != other_type.type_id || type.type_modifier != other_type.type_modifier) {
+    if (type.type_id != other_type.type_id || type.domain_id != other_type.domain_id ||
+        type.type_modifier != other_type.type_modifier) {
       throw_formatted_error(sqlstate::kDatatypeMismatch, "column \"{}\" has a type conflict",
                             column.name);
     }

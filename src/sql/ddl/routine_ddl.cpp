@@ -22,9 +22,10 @@ constexpr std::size_t kMaxParameterCount = 1664;
   throw_sql_error(sqlstate::kInvalidFunctionDefinition, std::move(message));
 }
 
-TypeId resolve_routine_type(const ast::RoutineType& type, CatalogReader& catalog) {
-  return type.column_names.empty() ? resolve_type_name(type.name, catalog).type_id
-                                   : get_referenced_column(type.column_names, catalog).type_id;
+ResolvedType resolve_routine_type(const ast::RoutineType& type, CatalogReader& catalog) {
+  if (type.column_names.empty()) return resolve_type_or_domain(type.name, catalog);
+  const ColumnDefinition column = get_referenced_column(type.column_names, catalog);
+  return {.type_id = column.type_id, .domain_id = column.domain_id};
 }
 
 void check_supported_type(TypeId type) {
@@ -40,9 +41,11 @@ void check_supported_type(TypeId type) {
 
 void add_parameter(CatalogEditor& editor, RoutineDefinition& routine,
                    const ast::ParameterDeclaration& declaration) {
-  RoutineParameter parameter{declaration.name,
-                             resolve_routine_type(declaration.type, editor.open_reader()),
-                             declaration.mode};
+  const ResolvedType declared_type = resolve_routine_type(declaration.type, editor.open_reader());
+  RoutineParameter parameter{.name = declaration.name,
+                             .type_id = declared_type.type_id,
+                             .mode = declaration.mode,
+                             .domain_id = declared_type.domain_id};
   const TypeId type = parameter.type_id;
   const bool is_input = is_input_mode(parameter.mode);
   check_supported_type(type);
@@ -80,23 +83,23 @@ void add_parameter(CatalogEditor& editor, RoutineDefinition& routine,
   }
 }
 
-TypeId resolve_result_type(CatalogEditor& editor, const RoutineDefinition& routine,
-                           const std::optional<ast::RoutineType>& declared_type) {
+ResolvedType resolve_result_type(CatalogEditor& editor, const RoutineDefinition& routine,
+                                 const std::optional<ast::RoutineType>& declared_type) {
   // These two calls check that the inputs determine each polymorphic type.
   const std::size_t output_count = list_output_fields(routine, routine.list_input_types()).size();
   if (routine.kind == RoutineKind::kProcedure)
-    return output_count == 0 ? TypeId::kVoid : TypeId::kRecord;
+    return {output_count == 0 ? TypeId::kVoid : TypeId::kRecord};
   if (!declared_type && output_count == 0)
     throw_invalid_definition("function result type must be specified");
-  const TypeId implied_type =
-      output_count == 1
-          ? std::ranges::find_if(routine.parameters, is_output_mode, &RoutineParameter::mode)
-                ->type_id
-          : TypeId::kRecord;
+  const auto output =
+      std::ranges::find_if(routine.parameters, is_output_mode, &RoutineParameter::mode);
+  const TypeId implied_type = output_count == 1 ? output->type_id : TypeId::kRecord;
   if (output_count == 1 && implied_type == TypeId::kRecord)
     throw_unsupported("a single output parameter of type record");
-  const TypeId type =
-      declared_type ? resolve_routine_type(*declared_type, editor.open_reader()) : implied_type;
+  ResolvedType result = declared_type ? resolve_routine_type(*declared_type, editor.open_reader())
+                                      : ResolvedType{implied_type};
+  if (output_count == 1) result.domain_id = output->domain_id;
+  const TypeId type = result.type_id;
   instantiate_type(type, routine, routine.list_input_types());
   if (output_count > 0 && type != implied_type)
     throw_invalid_definition(
@@ -110,7 +113,7 @@ TypeId resolve_result_type(CatalogEditor& editor, const RoutineDefinition& routi
         "a trigger function must be written in PL/pgSQL, have no declared arguments and return no "
         "set");
   }
-  return type;
+  return result;
 }
 
 void change_setting(const ExecutionContext& context, RoutineDefinition& routine,
@@ -159,7 +162,7 @@ void check_replacement(const RoutineDefinition& old_routine, const RoutineDefini
       columns.emplace_back(field.name, field.type_id);
     return columns;
   };
-  if (old_routine.result_type != routine.result_type ||
+  if (old_routine.get_declared_result_type() != routine.get_declared_result_type() ||
       old_routine.returns_set != routine.returns_set ||
       list_result_columns(old_routine) != list_result_columns(routine)) {
     throw_invalid_definition("cannot change return type of existing function");
@@ -169,6 +172,8 @@ void check_replacement(const RoutineDefinition& old_routine, const RoutineDefini
     if (!is_input_mode(parameter.mode)) continue;
     if (index >= routine.parameters.size() || !is_input_mode(routine.parameters[index].mode))
       throw_unsupported("moving an input parameter past an output parameter");
+    if (parameter.domain_id != routine.parameters[index].domain_id)
+      throw_unsupported("overloading a function on a domain and its base type");
     if (!parameter.name.empty() && parameter.name != routine.parameters[index].name)
       throw_invalid_definition(
           fmt::format("cannot change name of input parameter \"{}\"", parameter.name));
@@ -190,7 +195,7 @@ RoutinePtr find_named_routine(CatalogReader& catalog, const ast::RoutineName& na
       if (if_exists && type.column_names.empty() &&
           !find_type(type.name.schema, type.name.name, catalog))
         return nullptr;
-      types.push_back(resolve_routine_type(type, catalog));
+      types.push_back(resolve_routine_type(type, catalog).type_id);
     }
     std::erase_if(routines, [&](const RoutinePtr& routine) {
       return routine->list_input_types() != types &&
@@ -245,7 +250,9 @@ void create_routine(CatalogEditor& editor, const ast::CreateRoutine& statement) 
                             .body = statement.body};
   for (const ast::ParameterDeclaration& parameter : statement.parameters)
     add_parameter(editor, routine, parameter);
-  routine.result_type = resolve_result_type(editor, routine, statement.result_type);
+  const ResolvedType result_type = resolve_result_type(editor, routine, statement.result_type);
+  routine.result_type = result_type.type_id;
+  routine.result_domain_id = result_type.domain_id;
   apply_options(context, routine, statement.options);
 
   RoutinePtr old_routine = lock_overloads(editor, routine);

@@ -29,21 +29,6 @@ void reject_recursive_row_type(const TableDefinition& table, CatalogReader& cata
   }
 }
 
-bool has_own_constraints(const TableDefinition& domain) {
-  return !domain.checks.empty() ||
-         std::ranges::any_of(domain.columns, &ColumnDefinition::is_not_null);
-}
-
-bool has_constrained_column(const TablePtr& table, CatalogReader& catalog) {
-  return table && std::ranges::any_of(table->columns, [&](const ColumnDefinition& column) {
-           if (column.is_dropped || column.domain_id == kNoObject) return false;
-           const TablePtr domain = catalog.find_table(column.domain_id);
-           check_stack_depth();
-           return domain &&
-                  (has_own_constraints(*domain) || has_constrained_column(domain, catalog));
-         });
-}
-
 bool is_stored_in_record(const TableDefinition& type, CatalogReader& catalog) {
   check_stack_depth();
   return std::ranges::any_of(catalog.list_dependents(type.id), [&](const DependencyEntry& entry) {
@@ -55,17 +40,12 @@ bool is_stored_in_record(const TableDefinition& type, CatalogReader& catalog) {
 
 }  // namespace
 
-void reject_nested_domain_constraints(const TableDefinition& table, CatalogReader& catalog) {
-  const auto has_constrained_field = [&](const ColumnDefinition& column) {
-    return !column.is_dropped && has_row_elements(column.type_id) &&
-           has_constrained_column(catalog.find_table(get_definition_id(column.type_id)), catalog);
-  };
-  if (table.kind == RelationKind::kView) return;
-  if (std::ranges::any_of(table.columns, has_constrained_field) ||
-      (table.kind == RelationKind::kDomain && has_own_constraints(table) &&
-       is_stored_in_record(table, catalog))) {
-    throw_unsupported("a column of a row type that has a domain with constraints");
-  }
+void reject_domain_in_stored_record(const TableDefinition& domain, CatalogReader& catalog) {
+  if (!is_stored_in_record(domain, catalog)) return;
+  throw_sql_error(
+      sqlstate::kFeatureNotSupported,
+      fmt::format("cannot alter type \"{}\" because a column of a composite type uses it",
+                  domain.name));
 }
 
 void check_row_type_change(const TableDefinition& old_table, const TableDefinition& table,

@@ -10,8 +10,8 @@ namespace holdfast::sql {
 void check_row_type_change(const TableDefinition& old_table, const TableDefinition& table,
                            CatalogReader& catalog);
 
-// A record's fields are not tested against their domains. So this throws 0A000 if `table`, which
-// may be a domain, lets a column hold records with a constrained field.
-void reject_nested_domain_constraints(const TableDefinition& table, CatalogReader& catalog);
+// Throws 0A000 if a column holds records with a field of `domain`. As in PostgreSQL, a new
+// constraint is not validated on those.
+void reject_domain_in_stored_record(const TableDefinition& domain, CatalogReader& catalog);
 
 }  // namespace holdfast::sql

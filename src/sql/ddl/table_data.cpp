@@ -7,6 +7,7 @@
 #include "sql/binder/definition_binder.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/ddl/index_rebuild.h"
+#include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/writer_throttle.h"
 #include "sql/distribution/distributed_tables.h"
 #include "sql/executor/constraint_errors.h"
@@ -397,6 +398,7 @@ void validate_check(CatalogEditor& editor, const TableDefinition& table,
 
 void validate_domain_values(CatalogEditor& editor, const TableDefinition& table) {
   if (table.kind == RelationKind::kDomain) {
+    reject_domain_in_stored_record(table, editor.open_reader());
     for (const DependencyEntry& entry : editor.open_reader().list_dependents(table.id)) {
       if (entry.dependent_kind == DependentKind::kColumn)
         validate_domain_values(editor, editor.edit_table(entry.table_id, LockMode::kShare));

@@ -24,7 +24,7 @@ class TriggerRows final : public VariableSource {
   TriggerRows(const TableDefinition& rows, const TriggerDefinition& trigger)
       : rows_(rows), trigger_(trigger) {}
 
-  [[nodiscard]] NameConflictRule get_conflict_rule() const override {
+  NameConflictRule resolve_conflict(const SessionServices& /*session*/) override {
     return NameConflictRule::kUseVariable;
   }
   [[nodiscard]] bool has_variable(std::span<const std::string> names) const override {

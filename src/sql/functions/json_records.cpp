@@ -1,5 +1,6 @@
 #include "sql/functions/json_records.h"
 
+#include "sql/catalog/user_types.h"
 #include "sql/functions/function_builder.h"
 #include "sql/functions/routine_calls.h"
 #include "sql/functions/value_conversion.h"
@@ -63,21 +64,24 @@ Value populate_record(std::string_view json, std::span<const RecordField> fields
     Value& value = values[field - fields.begin()];
     value = convert_json(member->value, field->type_id, field->type_modifier, value, context);
   }
+  check_field_domains(fields, values, context);
   return make_record_value(fields, std::move(values));
 }
 
 // The arguments are an optional base record, the document, and those of takes_result_fields().
 struct RecordCall {
   explicit RecordCall(Arguments arguments)
-      : base(arguments.size() == 4 ? arguments[0] : Value()),
-        document(arguments[arguments.size() - 3]) {
-    const Value& record = arguments[arguments.size() - 2];
+      : base(arguments.size() == 5 ? arguments[0] : Value()),
+        document(arguments[arguments.size() - 4]) {
+    const Value& record = arguments[arguments.size() - 3];
+    const Arguments modifiers = arguments[arguments.size() - 2].get_elements();
+    const Arguments domain_ids = arguments.back().get_elements();
     for (std::size_t index = 0; index < record.get_elements().size(); ++index) {
       fields.push_back(
           {.name = std::string(record.get_field_names().get_elements()[index].get_string()),
            .type_id = record.get_field_types()[index],
-           .type_modifier =
-               static_cast<TypeModifier>(arguments.back().get_elements()[index].get_integer())});
+           .type_modifier = static_cast<TypeModifier>(modifiers[index].get_integer()),
+           .domain_id = static_cast<ObjectId>(domain_ids[index].get_integer())});
     }
   }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "sql/catalog/standard_functions.h"
+#include "sql/catalog/user_types.h"
 #include "sql/functions/large_values.h"
 #include "sql/resolved/row_types.h"
 #include "sql/types/type_info.h"
@@ -53,6 +54,7 @@ Value cast_record(Arguments arguments, const CallContext& context) {
         convert_value(inputs[index], arguments[0].get_field_types()[index], fields[index].type_id,
                       fields[index].type_modifier, *context.execution);
   }
+  check_field_domains(fields, values, *context.execution);
   return make_record_value(fields, std::move(values));
 }
 

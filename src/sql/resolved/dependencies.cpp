@@ -33,7 +33,7 @@ class DependencyCollector {
 
   void add_expression(const ResolvedExpression& expression, EnclosingQueries queries) {
     if (const auto* column = expression.find_node<resolved::Column>()) {
-      add_column(find_table_id(column->relation, queries), column->number);
+      add_column(*column, queries);
     } else if (const auto* field = expression.find_node<resolved::FieldSelection>()) {
       add_column(expression.arguments[0]->type.row_type->table_id, field->number);
     } else if (const auto* cast = expression.find_node<resolved::Cast>()) {
@@ -57,13 +57,24 @@ class DependencyCollector {
     }
   }
 
-  // Returns kNoObject unless `relation` is a resolved::Table.
-  [[nodiscard]] ObjectId find_table_id(resolved::RelationReference relation,
-                                       EnclosingQueries queries) const {
-    if (relation.levels_up == queries.size()) return table_id_;
-    const ResolvedQuery& owner = *queries[queries.size() - 1 - relation.levels_up];
-    const auto* table = std::get_if<resolved::Table>(&owner.relations[relation.index].source);
-    return table != nullptr ? table->id : kNoObject;
+  void add_column(const resolved::Column& column, EnclosingQueries queries) {
+    const auto [levels_up, relation_index] = column.relation;
+    if (levels_up == queries.size()) return add_column(table_id_, column.number);
+    const auto& source = queries[queries.size() - 1 - levels_up]->relations[relation_index].source;
+    if (const auto* table = std::get_if<resolved::Table>(&source))
+      return add_column(table->id, column.number);
+    const auto* functions = std::get_if<resolved::FunctionTable>(&source);
+    if (functions == nullptr) return;
+    auto field_index = static_cast<std::size_t>(column.number - 1);
+    for (std::size_t index = 0; index < functions->expansions.size(); ++index) {
+      const std::vector<RecordField>& fields = functions->expansions[index].fields;
+      const auto& row_type = functions->calls[index]->type.row_type;
+      if (field_index < fields.size() && row_type != nullptr)
+        add_column(row_type->table_id, fields[field_index].number);
+      const std::size_t column_count = std::max<std::size_t>(fields.size(), 1);
+      if (field_index < column_count) return;
+      field_index -= column_count;
+    }
   }
 
   void add_column(ObjectId table_id, ColumnNumber number) {

@@ -47,6 +47,7 @@ struct RecordField {
   TypeId type_id = TypeId::kUnspecified;
   TypeModifier type_modifier = kNoTypeModifier;
   Collation collation = Collation::kDefault;
+  ObjectId domain_id = kNoObject;
 };
 
 // The fields of a value of type `record`.
@@ -60,6 +61,7 @@ struct ValueType {
   TypeModifier modifier = kNoTypeModifier;
   DerivedCollation collation;
   std::shared_ptr<const RowType> row_type;  // Null unless the value is a record of known fields.
+  ObjectId domain_id = kNoObject;  // Not stored. If set, `id` is the base type of this domain.
 };
 
 // Each comment describes ResolvedExpression::arguments, unless the node has none.

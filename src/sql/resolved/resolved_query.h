@@ -135,6 +135,7 @@ struct OnConflict {
 struct Insert {
   std::vector<ColumnValue> values;  // Any other column gets its default.
   std::optional<OnConflict> on_conflict;
+  ast::Insert::Overriding overriding = ast::Insert::Overriding::kNone;
 };
 
 struct Update {

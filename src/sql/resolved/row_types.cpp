@@ -20,8 +20,8 @@ std::vector<RecordField> list_row_fields(const TableDefinition& table) {
   std::vector<RecordField> fields;
   for (const ColumnDefinition& column : table.columns) {
     if (column.is_dropped || is_system_column(table, column)) continue;
-    fields.push_back(
-        {column.name, column.number, column.type_id, column.type_modifier, column.get_collation()});
+    fields.push_back({column.name, column.number, column.type_id, column.type_modifier,
+                      column.get_collation(), column.domain_id});
   }
   return fields;
 }

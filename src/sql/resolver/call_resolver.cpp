@@ -68,6 +68,13 @@ class CallResolver {
     std::erase_if(arguments, [](const ResolvedPtr& argument) {
       return argument->has_node<resolved::Parameter>() && argument->type.id == TypeId::kVoid;
     });
+    if (node_.name == "pg_typeof" && arguments.size() == 1 &&
+        arguments[0]->type.domain_id != kNoObject) {
+      const Value type =
+          Value::from_integer(to_integer(make_row_type(arguments[0]->type.domain_id)));
+      return check_plain_call(
+          make_resolved(resolved::Constant{type}, {TypeId::kRegtype}, {}, location_));
+    }
     if (node_.name == "assign_subscript" && arguments.size() > 2) coerce_assignment(arguments);
     const bool is_set_returning = !overloads.empty() && overloads.front().is_set_returning();
     ResolvedPtr call = is_set_returning

@@ -168,6 +168,11 @@ ValueType coerce_to_common_type(ResolverState& state, ResolvedList& expressions,
   });
   ValueType type = make_value_type({type_id, is_shared ? modifier : kNoTypeModifier},
                                    derive_collation(expressions));
+  const ObjectId domain_id = expressions.front()->type.domain_id;
+  if (std::ranges::all_of(expressions, [&](const ResolvedPtr& value) {
+        return value->type.domain_id == domain_id;
+      }))
+    type.domain_id = domain_id;
   if (type_id == TypeId::kRecord) type.row_type = unify_row_types(state, expressions);
   return type;
 }

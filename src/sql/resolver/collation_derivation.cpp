@@ -46,7 +46,7 @@ InputCollation derive_collation(const ResolvedList& operands) {
 }
 
 ValueType make_value_type(ResolvedType type, InputCollation input_collation) {
-  ValueType result{type.type_id, type.type_modifier};
+  ValueType result{.id = type.type_id, .modifier = type.type_modifier, .domain_id = type.domain_id};
   if (is_row_type(type.type_id)) {
     result.row_type = std::make_shared<const RowType>(RowType{get_definition_id(type.type_id)});
   }

@@ -141,9 +141,13 @@ class NodeResolver {
   ResolvedPtr operator()(const ast::Cast& node) {
     const ResolvedType target = resolve_type_or_domain(node.type, state_.context.catalog);
     ResolvedPtr value = resolve_cast(node, {target.type_id, target.type_modifier});
-    if (target.domain_id == kNoObject) return value;
-    return make_node(resolved::Cast{.is_explicit = true, .domain_id = target.domain_id},
-                     value->type, {value});
+    if (target.domain_id == value->type.domain_id) return value;
+    ValueType type = value->type;
+    type.domain_id = target.domain_id;
+    if (target.domain_id == kNoObject)
+      return make_resolved(value->node, type, value->arguments, value->location);
+    return make_node(resolved::Cast{.is_explicit = true, .domain_id = target.domain_id}, type,
+                     {value});
   }
 
   ResolvedPtr resolve_cast(const ast::Cast& node, ResolvedType target) {

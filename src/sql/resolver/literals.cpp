@@ -56,8 +56,7 @@ void convert_string(const ResolverState& state, resolved::Constant& constant, Re
     constant.value = Value::from_integer(
         to_integer(parse_regclass(text, context.catalog, origin, context.execution.database_name)));
   } else if (is_user_type(type)) {
-    // The plan depends on the definition, because a rollback can remove a label.
-    find_definition_name(type, context.catalog);
+    record_input_dependencies(type, context.catalog);
     constant.value = parse_user_type_input(type, text, InputFormat::kText, context.execution);
   } else if (has_object_names(type) || is_text_format_session_dependent(type)) {
     constexpr TypeId kInputType = TypeId::kUnknown;

@@ -229,7 +229,7 @@ FromEntry make_table_entry(const TableDefinition& table, std::string_view alias,
     if (column.is_dropped) continue;
     (is_system_column(table, column) ? entry.system_columns : entry.columns)
         .push_back({column.name, relation_index, column.number,
-                    make_value_type({column.type_id, column.type_modifier},
+                    make_value_type({column.type_id, column.type_modifier, column.domain_id},
                                     DerivedCollation{column.get_collation()})});
   }
   return entry;

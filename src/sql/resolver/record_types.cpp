@@ -46,7 +46,8 @@ std::vector<RecordField> list_known_fields(const ResolverState& state, const Val
 ResolvedPtr make_field_selection(const ResolvedPtr& record, const RecordField& field,
                                  ast::Location location) {
   return make_resolved(resolved::FieldSelection{field.number},
-                       make_value_type({field.type_id}, DerivedCollation{field.collation}),
+                       make_value_type({.type_id = field.type_id, .domain_id = field.domain_id},
+                                       DerivedCollation{field.collation}),
                        {record}, location);
 }
 

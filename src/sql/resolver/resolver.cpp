@@ -56,7 +56,7 @@ ResolvedType resolve_type_name(const ast::TypeName& name, CatalogReader& catalog
   while (type.domain_id != kNoObject) {
     const TablePtr domain = catalog.find_table(type.domain_id);
     if (!domain->checks.empty() || domain->columns[0].is_not_null)
-      throw_unsupported("a domain with constraints outside a column of a table or a cast");
+      throw_unsupported("a domain with constraints in PREPARE or a column definition list");
     type.domain_id = domain->columns[0].domain_id;
   }
   return type;

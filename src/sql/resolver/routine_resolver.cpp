@@ -143,7 +143,8 @@ ResolvedPtr make_routine_call(ResolverState& state, Candidate candidate, Resolve
   const ValueType type =
       routine.result_type == TypeId::kRecord && routine.has_output_parameter()
           ? make_record_type({.fields = list_output_fields(routine, input_types)})
-          : make_value_type({instantiate_type(routine.result_type, routine, input_types)});
+          : make_value_type({.type_id = instantiate_type(routine.result_type, routine, input_types),
+                             .domain_id = routine.result_domain_id});
   return make_resolved(node, type, std::move(arguments), location);
 }
 

@@ -33,8 +33,11 @@ ResolvedPtr try_resolve_variable(NameScope& scope, const ast::ColumnReference& r
                                  ast::Location location) {
   VariableSource* variables = scope.state.context.execution.variables;
   if (variables == nullptr || !variables->has_variable(reference.names)) return nullptr;
-  const NameConflictRule rule = variables->get_conflict_rule();
-  if (rule != NameConflictRule::kUseVariable && has_column(scope, reference)) {
+  const NameConflictRule rule =
+      has_column(scope, reference)
+          ? variables->resolve_conflict(scope.state.context.execution.session)
+          : NameConflictRule::kUseVariable;
+  if (rule != NameConflictRule::kUseVariable) {
     if (rule == NameConflictRule::kUseColumn) return nullptr;
     throw SqlException(
         {.sqlstate = sqlstate::kAmbiguousColumn,

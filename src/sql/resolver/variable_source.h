@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sql/execution_context.h"
 #include "sql/resolved/resolved_expression.h"
 
 namespace holdfast::sql {
@@ -17,7 +18,8 @@ class VariableSource {
   };
 
   virtual ~VariableSource() = default;
-  [[nodiscard]] virtual NameConflictRule get_conflict_rule() const = 0;
+  // Called for each name that is both a column and a variable.
+  virtual NameConflictRule resolve_conflict(const SessionServices& session) = 0;
   [[nodiscard]] virtual bool has_variable(std::span<const std::string> names) const = 0;
   // May append a parameter to `parameter_types`. Precondition: has_variable(names).
   virtual Reference resolve_variable(std::span<const std::string> names,

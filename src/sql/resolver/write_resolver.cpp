@@ -171,7 +171,7 @@ class InsertResolver {
   void resolve_insert() {
     FromEntry target = add_table(scope_, table_, node_.alias);
     resolve_columns();
-    resolved::Insert insert;
+    resolved::Insert insert{.overriding = node_.overriding};
     if (node_.source != nullptr) {
       const ResolvedList values = resolve_source(*node_.source);
       for (std::size_t index = 0; index < values.size(); ++index) {

@@ -22,17 +22,18 @@ std::optional<SqlError> find_input_error(Arguments arguments, const CallContext&
                     "invalid type name " + quote_input(arguments[1].get_string()));
   }
   CatalogReader catalog(*context.execution);
-  const ResolvedType type = resolve_type_name(node->type, catalog);
+  const ResolvedType type = resolve_type_or_domain(node->type, catalog);
   try {
     constexpr TypeId kInputType = kUnknown;
     const Function* cast = get_function_registry()
                                .find_cast(kInputType, type.type_id, CastContext::kExplicit)
                                ->function;
-    apply_type_modifier(type.type_id, type.type_modifier,
-                        cast == nullptr
-                            ? arguments[0]
-                            : cast->evaluate(arguments.first(1),
-                                             {{&kInputType, 1}, type.type_id, context.execution}));
+    const Value value = apply_type_modifier(
+        type.type_id, type.type_modifier,
+        cast == nullptr ? arguments[0]
+                        : cast->evaluate(arguments.first(1),
+                                         {{&kInputType, 1}, type.type_id, context.execution}));
+    check_domain_value(type.domain_id, value, *context.execution);
   } catch (SqlException& exception) {
     const std::string_view error_class = exception.get_error().sqlstate.code.substr(0, 2);
     if (error_class != "22" && error_class != "23" && error_class != "3F" && error_class != "42")

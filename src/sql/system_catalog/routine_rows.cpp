@@ -37,7 +37,7 @@ struct ParameterColumns {
 ParameterColumns describe_parameters(VirtualScan& scan, const RoutineDefinition& routine) {
   ParameterColumns columns;
   for (const RoutineParameter& parameter : routine.parameters) {
-    const TypeId type = parameter.type_id;
+    const TypeId type = parameter.get_declared_type();
     columns.types.push_back(Value::from_integer(to_integer(type)));
     if (is_input_mode(parameter.mode)) columns.input_types.push_back(columns.types.back());
     columns.modes.push_back(make_code(parameter.mode));
@@ -90,7 +90,7 @@ void emit_routine(VirtualScan& scan, const RoutineDefinition& routine) {
                  {"proparallel", make_code(routine.parallel_safety)},
                  {"pronargs", columns.input_types.size()},
                  {"pronargdefaults", columns.defaults.size()},
-                 {"prorettype", routine.result_type},
+                 {"prorettype", routine.get_declared_result_type()},
                  {"proargtypes", Value::from_array(columns.input_types)},
                  {"proallargtypes", columns.has_modes ? Value::from_array(columns.types) : Value()},
                  {"proargmodes", columns.has_modes ? Value::from_array(columns.modes) : Value()},

@@ -36,7 +36,8 @@ std::string format_parameters(const RoutineDefinition& routine, ParameterList li
       continue;
     std::string& item = items.emplace_back(get_mode_prefix(parameter.mode, routine.kind));
     if (!parameter.name.empty()) item += format_identifier(parameter.name) + " ";
-    item += replace_type_references(format_type_name(parameter.type_id), context.catalog);
+    item +=
+        replace_type_references(format_type_name(parameter.get_declared_type()), context.catalog);
     if (list == ParameterList::kWithDefaults && !parameter.default_expression.is_empty()) {
       item += " DEFAULT " + format_resolved_expression(parameter.default_expression, {}, context);
     }
@@ -83,7 +84,8 @@ std::optional<std::string> format_routine_result(const RoutineDefinition& routin
   const std::string columns = format_parameters(routine, ParameterList::kTableColumns, context);
   if (!columns.empty()) return "TABLE(" + columns + ")";
   return (routine.returns_set ? "SETOF " : "") +
-         replace_type_references(format_type_name(routine.result_type), context.catalog);
+         replace_type_references(format_type_name(routine.get_declared_result_type()),
+                                 context.catalog);
 }
 
 std::string format_routine_definition(const RoutineDefinition& routine,

@@ -20,3 +20,7 @@ CREATE VIEW stored_view AS TABLE stored;
 DELETE FROM stored_view;
 SELECT table_name, is_updatable, is_insertable_into, is_trigger_updatable FROM information_schema.views WHERE table_schema = 'public' ORDER BY 1;
 SELECT column_name, is_updatable FROM information_schema.columns WHERE table_name = 'active' ORDER BY 1;
+CREATE TABLE numbered (id int GENERATED ALWAYS AS IDENTITY);
+CREATE VIEW numbered_view AS TABLE numbered;
+INSERT INTO numbered_view OVERRIDING USER VALUE VALUES (11) RETURNING id;
+INSERT INTO numbered_view OVERRIDING SYSTEM VALUE VALUES (11) RETURNING id;

@@ -1,0 +1,55 @@
+CREATE DOMAIN price AS int CHECK (VALUE > 0);
+CREATE DOMAIN label AS text NOT NULL;
+CREATE TABLE fares (price price);
+CREATE TYPE offer AS (price price, label label);
+CREATE TABLE offers (offer offer, fares fares[]);
+INSERT INTO fares VALUES (3);
+-- Records.
+SELECT ROW(1)::fares, '(2)'::fares, (1, 'a')::offer;
+SELECT ROW(0)::fares;
+SELECT '(0)'::fares;
+SELECT '{(1),(0)}'::fares[];
+SELECT '(1,)'::offer;
+SELECT ('(' || price - 3 || ')')::fares FROM fares;
+SELECT source::fares FROM (SELECT 0) source;
+SELECT json_populate_record(NULL::fares, '{"price": 0}');
+SELECT * FROM jsonb_populate_recordset(NULL::offer, '[{"price": 1}]');
+SELECT * FROM jsonb_populate_record(NULL::offers, '{"fares": [{"price": 0}]}');
+SELECT pg_input_is_valid('0', 'price'), pg_input_is_valid('1', 'price'), pg_input_is_valid('(0)', 'fares');
+INSERT INTO offers VALUES ((0, 'a'));
+INSERT INTO offers VALUES ((1, 'a'));
+ALTER DOMAIN price ADD CHECK (VALUE < 9);
+DROP TABLE offers;
+SELECT '(10)'::fares;
+ALTER DOMAIN price ADD CHECK (VALUE < 9);
+SELECT '(10)'::fares;
+-- Relations that a query defines.
+CREATE TABLE copies AS SELECT price, price::int AS amount, 1::price AS other FROM fares;
+INSERT INTO copies VALUES (0, 1, 1);
+INSERT INTO copies VALUES (1, 0, 1);
+INSERT INTO copies VALUES (1, 1, 0);
+CREATE VIEW fare_view AS SELECT * FROM (SELECT price FROM fares) source;
+SELECT ROW(0)::fare_view;
+-- Variables.
+DO 'DECLARE amount fares.price%TYPE; BEGIN amount := 1; END';
+DO 'DECLARE amount fares.price%TYPE; BEGIN amount := 0; END';
+DO 'DECLARE amount price; other amount%TYPE; BEGIN SELECT 0 INTO other; END';
+DO 'DECLARE name label; BEGIN END';
+DO 'DECLARE fare fares%ROWTYPE; BEGIN fare.price := 0; END';
+DO 'DECLARE fare fares; BEGIN SELECT 0 INTO fare; END';
+DO 'DECLARE fare fares; BEGIN fare := ROW(0); END';
+DO 'DECLARE amount price; BEGIN FOREACH amount IN ARRAY ARRAY[1, 0] LOOP END LOOP; END';
+-- Signatures.
+CREATE FUNCTION discount(amount price, name label DEFAULT 'a') RETURNS fares.price%TYPE LANGUAGE sql STRICT AS 'SELECT amount - 1';
+CREATE FUNCTION list_prices(first int) RETURNS TABLE (amount price, name label) LANGUAGE plpgsql AS $$BEGIN amount := first; name := 'a'; RETURN NEXT; END$$;
+SELECT discount(2);
+SELECT discount(1);
+SELECT discount(9);
+SELECT discount(2, NULL);
+SELECT * FROM list_prices(1);
+SELECT * FROM list_prices(0);
+SELECT oid::regprocedure::text, pg_get_function_arguments(oid) LIKE 'amount price, name label%', pg_get_function_result(oid) FROM pg_proc WHERE proname IN ('discount', 'list_prices') ORDER BY 1;
+DROP TYPE offer;
+DROP DOMAIN label;
+DROP DOMAIN label CASCADE;
+SELECT discount(2);

@@ -1,0 +1,15 @@
+CREATE TABLE seats AS SELECT 1 AS id;
+CREATE FUNCTION read_id(id int) RETURNS int LANGUAGE plpgsql SET plpgsql.variable_conflict = use_column AS 'BEGIN RETURN (SELECT id FROM seats); END';
+SELECT read_id(2);
+DO 'DECLARE id int = 2; BEGIN ASSERT (SELECT id FROM seats) = 2; END';
+SET plpgsql.variable_conflict = use_variable;
+DO 'DECLARE id int = 2; BEGIN ASSERT (SELECT id FROM seats) = 2; END';
+DO '#variable_conflict error DECLARE id int = 2; BEGIN PERFORM id FROM seats; END';
+SET plpgsql.variable_conflict = use_column;
+DO 'DECLARE id int = 2; BEGIN ASSERT (SELECT id FROM seats) = 2; END';
+SET plpgsql.variable_conflict = other;
+SET plpgsql.check_asserts = false;
+SHOW plpgsql.check_asserts;
+DO 'BEGIN ASSERT 1 / 0 = 1; END';
+RESET plpgsql.check_asserts;
+DO 'BEGIN ASSERT false; END';
