@@ -162,7 +162,9 @@ class NodePrinter {
     const auto* constant = arguments_[0]->find_node<resolved::Constant>();
     if (constant != nullptr && (arguments_[0]->type.id == expression_.type.id ||
                                 arguments_[0]->type.id == TypeId::kUnknown)) {
-      print_literal(constant->value, expression_.type.id);
+      // The literal of a row type is still text.
+      print_literal(constant->value,
+                    (has_row_elements(expression_.type.id) ? *arguments_[0] : expression_).type.id);
     } else {
       print_operation([&] { print_operand(expression_, 0); });
     }
