@@ -11,7 +11,7 @@ from pathlib import Path
 
 import psycopg
 from check_promises import DEFAULT_BINARY
-from invariant_checker import distributed_workloads, row_workloads
+from invariant_checker import distributed_workloads, routine_workloads, row_workloads
 from invariant_checker.faults import FAULTS, Cluster
 from invariant_checker.runner import run_workload
 from invariant_checker.serial_replay import IndexReplay, SerialReplay
@@ -26,6 +26,8 @@ WORKLOADS: dict[str, type[Workload]] = {
     "leg_ranges": row_workloads.LegRanges,
     "serial_replay": SerialReplay,
     "index_replay": IndexReplay,
+    "ledger": routine_workloads.Ledger,
+    "trigger_replay": routine_workloads.TriggerReplay,
     "journeys": distributed_workloads.Journeys,
     "distributed_replay": distributed_workloads.DistributedReplay,
 }

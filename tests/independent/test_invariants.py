@@ -36,6 +36,8 @@ def test_workloads_detect_weaker_statements(
         "items.amount + 1": "random() * 99",
         "RETURNING 'children', id": "RETURNING 'children', id / 2",
         "SELECT sale FROM deferred_legs": "SELECT sale FROM deferred_legs OFFSET 1",
+        "SELECT transfer_twice(%s, %s, %s)": "SELECT transfer_twice(%s, %s, %s) WHERE false",
+        "FROM coaches WHERE id = %s": "FROM coaches WHERE id = %s AND random() < 0.5",
         "= ANY (%s)": "= (%s::int[])[1]",
         "SELECT * FROM fares WHERE id = %s": "SELECT * FROM fares WHERE id = %s AND random() < 0.5",
     }

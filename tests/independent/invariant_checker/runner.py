@@ -31,6 +31,8 @@ async def repeat_transactions(workload: Workload, session: Session, end_time: fl
 
 
 async def run_sessions(workload: Workload, uri: str, seed: int, end_time: float) -> None:
+    observer = await open_session(uri, str(seed))
+    await workload.prepare_observer(observer)
     sessions = [
         await open_session(uri, f"{seed}/{index}") for index in range(workload.session_count)
     ]
@@ -41,10 +43,9 @@ async def run_sessions(workload: Workload, uri: str, seed: int, end_time: float)
     for task in tasks:
         task.result()
     workload.check_equal("sessions without a reply", len(pending_tasks), 0)
-    if not workload.violations:
-        session = await open_session(uri, str(seed))
-        async with session.connection:
-            await workload.check_final_state(session)
+    async with observer.connection:
+        if not workload.violations:
+            await workload.check_final_state(observer)
 
 
 def run_workload(

@@ -95,6 +95,9 @@ class Workload:
         self.check_equal(f"surplus {subject}", list(actual_counts - expected_counts)[:5], [])
         self.check_equal(f"missing {subject}", list(expected_counts - actual_counts)[:5], [])
 
+    async def prepare_observer(self, session: Session) -> None:
+        """Runs before the load, in the session that later runs check_final_state."""
+
     async def run_transaction(self, session: Session) -> None:
         raise NotImplementedError
 
