@@ -140,3 +140,22 @@ connections, and so send more and smaller packets. On loopback a packet costs 3 
 
 The question, which loopback cannot answer: does a pair on 8-core machines with TLS now serve the peak with a p99 of at most three times that at
 3,000 statements/s, and with a stall of at most 1 s after SIGKILL? If not, which thread or link limits it? It needs three nodes and two load machines.
+
+A plain build of 2fe7b045 ran each row once, for 16 to 24 s. The peak rate used 16,000 sessions and a think time of 500 ms, because 39,000 logins took 45 to 62 s
+and missed the start time. The hosts were far busier than before, so these figures do not compare with those above. Percentiles are the worse of two load machines.
+
+| statements/s | setting | p50, ms | p99, ms | each worker busy, % | primary idle; stolen, % |
+|---|---|---|---|---|---|
+| 2,986 | Default: 3 workers | 24 | 90 | 12 | 45; 35 |
+| 58,338 | Default | 51 | 950 | 75 | 22; 27 |
+| 59,764 | Default, with SIGKILL | 35 | 249 | 84 | 23; 19 |
+| 3,032 | Polling off | 13 | 28 | 19 | 47; 24 |
+| 59,616 | Polling off | 39 | 721 | 91 | 26; 14 |
+| 60,206 | Polling off, 6 workers | 45 | 101 | 52 | 21; 19 |
+
+No run had an abort, a refusal, an error or a wrong answer. `check.sql` passed, and the 606,901 new bookings equalled the commits. The longest stall of the
+run with SIGKILL was 443 ms, and came before the kill.
+
+- Three workers are the limit, at 45 µs a statement, while two cores idle. Six cost 52 µs and remove the queue.
+- The guess about small packets was wrong: a gateway's connection carried 275 bytes a packet, several requests. The tunnel cuts traffic into segments of 1,348
+  bytes, so bytes decide its cost. The primary sends 85,000 segments a second, most of them the two copies of the mirror stream.
