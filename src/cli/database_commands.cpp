@@ -11,6 +11,7 @@
 #include "cli/admin_session.h"
 #include "cli/option_builders.h"
 #include "cli/option_values.h"
+#include "cli/pair_access.h"
 #include "distributed/shard_map.h"
 #include "fleet/placement.h"
 
@@ -79,6 +80,13 @@ void create_database(const AdminOptions& options, const DatabaseCreation& creati
   const FleetDirectory directory = fleet.fetch_directory();
   const std::vector<PairId> pair_ids = resolve_pairs(directory, creation);
   check_database_name(directory, parse_name(creation.name), pair_ids);
+  for (const PairId pair_id : pair_ids) {
+    if (PairAccess pair(options, fleet, pair_id); pair.fetch_record().site) {
+      throw std::runtime_error(
+          fmt::format("pair {} has another site, which a distributed database does not support",
+                      pair.get_name()));
+    }
+  }
   // Joining is final, so no pair does unless all can.
   join_pairs(options, directory, creation, "ROLLBACK");
   join_pairs(options, directory, creation, "COMMIT");

@@ -16,6 +16,9 @@ constexpr int kFormatVersion = 2;
 // Of a name or an address, as a JSON string. Two records must fit into a slot of a voter's file.
 constexpr std::size_t kMaxStringSize = 300;
 
+constexpr std::array<std::string_view, 5> kSiteRoleNames{"source", "draining", "superseded",
+                                                         "replica", "promoting"};
+
 bool is_valid_string(const std::string& text) try {
   return !text.empty() && Json(text).dump().size() <= kMaxStringSize;
 } catch (const Json::exception&) {
@@ -41,6 +44,29 @@ Member parse_member(const Json& json) {
           json.value("continuity_id", ContinuityId{})};
 }
 
+Json format_site(const SiteSettings& site) {
+  return {{"role", get_site_role_name(site.role)},
+          {"pair_id", site.pair_id},
+          {"addresses", site.addresses},
+          {"source_epoch", site.source_epoch},
+          {"other_site_epoch", site.other_site_epoch},
+          {"required_epoch", site.required_position.epoch},
+          {"required_lsn", site.required_position.lsn}};
+}
+
+SiteSettings parse_site(const Json& json) {
+  const std::string role_name = json.at("role");
+  const auto* const entry = std::ranges::find(kSiteRoleNames, role_name);
+  if (entry == kSiteRoleNames.end())
+    throw std::runtime_error(fmt::format("the pair's record has the site role \"{}\"", role_name));
+  return {static_cast<SiteRole>(entry - kSiteRoleNames.begin()),
+          json.at("pair_id"),
+          json.at("addresses").get<std::vector<std::string>>(),
+          json.at("source_epoch"),
+          json.at("other_site_epoch"),
+          {json.at("required_epoch"), json.at("required_lsn")}};
+}
+
 Configuration parse_roles(const Json& json) {
   const Json& standby = json.at("standby");
   return {.forced_epoch = json.at("forced_epoch"),
@@ -60,6 +86,10 @@ Configuration parse_roles(const Json& json) {
 }
 
 }  // namespace
+
+std::string_view get_site_role_name(SiteRole role) {
+  return kSiteRoleNames.at(static_cast<std::size_t>(role));
+}
 
 const Voter* Configuration::find_voter(std::string_view node_name) const {
   const auto voter = std::ranges::find(voters, node_name, &Voter::node_name);
@@ -92,6 +122,11 @@ std::optional<std::string> find_record_error(const Configuration& record) {
         return fmt::format("the archive's URL or a path is not UTF-8, or exceeds {} bytes",
                            kMaxStringSize);
     }
+  }
+  if (record.site && (record.site->addresses.size() > kMaxSiteAddressCount ||
+                      !std::ranges::all_of(record.site->addresses, is_valid_string))) {
+    return fmt::format("the other site has over {} addresses, or an invalid one",
+                       kMaxSiteAddressCount);
   }
   if (record.epoch == Epoch{}) return std::nullopt;
   for (const Member& member : {record.primary, record.get_mirror().value_or(record.primary)}) {
@@ -137,6 +172,7 @@ std::string format_configuration(const Configuration& configuration) {
                        {"s3_config_path", archive->location.s3_config_path},
                        {"retention_us", archive->retention.count()}};
   }
+  if (configuration.site) json["site"] = format_site(*configuration.site);
   return json.dump();
 }
 
@@ -165,6 +201,7 @@ Configuration parse_configuration(std::string_view text) try {
     record.archive = {{archive->at("url"), archive->at("key_path"), archive->at("s3_config_path")},
                       Duration(archive->at("retention_us").get<Duration::rep>())};
   }
+  if (json.contains("site")) record.site = parse_site(json["site"]);
   return record;
 } catch (const Json::exception& error) {
   throw std::runtime_error(

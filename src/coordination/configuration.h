@@ -49,6 +49,31 @@ struct ArchiveSettings {
   friend bool operator==(const ArchiveSettings&, const ArchiveSettings&) = default;
 };
 
+enum class SiteRole : std::uint8_t {
+  kSource,      // The pair serves, and the other site follows it.
+  kDraining,    // Its primary refuses new transactions, and then proposes kReplica.
+  kSuperseded,  // The other site was promoted, so its primary proposes kReplica at once.
+  kReplica,     // No node serves, whatever the roles are. Each follows the other site.
+  kPromoting,   // The node with the longest log proposes kSource, with itself as the primary.
+};
+
+std::string_view get_site_role_name(SiteRole role);
+
+inline constexpr std::size_t kMaxSiteAddressCount = 4;
+
+// A pair's relation to the pair of another fleet that has the same data.
+struct SiteSettings {
+  SiteRole role = SiteRole::kSource;
+  PairId pair_id{};                    // Of the other pair; 0 until a new replica is attached.
+  std::vector<std::string> addresses;  // The peer addresses of its data nodes.
+  // In which this pair last became the source, or 0. Of two sources, the later one stays.
+  Epoch source_epoch{};
+  Epoch other_site_epoch{};    // One that the other pair is known to have reached.
+  Position required_position;  // With kPromoting: the last commit of the former source, if known.
+
+  friend bool operator==(const SiteSettings&, const SiteSettings&) = default;
+};
+
 // Orders the records of one pair. The epoch matters only if many voters have returned to old disks,
 // and so have chosen a second history. It keeps the pair from returning to a lower epoch.
 struct RecordId {
@@ -87,6 +112,14 @@ struct Configuration {
 
   [[nodiscard]] std::size_t count_data_nodes() const;
   [[nodiscard]] bool has_spare() const { return count_data_nodes() > 2; }
+  [[nodiscard]] bool has_site_role(SiteRole role) const { return site && site->role == role; }
+  [[nodiscard]] bool is_replica() const {
+    return has_site_role(SiteRole::kReplica) || has_site_role(SiteRole::kPromoting);
+  }
+  // Returns whether the nodes of `follower_id` may read this pair's log as replicas.
+  [[nodiscard]] bool is_site_follower(PairId follower_id) const {
+    return site && (site->pair_id == follower_id || (pair_id == follower_id && is_replica()));
+  }
 
   PairId pair_id{};
   std::string name;
@@ -96,6 +129,7 @@ struct Configuration {
   bool is_deleted = false;           // No node serves, and the record has no successor.
   std::uint32_t stream_version = 0;  // The replication protocol version of the last primary.
   std::optional<ArchiveSettings> archive;
+  std::optional<SiteSettings> site;
 
   // The lineage id: the epoch of the last forced promotion, or 0. A record of a later lineage
   // supersedes every record of an earlier one, and an older log that diverges is kept aside.

@@ -15,7 +15,8 @@ void publish_record(FleetDirectory& directory, const Configuration& record) {
                      .spare_count = record.spare_count,
                      .data_id = to_integer(record.data_id),
                      .is_deleted = record.is_deleted,
-                     .record_id = get_directory_rank(record)};
+                     .record_id = get_directory_rank(record),
+                     .is_replica = record.is_replica()};
   for (const Voter& voter : record.voters) {
     pair.voters.push_back({voter.node_name, voter.peer_address, voter.is_arbiter});
   }
@@ -35,6 +36,7 @@ Configuration make_first_record(PairId pair_id, const DirectoryPair& pair) {
                        .name = pair.name,
                        .name_version = pair.name_version,
                        .spare_count = pair.spare_count};
+  if (pair.is_replica) record.site = SiteSettings{SiteRole::kReplica};
   for (const DirectoryVoter& voter : pair.voters) {
     record.voters.push_back({voter.node_name, voter.peer_address, voter.is_arbiter});
   }

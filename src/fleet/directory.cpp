@@ -12,8 +12,8 @@
 namespace holdfast {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DirectoryVoter, node_name, peer_address, is_arbiter)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DirectoryPair, name, name_version, spare_count, voters, data_id,
-                                   is_deleted, record_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DirectoryPair, name, name_version, spare_count,
+                                                voters, data_id, is_deleted, record_id, is_replica)
 
 namespace {
 

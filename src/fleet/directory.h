@@ -70,6 +70,7 @@ struct DirectoryPair {
   bool is_deleted = false;  // Final. Such an entry has no voters, and claims no name.
   // Of a record with the fields above; it orders the entries of one pair.
   std::pair<Epoch, std::uint64_t> record_id;
+  bool is_replica = false;  // It follows a pair of another fleet, and does not serve.
 
   friend bool operator==(const DirectoryPair&, const DirectoryPair&) = default;
 };
