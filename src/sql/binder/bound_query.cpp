@@ -132,6 +132,17 @@ void visit_expressions(UpdateNode& node, const ExpressionVisitor& visitor) {
   visit_optional(node.row_check, visitor);
 }
 
+void visit_expressions(MergeNode& node, const ExpressionVisitor& visitor) {
+  visitor(node.key);
+  visit_list(node.joined_values, visitor);
+  visit_optional(node.recheck, visitor);
+  for (MergeAction& action : node.actions) {
+    visit_list(action.assignments, visitor);
+    for (ExpressionPtr* test : {&action.condition, &action.old_row_check, &action.row_check})
+      visit_optional(*test, visitor);
+  }
+}
+
 void visit_post_grouping_expressions(BoundQuery& query, const ExpressionVisitor& visitor) {
   visit_list(query.outputs, visitor);
   visit_list(query.projections, visitor);
@@ -158,6 +169,8 @@ void visit_expressions(BoundQuery& query, const ExpressionVisitor& visitor) {
   visit_optional(query.offset, visitor);
   if (auto* insert = std::get_if<InsertNode>(&query.write)) visit_expressions(*insert, visitor);
   if (auto* update = std::get_if<UpdateNode>(&query.write)) visit_expressions(*update, visitor);
+  if (auto* merge = std::get_if<MergeNode>(&query.write)) visit_expressions(*merge, visitor);
+  visit_optional(query.written_row_check, visitor);
 }
 
 void visit_expressions(Relation& relation, const ExpressionVisitor& visitor) {

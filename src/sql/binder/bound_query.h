@@ -38,6 +38,7 @@ struct TableRelation {
   // table and all that inherit from it. Each key then starts with make_member_prefix().
   std::vector<TableRelation> members;
   ExpressionPtr first_partition_key;  // Null unless the members are partitions.
+  bool is_merge_target = false;  // The MergeNode takes `lock`, only for the rows that it writes.
 
   [[nodiscard]] Slot get_column_slot(ColumnNumber number) const {
     return first_slot + static_cast<Slot>(number - 1);
@@ -146,7 +147,8 @@ struct BoundQuery {
   SlotSubstitution repeated_calls;  // See volatile_calls.h.
 
   // The node's input is not set yet.
-  std::variant<std::monostate, InsertNode, UpdateNode, DeleteNode> write;
+  std::variant<std::monostate, InsertNode, UpdateNode, DeleteNode, MergeNode> write;
+  ExpressionPtr written_row_check;  // Null, or fails for a row that violates a CHECK OPTION.
 
   ExpressionList outputs;
   std::vector<ResultColumn> columns;  // Parallel to `outputs`.
@@ -202,6 +204,7 @@ void visit_expressions(AggregateCall& call, const ExpressionVisitor& visitor);
 void visit_expressions(WindowCall& call, const ExpressionVisitor& visitor);
 void visit_expressions(InsertNode& node, const ExpressionVisitor& visitor);
 void visit_expressions(UpdateNode& node, const ExpressionVisitor& visitor);
+void visit_expressions(MergeNode& node, const ExpressionVisitor& visitor);
 
 // For an AggregateCall or a WindowCall.
 template <typename Call>

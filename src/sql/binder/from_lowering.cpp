@@ -16,6 +16,7 @@
 #include "sql/binder/query_lowering.h"
 #include "sql/binder/row_security.h"
 #include "sql/binder/stored_expressions.h"
+#include "sql/catalog/view_options.h"
 #include "sql/resolved/row_types.h"
 #include "sql/resolved/tree_encoding.h"
 #include "txn/system_trees.h"
@@ -30,7 +31,7 @@ BoundQueryPtr lower_view_query(BinderState& state, const TableDefinition& view) 
         sqlstate::kInvalidObjectDefinition,
         fmt::format("infinite recursion detected in rules for relation \"{}\"", view.name));
   }
-  const ScopedAssignment guard(state.is_in_view, true);
+  const ScopedAssignment guard(state.is_in_view, !is_security_invoker(view));
   state.open_view_ids.push_back(view.id);
   BoundQueryPtr query = lower_query(state, *decode_query(view.view_query));
   state.open_view_ids.pop_back();
@@ -81,7 +82,7 @@ class SourceLowering {
     }
     if (table->kind == RelationKind::kView && state_.expands_views) {
       QueryRelation node{.query = lower_view_query(state_, *table), .view_id = table->id};
-      if (!state_.is_in_view) classify_hidden_rows(*node.query);
+      if (!state_.is_in_view && !is_security_invoker(*table)) classify_hidden_rows(*node.query);
       node.slots = allocate_columns(name, node.query->columns);
       return make_relation(std::move(node));
     }

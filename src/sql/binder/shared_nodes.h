@@ -130,6 +130,28 @@ struct DeleteNode {
   Slot old_row_slot = 0;
 };
 
+// A WHEN clause. Its expressions read the target's row from MergeNode::old_row_slot.
+struct MergeAction {
+  bool is_matched = false;
+  ExpressionPtr condition;                    // May be null.
+  std::optional<TriggerEvent> event;          // Absent for DO NOTHING.
+  std::vector<ColumnAssignment> assignments;  // INSERT assigns every column.
+  ExpressionPtr old_row_check;                // These two are like InsertNode::row_check.
+  ExpressionPtr row_check;
+};
+
+// The input joins the source with the target, whose rows it does not lock.
+struct MergeNode {
+  PlanPtr input;
+  WritePlanPtr write_plan;
+  ExpressionPtr key;             // Of the joined row of the target. NULL if none has matched.
+  ExpressionList joined_values;  // The columns of that row.
+  Slot old_row_slot = 0;         // Receives those, and after the lock their latest version.
+  Slot new_row_slot = 0;
+  ExpressionPtr recheck;  // The join condition, on `old_row_slot`. May be null.
+  std::vector<MergeAction> actions;
+};
+
 struct SubqueryPlan {
   SubqueryKind kind = SubqueryKind::kScalar;
   RowSource source;  // Restarted for each evaluation. kExists has no outputs.

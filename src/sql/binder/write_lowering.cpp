@@ -29,8 +29,7 @@ Slot allocate_target_row(Scope& scope, const TableDefinition& table) {
 ExpressionPtr get_written_default(Scope& scope, ColumnNumber number) {
   ExpressionPtr& value = scope.column_defaults[static_cast<std::size_t>(number - 1)];
   if (value == nullptr)
-    value = bind_column_default(scope.state,
-                                scope.write_target->get_written_table()->get_column(number));
+    value = bind_column_default(scope.state, scope.write_target->find_default_source(number));
   return value;
 }
 
@@ -78,6 +77,57 @@ std::vector<ColumnAssignment> lower_assignments(Scope& scope,
   return assignments;
 }
 
+// Returns a value for each column of the written relation.
+ExpressionList lower_new_row(Scope& scope, const resolved::Insert& source) {
+  const TableDefinition& table = *scope.write_target->get_written_table();
+  ExpressionList values(table.columns.size());
+  for (const resolved::ColumnValue& column : source.values) {
+    const ColumnNumber number = scope.write_target->map_assigned_column(column, source.overriding);
+    if (source.overriding == ast::Insert::Overriding::kUserValue &&
+        table.get_column(number).identity != IdentityKind::kNone)
+      continue;
+    if (values[number - 1] != nullptr) throw_repeated_assignment();
+    values[number - 1] = lower_expression(scope, column.value);
+  }
+  for (const ColumnDefinition& column : table.columns) {
+    ExpressionPtr& value = values[column.number - 1];
+    if (value == nullptr) value = get_written_default(scope, column.number);
+  }
+  return values;
+}
+
+MergeAction lower_merge_clause(Scope& scope, WriteTarget& target, const MergeNode& node,
+                               const resolved::MergeClause& clause) {
+  MergeAction action{clause.is_matched, lower_expression(scope, clause.condition)};
+  if (std::holds_alternative<std::monostate>(clause.action)) return action;
+  const auto* insert = std::get_if<resolved::Insert>(&clause.action);
+  const auto* update = std::get_if<resolved::Update>(&clause.action);
+  const auto [event, privilege, command] =
+      insert != nullptr
+          ? std::tuple(TriggerEvent::kInsert, kInsertPrivilege, PolicyCommand::kInsert)
+      : update != nullptr
+          ? std::tuple(TriggerEvent::kUpdate, kUpdatePrivilege, PolicyCommand::kUpdate)
+          : std::tuple(TriggerEvent::kDelete, kDeletePrivilege, PolicyCommand::kDelete);
+  action.event = event;
+  target.start_merge_action(event);
+  target.require_access(privilege);
+  if (insert != nullptr) {
+    for (ExpressionPtr& value : lower_new_row(scope, *insert))
+      action.assignments.push_back(
+          {static_cast<ColumnNumber>(action.assignments.size() + 1), std::move(value)});
+  } else {
+    action.old_row_check = target.lower_row_check(node.old_row_slot, command, PolicyClause::kUsing);
+    if (update == nullptr) return action;
+    action.assignments = lower_assignments(scope, update->assignments);
+  }
+  ExpressionList checks = {
+      target.lower_row_check(node.new_row_slot, command, PolicyClause::kWithCheck),
+      target.lower_check_options(node.new_row_slot)};
+  std::erase(checks, nullptr);
+  action.row_check = make_condition(checks);
+  return action;
+}
+
 // Assigning a column that a foreign key could reference needs the stronger lock.
 LockMode get_upsert_lock_mode(const TableDefinition& table,
                               const std::vector<ColumnAssignment>& assignments) {
@@ -106,6 +156,8 @@ void lower_replaced_write(Scope& scope, Slot old_row_slot,
   }
   node.new_row_slot = allocate_target_row(scope, *view);
   lower_outputs(scope);
+  if (node.replaced_event == TriggerEvent::kUpdate)
+    scope.query->written_row_check = scope.write_target->lower_check_options(node.new_row_slot);
   scope.query->write = std::move(node);
 }
 
@@ -215,23 +267,10 @@ void lower_write(Scope& scope, const resolved::Insert& source) {
   const WriteTarget write_target(scope);
   write_target.require_access(get_insert_privileges(*scope.source, source));
   const TablePtr& table = write_target.get_written_table();
-  InsertNode insert{.write_plan = bind_write_plan(table, scope.state.context),
-                    .values = ExpressionList(table->columns.size())};
+  InsertNode insert{.write_plan = bind_write_plan(table, scope.state.context)};
   if (table->kind == RelationKind::kView) insert.replaced_event = TriggerEvent::kInsert;
   if (!scope.source->from.empty()) scope.query->from = lower_relation(scope, scope.source->from[0]);
-  for (const resolved::ColumnValue& column : source.values) {
-    const ColumnNumber number = write_target.map_assigned_column(column, source.overriding);
-    if (source.overriding == ast::Insert::Overriding::kUserValue &&
-        table->get_column(number).identity != IdentityKind::kNone)
-      continue;
-    ExpressionPtr& value = insert.values[number - 1];
-    if (value != nullptr) throw_repeated_assignment();
-    value = lower_expression(scope, column.value);
-  }
-  for (const ColumnDefinition& column : table->columns) {
-    ExpressionPtr& value = insert.values[static_cast<std::size_t>(column.number - 1)];
-    if (value == nullptr) value = get_written_default(scope, column.number);
-  }
+  insert.values = lower_new_row(scope, source);
   if (source.on_conflict)
     insert.on_conflict = lower_conflict_clause(scope, *table, *source.on_conflict);
   insert.new_row_slot = allocate_target_row(scope, *table);
@@ -242,6 +281,7 @@ void lower_write(Scope& scope, const resolved::Insert& source) {
         insert.new_row_slot, PolicyCommand::kUpdate, PolicyClause::kWithCheck);
   }
   lower_outputs(scope);
+  scope.query->written_row_check = write_target.lower_check_options(insert.new_row_slot);
   scope.query->write = std::move(insert);
 }
 
@@ -263,6 +303,7 @@ void lower_write(Scope& scope, const resolved::Update& source) {
   update.row_check = write_target.lower_row_check(update.new_row_slot, PolicyCommand::kUpdate,
                                                   PolicyClause::kWithCheck);
   lower_outputs(scope);
+  scope.query->written_row_check = write_target.lower_check_options(update.new_row_slot);
   scope.query->write = std::move(update);
 }
 
@@ -280,13 +321,37 @@ void lower_write(Scope& scope, const resolved::Delete& /*source*/) {
                                   .old_row_slot = target.first_slot};
 }
 
+void lower_write(Scope& scope, const resolved::Merge& source) {
+  WriteTarget write_target(scope);
+  write_target.require_access(kSelectPrivilege);
+  const Slot joined_row_slot = write_target.lower_old_rows();
+  BoundQuery& query = *scope.query;
+  auto& target = std::get<TableRelation>(scope.relations[0].relation->node);
+  target.lock = RowLock{LockMode::kForNoKeyUpdate};
+  target.is_merge_target = true;
+  if (!std::ranges::all_of(source.clauses, &resolved::MergeClause::is_matched)) {
+    const std::vector<RelationPtr>& inputs = std::get<InnerJoin>(query.from->node).inputs;
+    query.from = make_relation(
+        OuterJoin{JoinKind::kLeft, inputs[1], inputs[0], std::exchange(query.conditions, {})});
+  }
+  MergeNode node{.write_plan = bind_target_plan(scope, target),
+                 .key = make_slot(target.get_key_slot(), TypeId::kBytea),
+                 .joined_values = make_row_values(*target.table, joined_row_slot),
+                 .old_row_slot = allocate_target_row(scope, *target.table),
+                 .new_row_slot = allocate_row_slots(scope.state.statement, *target.table, {})};
+  node.recheck = make_condition(write_target.lower_conditions(node.old_row_slot));
+  for (const resolved::MergeClause& clause : source.clauses)
+    node.actions.push_back(lower_merge_clause(scope, write_target, node, clause));
+  query.write = std::move(node);
+}
+
 ExpressionPtr get_column_default(Scope& scope, ColumnNumber number) {
   const WriteTarget& target = *scope.write_target;
   const ColumnDefinition& column =
       target.get_written_table()->get_column(target.map_column(number));
   // As in PostgreSQL, only an INSERT into a view uses the table's default.
   if (target.has_updatable_view() && target.get_event() == TriggerEvent::kUpdate)
-    return make_constant({}, column.type_id);
+    return bind_column_default(scope.state, target.get_named_relation().get_column(number));
   return get_written_default(scope, column.number);
 }
 

@@ -9,6 +9,7 @@
 #include "sql/binder/expression_lowering.h"
 #include "sql/binder/from_lowering.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/view_options.h"
 #include "sql/functions/routine_calls.h"
 #include "sql/resolved/row_types.h"
 #include "sql/resolved/tree_encoding.h"
@@ -24,19 +25,12 @@ TriggerEvent get_write_event(const resolved::Write& write) {
                                                          : TriggerEvent::kDelete;
 }
 
-// Returns whether each row of `query` is one row of a table or a view.
-bool is_simple_selection(const ResolvedQuery& query) {
-  bool changes_row_count = false;
-  visit_nodes(query, {[&](const ResolvedExpression& node, EnclosingQueries queries) {
-                changes_row_count |=
-                    queries.size() == 1 &&
-                    (node.has_node<resolved::AggregateCall, resolved::WindowCall>() ||
-                     is_set_returning_call(node));
-              }});
-  return !changes_row_count && query.relations.size() == 1 &&
-         query.find_body<resolved::Table>() != nullptr && query.ctes.empty() &&
-         query.group_by.empty() && !query.having && !query.is_distinct && !query.limit &&
-         !query.offset;
+ExpressionPtr build_row_check(BinderState& state, ExpressionPtr condition, SqlState sqlstate,
+                              std::string_view message) {
+  return build_call(
+      state, get_row_check_function(), TypeId::kBool,
+      {std::move(condition), make_constant(Value::from_string(sqlstate.code), TypeId::kText),
+       make_constant(Value::from_string(message), TypeId::kText)});
 }
 
 bool reads_target(const ResolvedQuery& statement) {
@@ -72,6 +66,20 @@ bool is_leakproof(const ExpressionPtr& expression) {
 
 }  // namespace
 
+bool is_simple_selection(const ResolvedQuery& query) {
+  bool changes_row_count = false;
+  visit_nodes(query, {[&](const ResolvedExpression& node, EnclosingQueries queries) {
+                changes_row_count |=
+                    queries.size() == 1 &&
+                    (node.has_node<resolved::AggregateCall, resolved::WindowCall>() ||
+                     is_set_returning_call(node));
+              }});
+  return !changes_row_count && query.relations.size() == 1 &&
+         query.find_body<resolved::Table>() != nullptr && query.ctes.empty() &&
+         query.group_by.empty() && !query.having && !query.is_distinct && !query.limit &&
+         !query.offset;
+}
+
 bool is_updatable(const TableDefinition& relation, ColumnNumber column_number,
                   CatalogReader& catalog) {
   std::set<ObjectId> view_ids;
@@ -95,7 +103,9 @@ bool is_updatable(const TableDefinition& relation, ColumnNumber column_number,
 WriteTarget::WriteTarget(Scope& scope)
     : scope_(scope), event_(get_write_event(scope.source->write)) {
   const auto replaces_write = [&](const TriggerDefinition& trigger) {
-    return trigger.timing == TriggerTiming::kInsteadOf && trigger.has_event(event_);
+    if (trigger.timing != TriggerTiming::kInsteadOf) return false;
+    if (is_merge()) throw_unsupported("MERGE into a view with an INSTEAD OF trigger");
+    return trigger.has_event(event_);
   };
   for (const ResolvedQuery* query = scope.source;;) {
     table_ = get_relation_definition(query->find_body<resolved::Table>()->id,
@@ -118,7 +128,9 @@ WriteTarget::WriteTarget(Scope& scope)
          .hint = "Give the view an INSTEAD OF trigger."});
   }
   scope.write_target = this;
-  restricted_role_id_ = find_restricted_role(*table_, !views_.empty(), scope.state.context);
+  restricted_role_id_ = find_restricted_role(
+      *table_, !views_.empty() && !is_security_invoker(*views_.back().definition),
+      scope.state.context);
 }
 
 void WriteTarget::require_access(PrivilegeSet privileges) const {
@@ -131,7 +143,10 @@ void WriteTarget::require_access(PrivilegeSet privileges) const {
     require_table_lock(statement, member->id, LockMode::kRowExclusive);
   }
 
-  statement.required_privileges[(views_.empty() ? table_ : views_[0].definition)->id] |= privileges;
+  for (std::size_t level = 0; level <= views_.size(); ++level) {
+    if (level == 0 || is_security_invoker(get_relation(level - 1)))
+      statement.required_privileges[get_relation(level).id] |= privileges;
+  }
   scope_.column_defaults.resize(table_->columns.size());
 }
 
@@ -160,12 +175,31 @@ ColumnNumber WriteTarget::map_assigned_column(const resolved::ColumnValue& colum
   return written.number;
 }
 
-ExpressionList WriteTarget::lower_views(Slot first_slot, ExpressionList* conditions) const {
-  const ScopedAssignment enter_view(scope_.state.is_in_view, true);
-  ExpressionList values = make_row_values(*table_, first_slot);
+const ColumnDefinition& WriteTarget::find_default_source(ColumnNumber number) const {
+  const ColumnDefinition* source = &table_->get_column(number);
+  std::set<ColumnNumber> numbers = {number};
   for (const View& view : std::views::reverse(views_)) {
+    const std::set<ColumnNumber> inner_numbers = std::exchange(numbers, {});
+    for (const ColumnDefinition& column : view.definition->columns) {
+      const auto* inner =
+          view.query->outputs[column.number - 1].value->find_node<resolved::Column>();
+      if (inner == nullptr || !inner_numbers.contains(inner->number)) continue;
+      numbers.insert(column.number);
+      if (!column.default_expression.is_empty()) source = &column;
+    }
+  }
+  return *source;
+}
+
+ExpressionList WriteTarget::lower_views(
+    Slot first_slot, absl::FunctionRef<void(std::size_t, Scope&)> visit_view) const {
+  ExpressionList values = make_row_values(*table_, first_slot);
+  for (std::size_t level = views_.size(); level-- > 0;) {
+    const View& view = views_[level];
+    const ScopedAssignment enter_view(scope_.state.is_in_view,
+                                      !is_security_invoker(*view.definition));
     Scope row_scope = make_row_scope(scope_, *view.query, std::exchange(values, {}));
-    if (conditions != nullptr) lower_conjuncts(row_scope, view.query->where, *conditions);
+    visit_view(level, row_scope);
     for (const resolved::OutputColumn& output : view.query->outputs)
       values.push_back(lower_expression(row_scope, output.value));
   }
@@ -175,7 +209,8 @@ ExpressionList WriteTarget::lower_views(Slot first_slot, ExpressionList* conditi
 void WriteTarget::bind_row(std::size_t relation_index, Slot first_slot) const {
   scope_.relations[relation_index].first_slot = first_slot;
   if (!views_.empty())
-    scope_.relations[relation_index].merged_values = lower_views(first_slot, nullptr);
+    scope_.relations[relation_index].merged_values =
+        lower_views(first_slot, [](std::size_t, Scope&) {});
 }
 
 Slot WriteTarget::lower_old_rows() const {
@@ -186,24 +221,30 @@ Slot WriteTarget::lower_old_rows() const {
   lower_from_items(scope_);
   const Slot first_slot = scope_.relations[0].first_slot;
   bind_row(0, first_slot);
+  scope_.query->conditions = lower_conditions(first_slot);
+  return first_slot;
+}
+
+ExpressionList WriteTarget::lower_conditions(Slot first_slot) const {
+  PolicyCommand command =
+      event_ == TriggerEvent::kUpdate ? PolicyCommand::kUpdate : PolicyCommand::kDelete;
+  if (is_merge()) command = PolicyCommand::kSelect;
 
   // Each use needs its own subqueries, because the planner may turn one into a join.
   const auto lower_visibility = [&] {
     ExpressionList tests;
     if (restricted_role_id_)
-      append_conjuncts(lower_all_policies(first_slot,
-                                          event_ == TriggerEvent::kUpdate ? PolicyCommand::kUpdate
-                                                                          : PolicyCommand::kDelete,
-                                          PolicyClause::kUsing),
-                       tests);
-    if (!views_.empty()) lower_views(first_slot, &tests);
+      append_conjuncts(lower_all_policies(first_slot, command, PolicyClause::kUsing), tests);
+    if (views_.empty()) return tests;
+    lower_views(first_slot, [&](std::size_t level, Scope& row_scope) {
+      lower_conjuncts(row_scope, views_[level].query->where, tests);
+    });
     return tests;
   };
-  ExpressionList& conditions = scope_.query->conditions;
-  conditions = lower_visibility();
+  ExpressionList conditions = lower_visibility();
   const bool hides_rows = !conditions.empty();
   ExpressionList own_conditions;
-  lower_conjuncts(scope_, source.where, own_conditions);
+  lower_conjuncts(scope_, scope_.source->where, own_conditions);
   for (const ExpressionPtr& condition : own_conditions) {
     conditions.push_back(
         !hides_rows || is_leakproof(condition)
@@ -211,14 +252,14 @@ Slot WriteTarget::lower_old_rows() const {
             : make_expression(ExpressionKind::kCase, TypeId::kBool,
                               {make_and(lower_visibility()), condition, make_boolean(false)}));
   }
-  return first_slot;
+  return conditions;
 }
 
 ExpressionPtr WriteTarget::lower_all_policies(Slot first_slot, PolicyCommand command,
                                               PolicyClause clause) const {
   const SecuredRow row{*table_, *restricted_role_id_, make_row_values(*table_, first_slot)};
   ExpressionList conditions = {lower_policies(scope_, row, command, clause)};
-  if (reads_target(*scope_.source))
+  if (is_merge() ? command == PolicyCommand::kUpdate : reads_target(*scope_.source))
     conditions.push_back(lower_policies(scope_, row, PolicyCommand::kSelect, PolicyClause::kUsing));
   return make_and(conditions);
 }
@@ -226,15 +267,29 @@ ExpressionPtr WriteTarget::lower_all_policies(Slot first_slot, PolicyCommand com
 ExpressionPtr WriteTarget::lower_row_check(Slot first_slot, PolicyCommand command,
                                            PolicyClause clause) const {
   if (!restricted_role_id_) return nullptr;
-  const auto make_text = [](std::string_view text) {
-    return make_constant(Value::from_string(text), TypeId::kText);
-  };
-  return build_call(
-      scope_.state, get_row_check_function(), TypeId::kBool,
-      {lower_all_policies(first_slot, command, clause),
-       make_text(sqlstate::kInsufficientPrivilege.code),
-       make_text(fmt::format("new row violates row-level security policy for table \"{}\"",
-                             table_->name))});
+  return build_row_check(
+      scope_.state, lower_all_policies(first_slot, command, clause),
+      sqlstate::kInsufficientPrivilege,
+      fmt::format("new row violates row-level security policy for table \"{}\"", table_->name));
+}
+
+ExpressionPtr WriteTarget::lower_check_options(Slot first_slot) const {
+  const auto get_option = [](const View& view) { return get_check_option(*view.definition); };
+  if (std::ranges::count(views_, CheckOption::kNone, get_option) == std::ssize(views_))
+    return nullptr;
+  const auto first_cascaded = std::ranges::find(views_, CheckOption::kCascaded, get_option);
+  ExpressionList checks;
+  lower_views(first_slot, [&](std::size_t level, Scope& row_scope) {
+    const View& view = views_[level];
+    if (!view.query->where || (get_option(view) == CheckOption::kNone &&
+                               std::cmp_less(level, first_cascaded - views_.begin())))
+      return;
+    checks.push_back(build_row_check(
+        scope_.state, lower_expression(row_scope, view.query->where),
+        sqlstate::kWithCheckOptionViolation,
+        fmt::format("new row violates check option for view \"{}\"", view.definition->name)));
+  });
+  return make_condition(checks);
 }
 
 }  // namespace holdfast::sql

@@ -92,5 +92,6 @@ OperatorPtr make_operator(const LockRowsNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const InsertNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const UpdateNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const DeleteNode& node, PlanExecutor& executor);
+OperatorPtr make_operator(const MergeNode& node, PlanExecutor& executor);
 
 }  // namespace holdfast::sql

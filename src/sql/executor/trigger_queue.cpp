@@ -253,9 +253,10 @@ void TriggerQueue::fire_after_triggers() {
     }
   }
   changes_ = std::vector<RowChange>();
-  // As in PostgreSQL, ON CONFLICT finishes its UPDATE before its INSERT.
-  if (targets_.size() > 1 && targets_[0]->plan == targets_[1]->plan)
-    std::swap(targets_[0], targets_[1]);
+  // As in PostgreSQL, ON CONFLICT and MERGE finish their events in reverse order.
+  std::reverse(targets_.begin(), std::ranges::find_if(targets_, [&](const auto& target) {
+                 return target->plan != targets_[0]->plan;
+               }));
   for (const std::unique_ptr<Target>& target : std::exchange(targets_, {}))
     fire_statement_triggers(*target, TriggerTiming::kAfter);
 }

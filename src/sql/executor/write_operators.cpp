@@ -1,4 +1,4 @@
-// INSERT, UPDATE and DELETE.
+// INSERT, UPDATE, DELETE and MERGE.
 
 #include <algorithm>
 
@@ -66,6 +66,21 @@ class WriteOperator : public NodeOperator<Node> {
       return false;
     }
     if (!has_other_writer_ && !written_keys_.contains(key)) throw_row_changed_by_routine();
+    return true;
+  }
+
+  // Precondition: TableWriter::prepare_write() has accepted `row`. Returns true.
+  bool insert_row(std::span<Value> row, const ExpressionPtr& row_check) {
+    return write_checked_row(row_check, [&] {
+      writer_.insert_row(row);
+      return true;
+    });
+  }
+
+  // Returns false under the conditions of update_row().
+  bool delete_row(std::string_view key, Slot old_row_slot) {
+    if (is_row_written(key) || !writer_.prepare_write(key, get_row(old_row_slot), {})) return false;
+    writer_.delete_row(key, get_row(old_row_slot));
     return true;
   }
 
@@ -161,12 +176,7 @@ class InsertOperator final : public WriteOperator<InsertNode> {
         evaluator_.assign_value(row[index], *node_.values[index]);
       }
       if (!writer_.prepare_write({}, {}, row)) continue;
-      if (!node_.on_conflict) {
-        return write_checked_row(node_.row_check, [&] {
-          writer_.insert_row(row);
-          return true;
-        });
-      }
+      if (!node_.on_conflict) return insert_row(row, node_.row_check);
       if (insert_or_resolve_conflict(row, *node_.on_conflict)) return true;
     }
     return false;
@@ -303,17 +313,102 @@ class DeleteOperator final : public WriteOperator<DeleteNode> {
   bool read_next() override {
     while (input_.read_next()) {
       const std::string_view key = slots_[node_.key_slot].get_string();
-      if (is_row_written(key) || !writer_.prepare_write(key, get_row(node_.old_row_slot), {}))
-        continue;
-      writer_.delete_row(key, get_row(node_.old_row_slot));
-      return true;
+      if (delete_row(key, node_.old_row_slot)) return true;
     }
     return false;
   }
 };
 
+class MergeOperator final : public WriteOperator<MergeNode> {
+ public:
+  MergeOperator(const MergeNode& node, PlanExecutor& executor) : WriteOperator(node, executor) {
+    for (const MergeAction& action : node.actions) {
+      if (action.event == TriggerEvent::kUpdate) list_assigned_columns(action.assignments);
+    }
+  }
+
+  void start_rows() override {
+    using enum TriggerEvent;
+    for (const std::optional<TriggerEvent> event : {kInsert, kUpdate, kDelete}) {
+      if (std::ranges::count(node_.actions, event, &MergeAction::event) > 0)
+        writer_.start_statement(*event, assigned_columns_);
+    }
+    input_.start_rows();
+  }
+
+  bool read_next() override {
+    while (input_.read_next()) {
+      if (const MergeAction* action = select_action(); action != nullptr && run_action(*action))
+        return true;
+    }
+    return false;
+  }
+
+ private:
+  // Returns nullptr if no clause applies, or DO NOTHING does.
+  const MergeAction* find_action(bool is_matched) {
+    for (const MergeAction& action : node_.actions) {
+      if (action.is_matched == is_matched && evaluator_.test_condition(action.condition))
+        return action.event ? &action : nullptr;
+    }
+    return nullptr;
+  }
+
+  // Locks the row that the result writes. If another transaction has changed that row, the latest
+  // version selects the action, and it may no longer match.
+  const MergeAction* select_action() {
+    const Value key = evaluator_.evaluate_expression(*node_.key);
+    if (key.is_null()) return find_action(/*is_matched=*/false);
+    key_ = key.get_string();
+    const std::span<Value> row = get_row(node_.old_row_slot);
+    for (std::size_t index = 0; index < row.size(); ++index)
+      evaluator_.assign_value(row[index], *node_.joined_values[index]);
+    const MergeAction* action = find_action(/*is_matched=*/true);
+    if (action == nullptr) return nullptr;
+
+    std::string_view row_key = key_;
+    const TableDefinition& table = writer_.find_row_table(row_key);
+    if (has_later_own_write(table, row_key, runtime_) && is_row_written(key_)) {
+      throw SqlException(
+          {.sqlstate = sqlstate::kCardinalityViolation,
+           .message = "MERGE command cannot affect row a second time",
+           .hint = "Ensure that not more than one source row matches any one target row."});
+    }
+    TableWriter::Conflict match{
+        .row_key = std::string(row_key), .tree_id = table.tree_id, .table = &table};
+    const RowLock lock{action->event == TriggerEvent::kDelete ? LockMode::kForUpdate
+                                                              : LockMode::kForNoKeyUpdate};
+    const std::optional<Entry> latest = lock_latest_row(table, match.row_key, lock, runtime_);
+    if (!latest) return find_action(/*is_matched=*/false);
+    if (!latest->is_newer_than_snapshot ||
+        runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking)
+      return action;
+    key_ = writer_.decode_conflicting_row(match, *latest, row);
+    return find_action(evaluator_.test_condition(node_.recheck));
+  }
+
+  // Returns false if a trigger cancels the write.
+  bool run_action(const MergeAction& action) {
+    if (action.old_row_check) evaluator_.evaluate_expression(*action.old_row_check);
+    if (action.event == TriggerEvent::kUpdate) {
+      return update_row(key_, node_.old_row_slot, node_.new_row_slot, action.assignments,
+                        assigned_columns_, action.row_check);
+    }
+    if (action.event == TriggerEvent::kDelete) return delete_row(key_, node_.old_row_slot);
+    const std::span<Value> row = get_row(node_.new_row_slot);
+    for (const ColumnAssignment& assignment : action.assignments)
+      evaluator_.assign_value(row[get_column_index(assignment.column_number)], *assignment.value);
+    return writer_.prepare_write({}, {}, row) && insert_row(row, action.row_check);
+  }
+
+  std::string key_;  // Of the matched row.
+};
+
 }  // namespace
 
+OperatorPtr make_operator(const MergeNode& node, PlanExecutor& executor) {
+  return std::make_unique<MergeOperator>(node, executor);
+}
 OperatorPtr make_operator(const InsertNode& node, PlanExecutor& executor) {
   if (node.replaced_event) return std::make_unique<ViewWriteOperator>(node, executor);
   return std::make_unique<InsertOperator>(node, executor);

@@ -136,6 +136,21 @@ struct Delete {
   std::vector<SelectItem> returning;
 };
 
+// A WHEN clause. Its action has no table, FROM or WHERE, and is empty for DO NOTHING.
+struct MergeClause {
+  bool is_matched = false;
+  ExpressionPtr condition;  // May be null.
+  std::variant<std::monostate, Insert, Update, Delete> action;
+};
+
+struct Merge {
+  RelationName table;
+  std::string alias;
+  std::vector<FromItemPtr> from;  // The source.
+  ExpressionPtr where;            // ON.
+  std::vector<MergeClause> clauses;
+};
+
 struct CommonTableExpression {
   std::string name;
   std::vector<std::string> column_names;
@@ -155,7 +170,7 @@ struct LockingClause {
 struct Query {
   std::vector<CommonTableExpression> ctes;
   bool is_recursive = false;
-  std::variant<Select, Values, SetOperation, Insert, Update, Delete> body;
+  std::variant<Select, Values, SetOperation, Insert, Update, Delete, Merge> body;
   std::vector<SortItem> order_by;
   ExpressionPtr limit;   // May be null. LIMIT ALL is a NULL literal.
   ExpressionPtr offset;  // May be null.

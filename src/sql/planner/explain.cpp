@@ -294,6 +294,9 @@ class PlanDescriber {
   void describe_node(const UpdateNode& node, NodeText& text) {
     start_node(text, "Update on " + node.write_plan->table->name, {node.input});
   }
+  void describe_node(const MergeNode& node, NodeText& text) {
+    start_node(text, "Merge on " + node.write_plan->table->name, {node.input});
+  }
   void describe_node(const DeleteNode& node, NodeText& text) {
     start_node(text, "Delete on " + node.write_plan->table->name, {node.input});
   }

@@ -343,7 +343,8 @@ struct PlanNode {
   std::variant<ScanNode, VirtualScanNode, ValuesNode, GenerateNode, FilterNode, ProjectNode,
                NestedLoopNode, HashJoinNode, AggregateNode, SortNode, DistinctNode, LimitNode,
                WindowNode, AppendNode, SetOperationNode, RecursiveUnionNode, CteScanNode,
-               ResetCtesNode, GatherNode, LockRowsNode, InsertNode, UpdateNode, DeleteNode>
+               ResetCtesNode, GatherNode, LockRowsNode, InsertNode, UpdateNode, DeleteNode,
+               MergeNode>
       operation;
   double estimated_rows = 0;
   double estimated_cost = 0;
@@ -363,7 +364,7 @@ struct TableSize {
   std::uint64_t entry_count = 0;
 };
 
-enum class CommandKind : std::uint8_t { kSelect, kInsert, kUpdate, kDelete };
+enum class CommandKind : std::uint8_t { kSelect, kInsert, kUpdate, kDelete, kMerge };
 
 // What a plan does besides reading.
 struct PlanEffects {

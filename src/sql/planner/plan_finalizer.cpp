@@ -587,6 +587,11 @@ class Finalizer {
     finalize_old_row_input(node);
   }
 
+  void finalize_node(MergeNode& node) {
+    visit_expressions(node, get_visitor());
+    finalize_input(node.input);
+  }
+
   void finalize_node(DeleteNode& node) { finalize_old_row_input(node); }
 
   PlannerState& state_;

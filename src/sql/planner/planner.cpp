@@ -67,6 +67,7 @@ CommandKind get_command_kind(const BoundQuery& query) {
   }
   if (std::holds_alternative<UpdateNode>(query.write)) return CommandKind::kUpdate;
   if (std::holds_alternative<DeleteNode>(query.write)) return CommandKind::kDelete;
+  if (std::holds_alternative<MergeNode>(query.write)) return CommandKind::kMerge;
   return CommandKind::kSelect;
 }
 

@@ -438,6 +438,7 @@ class QueryPlanner {
   void add_write(WriteNode node) {
     node.input = path_.plan;
     path_ = attach_plan(path_, std::move(node));
+    if (query_.written_row_check) path_ = add_filter(state_, path_, {query_.written_row_check});
   }
 
   PlannerState& state_;

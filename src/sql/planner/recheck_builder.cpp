@@ -153,7 +153,7 @@ void Recheck::add_assignments(const std::vector<SlotAssignment>& assignments) {
 
 const TableRelation* get_locked_table(const JoinItem& item) {
   const auto* table = std::get_if<TableRelation>(&item.relation->node);
-  return table != nullptr && table->lock ? table : nullptr;
+  return table != nullptr && table->lock && !table->is_merge_target ? table : nullptr;
 }
 
 Recheck build_recheck(const JoinGraph& graph) { return RecheckBuilder(graph).build_recheck(); }

@@ -144,7 +144,18 @@ struct Update {
 
 struct Delete {};
 
-using Write = std::variant<std::monostate, Insert, Update, Delete>;
+struct MergeClause {
+  bool is_matched = false;
+  ResolvedPtr condition;  // May be null.
+  std::variant<std::monostate, Insert, Update, Delete> action;
+};
+
+// The query's FROM has the target and the source, and its WHERE the join condition.
+struct Merge {
+  std::vector<MergeClause> clauses;
+};
+
+using Write = std::variant<std::monostate, Insert, Update, Delete, Merge>;
 
 }  // namespace resolved
 

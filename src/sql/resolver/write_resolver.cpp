@@ -165,11 +165,10 @@ TablePtr resolve_target_rows(NameScope& scope, const Node& node) {
 
 class InsertResolver {
  public:
-  InsertResolver(NameScope& scope, const ast::Insert& node)
-      : scope_(scope), node_(node), table_(resolve_target_table(scope, node.table)) {}
+  InsertResolver(NameScope& scope, const ast::Insert& node, TablePtr table)
+      : scope_(scope), node_(node), table_(std::move(table)) {}
 
-  void resolve_insert() {
-    FromEntry target = add_table(scope_, table_, node_.alias);
+  resolved::Insert resolve_new_rows() {
     resolve_columns();
     resolved::Insert insert{.overriding = node_.overriding};
     if (node_.source != nullptr) {
@@ -179,6 +178,12 @@ class InsertResolver {
         insert.values.push_back({columns_[index]->number, values[index]});
       }
     }
+    return insert;
+  }
+
+  void resolve_insert() {
+    FromEntry target = add_table(scope_, table_, node_.alias);
+    resolved::Insert insert = resolve_new_rows();
     scope_.relations.push_back(std::move(target));
     if (node_.on_conflict) insert.on_conflict = resolve_conflict_clause(*node_.on_conflict);
     resolve_outputs(scope_, node_.returning, {"RETURNING"});
@@ -338,13 +343,34 @@ class InsertResolver {
 }  // namespace
 
 void resolve_write(NameScope& scope, const ast::Insert& node) {
-  InsertResolver(scope, node).resolve_insert();
+  InsertResolver(scope, node, resolve_target_table(scope, node.table)).resolve_insert();
 }
 
 void resolve_write(NameScope& scope, const ast::Update& node) {
   const TablePtr table = resolve_target_rows(scope, node);
   scope.query->write = resolved::Update{resolve_assignments(scope, *table, node.assignments)};
   resolve_outputs(scope, node.returning, {"RETURNING"});
+}
+
+void resolve_write(NameScope& scope, const ast::Merge& node) {
+  const TablePtr table = resolve_target_rows(scope, node);
+  resolved::Merge merge;
+  for (const ast::MergeClause& source : node.clauses) {
+    const ScopedAssignment hide_target(
+        scope.relations,
+        FromEntries(scope.relations.begin() + (source.is_matched ? 0 : 1), scope.relations.end()));
+    resolved::MergeClause clause{
+        source.is_matched, resolve_condition(scope, source.condition, {"MERGE WHEN conditions"})};
+    if (const auto* insert = std::get_if<ast::Insert>(&source.action)) {
+      clause.action = InsertResolver(scope, *insert, table).resolve_new_rows();
+    } else if (const auto* update = std::get_if<ast::Update>(&source.action)) {
+      clause.action = resolved::Update{resolve_assignments(scope, *table, update->assignments)};
+    } else if (std::holds_alternative<ast::Delete>(source.action)) {
+      clause.action = resolved::Delete{};
+    }
+    merge.clauses.push_back(std::move(clause));
+  }
+  scope.query->write = std::move(merge);
 }
 
 void resolve_write(NameScope& scope, const ast::Delete& node) {

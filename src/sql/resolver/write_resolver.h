@@ -9,5 +9,6 @@ namespace holdfast::sql {
 void resolve_write(NameScope& scope, const ast::Insert& node);
 void resolve_write(NameScope& scope, const ast::Update& node);
 void resolve_write(NameScope& scope, const ast::Delete& node);
+void resolve_write(NameScope& scope, const ast::Merge& node);
 
 }  // namespace holdfast::sql

@@ -6,6 +6,7 @@
 #include "sql/binder/write_target.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/user_types.h"
+#include "sql/catalog/view_options.h"
 #include "sql/system_catalog/definition_text.h"
 #include "sql/system_catalog/information_schema.h"
 #include "sql/types/ascii.h"
@@ -243,7 +244,8 @@ void generate_views(VirtualScan& scan) {
          {"view_definition",
           make_nullable_text(
               needs_definition ? format_view_definition(*view, {scan.catalog, scan.context}) : "")},
-         {"check_option", "NONE"},
+         {"check_option",
+          std::array{"NONE", "LOCAL", "CASCADED"}.at(to_integer(get_check_option(*view)))},
          {"is_updatable", format_yes_or_no(is_updatable(*view, 0, scan.catalog))},
          {"is_insertable_into", format_yes_or_no(is_insertable(*view, scan.catalog))},
          {"is_trigger_updatable",
