@@ -66,7 +66,7 @@ WallTime parse_target_time(const std::string& text) try {
 
 // `text` is a decimal number or a pg_lsn.
 Lsn parse_target_lsn(const std::string& text) try {
-  if (text.find('/') != std::string::npos) return sql::parse_lsn(text);
+  if (text.find('/') != std::string::npos) return get_last_complete_frame(sql::parse_lsn(text));
   return Lsn{parse_integer(text, 1, std::numeric_limits<std::uint64_t>::max())};
 } catch (SqlException& exception) {
   throw std::invalid_argument(exception.get_error().message);

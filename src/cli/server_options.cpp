@@ -190,6 +190,8 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
                   replica.wal_retention_size),
       define_size("max_archive_backlog", "WAL kept while the archive is unreachable",
                   replica.max_archive_backlog),
+      define_size("max_slot_wal_keep_size", "WAL kept for replication slots",
+                  replica.max_slot_wal_keep_size),
       define_size("disk_reserve", "Free disk space below which writes are refused",
                   replica.disk_reserve_size),
       define_integer("workers", "COUNT",

@@ -21,11 +21,16 @@ std::size_t get_reserved_session_count(const EngineLimits& limits) {
 }
 
 // The startup parameter "replication" is part of the protocol, and is no setting.
-void reject_replication_mode(const std::string& value) {
-  const std::optional<bool> is_requested =
-      value == "database" ? true : parse_boolean_setting(value);
+bool parse_replication_mode(const std::string& value, const sql::RoleDefinition& role) {
+  if (value == "database") {
+    if (role.can_replicate || role.is_administrator) return true;
+    throw_sql_error(sqlstate::kInsufficientPrivilege,
+                    "a replication connection needs a role with REPLICATION or SUPERUSER");
+  }
+  const std::optional<bool> is_requested = parse_boolean_setting(value);
   if (!is_requested) throw_invalid_setting("replication", value);
-  if (*is_requested) throw_unsupported("a replication connection");
+  if (*is_requested) throw_unsupported("a physical replication connection");
+  return false;
 }
 
 // Returns false if `name` is not a part of the application's address.
@@ -104,7 +109,7 @@ void initialize_session(Session& session, ClientId client_id, const OpenRequest&
   }
   for (const auto& [name, value] : request.parameters) {
     if (name == "replication") {
-      reject_replication_mode(value);
+      session.identity.edit().is_replication = parse_replication_mode(value, role.definition);
     } else if (name != "options" && name != kDatabaseParameter && name != kTicketParameter &&
                name != kSponsorParameter &&
                !set_address_part(session.identity.edit(), name, value)) {
@@ -124,6 +129,7 @@ void set_session_database(Session& session, const OpenRequest& request,
                                 name->second));
   }
   if (database == nullptr) return;
+  if (session.identity->is_replication) sql::throw_not_distributable("a replication connection");
   SessionIdentity& identity = session.identity.edit();
   identity.database.emplace(*database).signing_key = std::move(login_key);
   identity.has_ticket = request.parameters.contains(kTicketParameter);

@@ -76,6 +76,17 @@ SequenceNumber WorkerPool::fetch_active_number(SessionId session_id) {
   return number.value_or(SequenceNumber{});
 }
 
+bool WorkerPool::has_snapshot(SessionId session_id, CommitSequence sequence) {
+  bool is_pinned = false;
+  if (const Session* session = sessions_.find_by_id(session_id)) {
+    run_on_owner(session_id, [&] {
+      is_pinned = session->transaction->snapshot_sequence == sequence ||
+                  session->replication->exported_sequence == sequence;
+    });
+  }
+  return is_pinned;
+}
+
 void WorkerPool::deliver_signal(const SignalMessage& message) {
   if (Session* session = sessions_.find_by_id(message.session_id))
     run_on_owner(session->id, [&] { get_owner(session->id).deliver_signal(*session, message); });

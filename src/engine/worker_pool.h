@@ -40,6 +40,7 @@ class WorkerPool final : public SessionDirectory {
   void announce_notifications(const std::set<std::string>& channels) override {
     for (SessionWorker& worker : get_workers()) worker.announce_notifications(channels);
   }
+  bool has_snapshot(SessionId session_id, CommitSequence sequence) override;
   void deliver_signal(const SignalMessage& message) override;
   void visit_activities(const std::function<void(const sql::SessionActivity&)>& visit) override;
 

@@ -27,6 +27,13 @@ class RequestSplitter {
   // Removes the next request from `input` and returns it, or nothing if it is incomplete; the next
   // call must then pass an extension of the same input. Throws SqlException at an invalid message.
   std::optional<RequestBatch> take_batch(std::string_view& input);
+  // Like take_batch(), but holds back no whole message.
+  std::optional<RequestBatch> take_all_messages(std::string_view& input) {
+    if (auto batch = take_batch(input); batch || !has_held_messages()) return batch;
+    const RequestBatch batch{.payload = input.substr(0, checked_size_), .last_type = last_type_};
+    input.remove_prefix(std::exchange(checked_size_, 0));
+    return batch;
+  }
   // Returns whether whole messages await the end of their request.
   [[nodiscard]] bool has_held_messages() const { return checked_size_ > 0; }
   // Returns the size of the input up to the end of its incomplete message, or 0 if that is unknown.

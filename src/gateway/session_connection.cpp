@@ -186,7 +186,9 @@ void SessionConnection::send_next_request(std::string_view& input) {
     finish_phase();
   } else if (is_poll_due_ && !state_.is_in_transaction && !state_.is_in_query && input.empty()) {
     poll_notifications();
-  } else if (const std::optional<RequestBatch> batch = splitter_.take_batch(input)) {
+  } else if (const std::optional<RequestBatch> batch = state_.is_streaming
+                                                           ? splitter_.take_all_messages(input)
+                                                           : splitter_.take_batch(input)) {
     state_.has_reached_terminate = batch->is_last;
     state_.last_sent_type = batch->last_type;
     state_.is_in_query |= state_.last_sent_type == postgres::FrontendType::kQuery;
@@ -196,6 +198,8 @@ void SessionConnection::send_next_request(std::string_view& input) {
           journal->get_checkpoint().input.end_offset - (input_end - batch->payload.data());
     is_request_copy_data_ = batch->is_copy_data;
     send_payload(batch->payload);
+  } else if (state_.is_streaming) {
+    send_payload({});  // The node answers once it has changes.
   }
 }
 
@@ -249,7 +253,8 @@ bool SessionConnection::outlives_socket(std::string_view input) {
 void SessionConnection::handle_open_reply(const OpenReply& /*reply*/) { HOLDFAST_UNREACHABLE(); }
 
 void SessionConnection::handle_reply(ReplyStatus status, std::string_view payload) {
-  if (status == ReplyStatus::kSessionEnded && starts_with_lost_session_error(payload)) {
+  if (status == ReplyStatus::kSessionEnded && !state_.is_streaming &&
+      starts_with_lost_session_error(payload)) {
     if (!state_.has_commit_in_batch) return start_rollback_report();
     std::string error;
     postgres::append_error(error, make_lost_session_after_commit_error(),
@@ -298,13 +303,18 @@ void SessionConnection::track_transaction(ReplyStatus status, std::string_view p
 }
 
 void SessionConnection::track_commits(ReplyStatus status, std::string_view payload) {
-  if (status == ReplyStatus::kComplete && ends_with_ready_for_query(payload)) {
+  if (status == ReplyStatus::kComplete && !state_.is_streaming &&
+      ends_with_ready_for_query(payload)) {
     state_.has_commit_in_batch = state_.is_in_query = false;
     return;
   }
   while (!payload.empty()) {
     const postgres::BackendMessage message = postgres::take_backend_message(payload);
-    if (message.type == postgres::BackendType::kReadyForQuery) state_.has_commit_in_batch = false;
+    if (message.type == postgres::BackendType::kCopyBothResponse) state_.is_streaming = true;
+    if (message.type == postgres::BackendType::kReadyForQuery) {
+      state_.has_commit_in_batch = false;
+      if (std::exchange(state_.is_streaming, false)) state_.is_in_query = false;
+    }
     if (message.type == postgres::BackendType::kCommandComplete &&
         is_durable_command(postgres::decode_command_complete(message.body))) {
       state_.has_commit_in_batch = true;

@@ -52,7 +52,8 @@ struct ConversationState {
   // for the application, but may be several for the node.
   bool has_commit_in_batch = false;
   bool has_reached_terminate = false;
-  bool is_polling = false;  // The unanswered request is the gateway's Sync for notifications.
+  bool is_polling = false;    // The unanswered request is the gateway's Sync for notifications.
+  bool is_streaming = false;  // Between CopyBothResponse and ReadyForQuery.
 };
 
 struct SavedSession {
@@ -125,7 +126,7 @@ enum class ReleasePhase : std::uint8_t {
 // Zero is the initial value of every field, and pages are allocated on first use.
 struct SharedGatewayState {
   // Increment it with any change of the structs above. An upgrade across it is refused.
-  static constexpr std::uint32_t kFormatVersion = 2;
+  static constexpr std::uint32_t kFormatVersion = 3;
   static constexpr std::size_t kSlotCount = std::size_t{1} << 20;
   static constexpr std::size_t kBlockCount = std::size_t{1} << 18;
 

@@ -43,6 +43,7 @@ enum class BackendType : char {
   kBindComplete = '2',
   kCloseComplete = '3',
   kCommandComplete = 'C',
+  kCopyBothResponse = 'W',
   kCopyData = 'd',
   kCopyDone = 'c',
   kCopyInResponse = 'G',

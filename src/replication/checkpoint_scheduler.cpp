@@ -98,6 +98,7 @@ void CheckpointScheduler::start_checkpoint_if_due(ReplicatedState& state, Positi
   const std::uint64_t captured_size = std::exchange(uncaptured_size_, 0);
   capture_time_ = context_.loop.get_time();
   captured_lsn_ = position.lsn;
+  captured_slot_lsn_ = state.get_versions().get_slot_table().find_retained_lsn();
   CheckpointMetadata metadata{context_.options.pair_name, data_id_, position, history, {}};
   metadata.history.truncate_after(position.lsn);
   MetadataSerializer serialize_state = state.capture_checkpoint();
@@ -164,6 +165,7 @@ bool CheckpointScheduler::run_checkpoint(const CheckpointMetadata& metadata,
   became_stable_.wait_until([&] { return stable_lsn_ >= captured_lsn_; });
   store_.commit_checkpoint();
   committed_lsn_ = captured_lsn_;
+  slot_lsn_ = captured_slot_lsn_;
   context_.record_mark(CoverageMark::kCheckpointFinished);
   context_.logger.debug("checkpoint at {} took {} us", format_position(metadata.position),
                         (context_.loop.get_time() - capture_time_).count());

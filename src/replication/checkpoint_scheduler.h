@@ -60,6 +60,10 @@ class CheckpointScheduler {
   // Returns whether the undo of a rollback has long kept every checkpoint from fitting.
   [[nodiscard]] bool is_blocked_by_rollback() const;
   [[nodiscard]] Lsn get_committed_lsn() const { return committed_lsn_; }
+  // The LSN after which the replication slots of that checkpoint need the WAL. A crash or an epoch
+  // may take back a later advance of theirs. It is 0 until the state is loaded.
+  [[nodiscard]] std::optional<Lsn> find_slot_lsn() const { return slot_lsn_; }
+  void set_slot_lsn(std::optional<Lsn> lsn) { slot_lsn_ = lsn; }
   [[nodiscard]] bool is_checkpoint_running() const { return task_.is_active(); }
 
  private:
@@ -73,6 +77,8 @@ class CheckpointScheduler {
   DataId data_id_;
   Lsn committed_lsn_;
   Lsn captured_lsn_;
+  std::optional<Lsn> slot_lsn_ = Lsn{};
+  std::optional<Lsn> captured_slot_lsn_;
   Lsn stable_lsn_{};
   std::uint64_t uncaptured_size_ = 0;
   TimePoint capture_time_;

@@ -94,6 +94,7 @@ void LocalData::load_state(const ReplicatedStateFactory& create_state) {
   const Position checkpoint_position = applied_position_;
   const std::string metadata = std::exchange(opened_metadata_, {});
   state_ = create_state(*store_, decode_checkpoint_metadata(metadata).state);
+  checkpoints_->set_slot_lsn(state_->get_versions().get_slot_table().find_retained_lsn());
   SkippedWrites& skipped = context_.skipped_writes;
   const LogDescription& log = log_->get_description();
   if (skipped.data_id != log.data_id || !log.contains_position(skipped.position)) skipped = {};
@@ -203,6 +204,9 @@ void LocalData::advance_stable_lsn(Lsn lsn) {
 void LocalData::handle_tick() {
   log_->set_checkpoint_lsn(checkpoints_->get_committed_lsn());
   log_->expire_retentions();
+  slot_retention_.reset();
+  if (const std::optional<Lsn> lsn = checkpoints_->find_slot_lsn())
+    slot_retention_.emplace(log_->get_retention(), *lsn, context_.options.max_slot_wal_keep_size);
 }
 
 bool LocalData::has_volatile_state() const {

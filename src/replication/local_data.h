@@ -104,6 +104,7 @@ class LocalData {
   std::function<void()> observer_;
   std::unique_ptr<PageStore> store_;
   std::unique_ptr<LocalLog> log_;
+  std::optional<WalRetentionSlot> slot_retention_;  // For all replication slots.
   std::unique_ptr<ReplicatedState> state_;
   std::unique_ptr<CheckpointScheduler> checkpoints_;
   std::unique_ptr<DataVerifier> verifier_;

@@ -57,6 +57,8 @@ struct ReplicaOptions {
   std::uint64_t wal_retention_size = std::uint64_t{512} << 20;
   // The most WAL that is kept because the archive lacks it.
   std::uint64_t max_archive_backlog = std::uint64_t{16} << 30;
+  // Likewise for replication slots.
+  std::uint64_t max_slot_wal_keep_size = std::uint64_t{16} << 30;
   // Writes are refused while less disk space is available; see storage/disk_space.h.
   std::uint64_t disk_reserve_size = std::uint64_t{1} << 30;
   // Memory for recent frames, from which a follower resumes without an image round. Up to eight

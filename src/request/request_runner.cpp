@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "request/replication_steps.h"
 #include "request/statement_log.h"
 #include "request/string_staging.h"
 #include "session/session_activity.h"
@@ -156,6 +157,8 @@ void RequestRunner::run_step() {
     execute_stored_portal(progress.execution);
   } else if (*session_.copy_in) {
     load_copy_data();
+  } else if (session_.replication->sender) {
+    continue_stream();
   } else if (progress.query) {
     run_query_statement();
   } else if (!get_unread_input().empty()) {
@@ -219,6 +222,8 @@ void RequestRunner::handle_error(SqlError error) {
   restart_timeout();
   session_.discard_unfinished_chunks();
   if (*session_.copy_in) end_copy_in();
+  const bool was_streaming = session_.replication->sender.has_value();
+  if (was_streaming) ReplicationSteps(environment_, session_).end_stream();
   forget_suspended_statement();
   if (running_cursor_name_) session_.fail_portal(*running_cursor_name_);
   if (running_portal_name_) fail_running_portal();
@@ -233,9 +238,10 @@ void RequestRunner::handle_error(SqlError error) {
     block_.fail_transaction();
   }
 
-  const bool needs_ready =
-      progress.query || progress.commit.is_implicit || command_type_ == FrontendType::kQuery ||
-      command_type_ == FrontendType::kSync || command_type_ == FrontendType::kFunctionCall;
+  const bool needs_ready = was_streaming || progress.query || progress.commit.is_implicit ||
+                           command_type_ == FrontendType::kQuery ||
+                           command_type_ == FrontendType::kSync ||
+                           command_type_ == FrontendType::kFunctionCall;
   progress.phase = Phase::kNextCommand;
   progress.is_skipping_to_sync = true;
   progress.is_cancel_requested = false;

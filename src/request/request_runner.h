@@ -94,6 +94,7 @@ class RequestRunner {
   // Returns false if `data` was stored for a later step. Otherwise prepends the stored data to it.
   bool collect_copy_data(std::string& data, bool is_last);
   void end_copy_in();
+  void continue_stream();
   void complete_statement(std::string_view tag, std::optional<std::uint64_t> row_count);
   void advance_to_next_command();
   void end_implicit_transaction();

@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "request/portal_runner.h"
 #include "request/reply_writer.h"
+#include "request/shared_snapshots.h"
 #include "request/statement_binding.h"
 #include "request/transaction_block.h"
 #include "request/two_phase_commands.h"
@@ -85,6 +86,7 @@ class CommandVisitor {
     const auto& [level, is_read_only, is_deferrable] = command.modes;
     if (!command.is_session_default) {
       block_.warn_outside_block("SET TRANSACTION");
+      if (command.snapshot_name) import_snapshot(environment_, session_, *command.snapshot_name);
       block_.set_modes(command.modes);
       return {"SET"};
     }

@@ -88,6 +88,11 @@ class StatementScope final : private sql::SessionServices {
   void add_unlocked_reads(std::string_view batch) override;
   void send_notice(std::string_view severity, const SqlError& notice) override;
 
+  // Defined in replication_steps.cpp.
+  std::uint64_t get_step_hash() const override;
+  LogPosition advance_slot(const std::string& name, LogPosition position) override;
+  std::string export_snapshot() const override;
+
   // Defined in routine_services.cpp.
   class StepSavepoint;
   std::string_view get_search_path() const override;

@@ -1,1 +1,1 @@
-holdfast_add_library(session holdfast_sql holdfast_protocol)
+holdfast_add_library(session holdfast_logical)

@@ -26,6 +26,8 @@ void Session::restore_primary_state(WorkerLink& link) {
   }
   if (const auto sequence = reply.find_snapshot_sequence())
     reply_snapshot_pin = std::make_shared<Snapshot>(link.pin_snapshot(*sequence));
+  if (const auto sequence = replication->exported_sequence)
+    exported_snapshot_pin = link.pin_snapshot(*sequence);
   if (transaction->block_state == BlockState::kIdle) return;
   if (transaction->snapshot_sequence)
     snapshot_pin = link.pin_snapshot(*transaction->snapshot_sequence);
@@ -120,6 +122,8 @@ void Session::drop_primary_state() {
   idle_timer.reset();
   snapshot_pin.reset();
   reply_snapshot_pin.reset();
+  exported_snapshot_pin.reset();
+  sender.reset();
   handle.reset();
   distribution.reset();
   has_unsent_notification = false;

@@ -20,6 +20,10 @@
 
 namespace holdfast {
 
+namespace logical {
+class Sender;
+}
+
 // What pg_cancel_backend() or pg_terminate_backend() sends to a session.
 struct SignalMessage {
   SessionId session_id;
@@ -43,6 +47,8 @@ class SessionDirectory {
   [[nodiscard]] virtual const SessionIdentity* find_identity(const SessionToken& token) const = 0;
   // Returns the number of the session's request, or 0 if it has none.
   virtual SequenceNumber fetch_active_number(SessionId session_id) = 0;
+  // Returns whether the session has pinned `sequence` for its transaction, or exported it.
+  virtual bool has_snapshot(SessionId session_id, CommitSequence sequence) = 0;
   // Delivering a message twice has one effect.
   virtual void deliver_signal(const SignalMessage& message) = 0;
   virtual void visit_activities(const std::function<void(const sql::SessionActivity&)>& visit) = 0;
@@ -129,6 +135,9 @@ struct Session : SessionState {
       distribution;                              // Likewise, if its database is distributed.
   std::optional<Snapshot> snapshot_pin;          // Of the transaction.
   std::shared_ptr<Snapshot> reply_snapshot_pin;  // See ReplyBuffer::find_snapshot_sequence().
+  // These two belong to the members of ReplicationState.
+  std::shared_ptr<logical::Sender> sender;
+  std::optional<Snapshot> exported_snapshot_pin;
   // Since its last commit of a transaction that needed locks.
   bool has_failed_snapshot_phase = false;
   // The portals that the transaction has opened, each with the pin of its snapshot.

@@ -13,7 +13,7 @@ constexpr std::size_t kMaxStatementTextSize = 1024;
 // A session is also active between the parts of a large reply, and between those of a COPY.
 bool is_active(const Session& session) {
   return session.is_request_in_progress() || session.reply.get_status() == ReplyStatus::kPartial ||
-         session.copy_in->has_value();
+         session.copy_in->has_value() || session.replication->sender;
 }
 
 ActivityState get_state(const Session& session) {

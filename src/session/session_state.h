@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "logical/sender_state.h"
 #include "protocol/postgres_messages.h"
 #include "protocol/session_messages.h"
 #include "session/mirrored.h"
@@ -39,6 +40,7 @@ struct SessionIdentity {
   std::optional<std::int32_t> client_port;
   std::optional<sql::DatabaseMember> database;  // Present if the pair is part of a distributed one.
   bool is_routed = false;                       // The client is a RoutedSession.
+  bool is_replication = false;                  // The client has asked for replication=database.
   bool has_ticket = false;  // It was opened without a password, for an established connection.
 };
 
@@ -199,6 +201,12 @@ struct SuspendedStatement {
   Duration timeout_start_offset{};  // That of the statement. See RequestProgress.
 };
 
+// See request/replication_steps.h.
+struct ReplicationState {
+  std::optional<logical::SenderState> sender;
+  std::optional<CommitSequence> exported_sequence;  // Of CREATE_REPLICATION_SLOT.
+};
+
 struct SessionState {
   // Calls `visit` for each part. The most often changed come first, for a short change mask.
   template <typename Self, typename Visitor>
@@ -213,7 +221,7 @@ struct SessionState {
         visit(state.notification_position);
     visit(state.routing), visit(state.call_results);
     visit(state.row_segments), visit(state.unlocked_reads), visit(state.snapshot_reads);
-    visit(state.staged_strings);
+    visit(state.replication), visit(state.staged_strings);
   }
 
   // An estimate for the parts that can be large. The maps count as they were last mirrored.
@@ -261,6 +269,7 @@ struct SessionState {
   Mirrored<std::optional<SuspendedStatement>> suspended_statement;
   Mirrored<std::string> suspended_call;          // See sql::TransactionEnd.
   Mirrored<std::int64_t> notification_position;  // The last batch that was delivered.
+  Mirrored<ReplicationState> replication;
   ReplyBuffer reply;
   StagedStrings staged_strings;
 };

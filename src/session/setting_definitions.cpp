@@ -160,6 +160,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"bytea_output", kHex, require_value<kHex>},
     {"client_encoding", "UTF8", normalize_client_encoding, true},
     {"client_min_messages", "notice", normalize_message_level},
+    {"data_directory_mode", "0700", nullptr},
     {"DateStyle", "ISO, MDY", normalize_date_style, true},
     {"default_text_search_config", "pg_catalog.english", accept_any_text},
     {"default_transaction_isolation", "serializable", normalize_isolation_level},
@@ -179,6 +180,8 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"max_identifier_length", "63", nullptr},
     {"max_index_keys", "32", nullptr},
     {"max_prepared_transactions", "65536", nullptr},  // kMaxPreparedCount.
+    {"max_replication_slots", "64", nullptr},         // SlotManager::kMaxSlotCount.
+    {"max_wal_senders", "64", nullptr},
     {"plpgsql.check_asserts", kOn, normalize_boolean},
     {"plpgsql.extra_errors", kNone, require_value<kNone>},
     {"plpgsql.extra_warnings", kNone, require_value<kNone>},
@@ -194,6 +197,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"statement_timeout", "0", normalize_duration},
     {"TimeZone", "UTC", normalize_time_zone, true},
     {"transaction_timeout", "0", require_zero_duration},
+    {"wal_level", "logical", nullptr},
     {"work_mem", "64MB", normalize_memory_size},
 
     // Accepted because tools set them. They change no result here; every commit is synchronous.

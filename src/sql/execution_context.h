@@ -16,6 +16,7 @@
 #include "sql/privilege.h"
 #include "sql/session_command.h"
 #include "txn/data_access.h"
+#include "txn/log_position.h"
 
 namespace holdfast {
 struct NodeServices;
@@ -141,6 +142,17 @@ class SessionServices {
   // Names the end of the log at once, and returns it.
   virtual Lsn create_restore_point(std::string_view /*name*/) {
     throw_unsupported("a restore point outside a session");
+  }
+  // Identifies the running step, also when it runs again after a takeover.
+  [[nodiscard]] virtual std::uint64_t get_step_hash() const {
+    throw_unsupported("a replication slot outside a session");
+  }
+  // pg_replication_slot_advance() and pg_export_snapshot().
+  virtual LogPosition advance_slot(const std::string& /*name*/, LogPosition /*position*/) {
+    throw_unsupported("a replication slot outside a session");
+  }
+  [[nodiscard]] virtual std::string export_snapshot() const {
+    throw_unsupported("exporting a snapshot outside a session");
   }
   [[nodiscard]] virtual const NodeServices& get_node_services() const {
     throw_unsupported("access to the node outside a session");

@@ -51,7 +51,8 @@ struct SavepointCommand {
 };
 struct SetTransactionCommand {
   TransactionModes modes;
-  bool is_session_default = false;  // SET SESSION CHARACTERISTICS.
+  bool is_session_default = false;           // SET SESSION CHARACTERISTICS.
+  std::optional<std::string> snapshot_name;  // SET TRANSACTION SNAPSHOT.
 };
 // Also SET TIME ZONE, SET NAMES, SET SCHEMA and RESET.
 struct SetCommand {

@@ -11,11 +11,19 @@
 namespace holdfast {
 namespace {
 
+// Decodes only the records for which there is a visitor.
 template <typename... Visitors>
 void visit_records(const WalEntry& entry, Visitors... visitors) {
+  const Overloaded visit{visitors...};
   for (Decoder decoder(entry.payload); !decoder.is_at_end();) {
-    std::visit(Overloaded{visitors..., [](const auto&) {}},
-               decode_value<DataRecord>(decoder.read_value<Record>().body));
+    Decoder body(decoder.read_value<Record>().body);
+    const std::uint64_t index = body.read_varint();
+    if (index >= std::variant_size_v<DataRecord>) throw DecodeError("unknown type of data record");
+    boost::mp11::mp_with_index<std::variant_size_v<DataRecord>>(index, [&](auto constant) {
+      using Alternative = std::variant_alternative_t<constant, DataRecord>;
+      if constexpr ((std::is_invocable_v<Visitors, const Alternative&> || ...))
+        visit(decode_value<Alternative>(body.get_remaining_bytes()));
+    });
   }
 }
 
@@ -81,10 +89,14 @@ SettledEntry CommittedLogReader::follow_transactions(const WalEntry& entry, bool
         if (!is_voided) result.timestamp = record.time;
       },
       [&](const AnnotationRecord& record) {
-        if (record.kind == AnnotationKind::kRestorePoint)
+        if (record.kind == AnnotationKind::kRestorePoint) {
           result.restore_point_names.push_back(record.bytes);
+        } else {
+          result.annotations.push_back(record);
+        }
       },
       [&](const WriteSetRecord& record) {
+        if (!first_write_id_) first_write_id_ = record.write_id;
         get_or_open_transaction(record.session_id, lsn).write_ids.push_back(record.write_id);
       },
       [&](const PrepareRecord& record) {

@@ -22,6 +22,7 @@ struct SettledEntry {
   std::vector<CommittedTransaction> transactions;
   std::vector<WriteId> undone_write_ids;              // No transaction will commit these.
   std::vector<std::string_view> restore_point_names;  // They name the LSN before this entry.
+  std::vector<AnnotationRecord> annotations;          // Of the other kinds.
 };
 
 // Where a consumer continues.
@@ -52,6 +53,10 @@ class CommittedLogReader {
   // Once read_entry() has returned nothing, it has returned every entry up to this LSN, unless
   // is_overtaken().
   [[nodiscard]] Lsn get_settled_lsn() const { return settled_lsn_; }
+  // Returns whether the write set was opened after the start, so that an entry will report its end.
+  [[nodiscard]] bool has_seen_write_set(WriteId write_id) const {
+    return first_write_id_ && write_id >= *first_write_id_;
+  }
   // Returns whether the log has recycled entries that this reader needs.
   [[nodiscard]] bool is_overtaken() const { return reader_.is_overtaken(); }
 
@@ -83,6 +88,7 @@ class CommittedLogReader {
   Lsn settled_lsn_;
   Lsn read_lsn_;
   Lsn returned_lsn_;
+  std::optional<WriteId> first_write_id_;
   std::map<SessionId, OpenTransaction> open_transactions_;  // Including prepared ones, by holder.
 };
 

@@ -182,7 +182,10 @@ struct DecisionRecord {
 };
 
 enum class AnnotationKind : std::uint32_t {
-  kRestorePoint = 1,  // The bytes name the end of the previous frame.
+  kRestorePoint = 1,      // The bytes name the end of the previous frame.
+  kTableDescription = 2,  // A LoggedDescription (change_logger.h).
+  kChange = 3,            // A change of a published table (sql/catalog/logged_changes.h).
+  kChangeFragment = 4,    // The leading bytes of the write set's next kChange.
 };
 
 // Tells readers of the log what writes cannot. It shares the outcome of its write set, unless
@@ -193,12 +196,18 @@ struct AnnotationRecord {
   std::string_view bytes;
 };
 
+// Stores or erases a replication slot. See SlotTable.
+struct SlotRecord {
+  std::string_view name;
+  std::optional<std::string_view> encoded_slot;
+};
+
 // Format version 1 ends with AppendRecord.
 using DataRecord =
     std::variant<WriteSetRecord, WriteRecord, AllocateIdRecord, DropIdRecord, CounterRecord,
                  RollbackRecord, CommitRecord, PublishRecord, PurgeRecord, EpochStartRecord,
                  ExpireRecord, ReserveRecord, WriteFragmentRecord, AssembledWriteRecord,
                  AppendRecord, TimestampRecord, TransactionIdRecord, AbortRecord, RecoveryRecord,
-                 PrepareRecord, PreparedLocksRecord, DecisionRecord, AnnotationRecord>;
+                 PrepareRecord, PreparedLocksRecord, DecisionRecord, AnnotationRecord, SlotRecord>;
 
 }  // namespace holdfast

@@ -202,6 +202,26 @@ void RowWriter::store_version(TreeSlot& slot, const WriteRecord& record, const E
   versions.write_entry(slot, record);
 }
 
+void RowWriter::log_description(const LoggedDescriptionPtr& description) {
+  if (WriteList* list = task_.find_write_list()) return list->add_description(description);
+  task_.assert_write_thread();
+  open_write_set();
+  task_.get_manager().change_logger.log_description(*description);
+}
+
+void RowWriter::log_change(std::string_view bytes) {
+  if (WriteList* list = task_.find_write_list()) return list->add_logged_change(bytes);
+  task_.assert_write_thread();
+  TransactionManager& manager = task_.get_manager();
+  quota_.account_for_record(bytes.size());
+  for (; needs_fragments(bytes.size()); bytes.remove_prefix(kFragmentSize)) {
+    manager.change_logger.log_change(
+        {open_write_set(), AnnotationKind::kChangeFragment, bytes.substr(0, kFragmentSize)});
+    manager.pace_fragments();
+  }
+  manager.change_logger.log_change({open_write_set(), AnnotationKind::kChange, bytes});
+}
+
 void RowWriter::require_commit_record() {
   if (WriteList* list = task_.find_write_list()) return list->add_write_set();
   open_write_set();

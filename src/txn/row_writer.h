@@ -69,6 +69,11 @@ class RowWriter {
     write_entry(WriteKind::kEraseKeepingVersion, tree_id, key, {});
   }
 
+  // For logical replication: see ChangeLogger. Each change follows the descriptions that it names,
+  // and shares the outcome of the command's writes.
+  void log_description(const LoggedDescriptionPtr& description);
+  void log_change(std::string_view bytes);
+
   // Returns a new id for a tree, a counter or a catalog object. A rollback drops its data.
   TreeId allocate_id();
   void set_id_source(IdSource* source) { id_source_ = source; }

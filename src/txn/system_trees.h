@@ -9,6 +9,7 @@ inline constexpr TreeId kCatalogTree{1};
 inline constexpr TreeId kDeferredCheckTree{2};
 inline constexpr TreeId kCommitOutcomeTree{3};
 inline constexpr TreeId kDecisionTree{4};      // See commit_decisions.h.
+inline constexpr TreeId kSubscriptionTree{5};  // See sql/catalog/subscriptions.h.
 inline constexpr TreeId kNotificationTree{6};  // See sql/notifications.h.
 inline constexpr TreeId kMovedRowTree{7};      // See RowTracker.
 

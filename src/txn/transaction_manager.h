@@ -9,6 +9,7 @@
 #include "common/temporary_space.h"
 #include "distributed/wait_graph.h"
 #include "txn/attempt_table.h"
+#include "txn/change_logger.h"
 #include "txn/lock_table.h"
 #include "txn/system_trees.h"
 #include "txn/version_store.h"
@@ -17,6 +18,7 @@
 namespace holdfast {
 
 class HelperPool;
+class SlotManager;
 
 // The transactional state of one node. It belongs to the write thread; see worker_link.h.
 struct TransactionManager {
@@ -85,8 +87,10 @@ struct TransactionManager {
   MemoryBudget memory_budget;
   TemporarySpace temporary_space;
   HelperPool* helpers = nullptr;  // Null if queries do not run in parallel.
+  SlotManager* slots = nullptr;   // Null unless the node is a primary with a WAL.
   mutable MemoryCharge memory_charge{memory_budget};
   VersionStore versions;
+  ChangeLogger change_logger{versions};
   LockTable locks;
   AttemptTable attempts;
   absl::btree_set<SessionId> sessions_past_index_gates;  // See IndexGatePassage.

@@ -90,9 +90,12 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
             prepared_.cancel_action(abort.session_id);
           },
           [&](const RecoveryRecord& recovery) {
-            if (transaction_ids_.abandons_history(recovery))
+            if (transaction_ids_.abandons_history(recovery)) {
               apply_counter({kAbandonedHistoryCounter,
                              get_counter(kAbandonedHistoryCounter).value_or(0) + 1});
+              slots_.invalidate_slots();
+            }
+            slots_.apply_recovery();
             transaction_ids_.apply_recovery(recovery);
             prepared_.cancel_all_actions();
           },
@@ -103,6 +106,7 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
           [&](const PreparedLocksRecord& locks) { prepared_.store_locks(locks); },
           [&](const DecisionRecord& decision) { prepared_.claim_transaction(decision); },
           [](const AnnotationRecord&) {},
+          [&](const SlotRecord& slot) { slots_.store_slot(slot.name, slot.encoded_slot); },
       },
       record);
 }

@@ -19,6 +19,7 @@
 #include "txn/data_records.h"
 #include "txn/entry_assembler.h"
 #include "txn/prepared_transaction_table.h"
+#include "txn/slot_table.h"
 #include "txn/snapshot.h"
 #include "txn/snapshot_expiry.h"
 #include "txn/system_trees.h"
@@ -91,6 +92,7 @@ class VersionStore {
   void append_prepared_locks(const PreparedLocksRecord& record) { emit_record(record); }
   void append_decision(const DecisionRecord& record) { emit_record(record); }
   void append_annotation(const AnnotationRecord& record) { emit_record(record); }
+  void store_slot(const SlotRecord& record) { emit_record(record); }
   // Returns the LSN before that of the frame being built.
   [[nodiscard]] Lsn get_sealed_lsn() const { return get_predecessor(writer_->get_lsn()); }
   // Precondition: the transaction has a write set.
@@ -160,6 +162,7 @@ class VersionStore {
   [[nodiscard]] bool has_pending_rollbacks() const { return cleaner_.is_rolling_back(); }
   [[nodiscard]] const TransactionTable& get_table() const { return table_; }
   [[nodiscard]] const TransactionIdTable& get_transaction_ids() const { return transaction_ids_; }
+  [[nodiscard]] const SlotTable& get_slot_table() const { return slots_; }
   [[nodiscard]] const PreparedTransactionTable& get_prepared_transactions() const {
     return prepared_;
   }
@@ -248,6 +251,7 @@ class VersionStore {
   Duration clock_lead_{};
   TransactionIdTable transaction_ids_;
   PreparedTransactionTable prepared_;
+  SlotTable slots_;
   SharedState shared_state_;
   // Guards `state_.counters` and the next two members.
   alignas(kFalseSharingSize) mutable Latch counter_latch_;

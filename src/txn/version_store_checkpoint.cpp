@@ -20,6 +20,7 @@ using BytePrepender = std::function<void(std::string_view)>;
 // A restore copies the state without decoding it, so the state names its own version. That of
 // version 1 starts with a write id, which is never 0.
 constexpr std::string_view kVersion2Prefix("\0\2", 2);
+constexpr std::string_view kVersion3Prefix("\0\3", 2);
 constexpr std::size_t kRecordGroupSize = std::size_t{64} << 10;
 
 // An undo log can be read only forward, so its records are passed in groups, last group first.
@@ -66,17 +67,19 @@ void prepend_prepared_transaction(Scheduler& scheduler, const PreparedTransactio
   prepend_bytes(encode_value<PreparedHeader>(transaction));
 }
 
-// Removes kVersion2Prefix from `checkpoint`, and returns whether it had that prefix.
-bool remove_version_prefix(std::string_view& checkpoint) {
-  const bool has_prefix = checkpoint.starts_with(kVersion2Prefix);
-  if (has_prefix) checkpoint.remove_prefix(kVersion2Prefix.size());
-  return has_prefix;
+// Removes the prefix from `checkpoint`, and returns the version.
+int remove_version_prefix(std::string_view& checkpoint) {
+  const bool is_version_3 = checkpoint.starts_with(kVersion3Prefix);
+  if (!is_version_3 && !checkpoint.starts_with(kVersion2Prefix)) return 1;
+  checkpoint.remove_prefix(kVersion2Prefix.size());
+  return is_version_3 ? 3 : 2;
 }
 
 }  // namespace
 
 // Format:
-// 1. kVersion2Prefix, ScalarState and OutcomeState.
+// 1. kVersion2Prefix, ScalarState and OutcomeState. With kVersion3Prefix, the replication slots
+//    follow.
 // 2. For each prepared transaction its header, its chunk count and its lock chunks.
 // 3. For each write set its header, its record count and its undo records. Those of a published
 //    write set only name the keys that may have a tombstone.
@@ -86,9 +89,13 @@ bool remove_version_prefix(std::string_view& checkpoint) {
 MetadataSerializer VersionStore::capture_checkpoint() {
   std::vector<PreparedTransaction> prepared = prepared_.copy_transactions();
   OutcomeState outcomes{last_timestamp_, transaction_ids_.get_state(), prepared.size()};
-  return [this, prefix = std::string(kVersion2Prefix) + encode_value(copy_scalar_state()),
-          outcomes = std::move(outcomes), prepared = std::move(prepared),
-          end_id = state_.next_write_id, capture = table_.start_capture(),
+  const bool has_slots = !slots_.get_slots().empty();
+  return [this,
+          prefix = std::string(has_slots ? kVersion3Prefix : kVersion2Prefix) +
+                   encode_value(copy_scalar_state()),
+          slots = slots_.encode_slots(), outcomes = std::move(outcomes),
+          prepared = std::move(prepared), end_id = state_.next_write_id,
+          capture = table_.start_capture(),
           assembler = assembler_](const BytePrepender& prepend_bytes) {
     table_.visit_write_sets(end_id, [&](const std::shared_ptr<WriteSet>& write_set) {
       table_.capture_write_set(*write_set);
@@ -108,6 +115,7 @@ MetadataSerializer VersionStore::capture_checkpoint() {
     for (const PreparedTransaction& transaction : boost::adaptors::reverse(prepared)) {
       prepend_prepared_transaction(scheduler_, transaction, prepend_bytes);
     }
+    if (!slots.empty()) prepend_bytes(encode_value(slots));
     prepend_bytes(encode_value(outcomes));
     prepend_bytes(prefix);
   };
@@ -135,11 +143,15 @@ void VersionStore::restore_outcome_state(ChunkedDecoder& decoder) {
 }
 
 void VersionStore::restore_checkpoint(std::string_view checkpoint) {
-  const bool has_outcome_state = remove_version_prefix(checkpoint);
+  const int version = remove_version_prefix(checkpoint);
   ChunkedDecoder decoder(
       checkpoint, [this](std::size_t min_size) { return pages_.take_opened_metadata(min_size); });
   state_ = decoder.read_value<ScalarState>();
-  if (has_outcome_state) restore_outcome_state(decoder);
+  if (version >= 2) restore_outcome_state(decoder);
+  if (version >= 3) {
+    for (const auto& [name, slot] : decoder.read_value<std::map<std::string, std::string>>())
+      slots_.store_slot(name, slot);
+  }
   restored_sequence_ = get_published_sequence();
   WriteSetList write_sets;
   while (!decoder.is_at_end()) {
@@ -177,7 +189,8 @@ void VersionStore::restore_checkpoint(std::string_view checkpoint) {
 
 void VersionStore::add_to_digest(Digest& digest) {
   cleaner_.wait_until_idle();
-  digest.add_values(copy_scalar_state(), last_timestamp_, transaction_ids_.get_state());
+  digest.add_values(copy_scalar_state(), last_timestamp_, transaction_ids_.get_state(),
+                    slots_.encode_slots());
   for (const PreparedTransaction& transaction : prepared_.copy_transactions()) {
     digest.add_values<PreparedHeader>(transaction);
     digest.add_values(transaction.lock_chunks);

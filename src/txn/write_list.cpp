@@ -23,6 +23,7 @@ void WriteList::reset(SessionId session_id, SavepointNumber savepoint_number) {
   header_ = {.session_id = session_id, .savepoint_number = savepoint_number};
   operations_.clear();
   bytes_.clear();
+  descriptions_.clear();
   buckets_ = {};
   predecessors_.clear();
   last_range_lock_ = command_number_ = next_command_number_ = 0;
@@ -119,6 +120,15 @@ void WriteList::add_write(WriteKind kind, TreeId tree_id, std::string_view key,
   has_changes_ = true;
   written_tree_mask_ |= get_written_tree_bit(tree_id);
   next_command_number_ = command_number_ + 1;
+}
+
+void WriteList::add_description(const LoggedDescriptionPtr& description) {
+  if (std::ranges::find(descriptions_, description) == descriptions_.end())
+    descriptions_.push_back(description);
+}
+
+void WriteList::add_logged_change(std::string_view bytes) {
+  add_operation(Kind::kLogChange, 0, {}, {LockTarget::Kind::kKey, {}, bytes}, 1);
 }
 
 void WriteList::add_write_set() {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/latch.h"
+#include "txn/change_logger.h"
 #include "txn/lock_request.h"
 #include "txn/version_resolver.h"
 
@@ -40,7 +41,7 @@ class WriteList {
   static constexpr WriteId kFirstWriteId{std::uint64_t{1} << 62};
 
   struct Operation {
-    enum class Kind : std::uint8_t { kLock, kRead, kWrite, kOpenWriteSet };
+    enum class Kind : std::uint8_t { kLock, kRead, kWrite, kOpenWriteSet, kLogChange };
 
     Kind kind;
     std::uint8_t mode;  // A LockMode, a ReadMode or a WriteKind.
@@ -71,7 +72,7 @@ class WriteList {
   void reset(SessionId session_id, SavepointNumber savepoint_number);
   [[nodiscard]] Header& edit_header() { return header_; }
 
-  // These four throw WriteListAbandoned if the list would take too long to apply in one step.
+  // These throw WriteListAbandoned if the list would take too long to apply in one step.
   // Precondition: `request` has transaction scope and the list's savepoint number.
   void add_lock(const LockRequest& request, WaitPolicy policy);
   // `entry_count` is the approximate number of entries in `target`.
@@ -80,6 +81,9 @@ class WriteList {
                  bool is_locked);
   // Gives the transaction a commit record, even if the list has no write.
   void add_write_set();
+  // See RowWriter for these two. Precondition: the command has a write.
+  void add_description(const LoggedDescriptionPtr& description);
+  void add_logged_change(std::string_view bytes);
 
   // A *claim* makes other lists skip a row that this one is about to lock. None may follow a
   // request that could keep the statement from getting to the row.
@@ -122,6 +126,9 @@ class WriteList {
   [[nodiscard]] const Header& get_header() const { return header_; }
   [[nodiscard]] std::span<const Operation> get_operations() const { return operations_; }
   [[nodiscard]] std::string_view get_bytes() const { return bytes_; }
+  [[nodiscard]] std::span<const LoggedDescriptionPtr> get_descriptions() const {
+    return descriptions_;
+  }
   // In units of the write thread's time for one entry of a read range.
   [[nodiscard]] std::size_t get_cost() const { return cost_; }
   [[nodiscard]] std::string_view get_key(const Operation& operation) const {
@@ -170,6 +177,7 @@ class WriteList {
   Header header_;
   std::vector<Operation> operations_;
   std::string bytes_;
+  std::vector<LoggedDescriptionPtr> descriptions_;
 
   // A hash table of the writes and of the locks on single keys, chained through `predecessors_`.
   alignas(kFalseSharingSize) std::array<OperationNumber, kBucketCount> buckets_{};

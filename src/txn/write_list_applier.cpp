@@ -114,6 +114,13 @@ class ListApplier {
     return pages.visit_resident_entries(read.tree_id, target.begin, check_entry) && is_current;
   }
 
+  void log_change(const Operation& change) HOLDFAST_ON_WRITE_THREAD {
+    for (const LoggedDescriptionPtr& description : list_.get_descriptions())
+      manager_.change_logger.log_description(*description);
+    manager_.change_logger.log_change(
+        {writer_.open_write_set(), AnnotationKind::kChange, list_.get_value(change)});
+  }
+
   // An error, such as a full disk, recurs when the statement runs again.
   [[nodiscard]] bool try_apply_writes() HOLDFAST_ON_WRITE_THREAD {
     try {
@@ -121,6 +128,7 @@ class ListApplier {
       std::uint16_t command_number = 0;
       for (const Operation& operation : list_.get_operations()) {
         if (operation.kind == Operation::Kind::kOpenWriteSet) writer_.open_write_set();
+        if (operation.kind == Operation::Kind::kLogChange) log_change(operation);
         if (operation.kind != Operation::Kind::kWrite) continue;
         if (std::exchange(command_number, operation.command_number) != operation.command_number)
           writer_.advance_command();

@@ -8,6 +8,7 @@
 #include "sql/binder/domain_lowering.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/stored_expressions.h"
+#include "sql/catalog/logged_changes.h"
 #include "sql/resolver/resolver.h"
 
 namespace holdfast::sql {
@@ -89,6 +90,7 @@ WritePlan bind_single_table(TablePtr table, const BindingContext& context) {
     plan.triggers.back().condition = condition.expression;
     plan.slot_count = std::max(plan.slot_count, condition.slot_count);
   }
+  plan.logging = make_logging_plan(table, context.catalog);
   plan.table = std::move(table);
   add_ancestor_references(plan, context.catalog);
   return plan;

@@ -14,6 +14,8 @@
 
 namespace holdfast::sql {
 
+struct LoggingPlan;
+
 struct StandaloneExpression {
   ExpressionPtr expression;
   Slot slot_count = 0;
@@ -83,6 +85,7 @@ struct WritePlan {
   std::map<ObjectId, BoundPartitioning> partitionings;
   // By table id: the tables that store the rows, unless the table alone does.
   std::map<ObjectId, std::shared_ptr<const WritePlan>> member_plans;
+  std::shared_ptr<const LoggingPlan> logging;  // Null unless the table is published.
 };
 
 using WritePlanPtr = std::shared_ptr<const WritePlan>;

@@ -5,6 +5,8 @@
 #include "common/numbered_fields.h"
 #include "common/sql_error.h"
 #include "sql/catalog/dependency_entries.h"
+#include "sql/catalog/logged_changes.h"
+#include "sql/catalog/publications.h"
 #include "sql/catalog/role_defaults.h"
 #include "sql/catalog/routine_definition.h"
 
@@ -188,6 +190,14 @@ constexpr std::tuple kNumberedFields<PolicyDefinition>{
 };
 
 template <>
+constexpr std::tuple kNumberedFields<PublicationMember>{
+    Field{1, &PublicationMember::id},
+    Field{2, &PublicationMember::publication_id},
+    Field{3, &PublicationMember::columns},
+    Field{4, &PublicationMember::filter},
+};
+
+template <>
 constexpr std::tuple kNumberedFields<TableDefinition>{
     Field{1, &TableDefinition::id},
     Field{2, &TableDefinition::schema},
@@ -214,6 +224,9 @@ constexpr std::tuple kNumberedFields<TableDefinition>{
     Field{43, &TableDefinition::partition_strategy},
     Field{44, &TableDefinition::partition_keys},
     Field{45, &TableDefinition::is_unpopulated},
+    Field{60, &TableDefinition::publications},
+    Field{61, &TableDefinition::replica_identity},
+    Field{62, &TableDefinition::replica_identity_index_id},
 };
 
 template <>
@@ -290,9 +303,37 @@ constexpr std::tuple kNumberedFields<RoutineDefinition>{
 
 template <>
 constexpr std::tuple kNumberedFields<RoleDefinition>{
-    Field{1, &RoleDefinition::id},         Field{2, &RoleDefinition::name},
-    Field{3, &RoleDefinition::can_log_in}, Field{4, &RoleDefinition::is_administrator},
-    Field{5, &RoleDefinition::verifier},   Field{6, &RoleDefinition::privileges},
+    Field{1, &RoleDefinition::id},
+    Field{2, &RoleDefinition::name},
+    Field{3, &RoleDefinition::can_log_in},
+    Field{4, &RoleDefinition::is_administrator},
+    Field{5, &RoleDefinition::verifier},
+    Field{6, &RoleDefinition::privileges},
+    Field{50, &RoleDefinition::can_replicate},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<PublicationDefinition>{
+    Field{1, &PublicationDefinition::id},
+    Field{2, &PublicationDefinition::name},
+    Field{3, &PublicationDefinition::has_all_tables},
+    Field{4, &PublicationDefinition::member_ids_by_schema_id},
+    Field{5, &PublicationDefinition::events},
+    Field{6, &PublicationDefinition::is_via_root},
+    Field{7, &PublicationDefinition::comment},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<DescribedPublication>{
+    Field{1, &DescribedPublication::name},   Field{2, &DescribedPublication::events},
+    Field{3, &DescribedPublication::level},  Field{4, &DescribedPublication::columns},
+    Field{5, &DescribedPublication::filter},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<TableDescription>{
+    Field{1, &TableDescription::lineage},
+    Field{2, &TableDescription::publications},
 };
 
 template <>
@@ -398,5 +439,9 @@ template std::string encode_catalog_entry(const SessionDefaults&);
 template SessionDefaults decode_catalog_entry(std::string_view);
 template std::string encode_catalog_entry(const DefaultPrivileges&);
 template DefaultPrivileges decode_catalog_entry(std::string_view);
+template std::string encode_catalog_entry(const Publications&);
+template Publications decode_catalog_entry(std::string_view);
+template std::string encode_catalog_entry(const TableDescription&);
+template TableDescription decode_catalog_entry(std::string_view);
 
 }  // namespace holdfast::sql

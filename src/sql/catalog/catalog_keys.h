@@ -29,6 +29,8 @@ enum class CatalogKeyKind : char {
   kRole = 'r',               // Name: RoleDefinition.
   kSessionDefaults = 'g',    // SessionDefaults (role_defaults.h).
   kDefaultPrivileges = 'p',  // DefaultPrivileges (role_defaults.h).
+  kPublications = 'P',       // Publications (publications.h).
+  kSubscriptions = 'B',      // Subscriptions (subscriptions.h).
   kSchemaOwner = 'o',        // The RoleId of the schema's owner. Absent: the initial role.
   kMembership = 'F',         // Membership (distribution/membership.h).
   kExtensionSchema = 'X',    // Name of an extension: SchemaDefinition.

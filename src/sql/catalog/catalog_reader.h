@@ -140,6 +140,11 @@ class CatalogReader {
   std::optional<RoleDefinition> find_role(std::string_view name);
   std::vector<RoleDefinition> list_roles();
   RoleId get_schema_owner_id();
+  template <typename Content>
+  std::optional<Content> find_entry(std::string key) {
+    const std::optional<std::string>& value = read_value(std::move(key));
+    return value ? std::optional(decode_catalog_entry<Content>(*value)) : std::nullopt;
+  }
 
   // Restricts the read set to statements to which the same policies apply.
   void record_row_security(const ExecutionContext& context) {

@@ -232,6 +232,14 @@ struct PolicyDefinition {
   std::string comment;
 };
 
+// A table's entry in a publication (publications.h).
+struct PublicationMember {
+  ObjectId id{};
+  ObjectId publication_id{};
+  std::vector<ColumnNumber> columns;  // Sorted. Empty: all.
+  StoredExpression filter;            // May be empty.
+};
+
 // Identifies a foreign key that references a table. It may belong to that same table.
 struct ForeignKeyReference {
   ObjectId table_id{};
@@ -295,6 +303,9 @@ struct TableDefinition {
   std::vector<PolicyDefinition> policies;
   bool has_row_security = false;
   bool forces_row_security = false;  // The policies also apply to the owner.
+  std::vector<PublicationMember> publications;
+  ReplicaIdentity replica_identity = ReplicaIdentity::kDefault;
+  ObjectId replica_identity_index_id = kNoObject;  // The index may have been dropped.
 
   // Returns the constraints that have ids, by name.
   [[nodiscard]] std::map<std::string_view, ObjectId> list_constraints() const;
@@ -379,6 +390,7 @@ struct RoleDefinition {
   bool is_administrator = false;
   std::string verifier;             // In PostgreSQL's text form. Empty: no password is valid.
   PrivilegesByRelation privileges;  // May name relations that have been dropped.
+  bool can_replicate = false;
 };
 
 // Returns whether every table of PostgreSQL has a hidden column `name`, such as xmin.

@@ -15,7 +15,8 @@ void add_entries(const TreeDependencies& dependencies, DependencyEntry dependent
   const auto add_entry = [&](ReferencedKind kind, ObjectId id, ColumnNumber column_number = 0) {
     const bool records_own_column =
         column_number != 0 && (dependent.dependent_kind == DependentKind::kTrigger ||
-                               dependent.dependent_kind == DependentKind::kPolicy);
+                               dependent.dependent_kind == DependentKind::kPolicy ||
+                               dependent.dependent_kind == DependentKind::kPublicationMember);
     if (id < kFirstUserTree || (id == dependent.table_id && !records_own_column)) return;
     dependent.referenced_id = id;
     dependent.referenced_kind = kind;
@@ -83,6 +84,13 @@ std::set<DependencyEntry> list_dependencies(const TableDefinition& table,
                   {.table_id = table.id, .dependent_kind = kPolicy, .dependent_id = policy.id},
                   entries);
     }
+  }
+  for (const PublicationMember& member : table.publications) {
+    TreeDependencies dependencies = collect_dependencies(member.filter, table.id);
+    for (const ColumnNumber number : member.columns) dependencies.columns.emplace(table.id, number);
+    add_part(
+        dependencies,
+        {.table_id = table.id, .dependent_kind = kPublicationMember, .dependent_id = member.id});
   }
   for (const CheckDefinition& check : table.checks) {
     add_expression(check.expression,

@@ -31,8 +31,9 @@ enum class DependentKind : std::uint8_t {
   kIndex = 3,
   kCheck = 4,
   kRoutine = 10,  // Through its signature. `table_id` is the id of the routine.
-  kTrigger = 11,  // These two also have entries for the columns of their own table.
+  kTrigger = 11,  // These three also have entries for the columns of their own table.
   kPolicy = 12,
+  kPublicationMember = 20,
 };
 
 // Its positional encoding is its key, so the order of the fields is stored.

@@ -120,6 +120,11 @@ void drop_not_null(const TableDefinition& table, ColumnDefinition& column) {
     throw_sql_error(sqlstate::kInvalidTableDefinition,
                     fmt::format("column \"{}\" is in a primary key", column.name));
   }
+  if (const IndexDefinition* index = table.find_index(table.replica_identity_index_id);
+      index != nullptr && std::ranges::count(index->referenced_columns, column.number) != 0) {
+    throw_sql_error(sqlstate::kInvalidTableDefinition,
+                    fmt::format("column \"{}\" is in index used as replica identity", column.name));
+  }
   column.is_not_null = false;
   column.not_null = {};
 }

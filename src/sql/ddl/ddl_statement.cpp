@@ -16,6 +16,7 @@
 #include "sql/ddl/extension_ddl.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/partition_ddl.h"
+#include "sql/ddl/publication_ddl.h"
 #include "sql/ddl/role_ddl.h"
 #include "sql/ddl/routine_ddl.h"
 #include "sql/ddl/schema_ddl.h"
@@ -96,6 +97,7 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
           [](const ast::CreateRoutine& node) { return node.command_tag; },
           [](const ast::AlterRoutine& node) { return node.command_tag; },
           [](const ast::DropRoutine& node) { return node.command_tag; },
+          [](const ast::ReplicationChange& node) { return node.command_tag; },
           [](const ast::LockTable&) { return "LOCK TABLE"; },
           [](const ast::Vacuum& vacuum) { return vacuum.is_analyze_only ? "ANALYZE" : "VACUUM"; }},
       statement);
@@ -260,6 +262,8 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
       [&](const ast::CreateRoutine& node) { create_routine(editor, node); },
       [&](const ast::AlterRoutine& node) { alter_routine(editor, node); },
       [&](const ast::DropRoutine& node) { drop_routines(editor, node); },
+      [&](const ast::ChangePublication& node) { change_publication(editor, node); },
+      [&](const ast::ChangeSubscription& node) { throw_unsupported(node.command_tag); },
       [&](const ast::LockTable& node) { lock_tables(editor, node); },
       [&](const ast::Vacuum& node) { check_vacuum_tables(editor, node); }};
   call_with_type_names(context, [&] { std::visit(run_node, statement); });

@@ -313,6 +313,10 @@ class ObjectDropper {
         table.policies.erase(
             std::ranges::find(table.policies, entry.dependent_id, &PolicyDefinition::id));
         return;
+      case DependentKind::kPublicationMember:
+        table.publications.erase(
+            std::ranges::find(table.publications, entry.dependent_id, &PublicationMember::id));
+        return;
       case DependentKind::kIndex:
         return drop_index(table, entry.dependent_id);
       case DependentKind::kCheck:

@@ -33,6 +33,8 @@ std::string describe_dependent(const TableDefinition& table, const DependencyEnt
           "policy {} on {}",
           std::ranges::find(table.policies, entry.dependent_id, &PolicyDefinition::id)->name,
           describe_relation(table.kind, table.name));
+    case DependentKind::kPublicationMember:
+      return "publication of " + describe_relation(table.kind, table.name);
     case DependentKind::kIndex:
       return describe_relation(RelationKind::kIndex, table.find_index(entry.dependent_id)->name);
     case DependentKind::kCheck:

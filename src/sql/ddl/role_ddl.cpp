@@ -67,6 +67,7 @@ void apply_attributes(RoleDefinition& role, const ast::RoleAttributes& attribute
                       const ExecutionContext& context) {
   role.can_log_in = attributes.can_log_in.value_or(role.can_log_in);
   role.is_administrator = attributes.is_administrator.value_or(role.is_administrator);
+  role.can_replicate = attributes.can_replicate.value_or(role.can_replicate);
   if (attributes.password) role.verifier = make_stored_verifier(*attributes.password, context);
 }
 

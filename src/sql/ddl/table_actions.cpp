@@ -234,8 +234,12 @@ class ActionRunner {
   void reject_column_of_view(const ColumnDefinition& column) {
     CatalogReader& catalog = editor_.open_reader();
     for (const DependencyEntry& entry : catalog.list_dependents(table_.id)) {
-      if (entry.dependent_kind != DependentKind::kView || entry.referenced_column != column.number)
-        continue;
+      if (entry.referenced_column != column.number) continue;
+      if (entry.dependent_kind == DependentKind::kPublicationMember) {
+        throw_sql_error(sqlstate::kFeatureNotSupported,
+                        "cannot alter type of a column that a publication names");
+      }
+      if (entry.dependent_kind != DependentKind::kView) continue;
       throw SqlException(
           {.sqlstate = sqlstate::kFeatureNotSupported,
            .message = "cannot alter type of a column used by a view or rule",

@@ -112,8 +112,10 @@ WritePlanPtr bind_storage_plan(CatalogEditor& editor, const TableDefinition& tab
   }
   if (const IndexDefinition* key = table.find_primary_key()) storage.indexes.push_back(*key);
   if (secondary_index != nullptr) storage.indexes.push_back(*secondary_index);
-  return bind_write_plan(std::make_shared<const TableDefinition>(std::move(storage)),
-                         editor.open_binding_context());
+  auto plan = std::make_shared<WritePlan>(*bind_write_plan(
+      std::make_shared<const TableDefinition>(std::move(storage)), editor.open_binding_context()));
+  plan->logging = nullptr;
+  return plan;
 }
 
 void check_not_null(const TableDefinition& table, const ColumnDefinition& column, const Row& row) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/logged_changes.h"
 #include "sql/catalog/partitions.h"
 #include "sql/ddl/partition_ddl.h"
 #include "sql/ddl/pending_checks.h"
@@ -56,6 +57,8 @@ void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
       fire_truncate_triggers(*table, timing, tables, editor.get_context());
   };
   fire_triggers(TriggerTiming::kBefore);
+  log_truncation(tables, {{}, statement.is_cascade, statement.is_restart_identity},
+                 editor.open_reader(), editor.get_access());
   for (TableDefinition* truncated : tables) {
     TableDefinition& table = *truncated;
     replace_trees(editor.get_access(), table);

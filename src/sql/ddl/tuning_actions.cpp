@@ -56,6 +56,16 @@ void check_replica_identity(const TableDefinition& table, const IndexDefinition&
   }
 }
 
+void set_replica_identity(CatalogEditor& editor, TableDefinition& table,
+                          const ast::TuningAction& action) {
+  table.replica_identity = action.replica_identity;
+  table.replica_identity_index_id = kNoObject;
+  if (action.replica_identity != ReplicaIdentity::kIndex) return;
+  const IndexDefinition& index = get_index(editor, table, action.name);
+  check_replica_identity(table, index);
+  table.replica_identity_index_id = index.id;
+}
+
 void check_column_setting(const TableDefinition& table, const ast::TuningAction& action) {
   if (action.name.empty()) throw_unsupported("referring to a table's column by its number");
   const TypeId type = table.get_column(action.name).type_id;
@@ -78,8 +88,8 @@ void check_tuning_action(CatalogEditor& editor, const RelationEntry& relation,
     check_index_statistics(get_index(editor, *table, relation.name), action.column_number);
   } else if (action.kind == kClusterIndex) {
     check_cluster_index(get_index(editor, *table, action.name));
-  } else if (action.kind == kReplicaIdentityIndex) {
-    check_replica_identity(*table, get_index(editor, *table, action.name));
+  } else if (action.kind == kReplicaIdentity) {
+    set_replica_identity(editor, editor.edit_table(table->id), action);
   } else if (action.kind != kRelation && action.kind != kLogging) {
     check_column_setting(*table, action);
   }

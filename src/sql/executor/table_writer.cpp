@@ -10,6 +10,7 @@
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/hierarchy_writer.h"
 #include "sql/executor/row_locking.h"
+#include "sql/executor/row_logger.h"
 #include "sql/index/entry_keys.h"
 #include "sql/index/tokens.h"
 #include "sql/types/format_settings.h"
@@ -48,6 +49,8 @@ TableWriter::TableWriter(WritePlanPtr plan, StatementRuntime& runtime,
   }
   new_entries_.resize(tree_ids_.size());
   new_entries_[0] = {.is_present = true, .is_unique = true};
+  if (plan_->logging && !get_table().is_partitioned())
+    logger_ = std::make_unique<RowLogger>(*plan_->logging, get_table(), format_, runtime);
   if (has_members_ || !plan_->partitionings.empty())
     hierarchy_ = std::make_unique<HierarchyWriter>(*plan_, runtime, foreign_keys);
 }
@@ -71,6 +74,7 @@ Value TableWriter::evaluate_default(ColumnNumber column_number) {
 
 void TableWriter::start_statement(TriggerEvent event,
                                   std::span<const ColumnNumber> assigned_columns) {
+  if (logger_) plan_->logging->check_event(event);
   if (triggers_ != nullptr) triggers_->start_statement(plan_, event, assigned_columns);
 }
 
@@ -132,6 +136,7 @@ void TableWriter::insert_new_entries(std::span<const Value> row) {
   for (std::size_t tree_index = 0; tree_index < tree_ids_.size(); ++tree_index) {
     insert_new_entry(tree_index, row);
   }
+  if (logger_) logger_->log_insert({new_entries_[0].key, new_entries_[0].value});
   if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, {}, new_entries_[0].key, row);
 }
 
@@ -166,6 +171,7 @@ std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
        ++tree_index) {
     insert_new_entry(tree_index, row);
   }
+  if (logger_) logger_->log_insert({new_entries_[0].key, new_entries_[0].value});
   if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, {}, new_entries_[0].key, row);
   queue_after_triggers({}, {}, row);
   return std::nullopt;
@@ -254,6 +260,7 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
     insert_new_entry(0, new_row);
     RowTracker::mark_move(access, tree_ids_[0], key, row_entry.key);
   }
+  if (logger_) logger_->log_update(key, old_row, {row_entry.key, row_entry.value}, new_row);
 
   for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {
     const IndexEntry& new_entry = new_entries_[tree_index];
@@ -292,6 +299,7 @@ void TableWriter::delete_row(std::string_view key, std::span<const Value> old_ro
   if (ExecutionContext& context = runtime_.get_context(); context.distribution != nullptr)
     forward_change(get_table(), {}, {.table_id = get_table().id, .old_key = key}, context);
   access.get_writer().erase_entry(tree_ids_[0], key);
+  if (logger_) logger_->log_delete(key, old_row);
   load_row_if_needed(old_row);
   for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {
     encode_index_entry(get_index_of_tree(tree_index), key, old_row, old_entry_);

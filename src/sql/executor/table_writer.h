@@ -15,6 +15,7 @@ namespace holdfast::sql {
 
 class ForeignKeyEnforcer;
 class HierarchyWriter;
+class RowLogger;
 class TriggerQueue;
 
 // Writes the rows of one table, maintains its indexes and enforces its constraints.
@@ -159,6 +160,7 @@ class TableWriter {
   std::vector<IndexEntry> new_entries_;
   IndexEntry old_entry_;
   Row key_values_;
+  std::unique_ptr<RowLogger> logger_;           // Null unless the table is published.
   std::unique_ptr<HierarchyWriter> hierarchy_;  // Null unless other tables are involved.
   bool has_members_ = plan_->table->is_partitioned() || !plan_->member_plans.empty();
 };

@@ -22,10 +22,10 @@ void check_administrator(const CallContext& context, std::string_view function_n
                         function_name);
 }
 
+// Later frames may be lost, and their LSNs reused, so no subscriber could confirm them.
 Value get_current_lsn(const CallContext& context) {
   DataAccess& access = context.execution->access;
-  return make_lsn_value(access.run_on_write_thread(
-      [&]() HOLDFAST_ON_WRITE_THREAD { return access.get_manager().versions.get_sealed_lsn(); }));
+  return make_lsn_value(get_snapshot_position(access.get_published_sequence()));
 }
 
 Value create_restore_point(std::string_view name, const CallContext& context) {
@@ -34,7 +34,8 @@ Value create_restore_point(std::string_view name, const CallContext& context) {
     throw_formatted_error(sqlstate::kInvalidParameterValue,
                           "value too long for restore point (maximum {} characters)", kMaxNameSize);
   }
-  return make_lsn_value(context.execution->session.create_restore_point(name));
+  return make_lsn_value(
+      get_frame_end_position(context.execution->session.create_restore_point(name)));
 }
 
 bool reload_configuration(const CallContext& context) {
@@ -58,7 +59,7 @@ Value convert_numeric_to_lsn(const Value& number) {
   std::uint64_t position = 0;
   if (!absl::SimpleAtoi(digits, &position))
     throw_sql_error(sqlstate::kInvalidParameterValue, "pg_lsn out of range");
-  return make_lsn_value(Lsn{position});
+  return make_lsn_value(LogPosition{position});
 }
 
 template <auto kOperator>
@@ -71,7 +72,9 @@ Value move_lsn(const Value& lsn, const Value& distance) {
 void add_administration_functions(FunctionBuilder& builder) {
   using enum TypeId;
   constexpr Volatility kVolatile = Volatility::kVolatile;
-  builder.add_function("pg_current_wal_lsn", {}, kPgLsn, call_adapted<get_current_lsn>, kVolatile);
+  for (const char* name :
+       {"pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_current_wal_insert_lsn"})
+    builder.add_function(name, {}, kPgLsn, call_adapted<get_current_lsn>, kVolatile);
   builder.add_function("pg_create_restore_point", {kText}, kPgLsn,
                        call_adapted<create_restore_point>, kVolatile);
   builder.add_function("pg_reload_conf", {}, kBool, call_adapted<reload_configuration>, kVolatile);

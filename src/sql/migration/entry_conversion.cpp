@@ -149,6 +149,8 @@ std::string convert_entry_value(CatalogKeyKind kind, std::string_view released_v
     case kRoutineName:
     case kRoutine:
     case kMembership:
+    case kPublications:
+    case kSubscriptions:
       break;
   }
   HOLDFAST_UNREACHABLE();

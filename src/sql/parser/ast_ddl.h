@@ -4,6 +4,7 @@
 
 #include <map>
 #include "sql/parser/ast_query.h"
+#include "sql/parser/ast_replication.h"
 #include "sql/parser/ast_roles.h"
 #include "sql/parser/ast_schemas.h"
 #include "sql/parser/ast_triggers.h"
@@ -283,11 +284,12 @@ struct TuningAction {
     kToastedColumn,  // A storage mode or compression method for values of variable length.
     kStatistics,
     kClusterIndex,
-    kReplicaIdentityIndex,
+    kReplicaIdentity,  // This one has an effect.
   };
   Kind kind;
   std::string name;       // Of the column or the index.
   int column_number = 0;  // Replaces `name` in ALTER INDEX.
+  ReplicaIdentity replica_identity{};
 };
 
 struct AlterTable {
@@ -364,7 +366,8 @@ using DdlStatement =
                  ChangeTableRule, EnableTableRules, CreateRole, AlterRole, DropRole, Grant,
                  CreateSchema, DropSchema, CommentOnSchema, CreateEnum, AddEnumLabel,
                  RenameEnumLabel, ChangeCast, AlterType, DropType, CommentOnType, SetSchemaOwner,
-                 SetSessionDefault, AlterDefaultPrivileges, ChangeHierarchy, RefreshView, Reindex>;
+                 SetSessionDefault, AlterDefaultPrivileges, ChangeHierarchy, RefreshView,
+                 ChangePublication, ChangeSubscription, Reindex>;
 
 }  // namespace ast
 }  // namespace holdfast::sql

@@ -15,6 +15,7 @@ using RoleName = std::optional<std::string>;
 struct RoleAttributes {
   std::optional<bool> can_log_in;
   std::optional<bool> is_administrator;
+  std::optional<bool> can_replicate;
   std::optional<std::string> password;  // Plaintext or a SCRAM verifier. Empty removes it.
 };
 

@@ -171,10 +171,8 @@ Value get_column_comment(Arguments arguments, const CallContext& context) {
 // Describes a kind of object that cannot exist, so that every OID is unknown.
 Value describe_absent_object(Arguments /*arguments*/, const CallContext& /*context*/) { return {}; }
 
-Value export_snapshot(Arguments /*arguments*/, const CallContext& /*context*/) {
-  throw SqlException({.sqlstate = sqlstate::kFeatureNotSupported,
-                      .message = "exporting a snapshot is not supported",
-                      .hint = "Run pg_dump without --jobs."});
+Value export_snapshot(Arguments /*arguments*/, const CallContext& context) {
+  return Value::from_string(context.execution->session.export_snapshot());
 }
 
 // Splits each element of the form name=value.
@@ -196,10 +194,6 @@ std::unique_ptr<RowGenerator> list_options(Arguments arguments, const CallContex
 }
 
 // There is no logical replication.
-Value is_publishable(Arguments /*arguments*/, const CallContext& /*context*/) {
-  return Value::from_bool(false);
-}
-
 std::unique_ptr<RowGenerator> list_keywords(Arguments /*arguments*/,
                                             const CallContext& /*context*/) {
   return make_row_generator([index = 0](std::span<Value> row) mutable {
@@ -241,7 +235,6 @@ FunctionTable make_catalog_functions() {
 
               {"pg_get_ruledef", {kOid, kBool}, kText, describe_absent_object, kStable},
               {"pg_get_statisticsobjdef_columns", {kOid}, kText, describe_absent_object, kStable},
-              {"pg_relation_is_publishable", {kRegclass}, kBool, is_publishable, kStable},
               {.name = "pg_options_to_table",
                .parameter_types = {kTextArray},
                .result_type = kRecord,

@@ -1,4 +1,5 @@
 #include "sql/system_catalog/comments.h"
+#include "sql/catalog/publications.h"
 #include "sql/types/enum_type.h"
 
 namespace holdfast::sql {
@@ -42,6 +43,8 @@ std::vector<ObjectComment> list_comments(CatalogReader& catalog) {
     for (const TablePtr& type : catalog.list_type_relations(kind))
       comments.push_back({"pg_type", ObjectId{to_integer(make_row_type(type->id))}, type->comment});
   }
+  for (const PublicationDefinition& publication : read_publications(catalog))
+    comments.push_back({"pg_publication", publication.id, publication.comment});
   for (const RoutinePtr& routine : catalog.list_stored_routines())
     comments.push_back({"pg_proc", routine->id, routine->comment});
   std::erase_if(comments, [](const ObjectComment& comment) { return comment.text.empty(); });

@@ -123,6 +123,7 @@ void generate_pg_roles(VirtualScan& scan) {
     scan.emit_row({{"oid", role.id},
                    {"rolname", role.name},
                    {"rolsuper", role.is_administrator},
+                   {"rolreplication", role.can_replicate},
                    {"rolinherit", true},
                    {"rolcanlogin", role.can_log_in},
                    {"rolconnlimit", -1},
@@ -137,6 +138,7 @@ void generate_pg_user(VirtualScan& scan) {
     scan.emit_row({{"usename", role.name},
                    {"usesysid", role.id},
                    {"usesuper", role.is_administrator},
+                   {"userepl", role.can_replicate},
                    {"passwd", "********"},
                    {"useconfig", settings_by_role[role.id]}});
   }

@@ -90,6 +90,8 @@ ObjectAddress make_dependent_address(const TableDefinition& table, const Depende
       return {"pg_trigger", entry.dependent_id};
     case DependentKind::kPolicy:
       return {"pg_policy", entry.dependent_id};
+    case DependentKind::kPublicationMember:
+      return {"pg_publication_rel", entry.dependent_id};
     case DependentKind::kIndex:
       return {"pg_class", entry.dependent_id};
     case DependentKind::kCheck:

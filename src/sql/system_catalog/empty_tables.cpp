@@ -30,12 +30,6 @@ VirtualTableSources get_empty_sources() {
       {2753, "pg_opfamily", nullptr,
        "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid"},
 
-      {6104, "pg_publication", nullptr,
-       "oid:oid pubname:name pubowner:oid puballtables:bool pubinsert:bool pubupdate:bool "
-       "pubdelete:bool pubtruncate:bool pubviaroot:bool"},
-      {6237, "pg_publication_namespace", nullptr, "oid:oid pnpubid:oid pnnspid:oid"},
-      {6106, "pg_publication_rel", nullptr,
-       "oid:oid prpubid:oid prrelid:oid prqual:pg_node_tree? prattrs:int2vector?"},
       {12008, "pg_seclabels", nullptr,
        "objoid:oid classoid:oid objsubid:int4 provider:text label:text"},
       {3592, "pg_shseclabel", nullptr, "objoid:oid classoid:oid provider:text label:text"},

@@ -193,6 +193,7 @@ void generate_pg_index(VirtualScan& scan) {
                      {"indnullsnotdistinct", index.has_equal_nulls},
                      {"indisexclusion", index.has_exclusion() && !index.is_deferrable_key},
                      {"indisprimary", index.is_primary},
+                     {"indisreplident", index.id == table->replica_identity_index_id},
                      {"indimmediate", !index.is_deferrable},
                      {"indisvalid", is_index_complete(*table, index, scan.catalog)},
                      {"indisready", true},

@@ -4,6 +4,7 @@
 #include <array>
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/publications.h"
 #include "sql/catalog/sequences.h"
 #include "sql/catalog/user_types.h"
 #include "sql/system_catalog/definition_text.h"
@@ -118,7 +119,9 @@ void emit_class(VirtualScan& scan, const RelationEntry& entry, const TableDefini
        {"relforcerowsecurity", table != nullptr && table->forces_row_security},
        {"relhastriggers", table != nullptr && has_triggers(*table)},
        {"relispopulated", table == nullptr || !table->is_unpopulated},
-       {"relreplident", entry.kind == RelationKind::kTable ? "d" : "n"},
+       {"relreplident",
+        std::string(1,
+                    entry.kind == RelationKind::kTable ? get_replica_identity_code(*table) : 'n')},
        {"relacl",
         scan.is_column_used("relacl")
             ? scan.make_object_acl(entry.kind == RelationKind::kSequence ? "s" : "r", entry.id)

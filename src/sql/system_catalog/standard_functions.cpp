@@ -8,10 +8,12 @@
 #include "sql/functions/routine_calls.h"
 #include "sql/notifications.h"
 #include "sql/planner/planner.h"
+#include "sql/replication_slots.h"
 #include "sql/system_catalog/catalog_functions.h"
 #include "sql/system_catalog/input_functions.h"
 #include "sql/system_catalog/name_functions.h"
 #include "sql/system_catalog/partition_rows.h"
+#include "sql/system_catalog/publication_rows.h"
 #include "sql/system_catalog/role_functions.h"
 #include "sql/system_catalog/routine_functions.h"
 #include "sql/system_catalog/size_functions.h"
@@ -26,7 +28,7 @@ const FunctionRegistry& get_function_registry() {
        make_role_functions(), make_routine_functions(), make_notification_functions(),
        make_trigger_functions(), make_size_functions(), make_routine_call_functions(),
        make_json_record_functions(), make_index_check_functions(), make_distribution_functions(),
-       make_planner_functions()});
+       make_publication_functions(), make_slot_functions(), make_planner_functions()});
   return kRegistry;
 }
 

@@ -5,6 +5,8 @@
 #include "common/check.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/system_catalog/acl_text.h"
+#include "sql/types/datetime.h"
+#include "sql/types/pg_lsn.h"
 
 namespace holdfast::sql {
 namespace {
@@ -79,6 +81,14 @@ Value VirtualScan::make_object_acl(std::string_view kind_code, ObjectId id) {
                          .privileges = {{ObjectId{kPublicSchemaOid}, kUsagePrivilege}}});
   }
   return make_acl(kind_code, get_owner().name, id, grantees_);
+}
+
+Value make_nullable_lsn(LogPosition position) {
+  return position != LogPosition{} ? make_lsn_value(position) : Value();
+}
+
+Value make_nullable_time(std::optional<WallTime> time) {
+  return time ? Value::from_integer(convert_wall_time_to_timestamp(*time)) : Value();
 }
 
 Value make_nullable_text(std::string_view text) {

@@ -92,6 +92,8 @@ VirtualTableSources get_statistics_sources();
 VirtualTableSources get_type_sources();
 
 Value make_nullable_text(std::string_view text);
+Value make_nullable_lsn(LogPosition position);
+Value make_nullable_time(std::optional<WallTime> time);
 // Returns an array of "name=value", or NULL without `options`.
 Value make_option_array(const std::map<std::string, std::string>& options);
 std::vector<ColumnNumber> get_key_columns(const IndexDefinition& index);

@@ -8,6 +8,7 @@
 #include "common/check.h"
 #include "sql/catalog/sequences.h"
 #include "sql/system_catalog/information_schema.h"
+#include "sql/system_catalog/publication_rows.h"
 #include "sql/system_catalog/virtual_scan.h"
 #include "sql/types/type_info.h"
 
@@ -55,6 +56,7 @@ const VirtualCatalog& get_virtual_catalog() {
              get_empty_sources(),
              get_index_sources(),
              get_partition_sources(),
+             get_publication_sources(),
              get_information_schema_constraint_sources(),
              get_information_schema_relation_sources(),
              get_refusal_sources(),

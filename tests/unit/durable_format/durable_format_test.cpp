@@ -25,6 +25,7 @@
 #include "txn/commit_decisions.h"
 #include "txn/data_records.h"
 #include "txn/prepared_transaction_table.h"
+#include "txn/slot_table.h"
 #include "txn/system_trees.h"
 #include "txn/table_lock_key.h"
 #include "txn/transaction_id_table.h"
@@ -75,6 +76,8 @@ TEST(DurableFormatTest, PinsWalRecords) {
   constexpr TreeId kTreeId{16390};
   constexpr TransactionId kTransactionId{5000};
   constexpr WallTime kTime(std::chrono::seconds(1'800'000'000));
+  const std::string encoded_slot =
+      encode_slot({SlotState::kReady, Lsn{7}, LogPosition{9}, kSessionId, true, 11});
   const std::pair<std::string_view, DataRecord> records[] = {
       {"write_set",
        WriteSetRecord{
@@ -120,6 +123,7 @@ TEST(DurableFormatTest, PinsWalRecords) {
            .session_id = kSessionId, .holder_id = kFirstHolderId, .decision = Decision::kRollback}},
       {"annotation",
        AnnotationRecord{.write_id = kWriteId, .kind = AnnotationKind{3}, .bytes = "old key"}},
+      {"slot", SlotRecord{.name = "feed", .encoded_slot = encoded_slot}},
   };
   for (const auto& [name, record] : records) {
     expect_golden_encoding(fmt::format("wal/{}", name), record);

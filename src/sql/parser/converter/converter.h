@@ -120,6 +120,11 @@ class Converter {
 
   // extensions.cpp
   static std::optional<ast::DdlStatement> convert_extension_statement(const Node& node);
+  // replication.cpp
+  std::optional<ast::DdlStatement> convert_replication_statement(const Node& node);
+  static std::optional<ast::DdlStatement> convert_replication_object_change(const Node& node);
+  void convert_published_objects(const List* objects, ast::ChangePublication& change);
+
   // routines.cpp
   std::optional<StatementNode> convert_routine_statement(const Node& node);
   std::optional<ast::AlterRoutine> convert_alter_routine(const Node& node) const;

@@ -19,8 +19,6 @@ void reject_unless_default(const DefElem& option) {
     reject_feature_if(get_option_text(option) != "-1", "CONNECTION LIMIT");
   } else if (name == "validUntil") {
     reject_feature_if(get_option_text(option) != "infinity", "VALID UNTIL");
-  } else if (name == "isreplication") {
-    reject_feature_if(get_option_flag(option), "the role attribute REPLICATION");
   } else if (name == "createdb" || name == "createrole" || name == "bypassrls") {
     reject_feature_if(get_option_flag(option), "the role attribute " + absl::AsciiStrToUpper(name));
   } else {
@@ -46,6 +44,8 @@ ast::RoleAttributes convert_role_attributes(const List* options) {
       attributes.password = option->arg == nullptr ? "" : get_option_text(*option);
     } else if (name == "canlogin") {
       attributes.can_log_in = get_option_flag(*option);
+    } else if (name == "isreplication") {
+      attributes.can_replicate = get_option_flag(*option);
     } else if (name == "superuser") {
       attributes.is_administrator = get_option_flag(*option);
     } else {

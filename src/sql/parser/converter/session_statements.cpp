@@ -89,7 +89,10 @@ SessionCommand convert_set_statement(const VariableSetStmt& statement) {
   const std::string name = absl::AsciiStrToLower(copy_string(statement.name));
   reject_feature_if(statement.kind == VAR_SET_CURRENT, "SET FROM CURRENT");
   if (statement.kind == VAR_SET_MULTI) {
-    reject_feature_if(name == "transaction snapshot", "SET TRANSACTION SNAPSHOT");
+    if (name == "transaction snapshot") {
+      return SetTransactionCommand{.snapshot_name =
+                                       get_elements<A_Const>(statement.args)[0]->val.sval.sval};
+    }
     return SetTransactionCommand{convert_transaction_modes(statement.args), name != "transaction"};
   }
   return convert_assignment(statement);

@@ -81,6 +81,7 @@ Converter::StatementNode Converter::convert_statement_node(const Node& node) {
     }
     default:
       if (auto statement = convert_session_statement(node)) return std::move(*statement);
+      if (auto statement = convert_replication_statement(node)) return std::move(*statement);
       if (auto statement = convert_routine_statement(node)) return std::move(*statement);
       if (auto statement = convert_trigger_statement(node)) return std::move(*statement);
       if (auto statement = convert_extension_statement(node)) return std::move(*statement);

@@ -155,11 +155,12 @@ std::optional<ast::TuningAction> convert_tuning_action(const AlterTableCmd& comm
       return convert_toast_setting(command, "COMPRESSION", {"default", "pglz", "lz4"});
     case AT_ClusterOn:
       return Action{kClusterIndex, command.name};
-    case AT_ReplicaIdentity:
-      if (const char* name = cast_node<ReplicaIdentityStmt>(command.def).name) {
-        return Action{kReplicaIdentityIndex, name};
-      }
-      [[fallthrough]];
+    case AT_ReplicaIdentity: {
+      const auto& identity = cast_node<ReplicaIdentityStmt>(command.def);
+      const char code = identity.identity_type;
+      return Action{kReplicaIdentity, copy_string(identity.name), 0,
+                    code == 'd' ? ReplicaIdentity::kDefault : static_cast<ReplicaIdentity>(code)};
+    }
     case AT_DropCluster:
     case AT_DropOids:
       return Action{kRelation};

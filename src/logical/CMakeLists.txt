@@ -1,0 +1,1 @@
+holdfast_add_library(logical holdfast_sql holdfast_protocol)

@@ -1,0 +1,191 @@
+#include "logical/change_reader.h"
+
+#include "sql/types/pg_lsn.h"
+#include "sql/types/value_errors.h"
+#include "storage/storage_error.h"
+
+namespace holdfast::logical {
+namespace {
+
+constexpr std::size_t kMaxBatchSize = std::size_t{128} << 10;
+constexpr std::size_t kMaxScannedSize = std::size_t{4} << 20;  // By one call.
+// Computing a restart point visits every open transaction.
+constexpr Duration kRestartPointInterval = std::chrono::milliseconds(200);
+
+// Clients expect an id for every transaction. PostgreSQL reserves those below 3.
+std::uint32_t choose_transaction_id(const CommittedTransaction& transaction) {
+  constexpr std::uint32_t kFirstId = 3;
+  const std::uint64_t id = transaction.transaction_id != TransactionId{}
+                               ? to_integer(transaction.transaction_id)
+                               : to_integer(transaction.write_ids.front());
+  return std::max(static_cast<std::uint32_t>(id), kFirstId);
+}
+
+CommittedLogCursor make_start_cursor(const ReplicationSlot& slot) {
+  return {slot.restart_lsn, slot.restart_lsn};
+}
+
+}  // namespace
+
+ChangeReader::ChangeReader(StatementTask& task, SlotManager& slots, std::string slot_name,
+                           StreamPosition position)
+    : slots_(slots),
+      slot_name_(std::move(slot_name)),
+      log_(task.get_scheduler(), slots.get_wal(), make_start_cursor(slots.get_slot(slot_name_))),
+      position_(position),
+      buffer_(task.get_memory_budget()) {}
+
+void ChangeReader::extend_batch(ChangeBatch& batch, StatementTask& task) {
+  batch.is_at_end = false;
+  std::size_t scanned_size = 0;
+  while (!batch.is_at_end && batch.changes.size() < kMaxBatchSize &&
+         scanned_size < kMaxScannedSize) {
+    task.check_interrupts();
+    if (!committed_.empty()) {
+      move_changes(batch, task);
+    } else if (const std::optional<SettledEntry> entry = read_entry()) {
+      scanned_size += entry->entry.payload.size();
+      scanned_lsn_ = entry->entry.position.lsn;
+      store_annotations(*entry, batch);
+      finish_transactions(*entry, task);
+      buffer_.spill_excess(task);
+    } else {
+      scanned_lsn_ = log_.get_settled_lsn();
+      batch.is_at_end = true;
+    }
+  }
+  if (committed_.empty() && get_scanned_position() > position_.commit_position)
+    position_ = {get_scanned_position()};
+  batch.end_position = position_;
+  const TimePoint now = task.get_scheduler().get_loop().get_time();
+  if (scanned_size >= kMaxScannedSize || now >= next_restart_point_time_) add_restart_point(now);
+}
+
+std::optional<SettledEntry> ChangeReader::read_entry() try {
+  std::optional<SettledEntry> entry = log_.read_entry();
+  if (!entry && log_.is_overtaken()) SlotManager::throw_lost_slot(slot_name_);
+  return entry;
+} catch (const CorruptionError& error) {
+  sql::throw_formatted_error(sqlstate::kDataCorrupted, "cannot read the WAL of slot \"{}\": {}",
+                             slot_name_, error.what());
+}
+
+void ChangeReader::store_annotations(const SettledEntry& entry, ChangeBatch& batch) {
+  std::uint64_t change_count = 0;
+  for (auto [write_id, kind, bytes] : entry.annotations) {
+    const LogPosition position = get_change_position(scanned_lsn_, change_count++);
+    if (kind == AnnotationKind::kTableDescription) {
+      if (description_hashes_.insert(Decoder(bytes).read_value<std::uint64_t>()).second)
+        batch.descriptions.push_back(decode_value<LoggedDescription>(bytes));
+    } else if (!log_.has_seen_write_set(write_id)) {
+      continue;
+    } else if (kind == AnnotationKind::kChangeFragment) {
+      fragments_by_write_id_[write_id] += bytes;
+    } else if (kind == AnnotationKind::kChange) {
+      auto fragments = fragments_by_write_id_.extract(write_id);
+      if (fragments) bytes = fragments.mapped() += bytes;
+      buffer_.append_change(ranges_by_write_id_[write_id], {position, bytes});
+    }
+  }
+}
+
+void ChangeReader::finish_transactions(const SettledEntry& entry, StatementTask& task) {
+  const auto release_ranges = [this](const ChangeBuffer::Ranges& ranges) {
+    for (const ChangeBuffer::Range& range : ranges) buffer_.release_range(range);
+  };
+  release_ranges(take_ranges(entry.undone_write_ids, task));
+  std::uint64_t commit_count = 0;
+  for (const CommittedTransaction& transaction : entry.transactions) {
+    const LogPosition position = get_commit_position(scanned_lsn_, commit_count++);
+    ChangeBuffer::Ranges ranges = take_ranges(transaction.write_ids, task);
+    if (ranges.empty() || position < position_.commit_position) {
+      release_ranges(ranges);
+    } else {
+      committed_.push_back(
+          {{position, entry.timestamp.value_or(WallTime()), choose_transaction_id(transaction)},
+           std::move(ranges)});
+    }
+  }
+}
+
+ChangeBuffer::Ranges ChangeReader::take_ranges(std::span<const WriteId> write_ids,
+                                               StatementTask& task) {
+  ChangeBuffer::Ranges ranges;
+  for (const WriteId write_id : write_ids) {
+    fragments_by_write_id_.erase(write_id);
+    if (const auto entry = ranges_by_write_id_.extract(write_id))
+      ranges.insert(ranges.end(), entry.mapped().begin(), entry.mapped().end());
+    task.check_interrupts();
+  }
+  return ranges;
+}
+
+void ChangeReader::move_changes(ChangeBatch& batch, StatementTask& task) {
+  CommittedChanges& changes = committed_.front();
+  // Another reader may have consumed these.
+  const std::uint64_t skipped_size =
+      changes.commit.position == position_.commit_position ? position_.change_offset : 0;
+  const std::size_t start_size = batch.changes.size();
+  while (changes.consumed_range_count < changes.ranges.size() &&
+         batch.changes.size() < kMaxBatchSize) {
+    const ChangeBuffer::Range range = changes.ranges[changes.consumed_range_count++];
+    if (changes.consumed_size + range.size > skipped_size) {
+      batch.changes += buffer_.read_range(range, task)
+                           .substr(skipped_size - std::min(skipped_size, changes.consumed_size));
+    }
+    changes.consumed_size += range.size;
+    buffer_.release_range(range);
+    task.check_interrupts();
+  }
+  const bool is_last = changes.consumed_range_count == changes.ranges.size();
+  batch.parts.push_back({changes.commit, batch.changes.size() - start_size, is_last});
+  position_ = is_last ? StreamPosition{get_successor(changes.commit.position)}
+                      : StreamPosition{changes.commit.position, changes.consumed_size};
+  if (is_last) committed_.pop_front();
+}
+
+void ChangeReader::add_restart_point(TimePoint now) {
+  next_restart_point_time_ = now + kRestartPointInterval;
+  CommittedLogCursor point = log_.get_cursor();
+  point.restart_lsn = ChangeLogger::get_period_start(point.restart_lsn);
+  if (restart_points_.empty() || restart_points_.back().restart_lsn < point.restart_lsn)
+    restart_points_.push_back(point);
+}
+
+void ChangeReader::confirm_position(LogPosition position) {
+  position = std::max(position, slots_.get_slot(slot_name_).confirmed_position);
+  Lsn restart_lsn{};
+  for (; !restart_points_.empty() &&
+         restart_points_.front().returned_lsn <= get_last_complete_frame(position);
+       restart_points_.pop_front()) {
+    restart_lsn = restart_points_.front().restart_lsn;
+  }
+  slots_.advance_slot(slot_name_, position, restart_lsn);
+}
+
+LogPosition skip_changes(StatementTask& task, const std::string& slot_name, LogPosition position) {
+  SlotManager& slots = SlotManager::get_instance(task);
+  const ReplicationSlot slot = slots.acquire_slot(task.get_session_id(), slot_name);
+  try {
+    if (position < slot.confirmed_position) {
+      sql::throw_formatted_error(sqlstate::kObjectNotInPrerequisiteState,
+                                 "cannot advance replication slot to {}, minimum is {}",
+                                 sql::format_lsn(position),
+                                 sql::format_lsn(slot.confirmed_position));
+    }
+    ChangeReader reader(task, slots, slot_name, {position});
+    for (bool is_at_end = false; !is_at_end && reader.get_scanned_position() < position;) {
+      ChangeBatch batch;
+      reader.extend_batch(batch, task);
+      is_at_end = batch.is_at_end;
+    }
+    reader.confirm_position(position);
+  } catch (const SqlException&) {
+    slots.release_slots(task.get_session_id());
+    throw;
+  }
+  slots.release_slots(task.get_session_id());
+  return slots.get_slot(slot_name).confirmed_position;
+}
+
+}  // namespace holdfast::logical
