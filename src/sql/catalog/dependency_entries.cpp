@@ -61,6 +61,7 @@ std::set<DependencyEntry> list_dependencies(const TableDefinition& table,
     add_part(type_dependencies, part);
     add_expression(column.generation_expression, part);
     part.dependent_kind = kDefault;
+    part.dependent_column = column.number;
     add_expression(column.default_expression, part);
   }
   for (const IndexDefinition& index : table.indexes) {

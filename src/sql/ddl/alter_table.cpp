@@ -6,6 +6,7 @@
 
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
+#include "sql/ddl/create_table.h"
 #include "sql/ddl/inheritance.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/table_actions.h"
@@ -124,13 +125,16 @@ void move_relation(CatalogEditor& editor, const RelationEntry& entry, const std:
 
 void set_storage_parameters(CatalogEditor& editor, const RelationEntry& entry,
                             const StorageParameters& changes, LockMode mode) {
-  if (entry.kind != RelationKind::kTable && entry.kind != RelationKind::kIndex) return;
+  if (entry.kind != RelationKind::kTable && entry.kind != RelationKind::kIndex &&
+      entry.kind != RelationKind::kView)
+    return;
   TableDefinition& table = editor.edit_table(entry.table_id, mode);
   StorageParameters& parameters = entry.kind == RelationKind::kIndex
                                       ? edit_index(table, entry.id).storage_parameters
                                       : table.storage_parameters;
   for (const auto& [name, value] : changes) parameters[name] = value;
   std::erase_if(parameters, [](const auto& item) { return item.second.empty(); });
+  check_relation_options(table);
 }
 
 TableDefinition& edit_table_or_view(CatalogEditor& editor, const RelationEntry& entry,
@@ -155,7 +159,12 @@ void alter_table(CatalogEditor& editor, const ast::AlterTable& statement) {
   }
   if (!entry) return;
   if (!statement.actions.empty()) {
-    if (editor.open_reader().get_declared_kind(*entry) != RelationKind::kTable &&
+    const bool sets_view_defaults = entry->kind == RelationKind::kView &&
+                                    std::ranges::all_of(statement.actions, [](const auto& action) {
+                                      return std::holds_alternative<ast::SetColumnDefault>(action);
+                                    });
+    if (!sets_view_defaults &&
+        editor.open_reader().get_declared_kind(*entry) != RelationKind::kTable &&
         entry->kind < RelationKind::kCompositeType)
       throw_wrong_kind(entry->name, RelationKind::kTable);
     run_hierarchy_actions(editor, editor.edit_table(entry->id, mode), statement.actions,
@@ -200,7 +209,7 @@ void set_comment(CatalogEditor& editor, const ast::Comment& statement) {
     TableDefinition& table = edit_table_or_view(editor, entry, kMode);
     declare_not_null_name(editor, table, statement.constraint_name);
     set_constraint_comment(table, statement.constraint_name, statement.text);
-  } else if (entry.kind != statement.kind) {
+  } else if (editor.open_reader().get_declared_kind(entry) != statement.kind) {
     throw_wrong_kind(entry.name, statement.kind);
   } else if (entry.kind == RelationKind::kSequence) {
     editor.edit_sequence(entry.id, kMode).comment = statement.text;

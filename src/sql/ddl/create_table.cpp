@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "sql/binder/definition_binder.h"
+#include "sql/binder/write_target.h"
 #include "sql/catalog/range_types.h"
+#include "sql/catalog/view_options.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/definition_cloning.h"
@@ -16,6 +18,7 @@
 #include "sql/parser/parser.h"
 #include "sql/resolved/deparser.h"
 #include "sql/resolved/dependencies.h"
+#include "sql/resolved/tree_encoding.h"
 #include "sql/types/type_info.h"
 #include "txn/system_trees.h"
 
@@ -111,6 +114,7 @@ void create_table(CatalogEditor& editor, const ast::CreateTable& statement) {
   }
   TableDefinition& table = editor.create_table(name, statement.kind);
   table.storage_parameters = statement.storage_parameters;
+  check_relation_options(table);
   std::vector<ast::ColumnDeclaration> local_columns = statement.columns;
   for (const ast::LikeClause& clause : statement.like_clauses) {
     const std::vector<ast::ColumnDeclaration> copies = list_like_columns(editor, clause);
@@ -183,6 +187,18 @@ void refresh_view(CatalogEditor& editor, const ast::RefreshView& statement) {
   view.is_unpopulated = !statement.has_data;
 }
 
+void check_relation_options(const TableDefinition& relation) {
+  for (const auto& [name, value] : relation.storage_parameters) {
+    const bool is_view_option = name == "check_option" || name.starts_with("security_");
+    if (is_view_option == (relation.kind == RelationKind::kView)) continue;
+    throw_sql_error(sqlstate::kInvalidParameterValue,
+                    fmt::format("unrecognized parameter \"{}\"", name));
+  }
+  if (get_check_option(relation) != CheckOption::kNone &&
+      (relation.view_query.refusal || !is_simple_selection(*decode_query(relation.view_query))))
+    throw_unsupported("WITH CHECK OPTION on a view that is not automatically updatable");
+}
+
 void create_view(CatalogEditor& editor, const ast::CreateView& statement) {
   const ast::RelationName name = editor.qualify_new_name(statement.name);
   ViewQuery definition = define_locked_query(editor, *statement.query);
@@ -197,9 +213,11 @@ void create_view(CatalogEditor& editor, const ast::CreateView& statement) {
   append_query_columns(view, definition.columns, statement.column_names);
   check_view_columns_kept(old_columns, view);
   for (const ColumnDefinition& column : old_columns) {
-    view.get_column(column.number).comment = column.comment;
+    view.get_column(column.number) = column;
   }
   view.view_query = std::move(definition.query);
+  view.storage_parameters = statement.options;
+  check_relation_options(view);
 }
 
 }  // namespace holdfast::sql

@@ -188,6 +188,7 @@ struct CreateView {
   bool is_replace = false;
   std::vector<std::string> column_names;
   QueryPtr query;
+  StorageParameters options;
 };
 
 struct CreateSequence {

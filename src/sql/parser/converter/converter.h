@@ -75,6 +75,7 @@ class Converter {
   ast::Select convert_select_body(const SelectStmt& statement);
   void append_group_keys(const List* list, ast::ExpressionList& keys);
   ast::Insert convert_insert(const InsertStmt& statement);
+  ast::Merge convert_merge(const MergeStmt& statement);
   ast::OnConflict convert_on_conflict(const OnConflictClause& clause, const RangeVar& table);
   void add_subscript_assignment(std::vector<ast::Assignment>& assignments, const ResTarget& target,
                                 const RangeVar& table);

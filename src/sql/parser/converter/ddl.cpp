@@ -188,12 +188,14 @@ ast::CreateIndex Converter::convert_create_index(const IndexStmt& statement) {
 }
 
 ast::CreateView Converter::convert_create_view(const ViewStmt& statement) {
-  reject_feature_if(statement.withCheckOption != NO_CHECK_OPTION, "WITH CHECK OPTION");
-  convert_storage_parameters(statement.options);
   ast::CreateView view{.name = convert_new_relation_name(*statement.view),
                        .is_replace = statement.replace,
                        .column_names = get_strings(statement.aliases),
-                       .query = convert_query(*statement.query)};
+                       .query = convert_query(*statement.query),
+                       .options = convert_storage_parameters(statement.options)};
+  if (statement.withCheckOption != NO_CHECK_OPTION)
+    view.options["check_option"] =
+        statement.withCheckOption == LOCAL_CHECK_OPTION ? "local" : "cascaded";
   reject_feature_if(has_write_or_lock_, "a view that writes or locks rows");
   return view;
 }

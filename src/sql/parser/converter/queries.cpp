@@ -1,6 +1,7 @@
-// Converts SELECT, VALUES, INSERT, UPDATE and DELETE.
+// Converts SELECT, VALUES, INSERT, UPDATE, DELETE and MERGE.
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "sql/parser/converter/converter.h"
@@ -11,6 +12,12 @@ namespace {
 ast::Alias convert_alias(const Alias* alias) {
   if (alias == nullptr) return {};
   return {alias->aliasname, get_strings(alias->colnames)};
+}
+
+ast::Insert::Overriding convert_overriding(OverridingKind kind) {
+  using enum ast::Insert::Overriding;
+  if (kind == OVERRIDING_SYSTEM_VALUE) return kSystemValue;
+  return kind == OVERRIDING_USER_VALUE ? kUserValue : kNone;
 }
 
 LockMode convert_lock_strength(LockClauseStrength strength) {
@@ -71,6 +78,10 @@ ast::QueryPtr Converter::convert_query(const Node& node) {
                                 .returning = convert_select_items(statement.returningList)};
       break;
     }
+    case T_MergeStmt:
+      convert_with_clause(cast_node<MergeStmt>(&node).withClause, *query);
+      query->body = convert_merge(cast_node<MergeStmt>(&node));
+      break;
     default:
       throw_unsupported("a nested statement other than SELECT, VALUES, INSERT, UPDATE or DELETE");
   }
@@ -172,14 +183,10 @@ void Converter::append_group_keys(const List* list, ast::ExpressionList& keys) {
 }
 
 ast::Insert Converter::convert_insert(const InsertStmt& statement) {
-  using Overriding = ast::Insert::Overriding;
-  ast::Insert insert{
-      .table = convert_relation_name(*statement.relation),
-      .alias = convert_alias(statement.relation->alias).name,
-      .overriding = statement.override == OVERRIDING_SYSTEM_VALUE ? Overriding::kSystemValue
-                    : statement.override == OVERRIDING_USER_VALUE ? Overriding::kUserValue
-                                                                  : Overriding::kNone,
-      .returning = convert_select_items(statement.returningList)};
+  ast::Insert insert{.table = convert_relation_name(*statement.relation),
+                     .alias = convert_alias(statement.relation->alias).name,
+                     .overriding = convert_overriding(statement.override),
+                     .returning = convert_select_items(statement.returningList)};
   for (ast::Assignment& target : convert_assignments(statement.cols)) {
     insert.columns.push_back(std::move(target.columns.front()));
   }
@@ -188,6 +195,38 @@ ast::Insert Converter::convert_insert(const InsertStmt& statement) {
     insert.on_conflict = convert_on_conflict(*statement.onConflictClause, *statement.relation);
   }
   return insert;
+}
+
+ast::Merge Converter::convert_merge(const MergeStmt& statement) {
+  ast::Merge merge{.table = convert_relation_name(*statement.relation),
+                   .alias = convert_alias(statement.relation->alias).name,
+                   .from = {convert_from_item(*statement.sourceRelation)},
+                   .where = convert_expression(statement.joinCondition)};
+  std::set<bool> exhausted_cases;
+  for (const MergeWhenClause* source : get_elements<MergeWhenClause>(statement.mergeWhenClauses)) {
+    if (exhausted_cases.contains(source->matched))
+      throw_sql_error(sqlstate::kSyntaxError,
+                      "unreachable WHEN clause specified after unconditional WHEN clause");
+    if (source->condition == nullptr) exhausted_cases.insert(source->matched);
+    ast::MergeClause clause{source->matched, convert_expression(source->condition)};
+    if (source->commandType == CMD_UPDATE) {
+      clause.action =
+          ast::Update{.assignments = convert_assignments(source->targetList, statement.relation)};
+    } else if (source->commandType == CMD_DELETE) {
+      clause.action = ast::Delete{};
+    } else if (source->commandType == CMD_INSERT) {
+      auto& insert = clause.action.emplace<ast::Insert>();
+      insert.overriding = convert_overriding(source->override);
+      for (ast::Assignment& target : convert_assignments(source->targetList))
+        insert.columns.push_back(std::move(target.columns.front()));
+      if (source->values != nullptr) {
+        insert.source = std::make_shared<ast::Query>(
+            ast::Query{.body = ast::Values{{convert_expressions(source->values)}}});
+      }
+    }
+    merge.clauses.push_back(std::move(clause));
+  }
+  return merge;
 }
 
 ast::OnConflict Converter::convert_on_conflict(const OnConflictClause& clause,

@@ -70,6 +70,7 @@ Converter::StatementNode Converter::convert_statement_node(const Node& node) {
     case T_InsertStmt:
     case T_UpdateStmt:
     case T_DeleteStmt:
+    case T_MergeStmt:
       return convert_query(node);
     case T_CopyStmt:
       return convert_copy(cast_node<CopyStmt>(&node));

@@ -24,8 +24,8 @@ struct TuningParameter {
 };
 
 constexpr auto kBooleanParameters = std::to_array<std::string_view>(
-    {"autovacuum_enabled", "autosummarize", "deduplicate_items", "fastupdate", "user_catalog_table",
-     "vacuum_index_cleanup", "vacuum_truncate"});
+    {"autovacuum_enabled", "autosummarize", "deduplicate_items", "fastupdate", "security_barrier",
+     "security_invoker", "user_catalog_table", "vacuum_index_cleanup", "vacuum_truncate"});
 
 constexpr auto kRelationParameters = std::to_array<TuningParameter>({
     {"autovacuum_analyze_scale_factor", 0, 100},
@@ -113,11 +113,14 @@ StorageParameters convert_storage_parameters(const List* options) {
   StorageParameters parameters;
   for (const DefElem* option : get_elements<DefElem>(options)) {
     const std::string name = option->defname;
-    if (name == "security_invoker" || name == "security_barrier" || name == "oids") {
+    if (name == "oids") {
       reject_feature_if(parse_text_value(TypeId::kBool, get_option_text(*option), {}).get_bool(),
-                        "the option " + name);
+                        "the option oids");
     } else if (name == "check_option") {
-      throw_unsupported("the option check_option");
+      const std::string& value = parameters[name] =
+          ascii::convert_to_lower(get_option_text(*option));
+      if (value != "local" && value != "cascaded")
+        throw_invalid_value(name, value, "local or cascaded");
     } else {
       if (std::ranges::count(kBooleanParameters, name) > 0) {
         check_boolean_parameter(*option);
