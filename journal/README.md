@@ -49,6 +49,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Rotating secrets without a restart](reload.md)
 - [Backup](backup.md)
 - [The archive](archive.md)
+- [A replica at another site](remote-site.md)
 
 ## Storage, transactions and scheduling
 

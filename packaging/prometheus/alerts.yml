@@ -1,4 +1,4 @@
-# Example alert rules. They assume that nodes and gateways are scraped under the job "holdfast".
+# Example alert rules. They assume that the nodes and gateways of one site are scraped under the job "holdfast".
 groups:
   - name: holdfast
     rules:
@@ -10,7 +10,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer"
 
       - alert: HoldfastPairCannotCommit
-        expr: max by (pair) (holdfast_in_sync{pair!=""}) == 0
+        expr: max by (pair) (holdfast_in_sync{pair!=""} unless on (instance) holdfast_role{role="replica"} == 1) == 0
         for: 10s
         labels: {severity: critical}
         annotations:
@@ -18,7 +18,7 @@ groups:
           description: "Commits are refused after 5 s. `holdfast status` shows what each node waits for."
 
       - alert: HoldfastPairUnreachable
-        expr: holdfast_gateway_pair_reachable == 0
+        expr: holdfast_gateway_pair_reachable == 0 unless on (pair) holdfast_role{role="replica"} == 1
         for: 10s
         labels: {severity: critical}
         annotations:
@@ -156,6 +156,16 @@ groups:
         annotations:
           summary: "A transaction of pair {{ $labels.pair }} has been prepared for {{ $value | humanizeDuration }}"
           description: "It holds its locks until its transaction manager decides. Find it in pg_prepared_xacts."
+
+      - alert: HoldfastReplicaLag
+        expr: >
+          min by (pair) (holdfast_replica_lag_seconds) > 60
+          or max by (pair) (holdfast_in_sync and on (instance) holdfast_role{role="replica"} == 1) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.pair }} does not keep up with its source"
+          description: "A promotion would lose commits. `holdfast status` shows what each node waits for."
 
       - alert: HoldfastArchiveLag
         expr: max by (pair) (holdfast_archive_lag_seconds) > 60

@@ -33,6 +33,8 @@ std::vector<OptionDefinition> define_start_options(ClusterStartFlags& flags) {
                      flags.gateway_count, 1, kMaxGatewayCount),
       define_list("restore", "[PAIR=]PATH", "Create the cluster from one backup for each pair",
                   flags.backups),
+      define_path("replica_of", "Create the cluster as a replica of the one in this directory",
+                  flags.source_directory),
       define_scalar("from_archive", "URL", "Create the cluster from this archive",
                     flags.archive_location.url, parse_archive_url),
       define_key_file(flags.archive_location),

@@ -20,7 +20,9 @@
 #include "cli/database_commands.h"
 #include "cli/directory_cache.h"
 #include "cli/option_values.h"
+#include "cli/pair_access.h"
 #include "cli/process.h"
+#include "cli/site_commands.h"
 #include "coordination/directory_records.h"
 #include "fleet/placement.h"
 #include "fleet/registration.h"
@@ -85,6 +87,18 @@ ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options
   } else if (flags.restore_target.has_limit() || !flags.archive_sources.empty()) {
     throw std::runtime_error("--source and the --target options need --from-archive");
   }
+  if (!flags.source_directory.empty() && !stored_options) {
+    if (!flags.backups.empty() || !flags.archive_location.url.empty() ||
+        !flags.database_name.empty()) {
+      throw std::runtime_error("--replica-of excludes --restore, --from-archive and --database");
+    }
+    const ClusterLayout source = ClusterLayout::open_existing(flags.source_directory);
+    options.pair_count = source.get_pairs().size();
+    options.has_tls = source.load_status_tls_context().has_value();
+    options.is_created_as_replica = true;
+    if (flags.has_tls && !options.has_tls)
+      throw std::runtime_error("a replica cannot use --tls, because its source does not");
+  }
   const auto apply_fixed_flag = [&](std::string_view flag, std::optional<std::uint64_t> value,
                                     std::uint64_t& target) {
     if (stored_options && value && *value != target) {
@@ -110,9 +124,39 @@ ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options
   return options;
 }
 
+AdminOptions read_admin_options(const ClusterLayout& layout) {
+  AdminOptions options;
+  apply_options(define_options(options), {}, layout.get_admin_config_path());
+  return options;
+}
+
+std::string find_primary_address(const ClusterLayout& layout, const std::string& pair_name) {
+  const AdminOptions options = read_admin_options(layout);
+  FleetClient fleet = create_fleet_client(options);
+  const PairId pair_id = fleet.fetch_directory().resolve_pair_name(pair_name);
+  const Configuration record =
+      PairAccess(options, fleet, pair_id).wait_for_primary().record.value();
+  return record.find_voter(record.primary.node_name)->peer_address;
+}
+
+void attach_replicas(const ClusterLayout& layout, const ClusterLayout& source) {
+  const AdminOptions options = read_admin_options(layout);
+  FleetClient fleet = create_fleet_client(options);
+  for (const PairLayout& pair : layout.get_pairs()) {
+    const PairId pair_id = fleet.fetch_directory().resolve_pair_name(pair.name);
+    attach_replica(options, fleet, pair_id, find_primary_address(source, pair.name));
+  }
+}
+
 // The cluster comes into existence only after every backup has been accepted.
 void create_cluster(const ClusterLayout& layout, const std::filesystem::path& directory,
                     const ClusterStartFlags& flags) {
+  if (!flags.source_directory.empty()) {
+    const ClusterLayout source = ClusterLayout::open_existing(flags.source_directory);
+    for (const PairLayout& pair : layout.get_pairs())
+      fetch_source_record(read_admin_options(source), find_primary_address(source, pair.name), {});
+    return layout.create_files(&source);
+  }
   if (flags.backups.empty() && flags.archive_location.url.empty()) return layout.create_files();
   if (!flags.database_name.empty() && (!flags.restore_target.time || flags.restore_target.lsn)) {
     throw std::runtime_error(
@@ -263,7 +307,9 @@ bool is_cluster_ready(const ClusterStatus& status,
                       const std::vector<ClusterProcess>& started_processes) {
   std::set<const ProcessLayout*> ready_nodes;
   for (const PairStatus& pair : status.pairs) {
-    if (!pair.is_in_sync) return false;
+    // A replica must start while its source is lost.
+    if (!pair.is_in_sync && std::ranges::count(pair.nodes, "replica", &NodeStatus::role) == 0)
+      return false;
     for (const NodeStatus& node : pair.nodes) {
       // A voter that has rebooted could not take part in the next takeover yet.
       if (node.role == "primary" &&
@@ -272,8 +318,8 @@ bool is_cluster_ready(const ClusterStatus& status,
           })) {
         return false;
       }
-      if (node.report && node.report->is_cache_warm &&
-          (node.role != "spare" || node.report->has_volatile_state)) {
+      if (node.role == "replica" || (node.report && node.report->is_cache_warm &&
+                                     (node.role != "spare" || node.report->has_volatile_state))) {
         ready_nodes.insert(node.layout);
       }
     }
@@ -330,8 +376,10 @@ void create_missing_pairs(const ClusterLayout& layout, FleetDirectory& directory
   for (const PairLayout& pair : layout.get_pairs()) {
     if (std::ranges::any_of(pair.nodes, has_records)) continue;
     const auto names = pair.nodes | std::views::transform(&ProcessLayout::name);
-    create_pair(directory, generate_pair_id(), pair.name, {names.begin(), names.end()},
+    const PairId pair_id = generate_pair_id();
+    create_pair(directory, pair_id, pair.name, {names.begin(), names.end()},
                 {arbiter_names.begin(), arbiter_names.end()});
+    directory.pairs.at(pair_id).is_replica = layout.is_created_as_replica();
   }
 }
 
@@ -406,9 +454,7 @@ void create_cluster_database(const ClusterLayout& layout, const ClusterStartFlag
                             .password = read_secret_file(layout.get_password_path(), 1).front(),
                             .is_restored = flags.restore_target.time.has_value()};
   for (const PairLayout& pair : layout.get_pairs()) creation.pair_names.push_back(pair.name);
-  AdminOptions options;
-  apply_options(define_options(options), {}, layout.get_admin_config_path());
-  create_database(options, creation);
+  create_database(read_admin_options(layout), creation);
 }
 
 // Returns the distributed databases, and then the pairs that are part of none.
@@ -469,6 +515,8 @@ std::vector<std::string> start_cluster(const std::filesystem::path& directory,
   const ClusterStatus status = wait_until_ready(layout, started_processes);
   if (!flags.database_name.empty()) create_cluster_database(layout, flags);
 
+  if (!flags.source_directory.empty())
+    attach_replicas(layout, ClusterLayout::open_existing(flags.source_directory));
   // `holdfast pair` may have changed the pairs with which the cluster was created.
   const std::vector<std::string> names = list_database_names(layout, status);
   std::vector<std::string> uris;

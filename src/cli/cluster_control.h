@@ -20,7 +20,9 @@ struct ClusterStartFlags {
   std::optional<std::uint64_t> pool_node_count;
   std::optional<std::uint64_t> buffer_pool_size;
   bool has_tls = false;
-  std::string database_name;         // Not empty: the pairs form one distributed database.
+  std::string database_name;  // Not empty: the pairs form one distributed database.
+  // Not empty: each pair is a replica of the same pair of the local cluster in this directory.
+  std::filesystem::path source_directory;
   std::vector<std::string> backups;  // Only for a new cluster; see assign_backups().
   // Likewise; see assign_archived_pairs().
   ArchiveLocation archive_location;

@@ -12,8 +12,9 @@
 
 namespace holdfast::cli {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterOptions, port, pair_count, spare_count, gateway_count,
-                                   pool_node_count, buffer_pool_size, has_tls)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterOptions, port, pair_count, spare_count,
+                                                gateway_count, pool_node_count, buffer_pool_size,
+                                                has_tls, is_created_as_replica)
 
 namespace {
 

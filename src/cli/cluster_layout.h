@@ -19,6 +19,7 @@ struct ClusterOptions {
   std::uint64_t pool_node_count = 0;
   std::uint64_t buffer_pool_size = std::uint64_t{1} << 30;
   bool has_tls = false;  // etcd has TLS regardless, because it has no other authentication.
+  bool is_created_as_replica = false;
 };
 
 // The content of a gateway's ready file after SIGTERM.
@@ -65,8 +66,9 @@ class ClusterLayout {
   // Throws std::runtime_error if `directory` holds no cluster.
   static ClusterLayout open_existing(const std::filesystem::path& directory);
 
-  // Generates the secrets and configuration files, and then stores the options.
-  void create_files() const;
+  // Generates the secrets and configuration files, and then stores the options. A replica shares
+  // the secrets and the certificates of its `source`.
+  void create_files(const ClusterLayout* source = nullptr) const;
   // An earlier release created its clusters without arbiters.
   void write_missing_arbiter_configs() const;
   void store_options() const;
@@ -74,6 +76,7 @@ class ClusterLayout {
   void write_service_file(const std::vector<std::string>& pair_names) const;
   [[nodiscard]] std::vector<std::string> read_service_names() const;
 
+  [[nodiscard]] bool is_created_as_replica() const { return options_.is_created_as_replica; }
   [[nodiscard]] const ProcessLayout& get_etcd() const { return etcd_; }
   // The pairs and the pool that the cluster is created with. Nodes may move between them later.
   [[nodiscard]] const std::vector<PairLayout>& get_pairs() const { return pairs_; }

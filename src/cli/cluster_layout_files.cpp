@@ -31,7 +31,7 @@ std::string generate_secret() {
 
 }  // namespace
 
-void ClusterLayout::create_files() const {
+void ClusterLayout::create_files(const ClusterLayout* source) const {
   for (const ProcessLayout* process : list_processes()) {
     if (std::filesystem::exists(process->data_directory)) {
       throw std::runtime_error(
@@ -42,8 +42,16 @@ void ClusterLayout::create_files() const {
   for (const char* name : {"config", "data", "logs", "run", "secrets"}) {
     create_private_directory(directory_ / name);
   }
-  write_private_file(directory_ / kClusterSecretPath, generate_secret() + '\n');
-  write_private_file(directory_ / kPasswordPath, generate_secret() + '\n');
+  for (const char* path : {kClusterSecretPath, kPasswordPath}) {
+    write_private_file(directory_ / path, source != nullptr
+                                              ? read_text_file(source->directory_ / path)
+                                              : generate_secret() + '\n');
+  }
+  if (source != nullptr) {
+    std::filesystem::copy(source->directory_ / kCertificatesPath, directory_ / kCertificatesPath,
+                          std::filesystem::copy_options::recursive |
+                              std::filesystem::copy_options::overwrite_existing);
+  }
   write_certificates();
   for (const ProcessLayout* process : list_processes()) {
     if (process->is_voter()) write_voter_config(*process);

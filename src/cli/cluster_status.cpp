@@ -115,12 +115,14 @@ PairStatus summarize_pair(std::vector<NodeStatus> nodes) {
       node.role = node.report->epoch == pair.epoch ? node.report->role : "spare";
     }
   }
-  const auto has_synchronized_member = [&](std::string_view role) {
-    return std::ranges::any_of(pair.nodes, [&](const NodeStatus& node) {
+  const auto count_synchronized_nodes = [&](std::string_view role) {
+    return std::ranges::count_if(pair.nodes, [&](const NodeStatus& node) {
       return node.role == role && node.report->is_in_sync;
     });
   };
-  pair.is_in_sync = has_synchronized_member("primary") && has_synchronized_member("standby");
+  pair.is_in_sync =
+      (count_synchronized_nodes("primary") > 0 && count_synchronized_nodes("standby") > 0) ||
+      count_synchronized_nodes("replica") >= 2;
   return pair;
 }
 

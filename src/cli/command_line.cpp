@@ -25,6 +25,7 @@
 #include "cli/recovery_commands.h"
 #include "cli/reloader.h"
 #include "cli/server_options.h"
+#include "cli/site_commands.h"
 #include "cli/status_command.h"
 #include "cli/switchover_command.h"
 #include "cli/upgrade_check_command.h"
@@ -185,6 +186,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_backup_commands(program);
   add_upgrade_check_command(program);
   add_archive_commands(program);
+  add_site_commands(program);
   add_fleet_commands(program);
   add_database_commands(program);
   add_bench_command(program);

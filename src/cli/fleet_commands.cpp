@@ -142,7 +142,12 @@ std::vector<OptionDefinition> define_create_options(FleetCommand& command) {
   return {
       define_integer("spares", "0|1", "Spares per pair (default: 1)", command.spare_count, 0, 1),
       define_list("nodes", "NAME", "The pair's nodes (default: chosen from the pool)",
-                  command.node_names)};
+                  command.node_names),
+      define_scalar("replica_of", "ADDRESS", "The peer_address of a node of the pair to replicate",
+                    command.source_address, [](const std::string& text) {
+                      if (text.empty()) throw std::invalid_argument("the address is empty");
+                      return text;
+                    })};
 }
 
 }  // namespace

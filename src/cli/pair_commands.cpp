@@ -7,6 +7,7 @@
 
 #include "cli/option_values.h"
 #include "cli/pair_access.h"
+#include "cli/site_commands.h"
 #include "coordination/directory_records.h"
 #include "fleet/placement.h"
 
@@ -115,7 +116,7 @@ void check_pair_is_unused(FleetClient& fleet, const PairAccess& pair, const Conf
         doubt = fmt::format("node {} does not answer", nodes[index].name);
       }
     } else if (const std::uint64_t count = status.at("engine").at("session_count");
-               status.at("role") != "spare" && count > 0) {
+               (status.at("role") == "primary" || status.at("role") == "standby") && count > 0) {
       throw std::runtime_error(
           fmt::format("pair \"{}\" has {} open sessions; close them, or end them with --force",
                       pair.get_name(), count));
@@ -135,6 +136,17 @@ void check_pair_is_unused(FleetClient& fleet, const PairAccess& pair, const Conf
 std::vector<PairId> create_pairs(const FleetCommand& command, FleetClient& fleet) {
   if (!command.node_names.empty() && (command.names.size() > 1 || command.spare_count)) {
     throw std::runtime_error("--nodes lists every node of one pair; give one name and no --spares");
+  }
+  const bool is_replica = !command.source_address.empty();
+  if (is_replica) {
+    if (command.names.size() > 1) throw std::runtime_error("--replica-of needs exactly one name");
+    // An interrupted command is continued.
+    if (const auto ids = fleet.fetch_directory().list_pairs_named(command.names.front());
+        !ids.empty()) {
+      attach_replica(command.options, fleet, ids.front(), command.source_address);
+      return ids;
+    }
+    fetch_source_record(command.options, command.source_address, {});
   }
   std::vector<PairId> pair_ids;
   for (const std::string& name : command.names) {
@@ -159,9 +171,14 @@ std::vector<PairId> create_pairs(const FleetCommand& command, FleetClient& fleet
               ? choose_data_nodes(directory, name, command.spare_count.value_or(1), live_nodes)
               : command.node_names,
           live_nodes);
+      directory.pairs.at(pair_ids[index]).is_replica = is_replica;
     }
   });
-  wait_until_in_sync(fleet, pair_ids);
+  if (is_replica) {
+    attach_replica(command.options, fleet, pair_ids.front(), command.source_address);
+  } else {
+    wait_until_in_sync(fleet, pair_ids);
+  }
   return pair_ids;
 }
 

@@ -19,6 +19,7 @@ struct FleetCommand {
   std::vector<std::string> names;
   std::vector<std::string> node_names;
   std::optional<std::uint64_t> spare_count;
+  std::string source_address;  // Not empty: the new pair is a replica.
   bool is_json = false;
   bool is_forced = false;
 };

@@ -53,6 +53,8 @@ constexpr auto kNodeMetrics = std::to_array<Metric>({
     {"in_doubt_transactions", "/engine/in_doubt_transaction_count",
      "Those of them that have awaited the decision of another pair for over a second."},
     {"archive_lag_seconds", "/archive/lag_s", "Age of the oldest commit that the archive lacks."},
+    {"replica_lag_seconds", "/site/lag_s",
+     "Time since a replica last had every frame that its source offered."},
     {"disk_available_bytes", "/disk/available_size",
      "Free disk space, less the unwritten changes."},
     {"disk_reserve_bytes", "/disk/reserve_size", "Available space below which writes are refused."},
@@ -149,7 +151,7 @@ std::string format_node_metrics(const json& status) {
                         format_label("node", status.at("name"))});
   writer.add_process_metrics(status);
   writer.start_family("role", "Whether the node has the role.");
-  for (const char* role : {"primary", "standby", "spare", "arbiter"}) {
+  for (const char* role : {"primary", "standby", "spare", "replica", "arbiter"}) {
     writer.add_sample(status.at("role") == role, {format_label("role", role)});
   }
   writer.add_metrics(kNodeMetrics, status);

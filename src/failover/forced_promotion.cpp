@@ -29,6 +29,8 @@ std::vector<Configuration> list_records(const PromotionInput& input) {
   }
   std::ranges::stable_sort(records, std::greater(), &Configuration::get_id);
   if (records.front().is_deleted) throw std::runtime_error("cannot promote: the pair is deleted");
+  if (records.front().is_replica())
+    throw std::runtime_error("cannot promote: the pair is a replica; see `holdfast site promote`");
   return records;
 }
 
@@ -330,8 +332,7 @@ std::vector<Voter> list_new_voters(const Configuration& record, const Inspection
   return voters;
 }
 
-void start_lineage(Configuration& record, const Evidence& evidence, const Inspections& inspections,
-                   Random& random) {
+Epoch find_last_epoch(const Evidence& evidence, const Inspections& inspections) {
   Epoch last_epoch =
       std::max(evidence.records.front().epoch, evidence.nodes.front().log.end_position.epoch);
   if (!evidence.commits.empty())
@@ -339,15 +340,18 @@ void start_lineage(Configuration& record, const Evidence& evidence, const Inspec
   // A node serves only under a record that includes every promotion that it has heard of.
   for (const NodeInspection& inspection : inspections)
     last_epoch = std::max(last_epoch, inspection.status.forced_epoch);
+  return last_epoch;
+}
+
+}  // namespace
+
+void start_lineage(Configuration& record, Epoch last_epoch, Random& random) {
   record.first_binding_epoch = Epoch{to_integer(last_epoch) + kUnseenEpochAllowance};
   // Two promotions that do not know of each other get different ids, each binding for the other.
   record.epoch = Epoch{to_integer(record.first_binding_epoch) + kUnseenEpochAllowance +
                        random.generate_value<std::uint64_t>() % kUnseenEpochAllowance};
   record.forced_epoch = record.epoch;
-  ++record.version;
 }
-
-}  // namespace
 
 PromotionPlan plan_forced_promotion(const PromotionInput& input, Random& random) {
   const Evidence evidence = collect_evidence(input);
@@ -374,7 +378,8 @@ PromotionPlan plan_forced_promotion(const PromotionInput& input, Random& random)
       {node.member.node_name, Incarnation{}, node.member.resources, node.member.continuity_id},
       log.end_position, outcome == InDoubtChoice::kKeep ? log.end_position.lsn : confirmed_lsn);
   plan.record.voters = list_new_voters(latest, input.inspections, node.member.node_name);
-  start_lineage(plan.record, evidence, input.inspections, random);
+  start_lineage(plan.record, find_last_epoch(evidence, input.inspections), random);
+  ++plan.record.version;
   plan.record.published_epoch = log.history.get_position(plan.record.published_lsn).epoch;
   return plan;
 }

@@ -82,4 +82,7 @@ struct PromotionPlan {
 // node can be promoted.
 PromotionPlan plan_forced_promotion(const PromotionInput& input, Random& random);
 
+// Gives `record` an epoch far beyond `last_epoch`, the highest known, as its lineage id.
+void start_lineage(Configuration& record, Epoch last_epoch, Random& random);
+
 }  // namespace holdfast

@@ -75,7 +75,9 @@ std::optional<std::string> find_successor_error(const Configuration& previous,
                                                 const Configuration& next) {
   if (auto error = find_record_error(next)) return error;
   if (previous.is_deleted) return "the pair is deleted";
-  if (next.pair_id != previous.pair_id || next.forced_epoch != previous.forced_epoch ||
+  const bool is_promotion = previous.is_replica() && !next.is_replica();
+  if (next.pair_id != previous.pair_id ||
+      next.forced_epoch != (is_promotion ? next.epoch : previous.forced_epoch) ||
       next.version != previous.version + 1) {
     return "the record is not the next one of the same pair and lineage";
   }
@@ -85,8 +87,14 @@ std::optional<std::string> find_successor_error(const Configuration& previous,
     return "the name changes without a higher name_version";
   }
   if (next.epoch < previous.epoch) return "the epoch decreases";
+  if (previous.is_replica() && (next.epoch > previous.epoch) != is_promotion)
+    return "a replica gets roles without a promotion, or is promoted without them";
+  if (!previous.is_replica() && next.is_replica() &&
+      (next.epoch == previous.epoch || next.get_mirror()))
+    return "the pair becomes a replica without an epoch that settles the pending commits";
   if (previous.epoch == Epoch{}) return std::nullopt;
   if (next.data_id != previous.data_id) return "the data id changes";
+  if (is_promotion) return std::nullopt;
   if (next.epoch > previous.epoch) return find_role_change_error(previous, next);
   if (std::tie(next.primary, next.standby, next.candidate, next.published_lsn) !=
           std::tie(previous.primary, previous.standby, previous.candidate,

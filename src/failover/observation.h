@@ -47,6 +47,8 @@ struct Observation {
   std::optional<Member> detached_member;  // See PairRegister::get_detached_member().
   std::vector<PeerStatus> live_peers;
   Duration uptime{};
+  Duration site_role_duration{};  // Since this node learned of the record's site role.
+  bool is_drained = false;        // Primary with SiteRole::kDraining: no transaction is open.
   Duration disk_wait_time{};
   PartnerHealth partner;  // On a spare, the health of `source`.
   PartnerLoss loss;

@@ -35,6 +35,9 @@ struct AdmissionBackoff {
   Duration elapsed_time{};
 };
 
+// How a node of a replica follows the other site.
+enum class SiteLink : std::uint8_t { kNone, kUnreachable, kCatchingUp, kCurrent };
+
 // What a node tells the other nodes of its pair, periodically and after each change of role.
 struct PeerStatus {
   Member member;
@@ -61,6 +64,8 @@ struct PeerStatus {
   Duration disk_wait_time{};  // See MonitoredDisk::get_wait_time().
   std::uint64_t available_disk_size = 0;
   std::uint64_t disk_reserve_size = 0;
+  SiteLink site_link = SiteLink::kNone;
+  Lsn replica_needed_lsn{};  // See NodeContext.
 };
 
 // Names the statuses that a node has received from a peer, by their times on the peer's clock.

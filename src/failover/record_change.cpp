@@ -26,6 +26,42 @@ void change_voters(Configuration& record, const VoterChange& change) {
   record.spare_count = change.spare_count.value_or(record.spare_count);
 }
 
+[[noreturn]] void refuse_change(const Configuration& record, std::string_view cause) {
+  throw std::runtime_error(fmt::format("cannot change pair {}: {}", record.name, cause));
+}
+
+void attach_site(Configuration& record, const SiteAttachment& attachment) {
+  if (record.is_replica() && record.data_id == DataId{}) record.data_id = attachment.data_id;
+  if (record.data_id != attachment.data_id) refuse_change(record, "it has other data");
+  if (!record.site) record.site = SiteSettings{.source_epoch = record.epoch};
+  if (record.site->pair_id != PairId{} && record.site->pair_id != attachment.other_pair_id)
+    refuse_change(record, "it has another site already");
+  record.site->pair_id = attachment.other_pair_id;
+  record.site->addresses = attachment.addresses;
+}
+
+void detach_site(Configuration& record) {
+  if (record.site && record.site->role != SiteRole::kSource)
+    refuse_change(record, "it is not the source");
+  record.site.reset();
+}
+
+void change_site_role(Configuration& record, const SiteRoleChange& change) {
+  if (!record.site) refuse_change(record, "it has no other site");
+  SiteSettings& site = *record.site;
+  if (change.role == SiteRole::kPromoting && site.source_epoch > change.source_epoch) return;
+  if (site.source_epoch != change.source_epoch) refuse_change(record, "it was promoted meanwhile");
+  if (change.role == SiteRole::kDraining) {
+    if (site.role == SiteRole::kSource) site.role = change.role;
+  } else if (change.role == SiteRole::kPromoting && record.is_replica()) {
+    site.role = change.role;
+    site.required_position = change.required_position;
+    site.other_site_epoch = std::max(site.other_site_epoch, change.other_site_epoch);
+  } else {
+    refuse_change(record, "it is not a replica");
+  }
+}
+
 std::optional<std::string> find_change_error(const Configuration& record,
                                              const Configuration& next) {
   if (record.is_deleted) return "it is deleted";
@@ -50,11 +86,14 @@ Configuration apply_record_change(const Configuration& record, const RecordChang
                         },
                         [&](const PairDeletion&) { next.is_deleted = true; },
                         [&](const ArchiveChange& archive) { next.archive = archive.settings; },
+                        [&](const SiteAttachment& attachment) { attach_site(next, attachment); },
+                        [&](const SiteDetachment&) { detach_site(next); },
+                        [&](const SiteRoleChange& role) { change_site_role(next, role); },
                         [&](const VoterChange& voters) { change_voters(next, voters); }},
              change);
   if (next == record) return next;
   if (const std::optional<std::string> error = find_change_error(record, next))
-    throw std::runtime_error(fmt::format("cannot change pair {}: {}", record.name, *error));
+    refuse_change(record, *error);
   return next;
 }
 
@@ -88,6 +127,7 @@ Configuration rebase_role_change(Configuration next, const Configuration& curren
   next.name_version = current.name_version;
   next.spare_count = current.spare_count;
   next.archive = current.archive;
+  if (next.is_replica() == current.is_replica()) next.site = current.site;
   for (const Voter& voter : std::exchange(next.voters, current.voters)) {
     if (next.has_member(voter.node_name) && !next.has_data_node(voter.node_name))
       add_voter(next, voter);

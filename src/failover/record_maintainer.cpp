@@ -16,8 +16,8 @@ void RecordMaintainer::maintain_record() {
   while (true) {
     context_.scheduler.sleep_for(context_.timeouts.tick);
     const Configuration& record = register_.get_record();
-    const bool is_renewal_due =
-        record.primary == context_.self && register_.has_discontinuous_voter();
+    const bool is_renewal_due = (record.primary == context_.self || record.is_replica()) &&
+                                register_.has_discontinuous_voter();
     const bool is_due =
         is_renewal_due || (register_.is_proposed_as_member() && !has_running_member());
     if (!is_due || record.is_deleted || register_.get_quorum_state() != QuorumState::kReachable)

@@ -14,6 +14,7 @@
 #include "failover/witnesses.h"
 #include "replication/client_relay.h"
 #include "replication/notice_signature.h"
+#include "txn/version_store.h"
 
 namespace holdfast {
 namespace {
@@ -47,6 +48,7 @@ class Replica::Implementation {
   bool start_switchover();
   void start_shutdown(std::function<void()> on_finished);
   void start_exit(std::function<void()> on_finished, Duration max_duration = Duration::max());
+  void mark_distributed() { is_distributed_ = true; }
   [[nodiscard]] Witnesses& get_witnesses() { return witnesses_; }
   void set_witness_pending(bool is_pending) {
     controller_requests_.is_witness_pending = is_pending;
@@ -72,6 +74,7 @@ class Replica::Implementation {
   [[nodiscard]] bool must_wait_for_successor() const;
   void handle_tick();
   void share_commits_and_promotions();
+  void update_site_state();
   void extend_timeout_for_stalled_step();
   void sample_sync_latency();
   void release_frames_of_dead_peers();
@@ -86,7 +89,9 @@ class Replica::Implementation {
   NodeContext context_;
   std::uint32_t reachable_client_count_ = 0;  // From the last tick. See PeerStatus.
   bool is_source_silent_ = false;
+  bool is_distributed_ = false;
   TimePoint next_large_probe_time_;
+  std::optional<WallTime> last_complete_time_;  // The last NodeContext::log_complete_time.
   RoleLog role_log_{context_};
   SwitchoverPolicy switchover_{context_};
   AdmissionPolicy admission_{context_};
@@ -145,6 +150,9 @@ Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaO
       [this] { return make_peer_status(); },
       [this](const PeerStatus& peer) {
         witnesses_.add_peer_status(peer, resources_.describe_log());
+        if (!peer.configuration.is_replica())
+          context_.replica_needed_lsn =
+              std::max(context_.replica_needed_lsn, peer.replica_needed_lsn);
         restarts_.record_status(peer, context_.loop.get_time());
       });
   maintainer_.emplace(context_, resources_, register_, *peers_);
@@ -202,7 +210,9 @@ PeerStatus Replica::Implementation::make_peer_status() const {
       .requests_demotion = switchover_.requests_demotion(),
       .handover = switchover_.get_offer(),
       .is_seeking_candidate = controller_ && controller_->is_seeking_candidate(),
-      .requests_takeover = controller_ && controller_->requests_takeover()};
+      .requests_takeover = controller_ && controller_->requests_takeover(),
+      .site_link = controller_ ? controller_->get_site_link() : SiteLink::kNone,
+      .replica_needed_lsn = context_.replica_needed_lsn};
   status.disk_wait_time = context_.disk.get_wait_time(context_.clock);
   status.is_promotion_overdue =
       status.forced_epoch > status.configuration.forced_epoch &&
@@ -244,23 +254,25 @@ bool Replica::Implementation::handle_commit_notice(const CommitNotice& notice) {
 void Replica::Implementation::handle_peer_request(const PeerRequest& request,
                                                   std::unique_ptr<PeerChannel> channel) {
   channel->set_clock(context_.clock);
-  std::visit(Overloaded{[&](const WatchRequest& watch) {
-                          peers_->accept_watcher(watch, std::move(channel));
-                        },
-                        [&](const StreamRequest& stream) {
-                          resources_.handle_stream_request(stream, std::move(channel));
-                        },
-                        [&](const CopyRequest& copy) {
-                          resources_.handle_copy_request(copy, std::move(channel));
-                        },
-                        [&](const AdminRequest& admin) {
-                          admin_server_->start_call(std::move(channel), [this, admin] {
-                            return handle_admin_request(admin);
-                          });
-                        },
-                        [&](const RelayRequest&) { relay_.accept_trunk(std::move(channel)); },
-                        [](const VoterSubscription&) { HOLDFAST_UNREACHABLE(); }},
-             request.body);
+  std::visit(
+      Overloaded{
+          [&](const WatchRequest& watch) { peers_->accept_watcher(watch, std::move(channel)); },
+          [&](const StreamRequest& stream) {
+            resources_.handle_stream_request(stream, std::move(channel));
+          },
+          [&](const CopyRequest& copy) {
+            resources_.handle_copy_request(copy, std::move(channel));
+          },
+          [&](const AdminRequest& admin) {
+            admin_server_->start_call(std::move(channel),
+                                      [this, admin] { return handle_admin_request(admin); });
+          },
+          [&](const SiteRequest& site) {
+            resources_.handle_site_request(site, register_.get_record(), std::move(channel));
+          },
+          [&](const RelayRequest&) { relay_.accept_trunk(std::move(channel)); },
+          [](const VoterSubscription&) { HOLDFAST_UNREACHABLE(); }},
+      request.body);
 }
 
 // Runs in a task. The controller may be replaced whenever it suspends.
@@ -453,7 +465,8 @@ void Replica::Implementation::handle_tick() {
   relay_.handle_tick();
   restarts_.forget_former_nodes(register_.get_record());
   share_commits_and_promotions();
-  resources_.handle_tick(peers_->get_needed_lsn(), register_.get_record().archive.has_value());
+  resources_.handle_tick(peers_->get_needed_lsn(), register_.get_record());
+  update_site_state();
   peers_->handle_tick();
   admin_server_->handle_tick();
   context_.role_event.notify_all();
@@ -469,6 +482,17 @@ void Replica::Implementation::share_commits_and_promotions() {
     context_.on_commit_published(log.get_published_position());
   if (const Epoch forced_epoch = witnesses_.get_forced_epoch(); forced_epoch != Epoch{})
     clients_.set_last_promotion(sign_promotion_notice(options_.node_secret, data_id, forced_epoch));
+}
+
+void Replica::Implementation::update_site_state() {
+  if (context_.log_complete_time) last_complete_time_ = context_.log_complete_time;
+  const Configuration& record = register_.get_record();
+  context_.is_draining = record.has_site_role(SiteRole::kDraining);
+  if (record.site && resources_.get_primary() == nullptr) {
+    clients_.set_status({record.has_site_role(SiteRole::kReplica) ? ServingState::kReplica
+                                                                  : ServingState::kNotPrimary,
+                         record.epoch});
+  }
 }
 
 // A dead node has lost its sessions, so the WAL serves it as well.
@@ -591,7 +615,8 @@ ReplicaStatus Replica::Implementation::get_status() const {
     status.verification_count = data->get_verifier().get_completed_pass_count();
     status.page_store = data->get_store().get_statistics();
   }
-  if (const ReplicatedState* state = get_state()) {
+  if (ReplicatedState* state = get_state()) {
+    status.last_commit_time = state->get_versions().get_last_timestamp();
     status.published_lsn = state->get_published_lsn();
     status.engine = state->get_statistics();
   }
@@ -600,10 +625,16 @@ ReplicaStatus Replica::Implementation::get_status() const {
                             receiver->get_silence() < context_.timeouts.failure;
   status.has_quorum = register_.get_quorum_state() == QuorumState::kReachable;
   status.voters = register_.list_voters();
+  status.is_distributed = is_distributed_;
+  if (status.record->is_replica() && last_complete_time_) {
+    status.is_replica_current = controller_->get_site_link() == SiteLink::kCurrent;
+    status.replica_lag = std::max(context_.loop.get_wall_time() - *last_complete_time_, Duration{});
+  }
   status.is_ready = status.is_cache_warm && status.has_quorum &&
                     !register_.has_discontinuous_voter() && !is_disk_stalled &&
                     !switchover_.is_stopping() &&
-                    (status.is_in_sync || (is_following && status.has_volatile_state));
+                    (status.is_in_sync || status.is_replica_current ||
+                     (is_following && status.has_volatile_state));
   return status;
 }
 
@@ -652,6 +683,8 @@ void Replica::add_witnessed_commit(const WitnessedCommit& commit) {
 void Replica::add_witnessed_promotion(DataId data_id, Epoch forced_epoch) {
   implementation_->get_witnesses().add_promotion(data_id, forced_epoch);
 }
+
+void Replica::mark_distributed() { implementation_->mark_distributed(); }
 
 void Replica::set_witness_pending(bool is_pending) {
   implementation_->set_witness_pending(is_pending);

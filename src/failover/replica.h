@@ -59,6 +59,7 @@ class Replica {
 
   // While set, a recovery waits for such a witness, for at most 4 failure timeouts from the start.
   void set_witness_pending(bool is_pending);
+  void mark_distributed();  // See ReplicaStatus::is_distributed.
 
   [[nodiscard]] ReplicaStatus get_status() const;
   [[nodiscard]] PeerActivity get_peer_activity() const;

@@ -30,7 +30,7 @@ void ReplicaResources::end_incarnation() {
   if (has_log()) closed_end_epoch_ = data_->get_log().get_end_position().epoch;
   if (primary_) primary_->stop_serving();
   if (source_) source_->close_connections();
-  receiver_.reset();
+  stop_following();
   has_ended_ = true;
   condition_ = DataCondition::kClosed;
   context_.self.incarnation = context_.random.generate_value<Incarnation>();
@@ -38,7 +38,7 @@ void ReplicaResources::end_incarnation() {
 
 void ReplicaResources::close_data(DataCondition condition) {
   if (primary_) primary_->stop_serving();
-  receiver_.reset();
+  stop_following();
   source_.reset();
   data_.reset();
   primary_.reset();
@@ -56,13 +56,13 @@ void ReplicaResources::truncate_log(Lsn lsn) {
 }
 
 void ReplicaResources::start_following(const Member& source) {
-  receiver_.reset();
+  stop_following();
   load_state();
   receiver_ = std::make_unique<StreamReceiver>(context_, *data_, source);
 }
 
 Position ReplicaResources::prepare_promotion() {
-  receiver_.reset();
+  stop_following();
   load_state();
   data_->wait_until_applied();
   return data_->get_log().sync_entries();
@@ -88,6 +88,14 @@ void ReplicaResources::handle_stream_request(const StreamRequest& request,
 void ReplicaResources::handle_copy_request(const CopyRequest& request,
                                            std::unique_ptr<PeerChannel> channel) {
   if (can_serve(request.source_incarnation)) source_->accept_copy(request, std::move(channel));
+}
+
+void ReplicaResources::handle_site_request(const SiteRequest& request, const Configuration& record,
+                                           std::unique_ptr<PeerChannel> channel) {
+  channel->send_message(encode_value(
+      SiteOffer{context_.self, record, describe_log(), context_.log_complete_time.has_value()}));
+  if (condition_ == DataCondition::kIntact && record.is_site_follower(request.follower_pair_id))
+    source_->accept_replica(std::move(channel));
 }
 
 // The source may be destroyed at any suspension, so this polls instead of waiting inside it.
@@ -123,7 +131,18 @@ void ReplicaResources::append_heartbeat_if_due() {
   data_->get_state()->get_versions().append_timestamp();
 }
 
-void ReplicaResources::handle_tick(Lsn needed_lsn, bool is_archiving) {
+std::optional<WallTime> ReplicaResources::find_complete_time() const {
+  if (site_receiver_) return site_receiver_->get_complete_time();
+  const Duration max_silence = context_.timeouts.silent_witness;
+  const bool is_current =
+      get_primary() != nullptr
+          ? !source_->get_mirror() || source_->get_mirror_silence() < max_silence
+          : receiver_ && data_->has_volatile_state() && receiver_->get_silence() < max_silence;
+  return is_current ? std::optional(context_.loop.get_wall_time()) : std::nullopt;
+}
+
+void ReplicaResources::handle_tick(Lsn needed_lsn, const Configuration& record) {
+  context_.log_complete_time = find_complete_time();
   if (!has_log()) return;
   data_->handle_tick();
   const Position end_position = data_->get_log().get_end_position();
@@ -132,12 +151,20 @@ void ReplicaResources::handle_tick(Lsn needed_lsn, bool is_archiving) {
   }
   if (primary_) primary_->handle_tick();
   if (receiver_) receiver_->handle_tick();
+  if (site_receiver_) site_receiver_->handle_tick();
   source_->handle_tick();
   std::optional<WalRetentionSlot> archive_slot;
-  if (is_archiving) {
+  if (record.archive && !record.is_replica()) {
     archive_slot.emplace(data_->get_log().get_retention(), context_.archived_lsn,
                          context_.options.max_archive_backlog);
     append_heartbeat_if_due();
+  }
+  std::optional<WalRetentionSlot> replica_slot;
+  if (record.site && !record.is_replica()) {
+    replica_slot.emplace(data_->get_log().get_retention(), context_.replica_needed_lsn,
+                         context_.options.max_archive_backlog);
+  } else {
+    context_.replica_needed_lsn = {};
   }
   source_->trim_log(needed_lsn);
 }

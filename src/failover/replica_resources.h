@@ -5,6 +5,7 @@
 #include "replication/client_server.h"
 #include "replication/local_data.h"
 #include "replication/primary_stream.h"
+#include "replication/site_receiver.h"
 #include "replication/stream_receiver.h"
 #include "replication/stream_source.h"
 
@@ -37,7 +38,15 @@ class ReplicaResources {
   // These two suspend.
   void load_state() { data_->load_state(create_state_); }
   void start_following(const Member& source);
-  void stop_following() { receiver_.reset(); }
+  // Precondition: the state is loaded, and a SiteOffer on `channel` continues the log.
+  void start_following_site(std::unique_ptr<PeerChannel> channel) {
+    site_receiver_ = std::make_unique<SiteReceiver>(context_, *data_, std::move(channel));
+  }
+  void stop_following_pair() { receiver_.reset(); }
+  void stop_following() {
+    receiver_.reset();
+    site_receiver_.reset();
+  }
   // Stops following, then applies and syncs the whole log. Returns the end of the WAL. Suspends.
   Position prepare_promotion();
   // Precondition: prepare_promotion() has returned, or the node is primary.
@@ -48,12 +57,14 @@ class ReplicaResources {
 
   void handle_stream_request(const StreamRequest& request, std::unique_ptr<PeerChannel> channel);
   void handle_copy_request(const CopyRequest& request, std::unique_ptr<PeerChannel> channel);
+  void handle_site_request(const SiteRequest& request, const Configuration& record,
+                           std::unique_ptr<PeerChannel> channel);
   // Suspends, for at most a second, until the backup has bytes. Throws std::runtime_error.
   BackupPiece wait_for_backup_piece(const BackupRequest& request);
   // Suspends. Throws std::runtime_error.
   LogPiece wait_for_log_piece(const LogRequest& request);
   // `needed_lsn` is where the WAL that peers need begins.
-  void handle_tick(Lsn needed_lsn, bool is_archiving);
+  void handle_tick(Lsn needed_lsn, const Configuration& record);
 
   [[nodiscard]] LogDescription describe_log() const;
   // Returns the epoch at which the log ended when its incarnation did, or 0 after open_data().
@@ -68,12 +79,14 @@ class ReplicaResources {
   [[nodiscard]] LocalData* get_data() const { return data_.get(); }
   [[nodiscard]] StreamSource* get_source() const { return source_.get(); }
   [[nodiscard]] StreamReceiver* get_receiver() const { return receiver_.get(); }
+  [[nodiscard]] const SiteReceiver* get_site_receiver() const { return site_receiver_.get(); }
   [[nodiscard]] PrimaryStream* get_primary() const { return has_ended_ ? nullptr : primary_.get(); }
 
  private:
   // Throws std::runtime_error unless the data is intact.
   [[nodiscard]] StreamSource& get_intact_source() const;
   void append_heartbeat_if_due();
+  [[nodiscard]] std::optional<WallTime> find_complete_time() const;
   [[nodiscard]] bool has_log() const;
   [[nodiscard]] bool can_serve(Incarnation incarnation) const;
 
@@ -91,6 +104,7 @@ class ReplicaResources {
   std::unique_ptr<LocalData> data_;
   std::unique_ptr<StreamSource> source_;
   std::unique_ptr<StreamReceiver> receiver_;
+  std::unique_ptr<SiteReceiver> site_receiver_;
 };
 
 }  // namespace holdfast

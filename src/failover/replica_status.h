@@ -101,6 +101,12 @@ struct ReplicaStatus {
 
   EngineStatistics engine;
   PageStoreStatistics page_store;
+
+  bool is_distributed = false;  // Primary: the pair is part of a distributed database.
+  WallTime last_commit_time;    // Of the last commit record, or 0.
+  // Replica: the node has caught up, and receives new commits.
+  bool is_replica_current = false;
+  std::optional<Duration> replica_lag;  // Absent until it has first caught up.
 };
 
 }  // namespace holdfast

@@ -68,6 +68,11 @@ void RoleController::run_transitions() {
     }
     if (register_.get_epoch() != configuration_.epoch) cancel_search();
     configuration_ = register_.get_record();
+    if (configuration_.site &&
+        std::exchange(site_role_, configuration_.site->role) != configuration_.site->role)
+      site_role_time_ = context_.loop.get_time();
+    if (!configuration_.is_replica() && site_link_ != SiteLink::kNone)
+      execute_transition(transition::LeaveOtherSite{});
     if (!search_.is_active()) transition_start_time_ = context_.loop.get_time();
     log_standby_change();
     detector_.update_probe(configuration_);
@@ -82,7 +87,8 @@ void RoleController::run_transitions() {
       cancel_search();
     }
     std::visit([this](const auto& step) { this->execute_transition(step); }, transition);
-    if (!is_one_of<transition::Remain, transition::SeekCandidate>(transition)) {
+    if (!is_one_of<transition::Remain, transition::SeekCandidate, transition::FollowOtherSite>(
+            transition)) {
       peers_.broadcast_status();
     }
   }
@@ -98,6 +104,8 @@ Observation RoleController::observe_node() const {
           .detached_member = register_.get_detached_member(),
           .live_peers = peers_.get_live_statuses(),
           .uptime = context_.loop.get_time() - creation_time_,
+          .site_role_duration = context_.loop.get_time() - site_role_time_,
+          .is_drained = is_drained(),
           .disk_wait_time = data != nullptr ? data->get_disk_wait_time() : Duration{},
           .partner = detector_.get_partner_health(),
           .loss = detector_.get_partner_loss(),
@@ -153,6 +161,8 @@ void RoleController::log_standby_change() {
   const bool is_standby = configuration_.standby == context_.self;
   if (std::exchange(is_standby_, is_standby) == is_standby) return;
   if (configuration_.primary == context_.self) return;
+  if (configuration_.is_replica())
+    return role_log_.record_role(Role::kSpare, configuration_.epoch, "the pair became a replica");
   role_log_.record_role(is_standby ? Role::kStandby : Role::kSpare, configuration_.epoch,
                         fmt::format("{} by node {}", is_standby ? "admitted" : "evicted",
                                     configuration_.primary.node_name));

@@ -11,6 +11,7 @@
 #include "failover/replica_resources.h"
 #include "failover/role_log.h"
 #include "failover/role_policy.h"
+#include "failover/site_monitor.h"
 #include "failover/switchover_policy.h"
 
 namespace holdfast {
@@ -40,6 +41,7 @@ class RoleController {
   // See PeerStatus.
   [[nodiscard]] bool is_seeking_candidate() const;
   [[nodiscard]] bool requests_takeover() const;
+  [[nodiscard]] SiteLink get_site_link() const;
 
  private:
   void run_transitions();
@@ -65,6 +67,10 @@ class RoleController {
   void execute_transition(const transition::StopServing& stop);
   void execute_transition(const transition::Follow& follow);
   void execute_transition(const transition::CopyData& copy);
+  void execute_transition(const transition::DemoteSite& demote);
+  void execute_transition(const transition::FollowOtherSite&);
+  void execute_transition(const transition::LeaveOtherSite&);
+  void execute_transition(const transition::PromoteSite&);
   [[noreturn]] static void execute_transition(const transition::Stop& stop);
 
   [[nodiscard]] bool is_offered_role() const;
@@ -79,6 +85,8 @@ class RoleController {
   bool wait_for_barrier(Position barrier);
   bool offer_handover(const HandoverOffer& offer);
   bool reclaim_role();
+  bool follow_first_source(const std::vector<SiteSource>& sources);
+  [[nodiscard]] bool is_drained() const;
   void record_quorum_wait();
   std::optional<MemberReplacement> begin_replacement(const Member& member);
   void start_silence_backoff(const Member& partner);
@@ -113,6 +121,11 @@ class RoleController {
   // The last wait for a quorum during which clients were not served.
   Epoch quorum_wait_epoch_{};
   TimePoint quorum_wait_start_time_;
+  std::optional<SiteRole> site_role_;  // In configuration_, since site_role_time_.
+  TimePoint site_role_time_;
+  SiteLink site_link_ = SiteLink::kNone;  // Never kCurrent; see get_site_link().
+  TimePoint next_relay_time_;
+  SiteMonitor site_monitor_{context_, register_};
   FailureDetector detector_{context_, resources_, peers_, register_};
   CandidateSearch search_{context_, resources_};
   Task task_;

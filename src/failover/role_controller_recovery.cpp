@@ -115,6 +115,7 @@ void RoleController::execute_transition(const transition::CopyData& copy) {
                .is_waiting = true});
   resources_.stop_following();
   const auto is_source_alive = [&] {
+    if (copy.site_source) return register_.get_record().has_site_role(SiteRole::kReplica);
     return std::ranges::count(peers_.get_live_statuses(), copy.source, &PeerStatus::member) > 0;
   };
   // The commits of corrupt data are unknown, but the source was selected because it has them all.
@@ -126,12 +127,17 @@ void RoleController::execute_transition(const transition::CopyData& copy) {
   }
   // Corrupt files have no description, but this process may have seen them follow the promotion.
   const bool keeps_old_files =
-      copy.keeps_old_files && resources_.get_closed_end_epoch() < configuration_.forced_epoch;
+      copy.keeps_old_files &&
+      (copy.site_source || resources_.get_closed_end_epoch() < configuration_.forced_epoch);
   const auto can_remove_old_data = [&] {
     return !keeps_old_files && is_data_dispensable(log, peers_.get_live_statuses());
   };
+  const auto [address, pair_id] =
+      copy.site_source
+          ? *copy.site_source
+          : SiteSource{context_.peer_addresses.at(copy.source.node_name), configuration_.pair_id};
   const std::unique_ptr<CheckpointImporter> importer = fetch_data_copy(
-      context_, copy.source,
+      context_, {copy.source, address, pair_id},
       {is_source_alive, can_remove_old_data, [this] { discard_state(); },
        [this](const std::string& message) {
          report_step({.activity = message, .operator_action = OperatorAction::kRepairNode});
@@ -142,7 +148,8 @@ void RoleController::execute_transition(const transition::CopyData& copy) {
   }
   discard_state();
   if (keeps_old_files) {
-    if (const auto prefix = set_aside_data(context_.disk, configuration_.forced_epoch)) {
+    if (const auto prefix = set_aside_data(
+            context_.disk, copy.site_source ? copy.site_epoch : configuration_.forced_epoch)) {
       context_.logger.warn(
           "kept the old files as \"{}*\", because they may hold commits that the forced promotion "
           "gave up",

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "failover/recovery.h"
+#include "failover/site_policy.h"
 #include "protocol/session_envelopes.h"
 
 namespace holdfast {
@@ -82,6 +83,11 @@ std::optional<std::string> find_eviction_cause(const Observation& observation, c
 Transition select_as_primary(const Observation& observation, const Configuration& configuration,
                              const FailoverTimeouts& timeouts) {
   if (configuration.primary != observation.self.member) return StepDown{};
+  if (configuration.has_site_role(SiteRole::kSuperseded) ||
+      (configuration.has_site_role(SiteRole::kDraining) &&
+       (observation.is_drained || observation.site_role_duration >= timeouts.site_drain))) {
+    return DemoteSite{};
+  }
   if (!configuration.get_mirror()) {
     if (observation.has_candidate) return Admit{};
     return Remain{.activity = "serving without a standby"};
@@ -175,12 +181,15 @@ Transition select_transition(const Observation& observation, const FailoverTimeo
     }
     return Remain{.activity = "waiting for another record, because " + *cause, .is_waiting = true};
   }
-  if (configuration.epoch == Epoch{}) return select_for_new_pair(observation, timeouts);
-  if (self.log.condition == DataCondition::kIntact && self.log.data_id != configuration.data_id) {
+  if (configuration.epoch == Epoch{} && !configuration.is_replica())
+    return select_for_new_pair(observation, timeouts);
+  if (self.log.condition == DataCondition::kIntact && self.log.data_id != configuration.data_id &&
+      configuration.data_id != DataId{}) {
     return Stop{fmt::format(
         "the data directory belongs to another cluster: its data id is {}, but the pair's is {}",
         to_integer(self.log.data_id), to_integer(configuration.data_id))};
   }
+  if (configuration.is_replica()) return select_for_replica(observation, timeouts);
   if (auto step = check_member_log(self, configuration)) return std::move(*step);
   if (self.is_primary) return select_as_primary(observation, configuration, timeouts);
   if (is_mirror) return select_as_mirror(observation, configuration, timeouts);

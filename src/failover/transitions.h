@@ -11,6 +11,12 @@
 
 namespace holdfast {
 
+// A node that a replica's node may follow, at either site.
+struct SiteSource {
+  std::string address;
+  PairId pair_id{};
+};
+
 namespace transition {
 
 // Nothing changes.
@@ -60,18 +66,33 @@ struct CopyData {
   CoverageMark mark;
   std::string cause;
   bool keeps_old_files = false;  // They may hold commits that a forced promotion gave up.
+  // Only in a replica: where `source` is, and the last epoch of its log.
+  std::optional<SiteSource> site_source;
+  Epoch site_epoch{};
 };
+
+// Stops serving, and makes the pair a replica.
+struct DemoteSite {};
+
+// Follows the other site, or a node of this pair that does.
+struct FollowOtherSite {};
+struct LeaveOtherSite {};
+
+// Makes this node the primary, and the pair the source.
+struct PromoteSite {};
 struct Stop {
   std::string cause;
 };
 
 }  // namespace transition
 
-using Transition = std::variant<transition::Remain, transition::Bootstrap, transition::CreateData,
-                                transition::OpenLog, transition::Recover, transition::SeekCandidate,
-                                transition::TakeOver, transition::Evict, transition::Admit,
-                                transition::HandOver, transition::StepDown, transition::StopServing,
-                                transition::Follow, transition::CopyData, transition::Stop>;
+using Transition =
+    std::variant<transition::Remain, transition::Bootstrap, transition::CreateData,
+                 transition::OpenLog, transition::Recover, transition::SeekCandidate,
+                 transition::TakeOver, transition::Evict, transition::Admit, transition::HandOver,
+                 transition::StepDown, transition::StopServing, transition::Follow,
+                 transition::CopyData, transition::Stop, transition::DemoteSite,
+                 transition::FollowOtherSite, transition::LeaveOtherSite, transition::PromoteSite>;
 
 template <typename... Steps>
 bool is_one_of(const Transition& transition) {

@@ -172,7 +172,10 @@ void VoterHost::Implementation::handle_request(const PeerRequest& request,
   const bool is_for_voter =
       admin_request != nullptr && (std::holds_alternative<RecordChangeRequest>(*admin_request) ||
                                    std::holds_alternative<InstallRecordRequest>(*admin_request));
-  if (on_replica_request_ && request.pair_id == replica_pair_id_ && !is_for_voter) {
+  const bool is_for_any_pair = request.pair_id == PairId{} && admin_request != nullptr &&
+                               std::holds_alternative<StatusRequest>(*admin_request);
+  if (on_replica_request_ && (request.pair_id == replica_pair_id_ || is_for_any_pair) &&
+      !is_for_voter) {
     on_replica_request_(request, std::move(channel));
   } else if (admin_request != nullptr) {
     admin_server_.start_call(std::move(channel),

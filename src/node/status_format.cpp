@@ -57,6 +57,17 @@ json format_requests(const RequestStatistics& requests) {
           {"total_latency_us", requests.request_latency.total_duration.count()}};
 }
 
+// Has no lag for a replica that has not caught up since its start.
+json format_site(const ReplicaStatus& status) {
+  json result = json::object();
+  if (status.record && status.record->site)
+    result["role"] = get_site_role_name(status.record->site->role);
+  if (status.replica_lag || !status.record || !status.record->is_replica())
+    result["lag_s"] =
+        std::chrono::duration<double>(status.replica_lag.value_or(Duration{})).count();
+  return result;
+}
+
 // Has no fields while the node has no open data.
 json format_disk(const PageStoreStatistics& store) {
   if (store.capacity_page_count == 0) return json::object();
@@ -83,12 +94,14 @@ json format_status(const ReplicaOptions& options, const ReplicaStatus& status,
       {"pair", options.pair_name},
       {"pair_id", options.pair_id == PairId{} ? json() : json(format_pair_id(options.pair_id))},
       {"name", options.node_name},
-      {"role", get_role_name(status.role)},
+      {"role",
+       status.record && status.record->is_replica() ? "replica" : get_role_name(status.role)},
+      {"site", format_site(status)},
       {"activity", status.activity},
       {"needs_operator", status.operator_action != OperatorAction::kNone},
       {"operator_command", format_operator_command(status.operator_action, options.pair_name)},
       {"epoch", status.epoch},
-      {"in_sync", status.is_in_sync},
+      {"in_sync", status.is_in_sync || status.is_replica_current},
       {"ready", status.is_ready},
       {"has_quorum", status.has_quorum},
       {"voters", format_voters(status.voters)},

@@ -62,7 +62,12 @@ enum class ServingState : std::uint8_t {
   // The primary accepts messages but cannot answer now, as when it reaches neither its standby nor
   // etcd. Clients count this time toward their timeout.
   kStalled,
+  kReplica,  // Like kNotPrimary, and the pair has no primary until its site is promoted.
 };
+
+constexpr bool is_primary_state(ServingState state) {
+  return state == ServingState::kServing || state == ServingState::kStalled;
+}
 
 // The node's heartbeat. Also sent in answer to ClientHello, and at once when it changes.
 struct NodeStatus {

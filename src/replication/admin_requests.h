@@ -48,7 +48,27 @@ struct ArchiveChange {
   std::optional<ArchiveSettings> settings;
 };
 
-using RecordChange = std::variant<PairRename, PairDeletion, VoterChange, ArchiveChange>;
+// Names the other pair to a new replica, or to a pair that thereby becomes its source.
+struct SiteAttachment {
+  PairId other_pair_id{};
+  std::vector<std::string> addresses;
+  DataId data_id{};
+};
+
+// Only for a source.
+struct SiteDetachment {};
+
+// Starts draining a source, or promoting a replica. The other fields are those of SiteSettings. It
+// fails if `source_epoch` differs, so that a delayed request has no effect.
+struct SiteRoleChange {
+  SiteRole role = SiteRole::kDraining;
+  Epoch source_epoch{};
+  Position required_position;
+  Epoch other_site_epoch{};
+};
+
+using RecordChange = std::variant<PairRename, PairDeletion, VoterChange, ArchiveChange,
+                                  SiteAttachment, SiteDetachment, SiteRoleChange>;
 
 // To any voter. Answered with RecordReply once a record with the change is chosen. After an
 // AdminError for lack of a quorum, the change may still take effect; repeating it is harmless.

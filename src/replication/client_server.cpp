@@ -56,7 +56,7 @@ void ClientServer::send_last_promotion(const Peer& peer) {
 
 void ClientServer::send_message(ClientId client_id, EngineMessage&& message) {
   const auto entry = peers_by_client_id_.find(client_id);
-  if (entry == peers_by_client_id_.end() || status_.state == ServingState::kNotPrimary) return;
+  if (entry == peers_by_client_id_.end() || !is_primary_state(status_.state)) return;
   Peer& peer = *entry->second;
   auto* reply = std::get_if<Reply>(&message);
   std::shared_ptr<const std::string> payload;
@@ -174,7 +174,7 @@ void ClientServer::handle_envelope(Peer& peer, std::string_view bytes) {
         request != nullptr && peer.fragments->has_payload()) {
       request->payload = peer.fragments->take_payload();
     }
-    if (status_.state != ServingState::kNotPrimary) {
+    if (is_primary_state(status_.state)) {
       handlers_.on_message(peer.hello->client_id, std::move(*message));
     }
   } else if (std::holds_alternative<FragmentAcknowledgement>(envelope)) {
@@ -185,7 +185,7 @@ void ClientServer::handle_envelope(Peer& peer, std::string_view bytes) {
   } else if (std::holds_alternative<SilenceReport>(envelope)) {
     peer.has_reported_silence = true;
   } else if (const auto* ended = std::get_if<ClientEndNotice>(&envelope)) {
-    if (handlers_.on_client_end && status_.state != ServingState::kNotPrimary)
+    if (handlers_.on_client_end && is_primary_state(status_.state))
       std::ranges::for_each(ended->client_ids, handlers_.on_client_end);
   } else if (const auto* frame = std::get_if<TunnelFrame>(&envelope)) {
     handle_tunnel_frame(peer, *frame);
@@ -270,7 +270,7 @@ void ClientServer::handle_heartbeat_timer() {
                       false);
   ++interval_count_;
   const bool is_status_due =
-      status_.state != ServingState::kNotPrimary || interval_count_ % kFollowerHeartbeatFactor == 0;
+      is_primary_state(status_.state) || interval_count_ % kFollowerHeartbeatFactor == 0;
   exchange_heartbeats(fast_peers_, options_.heartbeat_interval, options_.silence_timeout,
                       is_status_due);
   PeerList& slow_peers = slow_peer_groups_.at(interval_count_ % kSlowGroupCount);

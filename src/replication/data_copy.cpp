@@ -51,13 +51,17 @@ bool is_transferring(const NodeContext& context, const PeerChannel& channel) {
 class CopyReceiver {
  public:
   // Suspends.
-  CopyReceiver(NodeContext& context, const Member& source, bool is_sparse)
+  CopyReceiver(NodeContext& context, const CopySource& source, bool is_sparse)
       : context_(context),
-        source_name_(source.node_name),
+        source_name_(source.member.node_name),
         importer_(create_importer(context.disk, is_sparse)),
-        channel_(PeerChannel::connect_to(
-            context, source.node_name,
-            {context.options.pair_id, CopyRequest{context.self.node_name, source.incarnation}})) {
+        channel_(PeerChannel::connect_to_address(
+            context, source.address,
+            {source.pair_id,
+             CopyRequest{
+                 context.self.node_name +
+                     (source.pair_id == context.options.pair_id ? "" : " of the other site"),
+                 source.member.incarnation}})) {
     channel_->set_handlers({.on_message = [this](std::string_view chunk) {
       chunks_.emplace_back(chunk);
       writers_.start_worker();
@@ -173,7 +177,7 @@ void CopySender::send_next_chunk() {
   progress_made_.notify_all();
 }
 
-std::unique_ptr<CheckpointImporter> fetch_data_copy(NodeContext& context, const Member& source,
+std::unique_ptr<CheckpointImporter> fetch_data_copy(NodeContext& context, const CopySource& source,
                                                     const CopyTarget& target) {
   auto importer = CopyReceiver(context, source, false).wait_for_copy(target.is_source_alive);
   if (!importer || !importer->has_skipped_pages()) return importer;
@@ -194,7 +198,7 @@ std::unique_ptr<CheckpointImporter> fetch_data_copy(NodeContext& context, const 
     }
     target.report_lack_of_space(fmt::format(
         "cannot copy the data from node {}: the disk has no space for its {} MiB{}",
-        source.node_name, copy_size >> 20,
+        source.member.node_name, copy_size >> 20,
         would_fit ? ", and the old data may still be needed; enlarge the file system, or move "
                     "the old data elsewhere"
                   : "; enlarge the file system"));

@@ -36,6 +36,12 @@ class CopySender {
   std::vector<Task> tasks_;  // Each reads one chunk at a time.
 };
 
+struct CopySource {
+  Member member;
+  std::string address;
+  PairId pair_id{};
+};
+
 // The node that receives a copy. Only `close_old_data` may suspend.
 struct CopyTarget {
   std::function<bool()> is_source_alive;
@@ -49,7 +55,7 @@ struct CopyTarget {
 // hold both, it removes the old files, but only after a whole transfer has shown that the source's
 // pages are intact. Returns null if the transfer fails or has no space, or once the source is not
 // alive. Suspends.
-std::unique_ptr<CheckpointImporter> fetch_data_copy(NodeContext& context, const Member& source,
+std::unique_ptr<CheckpointImporter> fetch_data_copy(NodeContext& context, const CopySource& source,
                                                     const CopyTarget& target);
 
 }  // namespace holdfast

@@ -85,6 +85,12 @@ struct FailoverTimeouts {
   // From a node's fencing until `promote` has installed its record, unless it was interrupted.
   Duration promotion = std::chrono::seconds(10);
   Duration exit_record = std::chrono::seconds(2);
+
+  // The other site.
+
+  Duration site_poll_interval = std::chrono::seconds(1);
+  Duration site_relay_retry = std::chrono::seconds(5);  // Of a node that follows that site itself.
+  Duration site_drain = std::chrono::seconds(10);       // Then open transactions are ended.
 };
 
 }  // namespace holdfast

@@ -142,7 +142,6 @@ FrameHeader LocalData::receive_frame(std::string_view bytes) {
   }
   if (header.is_durable_only) {
     last_durable_only_lsn_ = header.position.lsn;
-    cache_warmer_->handle_stream_gap();
   } else {
     // On receipt, so that the pages load while earlier frames are applied.
     cache_warmer_->apply_records(frame->get_frame().records);

@@ -3,6 +3,7 @@
 #include <spdlog/logger.h>
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <map>
@@ -65,8 +66,12 @@ struct NodeContext {
   // By node name. Former peers stay, because a stream or a copy from one may still be in progress.
   std::map<std::string, std::string> peer_addresses;
   SkippedWrites skipped_writes;
-  Epoch forced_epoch{};  // The lineage in which this node last became the primary.
-  Lsn archived_lsn{};    // From the last LogRequest.
+  Epoch forced_epoch{};      // The lineage in which this node last became the primary.
+  Lsn archived_lsn{};        // From the last LogRequest.
+  Lsn replica_needed_lsn{};  // The highest SiteAcknowledgement::needed_lsn that a peer knows.
+  // Present while this node gets new commits: its log has those acknowledged until about then.
+  std::optional<WallTime> log_complete_time;
+  std::atomic<bool> is_draining = false;  // See PrimaryHost::is_draining().
 };
 
 // Starts a new incarnation. The arguments must outlive the result.

@@ -17,6 +17,15 @@ Duration get_connection_timeout(const ReplicaOptions& options) {
   return 2 * options.failure_timeout;
 }
 
+std::unique_ptr<PeerChannel> open_channel(NodeContext& context, const std::string& address,
+                                          const std::string& peer_name,
+                                          const PeerRequest& request) {
+  auto channel = std::make_unique<PeerChannel>(context, context.network.connect_to(address),
+                                               HandshakeRole::kInitiator, peer_name);
+  channel->send_message(encode_value(request));
+  return channel;
+}
+
 }  // namespace
 
 PeerChannel::PeerChannel(NodeContext& context, std::unique_ptr<Connection> transport,
@@ -46,10 +55,13 @@ std::unique_ptr<PeerChannel> PeerChannel::connect_to(NodeContext& context,
                                                      const PeerRequest& request) {
   const auto peer = context.peer_addresses.find(node_name);
   HOLDFAST_CHECK(peer != context.peer_addresses.end());
-  auto channel = std::make_unique<PeerChannel>(context, context.network.connect_to(peer->second),
-                                               HandshakeRole::kInitiator, node_name);
-  channel->send_message(encode_value(request));
-  return channel;
+  return open_channel(context, peer->second, node_name, request);
+}
+
+std::unique_ptr<PeerChannel> PeerChannel::connect_to_address(NodeContext& context,
+                                                             const std::string& address,
+                                                             const PeerRequest& request) {
+  return open_channel(context, address, address, request);
 }
 
 void PeerChannel::set_handlers(ConnectionHandlers handlers) {

@@ -22,6 +22,9 @@ class PeerChannel {
   // Connects to a configured peer and sends `request`.
   static std::unique_ptr<PeerChannel> connect_to(NodeContext& context, const std::string& node_name,
                                                  const PeerRequest& request);
+  static std::unique_ptr<PeerChannel> connect_to_address(NodeContext& context,
+                                                         const std::string& address,
+                                                         const PeerRequest& request);
 
   // Passes the channel to another owner in the same process, whose clock then measures its silence.
   void set_clock(const RunningClock& clock) { clock_ = &clock; }

@@ -47,11 +47,16 @@ struct VoterSubscription {
 // TunnelFrame, and empty messages as heartbeats.
 struct RelayRequest {};
 
+// From a node of a replica pair, or of that pair's source (replication/site_messages.h).
+struct SiteRequest {
+  PairId follower_pair_id{};
+};
+
 struct PeerRequest {
   using Body = std::variant<WatchRequest, StreamRequest, CopyRequest, AdminRequest,
-                            VoterSubscription, RelayRequest>;
+                            VoterSubscription, RelayRequest, SiteRequest>;
 
-  PairId pair_id{};
+  PairId pair_id{};  // In a StatusRequest, 0 stands for the pair whose data the node has.
   Body body;
 };
 

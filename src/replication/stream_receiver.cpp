@@ -61,7 +61,9 @@ void StreamReceiver::receive_batch(const FrameBatch& batch) {
   reported_silence_ = batch.follower_silence;
   if (is_mirror_) data_.get_log().retain_frames_after({}, batch.retained_lsn);
   for (const std::string_view bytes : batch.frames) {
-    if (data_.receive_frame(bytes).requires_sync && is_mirror_) data_.get_log().request_sync();
+    const FrameHeader header = data_.receive_frame(bytes);
+    if (header.is_durable_only) data_.get_cache_warmer().handle_stream_gap();
+    if (header.requires_sync && is_mirror_) data_.get_log().request_sync();
     acknowledgement_.received_byte_count += bytes.size();
   }
   acknowledgement_.echoed_send_time = batch.send_time;

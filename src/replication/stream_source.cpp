@@ -133,6 +133,8 @@ void StreamSource::trim_log(Lsn needed_lsn) {
 void StreamSource::handle_tick() {
   for (const auto& [node_name, feed] : feeds_) feed->handle_tick();
   for (auto& [backup_id, backup] : backups_) backup.handle_tick();
+  for (SiteFeed& feed : site_feeds_) feed.handle_tick();
+  site_feeds_.remove_if([](const SiteFeed& feed) { return !feed.is_open(); });
   std::erase_if(feeds_, [](const auto& entry) { return !entry.second->is_open(); });
   std::erase_if(copies_, [](const auto& entry) { return !entry.second->is_active(); });
   std::erase_if(backups_, [](const auto& entry) { return !entry.second.is_active(); });
@@ -145,6 +147,7 @@ void StreamSource::handle_tick() {
 void StreamSource::close_connections() {
   for (const auto& [node_name, feed] : feeds_) feed->close_connection();
   for (const auto& [node_name, copy] : copies_) copy->close_connection();
+  for (SiteFeed& feed : site_feeds_) feed.close_connection();
 }
 
 Duration StreamSource::get_mirror_silence() const {

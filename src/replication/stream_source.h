@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -10,6 +11,7 @@
 #include "replication/data_copy.h"
 #include "replication/follower_feed.h"
 #include "replication/log_source.h"
+#include "replication/site_feed.h"
 
 namespace holdfast {
 
@@ -24,6 +26,10 @@ class StreamSource {
   // Returns false, without taking `channel`, if this log cannot continue the follower's.
   bool accept_follower(const StreamRequest& request, std::unique_ptr<PeerChannel>& channel);
   void accept_copy(const CopyRequest& request, std::unique_ptr<PeerChannel> channel);
+  // Precondition: a SiteOffer has been sent on `channel`.
+  void accept_replica(std::unique_ptr<PeerChannel> channel) {
+    site_feeds_.emplace_back(context_, data_, std::move(channel));
+  }
   // Returns the bytes of a backup that are ready, and starts it if it is new. Throws
   // std::runtime_error if it has failed or cannot start.
   BackupPiece take_backup_piece(const BackupRequest& request);
@@ -72,6 +78,7 @@ class StreamSource {
   std::map<std::string, std::unique_ptr<CopySender>> copies_;
   std::map<BackupId, BackupSource> backups_;
   std::optional<LogSource> log_source_;
+  std::list<SiteFeed> site_feeds_;
 };
 
 }  // namespace holdfast

@@ -327,6 +327,12 @@ std::optional<SqlError> RequestRunner::find_refusal() const {
         .hint = "Split the statement, or raise failure_timeout."};
   }
   if (refusal_ == Refusal::kNone) return std::nullopt;
+  if (refusal_ == Refusal::kDraining) {
+    return SqlError{.sqlstate = sqlstate::kCannotConnectNow,
+                    .message = "the database is moving to its other site",
+                    .detail = "The request has not run.",
+                    .hint = "Connect to the other site."};
+  }
   if (refusal_ == Refusal::kOverload) {
     return SqlError{
         .sqlstate = sqlstate::kInsufficientResources,

@@ -31,6 +31,7 @@ class RequestRunner {
     kNone,
     kCrash,     // XX000: the request crashed an earlier primary.
     kOverload,  // 53000: it has waited for queue_timeout.
+    kDraining,  // 57P03: the pair is becoming a replica.
   };
   // Each step that would parse, plan or execute fails. A commit that was prepared still gets its
   // outcome.

@@ -5,48 +5,36 @@ import random
 import re
 import shutil
 import signal
-import subprocess
-import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass, field
-from datetime import datetime, timedelta, timezone
+from datetime import datetime, timedelta
 
-import psycopg
 import pytest
 from disk_faults import invert_bytes
-from history import REFUSAL_SQLSTATE
 from holdfast_tools.cluster import (
-    HOLDFAST_PROGRAM,
-    REPOSITORY_ROOT,
     run_cluster,
     run_holdfast,
     wait_until,
 )
-from holdfast_tools.ports import reserve_ports
 from large_table import LargeTable
 from node_tools import kill_and_restart, kill_nodes, make_case, measure_file_size
+from numbered_commits import LIST_ENTRIES, get_time, run_writers
 from postgres_tools import query_column
 from recovery_tools import (
     commit_sale,
     find_nodes,
     list_sales,
     run_command,
+    run_manual_example,
     wait_for_activity,
     wait_for_last_commit,
 )
 from s3_server import BUCKET, SECRET_KEY, run_s3_server
 
-WRITER_COUNT = 3
 MAX_LOSS = timedelta(seconds=2)
 LIST_LARGE_ROWS = "SELECT * FROM large ORDER BY key"
-LIST_ENTRIES = "SELECT token FROM entries ORDER BY number"
-
-
-def get_time():
-    return datetime.now(timezone.utc)
 
 
 class Archive:
@@ -131,76 +119,9 @@ def any_archive(request):
     return request.getfixturevalue(request.param)
 
 
-@dataclass
-class Commits:
-    intervals_by_token: dict = field(default_factory=dict)
-    refused_tokens: set = field(default_factory=set)
-
-    def wait_for_more(self):
-        min_count = len(self.intervals_by_token) + 50
-        wait_until(lambda: len(self.intervals_by_token) >= min_count)
-
-    def check_restore(self, cluster, min_time, max_time):
-        """Return the tokens in `cluster`, which must be the commits up to a time in that range."""
-        with cluster.open_connection() as connection:
-            tokens = query_column(connection, LIST_ENTRIES)
-            [entry_count] = query_column(connection, "SELECT entry_count FROM total")
-            numbers = query_column(connection, "SELECT number FROM entries ORDER BY number")
-        assert numbers == list(range(1, entry_count + 1))
-        intervals = self.intervals_by_token.items()
-        assert set(tokens) >= {token for token, (_, end) in intervals if end <= min_time}
-        assert set(tokens) <= {token for token, (start, _) in intervals if start <= max_time}
-        return tokens
-
-
-@contextmanager
-def run_writers(cluster):
-    """Each transaction appends an entry with the next number. Yields their Commits."""
-    with cluster.open_connection() as connection:
-        connection.execute(
-            """CREATE TABLE entries (number int PRIMARY KEY, token uuid);
-               CREATE TABLE total AS SELECT 0 AS entry_count"""
-        )
-    commits = Commits()
-    stop_event = threading.Event()
-
-    def write_entries():
-        with cluster.open_connection() as connection:
-            while not stop_event.is_set():
-                token = uuid.uuid4()
-                connection.execute("BEGIN; UPDATE total SET entry_count = entry_count + 1")
-                connection.execute("INSERT INTO entries SELECT entry_count, %s FROM total", [token])
-                start_time = get_time()
-                try:
-                    connection.execute("COMMIT")
-                    commits.intervals_by_token[token] = start_time, get_time()
-                except psycopg.Error as error:
-                    assert error.sqlstate == REFUSAL_SQLSTATE
-                    commits.refused_tokens.add(token)
-
-    with ThreadPoolExecutor(WRITER_COUNT) as pool:
-        futures = [pool.submit(write_entries) for _ in range(WRITER_COUNT)]
-        try:
-            commits.wait_for_more()
-            yield commits
-        finally:
-            stop_event.set()
-    for future in futures:
-        future.result()
-
-
 def test_example_of_the_manual(cluster, tmp_path):
-    text = (REPOSITORY_ROOT / "docs/archive.md").read_text()
-    [script] = re.findall(r"^```sh\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
-    (tmp_path / "cluster").symlink_to(cluster.directory)
-    with reserve_ports(12) as port:
-        search_path = f"{HOLDFAST_PROGRAM.parent}:{os.environ['PATH']}"
-        variables = os.environ | {"URI": cluster.uri, "PORT": str(port), "PATH": search_path}
-        try:
-            output = subprocess.check_output(["sh", "-ec", script], cwd=tmp_path, env=variables)
-        finally:
-            run_holdfast("cluster", "stop", "--data-dir", tmp_path / "restored")
-    assert output.split()[-3:] == [b"180", b"(1", b"row)"]
+    output = run_manual_example("archive.md", cluster, tmp_path / "restored")
+    assert output.split()[-3:] == ["180", "(1", "row)"]
 
 
 def test_restores_are_exact_prefixes_across_takeovers(cluster, any_archive):

@@ -69,7 +69,7 @@ MUTATIONS = {
         (COMMITS, "start_time + standby_wait_timeout_", "start_time + 2 * standby_wait_timeout_")
     ],
     "the standby stops acknowledging before it takes over": [
-        (RESOURCES, "prepare_promotion() { receiver_.reset();", "prepare_promotion() {"),
+        (RESOURCES, "prepare_promotion() { stop_following();", "prepare_promotion() {"),
         (RESOURCES, "if (!primary_) primary_ =", "receiver_.reset(); if (!primary_) primary_ ="),
     ],
     "the WAL is synced before a proposal": [

@@ -287,11 +287,15 @@ std::optional<ReplicaStatus> SimulatedNode::get_status() const {
 }
 
 SimulatedPair::SimulatedPair(SimulatedWorld& world, std::size_t node_count, std::size_t voter_count,
-                             std::size_t pair_index)
+                             std::size_t pair_index, Kind kind)
     : world_(world) {
   const std::string prefix = pair_index == 0 ? "" : fmt::format("pair{}-", pair_index + 1);
   first_record_.pair_id = PairId{to_integer(kPairId) + pair_index};
-  first_record_.name.insert(0, prefix);
+  if (kind == Kind::kReplica) {
+    first_record_.site = SiteSettings{SiteRole::kReplica};
+  } else {
+    first_record_.name.insert(0, prefix);
+  }
   ClientOptions& client_options = world.client_options_by_pair[first_record_.pair_id] = {
       .pair_name = first_record_.name, .cluster_secret = kClusterSecret};
   for (std::size_t index = 0; index < std::max(node_count, voter_count); ++index) {

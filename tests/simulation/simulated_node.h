@@ -82,8 +82,10 @@ class SimulatedNode {
 // checkpoints, WAL recycling, page eviction and data copies all happen within seconds.
 class SimulatedPair {
  public:
+  enum class Kind : std::uint8_t { kNew, kReplica };  // A replica has the name of the first pair.
+
   SimulatedPair(SimulatedWorld& world, std::size_t node_count, std::size_t voter_count = 5,
-                std::size_t pair_index = 0);
+                std::size_t pair_index = 0, Kind kind = Kind::kNew);
 
   // Returns the node that the latest record names in `role`, or for kSpare the first that it does
   // not name.

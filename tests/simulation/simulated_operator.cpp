@@ -27,7 +27,7 @@ AdminReply SimulatedOperator::send_request(const SimulatedNode& node, const Admi
       {.on_message =
            [&](std::string_view message) { finish_call(decode_value<AdminReply>(message)); },
        .on_closed = [&](CloseReason) { finish_call(no_reply); }});
-  connection->send_message(encode_value(PeerRequest{kPairId, request}));
+  connection->send_message(encode_value(PeerRequest{pair_.get_first_record().pair_id, request}));
   finished.wait_until_deadline(world_.clock.get_time() + std::chrono::seconds(4));
   return reply.value_or(no_reply);
 }

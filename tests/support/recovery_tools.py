@@ -2,13 +2,15 @@
 
 import hmac
 import os
+import re
 import shutil
 import signal
 import subprocess
 import tomllib
 from contextlib import ExitStack, contextmanager
 
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, run_holdfast, wait_until
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, run_holdfast, wait_until
+from holdfast_tools.ports import reserve_ports
 from node_tools import kill_nodes, list_all_nodes
 
 
@@ -24,6 +26,22 @@ def run_command(cluster, *arguments, expected_error=None):
     assert (result.returncode == 0) == (expected_error is None), result.stderr
     assert (expected_error or "") in result.stderr
     return result.stdout
+
+
+def run_manual_example(page_name, cluster, new_directory):
+    """Return the output of the page's shell script, which creates a cluster in `new_directory`."""
+    text = (REPOSITORY_ROOT / "docs" / page_name).read_text()
+    [script] = re.findall(r"^```sh\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
+    new_directory.with_name("cluster").symlink_to(cluster.directory)
+    with reserve_ports(12) as port:
+        search_path = f"{HOLDFAST_PROGRAM.parent}:{os.environ['PATH']}"
+        variables = os.environ | {"URI": cluster.uri, "PORT": str(port), "PATH": search_path}
+        try:
+            return subprocess.check_output(
+                ["sh", "-ec", script], cwd=new_directory.parent, env=variables, text=True
+            )
+        finally:
+            run_holdfast("cluster", "stop", "--data-dir", new_directory)
 
 
 def run_promote(cluster, *arguments):

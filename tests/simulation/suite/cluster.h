@@ -69,8 +69,10 @@ struct Cluster {
 class BlockingClient {
  public:
   BlockingClient(Cluster& cluster, std::string host)
-      : world_(cluster.world),
-        process_(world_, std::move(host), cluster.list_client_addresses()),
+      : BlockingClient(cluster.world, std::move(host), cluster.list_client_addresses()) {}
+  BlockingClient(SimulatedWorld& world, std::string host, std::vector<std::string> addresses)
+      : world_(world),
+        process_(world_, std::move(host), std::move(addresses)),
         connection_(world_, process_, "agent") {}
 
   // Returns an empty result if there is no reply within 10 s.
