@@ -68,6 +68,7 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
     });
     scope_.changed_settings_ = std::move(settings_);
     scope_.update_format_settings();
+    if (!scope_.role_names_.empty()) scope_.apply_role_settings();
     std::erase_if(scope_.routine_cursors_, [&](const auto& entry) {
       return !std::ranges::binary_search(cursor_names_, entry.first);
     });

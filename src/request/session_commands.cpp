@@ -112,7 +112,11 @@ class CommandVisitor {
     });
     if (command.is_local) block_.warn_outside_block("SET LOCAL");
     if (command.name.empty()) {
-      block_.edit_settings().restore_values({.channels = session_.settings->assigned.channels});
+      block_.edit_settings().reset_values();
+    } else if (sql::is_role_setting(command.name)) {
+      run_in_scope({}, [&](sql::ExecutionContext& context) {
+        context.set_setting(command.name, command.value, command.is_local);
+      });
     } else {
       block_.set_setting(command.name, command.value, command.is_local);
     }

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "request/snapshot_phase.h"
 #include "session/session.h"
@@ -104,6 +105,15 @@ class StatementScope final : private sql::SessionServices {
   void add_channel(std::string_view channel, std::int64_t batch_number) override;
   void remove_channel(std::string_view channel) override;
   std::vector<std::string> list_channels() const override;
+
+  // session_roles.cpp.
+  void copy_roles(sql::ExecutionContext& context) const override;
+  // Gives the context the roles that the settings name. If the session may not use them, the
+  // context gets no privilege, and the result is the reason. May suspend.
+  std::optional<SqlError> apply_role_settings();
+  void set_role_setting(std::string_view name, const std::optional<std::string>& value,
+                        bool is_local);
+
   Settings& edit_settings();
   void expect_writes() override;
   [[nodiscard]] const Settings& get_present_settings() const {
@@ -131,6 +141,7 @@ class StatementScope final : private sql::SessionServices {
   std::optional<SequenceValues> changed_sequences_;
   std::uint64_t subtransaction_count_ = 0;
   sql::RoutineCursors routine_cursors_;
+  std::set<std::string> role_names_;  // Owns each one that a context has referred to.
 };
 
 }  // namespace holdfast

@@ -213,7 +213,8 @@ std::optional<std::string> TransactionBlock::find_setting(std::string_view name)
   if (key == kDeferrableSetting) {
     return std::string(format_boolean_setting(session_.transaction->is_deferrable));
   }
-  if (key == "session_authorization") return session_.identity->user_name;
+  if (key == sql::kSessionUserSetting && session_.settings->find_value(key)->empty())
+    return session_.identity->user_name;
   return session_.settings->find_value(key);
 }
 

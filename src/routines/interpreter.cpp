@@ -38,6 +38,7 @@ Interpreter::Interpreter(RoutineRuntime& runtime, CompiledPtr routine, Execution
       view_(caller.access, choose_view_mode(definition_, caller)) {
   context_.call = this;
   if (routine_->definer) {
+    context_.is_security_definer = true;
     context_.role_id = routine_->definer->id;
     context_.user_name = routine_->definer->name;
   }

@@ -18,6 +18,7 @@ namespace ast = sql::ast;
 
 EmbeddedStatement& Interpreter::start_statement(SqlIndex index) {
   if (const auto& refusal = program_.statements[index].refusal) throw SqlException(*refusal);
+  if (!context_.is_security_definer) context_.session.copy_roles(context_);
   if (const std::string_view path = context_.session.get_search_path();
       path != context_.search_path)
     context_.search_path = search_path_.assign(path);
@@ -120,7 +121,7 @@ void Interpreter::run_session_command(const sql::SessionCommand& command) {
   const auto* set = std::get_if<sql::SetCommand>(&command);
   if (set == nullptr || set->name.empty())
     throw_unsupported(fmt::format("{} in a routine", running_statement_->get_text()));
-  context_.session.set_setting(set->name, set->value, set->is_local);
+  context_.set_setting(set->name, set->value, set->is_local);
 }
 
 void Interpreter::execute_operation(const RunQuery& run) {

@@ -139,7 +139,6 @@ constexpr std::string_view kOn = "on";
 constexpr std::string_view kOff = "off";
 constexpr std::string_view kHex = "hex";
 constexpr std::string_view kNone = "none";
-constexpr std::string_view kDefault = "default";
 
 OptionalText normalize_message_level(std::string_view value) {
   constexpr std::array<std::string_view, 11> kLevels = {"debug5", "debug4", "debug3", "debug2",
@@ -187,12 +186,12 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"plpgsql.extra_warnings", kNone, require_value<kNone>},
     {"plpgsql.print_strict_params", kOff, require_value<kOff>},
     {"plpgsql.variable_conflict", "error", normalize_variable_conflict, false, true},
-    {"role", kNone, require_value<kNone>},
+    {"role", kNone, accept_any_text},
     {"search_path", "\"$user\", public", normalize_search_path, true},
     {"server_encoding", "UTF8", nullptr, true},
     {"server_version", "15.0 (Holdfast)", nullptr, true},
     {"server_version_num", "150000", nullptr},
-    {"session_authorization", kDefault, require_value<kDefault>},
+    {"session_authorization", "", accept_any_text},
     {"standard_conforming_strings", kOn, require_value<kOn>, true},
     {"statement_timeout", "0", normalize_duration},
     {"TimeZone", "UTC", normalize_time_zone, true},

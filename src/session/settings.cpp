@@ -151,8 +151,23 @@ void Settings::set_value(std::string_view name, const std::optional<std::string>
                          bool is_local) {
   get_writable_definition(name);  // RESET checks the name too.
   const std::string key = make_key(name);
-  std::string new_value = value ? normalize_new_value(*this, name, *value)
-                                : find_initial_value(startup_values, key).value_or("");
+  store_value(key,
+              value ? normalize_new_value(*this, name, *value)
+                    : find_initial_value(startup_values, key).value_or(""),
+              is_local);
+}
+
+void Settings::reset_values() {
+  AssignedSettings kept_values = assigned;
+  for (SettingMap* values : {&kept_values.session_values, &kept_values.local_values}) {
+    std::erase_if(*values, [](const auto& entry) {
+      return !sql::is_role_setting(entry.first) && entry.first != "is_superuser";
+    });
+  }
+  restore_values(std::move(kept_values));
+}
+
+void Settings::store_value(const std::string& key, std::string value, bool is_local) {
   SettingMap& values = is_local ? assigned.local_values : assigned.session_values;
   if (values.size() >= kMaxSettingCount && !values.contains(key)) {
     throw_sql_error(sqlstate::kProgramLimitExceeded,
@@ -162,7 +177,7 @@ void Settings::set_value(std::string_view name, const std::optional<std::string>
   if (is_custom_name(key) && startup_values.size() < kMaxSettingCount)
     startup_values.try_emplace(key);
   assigned.local_values.erase(key);
-  values[key] = std::move(new_value);
+  values[key] = std::move(value);
   has_unreported_changes = true;
   parsed_values.value.reset();
   memory_size.value.reset();
@@ -230,7 +245,9 @@ const ParsedSettings& Settings::get_parsed_values() const {
             *parse_boolean_setting(get_value("default_transaction_read_only")),
         .is_deferrable_by_default =
             *parse_boolean_setting(get_value("default_transaction_deferrable")),
-        .search_path = get_value("search_path")};
+        .search_path = get_value("search_path"),
+        .has_other_role =
+            get_value(sql::kRoleSetting) != "none" || !get_value(sql::kSessionUserSetting).empty()};
     parsed_values.value->format.set_time_zone(get_value("timezone"));
   }
   return *parsed_values.value;

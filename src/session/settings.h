@@ -56,6 +56,7 @@ struct ParsedSettings {
   bool is_read_only_by_default;
   bool is_deferrable_by_default;
   std::string search_path;
+  bool has_other_role;  // SET ROLE or SET SESSION AUTHORIZATION is in effect.
 };
 
 // See SessionServices::check_setting().
@@ -74,6 +75,10 @@ struct Settings {
   // An absent `value` means the default. Throws SqlException for an unknown name or invalid value.
   void set_value(std::string_view name, const std::optional<std::string>& value, bool is_local);
   void restore_values(AssignedSettings values);
+  // Like set_value(), for a canonical value. It also changes a read-only setting.
+  void store_value(const std::string& key, std::string value, bool is_local);
+  // RESET ALL, which keeps the roles and everything that is no setting.
+  void reset_values();
   // See SessionServices::exchange_local_setting().
   std::optional<std::string> exchange_local_value(std::string_view name,
                                                   const std::optional<std::string>& value);

@@ -15,6 +15,7 @@
 #include "common/sql_error.h"
 #include "sql/privilege.h"
 #include "sql/session_command.h"
+#include "sql/types/ascii.h"
 #include "txn/data_access.h"
 #include "txn/log_position.h"
 
@@ -38,6 +39,14 @@ enum class ConcurrencyMode : std::uint8_t {
 enum class SessionSignal : std::uint8_t { kCancel, kTerminate };
 
 struct SessionActivity;
+
+inline constexpr std::string_view kRoleSetting = "role";
+inline constexpr std::string_view kSessionUserSetting = "session_authorization";
+
+inline bool is_role_setting(std::string_view name) {
+  return ascii::equals_ignoring_case(name, kRoleSetting) ||
+         ascii::equals_ignoring_case(name, kSessionUserSetting);
+}
 
 // A setting in canonical form, as a default for new sessions.
 struct CheckedSetting {
@@ -174,6 +183,8 @@ class SessionServices {
 
   // The following functions are for routines, which run only in a session.
 
+  // Gives `context` the roles that SET ROLE and SET SESSION AUTHORIZATION have selected by now.
+  virtual void copy_roles(struct ExecutionContext& /*context*/) const {}
   // The present value of the setting. It is valid until a setting changes.
   [[nodiscard]] virtual std::string_view get_search_path() const { HOLDFAST_UNREACHABLE(); }
   // Replaces or removes the canonical value that SET LOCAL assigns, and returns the previous one.
@@ -229,6 +240,9 @@ struct ExecutionContext {
   WallTime statement_time;
   RoleId role_id;
   std::string_view user_name;
+  std::string_view session_user_name =
+      user_name;                     // It follows neither SET ROLE nor SECURITY DEFINER.
+  bool is_security_definer = false;  // This routine or one of its callers is.
   std::string_view database_name;
   std::string_view search_path = "public";  // The setting, as of the start of the statement.
   // Set while a plan runs. Its functions then resolve names with get_search_path_text().
@@ -269,9 +283,11 @@ struct ExecutionContext {
     return context;
   }
 
-  // Unlike `user_name`, it does not follow SECURITY DEFINER.
-  [[nodiscard]] std::string_view get_session_user_name() const {
-    return caller != nullptr ? caller->get_session_user_name() : user_name;
+  void set_setting(std::string_view name, std::optional<std::string> value, bool is_local) const {
+    if (is_security_definer && is_role_setting(name))
+      throw_sql_error(sqlstate::kInsufficientPrivilege,
+                      "cannot change the role within a security-definer function");
+    session.set_setting(name, std::move(value), is_local);
   }
 
   [[nodiscard]] std::optional<std::string> get_time_zone_text() const {

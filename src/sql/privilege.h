@@ -39,6 +39,19 @@ inline constexpr PrivilegeSet kSequencePrivileges =
 // The key is the OID of a table, a view, a sequence or a schema.
 using PrivilegesByRelation = std::map<TreeId, PrivilegeSet>;
 
+inline constexpr PrivilegeSet kColumnPrivileges =
+    kSelectPrivilege | kInsertPrivilege | kUpdatePrivilege | kReferencesPrivilege;
+
+// The key is the OID of an object, and the number of a column or 0 for the whole object.
+using ObjectPart = std::pair<TreeId, std::int16_t>;
+using PrivilegesByPart = std::map<ObjectPart, PrivilegeSet>;
+
+// A privilege on each used column of a relation replaces that on the relation.
+struct RequiredPrivileges {
+  PrivilegesByRelation relations;
+  PrivilegesByPart used_columns;  // Column 0 stands for all.
+};
+
 // `name` is in lowercase.
 inline std::optional<PrivilegeSet> find_privilege(std::string_view name) {
   if (name == "select") return kSelectPrivilege;

@@ -187,6 +187,7 @@ struct BoundStatement {
   std::vector<TableLock> table_locks;
   // A view reads its tables with the privileges of their owner, so those are not listed.
   PrivilegesByRelation required_privileges;
+  PrivilegesByPart used_columns;  // See check_all_privileges().
   bool changes_settings = false;  // So a stable function may give each row another value.
 
   Slot allocate_slot(SlotDescription description = {});

@@ -88,21 +88,21 @@ class SourceLowering {
     }
     result_.first_slot = allocate_row_slots(statement, *table, name);
     statement.allocate_slot();  // For the row's key.
-    const std::optional<RoleId> role_id =
+    const std::optional<std::vector<RoleId>> role_ids =
         state_.expands_views && !is_target
-            ? find_restricted_role(*table, state_.is_in_view, state_.context)
+            ? find_restricted_roles(*table, state_.is_in_view, state_.context)
             : std::nullopt;
     TableRelation node{
         .table = table,
         .alias = name,
         .first_slot = result_.first_slot,
         .indexes = bind_indexes(state_, *table, result_.first_slot),
-        .hidden_rows = state_.is_in_view || role_id ? HiddenRows::kUnknown : HiddenRows::kNone};
+        .hidden_rows = state_.is_in_view || role_ids ? HiddenRows::kUnknown : HiddenRows::kNone};
     if (!source.is_only) add_hierarchy_members(state_, node);
     const RelationPtr rows = make_relation(std::move(node));
-    return role_id
+    return role_ids
                ? apply_policies(
-                     rows, {*table, *role_id, make_row_values(*table, result_.first_slot)}, name)
+                     rows, {*table, *role_ids, make_row_values(*table, result_.first_slot)}, name)
                : rows;
   }
 

@@ -46,9 +46,9 @@ bool add_update_policies(Scope& scope, const QueryRelation& node, bool is_in_vie
   const auto* rows = std::get_if<TableRelation>(&node.query->from->node);
   if (rows == nullptr || rows->table->id != node.view_id) return false;
   const TableDefinition& table = *rows->table;
-  if (const auto role_id = find_restricted_role(table, is_in_view, scope.state.context)) {
+  if (const auto role_ids = find_restricted_roles(table, is_in_view, scope.state.context)) {
     append_conjuncts(
-        lower_policies(scope, {table, *role_id, make_row_values(table, rows->first_slot)},
+        lower_policies(scope, {table, *role_ids, make_row_values(table, rows->first_slot)},
                        PolicyCommand::kUpdate, PolicyClause::kUsing),
         node.query->conditions);
   }

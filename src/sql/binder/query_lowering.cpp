@@ -7,6 +7,7 @@
 #include "sql/binder/locking_lowering.h"
 #include "sql/binder/select_lowering.h"
 #include "sql/binder/write_lowering.h"
+#include "sql/resolved/used_columns.h"
 
 namespace holdfast::sql {
 namespace {
@@ -40,6 +41,7 @@ void lower_cte(Scope& scope, const resolved::CommonTableExpression& source) {
 }  // namespace
 
 BoundQueryPtr lower_query(BinderState& state, const ResolvedQuery& source) {
+  if (!state.is_in_view) collect_used_columns(source, state.statement.used_columns);
   Scope root_scope{.state = state};
   return lower_query(root_scope, source);
 }

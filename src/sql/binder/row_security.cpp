@@ -6,6 +6,7 @@
 #include "sql/catalog/standard_functions.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolved/tree_walk.h"
+#include "sql/resolved/used_columns.h"
 #include "sql/types/value_errors.h"
 
 namespace holdfast::sql {
@@ -22,6 +23,8 @@ ExpressionPtr lower_policy(Scope& scope, const SecuredRow& row, const StoredQuer
                           row.table.name);
   }
   open_ids.push_back(row.table.id);
+  if (!scope.state.is_in_view)
+    collect_used_columns(*query->where, scope.state.statement.used_columns);
   Scope row_scope = make_row_scope(scope, *query, row.values);
   ExpressionPtr condition = lower_expression(row_scope, query->where);
   open_ids.pop_back();
@@ -30,8 +33,9 @@ ExpressionPtr lower_policy(Scope& scope, const SecuredRow& row, const StoredQuer
 
 }  // namespace
 
-std::optional<RoleId> find_restricted_role(const TableDefinition& table, bool is_in_view,
-                                           const BindingContext& context) {
+std::optional<std::vector<RoleId>> find_restricted_roles(const TableDefinition& table,
+                                                         bool is_in_view,
+                                                         const BindingContext& context) {
   if (!table.has_row_security) return std::nullopt;
   const ExecutionContext& execution = context.execution;
   CatalogReader& catalog = context.catalog;
@@ -41,9 +45,9 @@ std::optional<RoleId> find_restricted_role(const TableDefinition& table, bool is
   RoleDefinition role = execution.authorizer.find_role(catalog, name).value_or(RoleDefinition{});
   if (!is_in_view && role.id != execution.role_id) role = {};  // The session's role was dropped.
   const Authorization authorization = read_authorization(catalog, role);
-  if (authorization.is_administrator || (authorization.is_owner && !table.forces_row_security))
+  if (authorization.bypasses_row_security || (authorization.is_owner && !table.forces_row_security))
     return std::nullopt;
-  if (execution.session.get_setting("row_security") != "off") return role.id;
+  if (execution.session.get_setting("row_security") != "off") return authorization.role_ids;
   throw_formatted_error(sqlstate::kInsufficientPrivilege,
                         "query would be affected by row-level security policy for table \"{}\"",
                         table.name);
@@ -52,8 +56,8 @@ std::optional<RoleId> find_restricted_role(const TableDefinition& table, bool is
 bool has_newer_policies(ObjectId table_id, ExecutionContext& context) {
   CatalogReader catalog(context, ReadMode::kLatest);
   const TablePtr latest = catalog.find_table(table_id);
-  if (latest == nullptr || !find_restricted_role(*latest, /*is_in_view=*/false,
-                                                 {get_function_registry(), catalog, context}))
+  if (latest == nullptr || !find_restricted_roles(*latest, /*is_in_view=*/false,
+                                                  {get_function_registry(), catalog, context}))
     return false;
   const TablePtr old = CatalogReader(context).find_table(table_id);
   const auto is_same_rule = [](const PolicyDefinition& left, const PolicyDefinition& right) {
@@ -73,7 +77,8 @@ ExpressionPtr lower_policies(Scope& scope, const SecuredRow& row, PolicyCommand 
                                    ? policy.check
                                    : policy.filter;
     if (query.is_empty() || (policy.command != command && policy.command != PolicyCommand::kAll) ||
-        (!policy.role_ids.empty() && std::ranges::count(policy.role_ids, row.role_id) == 0))
+        (!policy.role_ids.empty() &&
+         std::ranges::find_first_of(policy.role_ids, row.role_ids) == policy.role_ids.end()))
       continue;
     (policy.is_restrictive ? restrictions : permissions).push_back(lower_policy(scope, row, query));
   }

@@ -6,10 +6,11 @@ namespace holdfast::sql {
 
 // Row-level security. A plan that has consulted it serves only the statement's role.
 
-// Returns the role whose policies apply to `table`, or nothing if none do. A view reads its tables
+// Returns the roles whose policies apply to `table`, or nothing if none do. A view reads its tables
 // as the owner. Throws 42501 if policies apply although the setting row_security is off.
-std::optional<RoleId> find_restricted_role(const TableDefinition& table, bool is_in_view,
-                                           const BindingContext& context);
+std::optional<std::vector<RoleId>> find_restricted_roles(const TableDefinition& table,
+                                                         bool is_in_view,
+                                                         const BindingContext& context);
 
 // Returns whether the latest policies of a table restrict the statement's role, and are not those
 // of its snapshot.
@@ -18,7 +19,7 @@ bool has_newer_policies(ObjectId table_id, ExecutionContext& context);
 // A row that policies test. `values` is parallel to the table's columns.
 struct SecuredRow {
   const TableDefinition& table;
-  RoleId role_id;
+  const std::vector<RoleId>& role_ids;
   ExpressionList values;
 };
 

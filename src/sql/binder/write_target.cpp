@@ -14,6 +14,7 @@
 #include "sql/resolved/row_types.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolved/tree_walk.h"
+#include "sql/resolved/used_columns.h"
 #include "sql/types/value_errors.h"
 
 namespace holdfast::sql {
@@ -128,7 +129,7 @@ WriteTarget::WriteTarget(Scope& scope)
          .hint = "Give the view an INSTEAD OF trigger."});
   }
   scope.write_target = this;
-  restricted_role_id_ = find_restricted_role(
+  restricted_role_ids_ = find_restricted_roles(
       *table_, !views_.empty() && !is_security_invoker(*views_.back().definition),
       scope.state.context);
 }
@@ -143,9 +144,13 @@ void WriteTarget::require_access(PrivilegeSet privileges) const {
     require_table_lock(statement, member->id, LockMode::kRowExclusive);
   }
 
-  for (std::size_t level = 0; level <= views_.size(); ++level) {
-    if (level == 0 || is_security_invoker(get_relation(level - 1)))
-      statement.required_privileges[get_relation(level).id] |= privileges;
+  statement.required_privileges[get_named_relation().id] |= privileges;
+  for (std::size_t level = 0; level < views_.size(); ++level) {
+    if (!is_security_invoker(get_relation(level))) continue;
+    const ObjectId inner_id = get_relation(level + 1).id;
+    statement.required_privileges[inner_id] |= privileges;
+    statement.used_columns[{inner_id, 0}] |= privileges & kColumnPrivileges;
+    collect_used_columns(*views_[level].query, statement.used_columns);
   }
   scope_.column_defaults.resize(table_->columns.size());
 }
@@ -233,7 +238,7 @@ ExpressionList WriteTarget::lower_conditions(Slot first_slot) const {
   // Each use needs its own subqueries, because the planner may turn one into a join.
   const auto lower_visibility = [&] {
     ExpressionList tests;
-    if (restricted_role_id_)
+    if (restricted_role_ids_)
       append_conjuncts(lower_all_policies(first_slot, command, PolicyClause::kUsing), tests);
     if (views_.empty()) return tests;
     lower_views(first_slot, [&](std::size_t level, Scope& row_scope) {
@@ -257,7 +262,7 @@ ExpressionList WriteTarget::lower_conditions(Slot first_slot) const {
 
 ExpressionPtr WriteTarget::lower_all_policies(Slot first_slot, PolicyCommand command,
                                               PolicyClause clause) const {
-  const SecuredRow row{*table_, *restricted_role_id_, make_row_values(*table_, first_slot)};
+  const SecuredRow row{*table_, *restricted_role_ids_, make_row_values(*table_, first_slot)};
   ExpressionList conditions = {lower_policies(scope_, row, command, clause)};
   if (is_merge() ? command == PolicyCommand::kUpdate : reads_target(*scope_.source))
     conditions.push_back(lower_policies(scope_, row, PolicyCommand::kSelect, PolicyClause::kUsing));
@@ -266,7 +271,7 @@ ExpressionPtr WriteTarget::lower_all_policies(Slot first_slot, PolicyCommand com
 
 ExpressionPtr WriteTarget::lower_row_check(Slot first_slot, PolicyCommand command,
                                            PolicyClause clause) const {
-  if (!restricted_role_id_) return nullptr;
+  if (!restricted_role_ids_) return nullptr;
   return build_row_check(
       scope_.state, lower_all_policies(first_slot, command, clause),
       sqlstate::kInsufficientPrivilege,

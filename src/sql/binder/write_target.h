@@ -71,7 +71,7 @@ class WriteTarget {
   TriggerEvent event_;
   std::vector<View> views_;  // The named one is first.
   TablePtr table_;
-  std::optional<RoleId> restricted_role_id_;
+  std::optional<std::vector<RoleId>> restricted_role_ids_;
 };
 
 // Returns whether each row of `query` is one row of a table or a view.

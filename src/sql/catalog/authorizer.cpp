@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/range/iterator_range_core.hpp>
 
 namespace holdfast::sql {
 namespace {
@@ -15,6 +16,30 @@ namespace {
                            : "permission denied for a dropped relation");
 }
 
+PrivilegeSet find_privileges(const PrivilegesByPart& privileges, ObjectPart part) {
+  const auto entry = privileges.find(part);
+  return entry == privileges.end() ? 0 : entry->second;
+}
+
+auto list_parts(const PrivilegesByPart& privileges, ObjectId object_id) {
+  return boost::make_iterator_range(privileges.lower_bound({object_id, INT16_MIN}),
+                                    privileges.upper_bound({object_id, INT16_MAX}));
+}
+
+bool can_use_columns(const Authorization& authorization, ObjectId relation_id,
+                     const PrivilegesByPart& used_columns, DataAccess& access) {
+  const auto can_use_column = [&](ColumnNumber number, PrivilegeSet privileges) {
+    return (privileges & ~authorization.get_column_privileges({relation_id, number})) == 0;
+  };
+  return std::ranges::all_of(list_parts(used_columns, relation_id), [&](const auto& use) {
+    if (use.first.second != 0) return can_use_column(use.first.second, use.second);
+    const TablePtr table = CatalogReader(access, ReadMode::kLatest).find_table(relation_id);
+    return table && std::ranges::all_of(table->columns, [&](const ColumnDefinition& column) {
+             return column.is_dropped || can_use_column(column.number, use.second);
+           });
+  });
+}
+
 }  // namespace
 
 PrivilegeSet Authorization::get_privileges(ObjectId relation_id) const {
@@ -23,14 +48,75 @@ PrivilegeSet Authorization::get_privileges(ObjectId relation_id) const {
   return entry == privileges.end() ? 0 : entry->second;
 }
 
+PrivilegeSet Authorization::get_column_privileges(ObjectPart column) const {
+  return get_privileges(column.first) | find_privileges(column_privileges, column);
+}
+
+PrivilegeSet Authorization::get_privileges_on_any_column(ObjectId relation_id) const {
+  PrivilegeSet result = get_privileges(relation_id);
+  for (const auto& entry : list_parts(column_privileges, relation_id)) result |= entry.second;
+  return result;
+}
+
+PrivilegeSet Authorization::get_grant_options(ObjectPart part) const {
+  if (is_owner) return get_privileges(part.first);
+  return find_privileges(grant_options, part) | find_privileges(grant_options, {part.first, 0});
+}
+
+std::vector<RoleDefinition> list_granted_roles(CatalogReader& catalog, const RoleDefinition& role,
+                                               MembershipPath path) {
+  std::vector<RoleDefinition> roles = {role};
+  std::set<RoleId> listed_ids = {role.id};
+  for (std::size_t index = 0; index < roles.size(); ++index) {
+    for (const RoleMembership& membership : std::vector(roles[index].memberships)) {
+      if ((path == MembershipPath::kInherited && !membership.inherits_privileges) ||
+          !listed_ids.insert(membership.role_id).second)
+        continue;
+      if (membership.role_id == kInitialRoleId) {
+        roles.push_back({.id = kInitialRoleId, .name = membership.role_name});
+      } else if (auto granted = catalog.find_role(membership.role_name);
+                 granted && granted->id == membership.role_id) {
+        roles.push_back(std::move(*granted));
+      }
+    }
+  }
+  return roles;
+}
+
+bool is_member_of(CatalogReader& catalog, const RoleDefinition& member, RoleId role_id,
+                  MembershipPath path) {
+  return member.is_administrator || std::ranges::count(list_granted_roles(catalog, member, path),
+                                                       role_id, &RoleDefinition::id) > 0;
+}
+
+bool has_admin_option(CatalogReader& catalog, const RoleDefinition& member, RoleId role_id) {
+  for (const RoleDefinition& role :
+       list_granted_roles(catalog, member, MembershipPath::kInherited)) {
+    for (const RoleMembership& membership : role.memberships) {
+      if (membership.role_id == role_id && membership.has_admin_option) return true;
+    }
+  }
+  return member.is_administrator;
+}
+
 Authorization read_authorization(CatalogReader& catalog, const RoleDefinition& role) {
   Authorization authorization{
       .is_administrator = role.is_administrator,
-      .is_owner = role.is_administrator || catalog.get_schema_owner_id() == role.id,
-      .privileges = role.privileges};
-  if (const std::optional<RoleDefinition> everybody = catalog.find_role(kPublicRoleName)) {
-    for (const auto& [relation_id, privileges] : everybody->privileges) {
-      authorization.privileges[relation_id] |= privileges;
+      .is_owner = role.is_administrator,
+      .bypasses_row_security = role.is_administrator || role.bypasses_row_security};
+  std::vector<RoleDefinition> grantees =
+      list_granted_roles(catalog, role, MembershipPath::kInherited);
+  if (auto everybody = catalog.find_role(kPublicRoleName))
+    grantees.push_back(std::move(*everybody));
+  for (const RoleDefinition& grantee : grantees) {
+    authorization.role_ids.push_back(grantee.id);
+    authorization.is_owner = authorization.is_owner || grantee.id == catalog.get_schema_owner_id();
+    for (const PrivilegeGrant& grant : grantee.list_grants()) {
+      (grant.column_number == 0 ? authorization.privileges[grant.object_id]
+                                : authorization.column_privileges[grant.get_part()]) |=
+          grant.privileges;
+      if (grant.grant_options != 0)
+        authorization.grant_options[grant.get_part()] |= grant.grant_options;
     }
   }
   return authorization;
@@ -74,6 +160,13 @@ RoleDefinition Authorizer::get_schema_owner(CatalogReader& catalog) const {
   return initial_role_;
 }
 
+RoleDefinition Authorizer::get_current_role(CatalogReader& catalog,
+                                            const ExecutionContext& context) const {
+  std::optional<RoleDefinition> role = find_role(catalog, context.user_name);
+  // A role that was created under the name of a dropped one has another id.
+  return role && role->id == context.role_id ? std::move(*role) : RoleDefinition();
+}
+
 std::optional<RoleId> Authorizer::find_hidden_role_id(CatalogReader& catalog) const {
   const std::optional<RoleDefinition> role = catalog.find_role(initial_role_.name);
   return role && role->id != kInitialRoleId ? std::optional(role->id) : std::nullopt;
@@ -85,12 +178,9 @@ std::shared_ptr<const Authorization> Authorizer::get_authorization(
   std::shared_ptr<const CachedAuthorization> cached = cache_by_role[context.role_id];
   if (!cached || !cached->read_set.is_current(context.access, ReadMode::kLatest)) {
     CatalogReader catalog(context.access, ReadMode::kLatest);
-    Authorization authorization;
-    // A role that was created under the name of a dropped one has another id.
-    if (const auto role = find_role(catalog, context.user_name);
-        role && role->id == context.role_id) {
-      authorization = read_authorization(catalog, *role);
-    }
+    const RoleDefinition role = get_current_role(catalog, context);
+    Authorization authorization =
+        role.id != kNoObject ? read_authorization(catalog, role) : Authorization();
     cached = std::make_shared<const CachedAuthorization>(std::move(authorization),
                                                          catalog.get_read_set());
     cache_by_role[context.role_id] = cached;
@@ -120,11 +210,14 @@ void check_any_privilege(const ExecutionContext& context, ObjectId relation_id,
   }
 }
 
-void check_all_privileges(const ExecutionContext& context, const PrivilegesByRelation& privileges) {
+void check_all_privileges(const ExecutionContext& context, const RequiredPrivileges& requirements) {
+  const auto& [privileges, used_columns] = requirements;
   if (context.role_id == kInitialRoleId || privileges.empty()) return;
   const auto authorization = context.authorizer.get_authorization(context);
   for (const auto& [relation_id, required_privileges] : privileges) {
-    if ((required_privileges & ~authorization->get_privileges(relation_id)) != 0) {
+    if ((required_privileges & ~authorization->get_privileges(relation_id)) == 0) continue;
+    if ((required_privileges & ~authorization->get_privileges_on_any_column(relation_id)) != 0 ||
+        !can_use_columns(*authorization, relation_id, used_columns, context.access)) {
       throw_permission_denied(context, relation_id);
     }
   }

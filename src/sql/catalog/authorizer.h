@@ -10,17 +10,41 @@
 #include <string>
 
 #include "sql/catalog/catalog_reader.h"
+#include "txn/system_trees.h"
 
 namespace holdfast::sql {
 
 // What one role may do. A dropped role may do nothing.
 struct Authorization {
   bool is_administrator = false;
-  bool is_owner = false;            // Of every relation. Also true for an administrator.
-  PrivilegesByRelation privileges;  // Including those of PUBLIC.
+  bool is_owner = false;  // Of every relation. Also true for an administrator.
+  bool bypasses_row_security = false;
+  std::vector<RoleId> role_ids;  // The role, and those whose privileges it inherits.
+  // These three include what the role inherits, and what PUBLIC has.
+  PrivilegesByRelation privileges;
+  PrivilegesByPart column_privileges;
+  PrivilegesByPart grant_options;
 
   [[nodiscard]] PrivilegeSet get_privileges(ObjectId relation_id) const;
+  // These two include the privileges on the whole relation.
+  [[nodiscard]] PrivilegeSet get_column_privileges(ObjectPart column) const;
+  [[nodiscard]] PrivilegeSet get_privileges_on_any_column(ObjectId relation_id) const;
+  [[nodiscard]] PrivilegeSet get_grant_options(ObjectPart part) const;
 };
+
+inline bool is_usable_by_public(const SchemaDefinition& schema) {
+  return schema.id < kFirstUserTree && !schema.is_usage_revoked;
+}
+
+enum class MembershipPath : std::uint8_t { kAny, kInherited };
+
+// Returns `role`, and then the roles of which it is a direct or indirect member.
+std::vector<RoleDefinition> list_granted_roles(CatalogReader& catalog, const RoleDefinition& role,
+                                               MembershipPath path);
+// These two are also true for an administrator.
+bool is_member_of(CatalogReader& catalog, const RoleDefinition& member, RoleId role_id,
+                  MembershipPath path);
+bool has_admin_option(CatalogReader& catalog, const RoleDefinition& member, RoleId role_id);
 
 Authorization read_authorization(CatalogReader& catalog, const RoleDefinition& role);
 
@@ -37,6 +61,8 @@ class Authorizer {
   // Throws 42704 if there is no such role.
   RoleDefinition get_role(CatalogReader& catalog, std::string_view name) const;
   RoleDefinition get_schema_owner(CatalogReader& catalog) const;
+  // Returns the statement's role, or one without an id or a privilege if that has been dropped.
+  RoleDefinition get_current_role(CatalogReader& catalog, const ExecutionContext& context) const;
   // Returns the id of the stored role that the initial role hides, if there is one.
   std::optional<RoleId> find_hidden_role_id(CatalogReader& catalog) const;
 
@@ -63,6 +89,6 @@ bool has_any_privilege(const ExecutionContext& context, ObjectId relation_id,
                        PrivilegeSet privileges);
 void check_any_privilege(const ExecutionContext& context, ObjectId relation_id,
                          PrivilegeSet privileges);
-void check_all_privileges(const ExecutionContext& context, const PrivilegesByRelation& privileges);
+void check_all_privileges(const ExecutionContext& context, const RequiredPrivileges& requirements);
 
 }  // namespace holdfast::sql

@@ -41,6 +41,7 @@ constexpr std::tuple kNumberedFields<SchemaDefinition>{
     Field{1, &SchemaDefinition::id},
     Field{2, &SchemaDefinition::name},
     Field{3, &SchemaDefinition::comment},
+    Field{4, &SchemaDefinition::is_usage_revoked},
 };
 
 template <>
@@ -302,6 +303,21 @@ constexpr std::tuple kNumberedFields<RoutineDefinition>{
 };
 
 template <>
+constexpr std::tuple kNumberedFields<PrivilegeGrant>{
+    Field{1, &PrivilegeGrant::object_id},     Field{2, &PrivilegeGrant::column_number},
+    Field{3, &PrivilegeGrant::grantor_id},    Field{4, &PrivilegeGrant::privileges},
+    Field{5, &PrivilegeGrant::grant_options},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<RoleMembership>{
+    Field{1, &RoleMembership::role_id},
+    Field{2, &RoleMembership::role_name},
+    Field{3, &RoleMembership::inherits_privileges},
+    Field{4, &RoleMembership::has_admin_option},
+};
+
+template <>
 constexpr std::tuple kNumberedFields<RoleDefinition>{
     Field{1, &RoleDefinition::id},
     Field{2, &RoleDefinition::name},
@@ -309,6 +325,11 @@ constexpr std::tuple kNumberedFields<RoleDefinition>{
     Field{4, &RoleDefinition::is_administrator},
     Field{5, &RoleDefinition::verifier},
     Field{6, &RoleDefinition::privileges},
+    Field{7, &RoleDefinition::grants},
+    Field{8, &RoleDefinition::memberships},
+    Field{9, &RoleDefinition::inherits_privileges},
+    Field{10, &RoleDefinition::bypasses_row_security},
+    Field{11, &RoleDefinition::valid_until},
     Field{50, &RoleDefinition::can_replicate},
 };
 

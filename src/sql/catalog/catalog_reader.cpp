@@ -73,7 +73,7 @@ std::vector<SchemaDefinition> CatalogReader::list_schemas() {
 }
 
 bool CatalogReader::has_schema_usage(const SchemaDefinition& schema) {
-  if (context_ == nullptr || schema.id < kFirstUserTree) return true;
+  if (context_ == nullptr || is_usable_by_public(schema)) return true;
   read_set_.role_id_ = context_->role_id;
   const auto role = context_->authorizer.find_role(*this, context_->user_name);
   const bool has_usage =
@@ -88,7 +88,7 @@ void CatalogReader::check_schema_exists(std::string_view name) {
 }
 
 void CatalogReader::check_schema_usage(std::string_view name) {
-  if (name.empty() || find_builtin_schema(name) != nullptr) return;
+  if (name.empty() || name == kCatalogSchema) return;
   const std::optional<SchemaDefinition> schema = find_schema(name);
   if (!schema || has_schema_usage(*schema)) return;
   throw_sql_error(sqlstate::kInsufficientPrivilege,
@@ -108,7 +108,7 @@ const std::vector<std::string>& CatalogReader::get_search_path() {
       read_set_.role_id_ = context_->role_id;
       name = context_->user_name;
     }
-    if (find_builtin_schema(name) == nullptr) {
+    if (name != kCatalogSchema) {
       const std::optional<SchemaDefinition> schema = find_schema(name);
       if (!schema || !has_schema_usage(*schema)) continue;
     }

@@ -47,6 +47,7 @@ struct SchemaDefinition {
   ObjectId id{};
   std::string name;
   std::string comment;
+  bool is_usage_revoked = false;  // For public: PUBLIC lacks USAGE.
 };
 
 struct InstalledExtension {
@@ -383,13 +384,45 @@ struct EnumDefinition {
 // The name of the RoleDefinition that holds the privileges of PUBLIC.
 inline constexpr std::string_view kPublicRoleName = "public";
 
+// Stands for the schema's owner, whichever role that is.
+inline constexpr RoleId kOwnerGrantor{0};
+
+struct PrivilegeGrant {
+  ObjectId object_id{};  // It may have been dropped.
+  ColumnNumber column_number = 0;
+  RoleId grantor_id = kOwnerGrantor;
+  PrivilegeSet privileges = 0;
+  PrivilegeSet grant_options = 0;  // A subset of `privileges`.
+
+  [[nodiscard]] ObjectPart get_part() const { return {object_id, column_number}; }
+};
+
+struct RoleMembership {
+  RoleId role_id{};
+  std::string role_name;
+  bool inherits_privileges = true;
+  bool has_admin_option = false;
+};
+
 struct RoleDefinition {
   RoleId id{};
   std::string name;
   bool can_log_in = false;
   bool is_administrator = false;
   std::string verifier;             // In PostgreSQL's text form. Empty: no password is valid.
-  PrivilegesByRelation privileges;  // May name relations that have been dropped.
+  PrivilegesByRelation privileges;  // The grants that an earlier release stored. See list_grants().
+  std::vector<PrivilegeGrant> grants;
+  std::vector<RoleMembership> memberships;  // The roles that have been granted to this one.
+  bool inherits_privileges = true;          // For later memberships.
+  bool bypasses_row_security = false;
+  std::optional<std::int64_t> valid_until;  // The timestamptz at which the password expires.
+
+  [[nodiscard]] std::vector<PrivilegeGrant> list_grants() const {
+    std::vector<PrivilegeGrant> all_grants = grants;
+    for (const auto& [object_id, granted] : privileges)
+      all_grants.push_back({.object_id = object_id, .privileges = granted});
+    return all_grants;
+  }
   bool can_replicate = false;
 };
 

@@ -74,6 +74,8 @@ bool has_only_harmless_changes(const CatalogReadSet& read_set, const ExecutionCo
     // The marker only tells whether "$user" can name a schema.
     if (kind == CatalogKeyKind::kSchemaMarker)
       return !latest_store.read_value(make_schema_key(context.user_name));
+    if (key == make_schema_key(kPublicSchema))
+      return !decode_catalog_entry<SchemaDefinition>(*value).is_usage_revoked;
     if (!value || !old_value) return false;
     if (kind == CatalogKeyKind::kEnum) {
       return has_all_labels(decode_catalog_entry<EnumDefinition>(*value),

@@ -48,6 +48,17 @@ bool is_binary_format(const ast::CopyOptions& options) {
   return options.format == ast::CopyOptions::Format::kBinary;
 }
 
+void check_insert_privilege(const ast::CopyFrom& statement, const TableDefinition& table,
+                            const ExecutionContext& context) {
+  PrivilegesByPart columns;
+  for (const ast::ColumnName& name : statement.columns) {
+    if (const ColumnDefinition* column = table.find_column(name.name))
+      columns[{table.id, column->number}] = kInsertPrivilege;
+  }
+  if (columns.empty()) columns[{table.id, 0}] = kInsertPrivilege;
+  check_all_privileges(context, {{{table.id, kInsertPrivilege}}, columns});
+}
+
 TablePtr resolve_table(const ast::CopyFrom& statement, CatalogReader& catalog,
                        const ExecutionContext& context) {
   if (context.is_read_only) {
@@ -62,7 +73,7 @@ TablePtr resolve_table(const ast::CopyFrom& statement, CatalogReader& catalog,
         fmt::format("cannot copy to {} \"{}\"",
                     table->kind == RelationKind::kView ? "view" : "system catalog", table->name));
   }
-  check_any_privilege(context, table->id, kInsertPrivilege);
+  check_insert_privilege(statement, *table, context);
   return table;
 }
 
@@ -322,8 +333,8 @@ WritePlanPtr open_table(const ast::CopyFrom& statement, ExecutionContext& contex
   WritePlanPtr plan;
   const auto read_and_lock = [&](CatalogReader& catalog) {
     const TablePtr table = resolve_table(statement, catalog, context);
-    if (find_restricted_role(*table, /*is_in_view=*/false,
-                             {get_function_registry(), catalog, context}))
+    if (find_restricted_roles(*table, /*is_in_view=*/false,
+                              {get_function_registry(), catalog, context}))
       throw_unsupported("COPY FROM with row-level security");
     plan = bind_write_plan(table, {get_function_registry(), catalog, context});
     lock_table(context.access, table->id, LockMode::kRowExclusive);
@@ -335,7 +346,7 @@ WritePlanPtr open_table(const ast::CopyFrom& statement, ExecutionContext& contex
     return id == plan->table->id || plan->member_plans.contains(id);
   });
   // A REVOKE may have committed during the wait for the lock.
-  check_any_privilege(context, plan->table->id, kInsertPrivilege);
+  check_insert_privilege(statement, *plan->table, context);
   catch_up_new_indexes(context);
   return plan;
 }

@@ -16,6 +16,7 @@
 #include "sql/ddl/extension_ddl.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/partition_ddl.h"
+#include "sql/ddl/privilege_ddl.h"
 #include "sql/ddl/publication_ddl.h"
 #include "sql/ddl/role_ddl.h"
 #include "sql/ddl/routine_ddl.h"
@@ -67,6 +68,9 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
           [](const ast::CreateRole&) { return "CREATE ROLE"; },
           [](const ast::AlterRole&) { return "ALTER ROLE"; },
           [](const ast::DropRole&) { return "DROP ROLE"; },
+          [](const ast::GrantRole& grant) {
+            return grant.is_revoke ? "REVOKE ROLE" : "GRANT ROLE";
+          },
           [](const ast::Grant& grant) { return grant.is_revoke ? "REVOKE" : "GRANT"; },
           [](const ast::SetSessionDefault& set) {
             return set.is_alter_database ? "ALTER DATABASE" : "ALTER ROLE";
@@ -120,6 +124,14 @@ void authorize_statement(CatalogEditor& editor, const ast::DdlStatement& stateme
          .message = fmt::format("permission denied to execute {}", get_command_tag(statement)),
          .detail = std::move(detail)});
   };
+  if (const auto* alter = std::get_if<ast::AlterRole>(&statement);
+      alter != nullptr && is_own_password_change(*alter, context))
+    return;
+  // These two check each role or object themselves.
+  if (std::holds_alternative<ast::GrantRole>(statement) ||
+      (std::holds_alternative<ast::Grant>(statement) &&
+       !context.authorizer.get_authorization(context)->grant_options.empty()))
+    return;
   const auto* set_owner = std::get_if<ast::SetSchemaOwner>(&statement);
   const auto* truncate = std::get_if<ast::Truncate>(&statement);
   if (std::holds_alternative<ast::CreateRole>(statement) ||
@@ -241,6 +253,7 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
       [&](const ast::AlterRole& node) { alter_role(editor, node); },
       [&](const ast::DropRole& node) { drop_roles(editor, node); },
       [&](const ast::Grant& node) { change_privileges(editor, node); },
+      [&](const ast::GrantRole& node) { change_memberships(editor, node); },
       [&](const ast::SetSessionDefault& node) { set_session_default(editor, node); },
       [&](const ast::AlterDefaultPrivileges& node) { alter_default_privileges(editor, node); },
       [&](const ast::CreateSchema& node) { create_schema(editor, node); },

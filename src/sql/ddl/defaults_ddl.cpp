@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "sql/catalog/authorizer.h"
+#include "sql/ddl/privilege_ddl.h"
 #include "sql/ddl/role_ddl.h"
 
 namespace holdfast::sql {
@@ -108,7 +109,7 @@ void grant_stored_defaults(CatalogEditor& editor, const DefaultPrivileges& ident
   for (const auto& [grantee_name, privileges] : defaults.privileges_by_grantee) {
     // The initial role needs no privilege, and its former names have no role.
     if (!editor.open_reader().find_role(grantee_name) && grantee_name != kPublicRoleName) continue;
-    change_role_privileges(editor, grantee_name, {{object_id, privileges}}, /*is_revoke=*/false);
+    grant_privileges(editor, grantee_name, object_id, privileges);
   }
 }
 

@@ -6,8 +6,11 @@
 #include "protocol/scram.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/ddl/defaults_ddl.h"
+#include "sql/ddl/privilege_ddl.h"
 #include "sql/ddl/routine_ddl.h"
 #include "sql/distribution/distribution_context.h"
+#include "sql/types/value_errors.h"
+#include "sql/types/wire_format.h"
 
 namespace holdfast::sql {
 namespace {
@@ -17,19 +20,11 @@ std::string choose_salt(const ExecutionContext& context) {
   return context.distribution != nullptr ? context.distribution->choose_salt(salt) : salt;
 }
 
-using Target = ast::Grant::Target;
-
 constexpr std::size_t kMaxPasswordSize = 1024;
 constexpr std::size_t kMd5HashSize = 35;
-constexpr std::size_t kMaxDroppedObjectCount = 1000;
 
 std::string_view resolve_name(const CatalogEditor& editor, const ast::RoleName& name) {
   return name ? *name : editor.get_context().user_name;
-}
-
-void store_role(CatalogEditor& editor, const RoleDefinition& role) {
-  editor.get_access().get_writer().put_entry(kCatalogTree, make_role_key(role.name),
-                                             encode_catalog_entry(role));
 }
 
 // It can never be locked out, and all nodes must agree on it before there is a catalog.
@@ -68,65 +63,78 @@ void apply_attributes(RoleDefinition& role, const ast::RoleAttributes& attribute
   role.can_log_in = attributes.can_log_in.value_or(role.can_log_in);
   role.is_administrator = attributes.is_administrator.value_or(role.is_administrator);
   role.can_replicate = attributes.can_replicate.value_or(role.can_replicate);
+  role.inherits_privileges = attributes.inherits_privileges.value_or(role.inherits_privileges);
+  role.bypasses_row_security =
+      attributes.bypasses_row_security.value_or(role.bypasses_row_security);
+  if (attributes.valid_until)
+    role.valid_until =
+        parse_text_value(TypeId::kTimestampTz, *attributes.valid_until, context.format_settings)
+            .get_integer();
   if (attributes.password) role.verifier = make_stored_verifier(*attributes.password, context);
 }
 
-void check_containers(const ast::Grant& statement, CatalogEditor& editor) {
-  for (const std::string& name : statement.container_names) {
-    if (statement.target != Target::kDatabase) {
-      editor.open_reader().check_schema_exists(name);
-    } else {
-      check_database_name(editor.get_context(), name);
-    }
-  }
+void check_admin_option(CatalogEditor& editor, const RoleDefinition& role) {
+  const ExecutionContext& context = editor.get_context();
+  CatalogReader& catalog = editor.open_reader();
+  const RoleDefinition grantor = context.authorizer.get_current_role(catalog, context);
+  if (role.is_administrator ? grantor.is_administrator
+                            : has_admin_option(catalog, grantor, role.id))
+    return;
+  throw_formatted_error(sqlstate::kInsufficientPrivilege,
+                        "permission denied to grant or revoke role \"{}\"", role.name);
 }
 
-// Takes no lock: ids are never reused, so a privilege on a dropped relation has no effect.
-std::vector<RelationEntry> list_granted_relations(CatalogReader& catalog,
-                                                  const ast::Grant& statement) {
-  std::vector<RelationEntry> relations;
-  if (statement.target != Target::kTables && statement.target != Target::kSequences)
-    return relations;
-  const bool is_on_sequences = statement.target == Target::kSequences;
-  if (statement.relations.empty()) {
-    relations = catalog.list_relations();
-    std::erase_if(relations, [&](const RelationEntry& relation) {
-      return relation.kind == RelationKind::kIndex ||
-             std::ranges::count(statement.container_names, relation.schema) == 0 ||
-             (relation.kind == RelationKind::kSequence) != is_on_sequences;
-    });
+void change_membership(CatalogEditor& editor, const ast::GrantRole& statement,
+                       const RoleDefinition& role, RoleDefinition member) {
+  if (!statement.is_revoke &&
+      std::ranges::count(list_granted_roles(editor.open_reader(), role, MembershipPath::kAny),
+                         member.id, &RoleDefinition::id) > 0) {
+    throw_formatted_error(sqlstate::kInvalidGrantOperation, R"(role "{}" is a member of role "{}")",
+                          role.name, member.name);
   }
-  for (const ast::RelationName& name : statement.relations) {
-    const std::optional<RelationEntry> relation = catalog.find_relation(name.schema, name.name);
-    if (!relation) throw_undefined_relation({name.schema, name.name});
-    if (is_on_sequences && relation->kind != RelationKind::kSequence) {
-      throw_wrong_kind(name.name, RelationKind::kSequence);
-    }
-    if (relation->kind == RelationKind::kIndex) throw_wrong_kind(name.name, RelationKind::kTable);
-    if (relation->kind == RelationKind::kVirtualTable) {
-      throw_unsupported("a privilege on a system catalog");
-    }
-    relations.push_back(*relation);
+  if (member.id == kInitialRoleId) return;  // An administrator can use every role.
+  auto membership = std::ranges::find(member.memberships, role.id, &RoleMembership::role_id);
+  if (!statement.is_revoke) {
+    if (membership == member.memberships.end())
+      membership =
+          member.memberships.insert(membership, {role.id, role.name, member.inherits_privileges});
+    membership->has_admin_option |= statement.has_admin_option;
+  } else if (membership == member.memberships.end()) {
+    editor.get_context().session.send_notice(
+        "WARNING", {sqlstate::kWarning,
+                    fmt::format(R"(role "{}" has not been granted membership in role "{}")",
+                                member.name, role.name)});
+  } else if (statement.has_admin_option) {
+    membership->has_admin_option = false;
+  } else {
+    member.memberships.erase(membership);
   }
-  return relations;
+  store_role(editor, member);
 }
 
-// Erases the entries of all dropped objects if there are more than `max_count`.
-void prune_dropped_objects(CatalogReader& catalog, PrivilegesByRelation& privileges,
-                           std::size_t max_count) {
-  const std::vector<SchemaDefinition> schemas = catalog.list_schemas();
-  std::vector<ObjectId> dropped_ids;
-  for (const auto& entry : privileges) {
-    if (!catalog.find_relation(entry.first) && !catalog.find_stored_routine(entry.first) &&
-        std::ranges::count(schemas, entry.first, &SchemaDefinition::id) == 0) {
-      dropped_ids.push_back(entry.first);
+// Ends the memberships in `role`. Throws 2BP01 if it has granted a privilege on a relation.
+void remove_role_references(CatalogEditor& editor, const RoleDefinition& role) {
+  for (RoleDefinition& other : editor.open_reader().list_roles()) {
+    for (const PrivilegeGrant& grant : other.grants) {
+      if (grant.grantor_id != role.id || !is_existing_object(editor.open_reader(), grant.object_id))
+        continue;
+      throw_formatted_error(
+          sqlstate::kDependentObjectsStillExist,
+          R"(role "{}" cannot be dropped because it has granted privileges to "{}")", role.name,
+          other.name);
     }
+    if (std::erase_if(other.memberships,
+                      [&](const RoleMembership& entry) { return entry.role_id == role.id; }) > 0)
+      store_role(editor, other);
   }
-  if (dropped_ids.size() <= max_count) return;
-  for (const ObjectId id : dropped_ids) privileges.erase(id);
 }
 
 }  // namespace
+
+void store_role(CatalogEditor& editor, const RoleDefinition& role) {
+  editor.get_access().get_writer().put_entry(kCatalogTree, make_role_key(role.name),
+                                             encode_catalog_entry(role));
+}
 
 void lock_roles(CatalogEditor& editor) {
   editor.get_access().get_locks().lock_key(kCatalogTree, make_schema_owner_key(),
@@ -148,33 +156,11 @@ void check_database_name(const ExecutionContext& context, std::string_view name)
                   fmt::format("database \"{}\" does not exist", name));
 }
 
-PrivilegeSet get_changed_privileges(const ast::Grant& statement, RelationKind kind,
-                                    std::string_view relation_name) {
-  const PrivilegeSet valid_privileges =
-      kind == RelationKind::kSequence ? kSequencePrivileges : kGrantableTablePrivileges;
-  const PrivilegeSet privileges = statement.privileges.value_or(valid_privileges);
-  if ((privileges & ~valid_privileges) != 0) {
-    throw_sql_error(
-        sqlstate::kInvalidGrantOperation,
-        fmt::format("invalid privilege type for {} {}", get_kind_name(kind), relation_name));
-  }
-  return privileges;
-}
-
-void change_role_privileges(CatalogEditor& editor, const ast::RoleName& grantee_name,
-                            const PrivilegesByRelation& changes, bool is_revoke) {
-  RoleDefinition role = get_grantee(editor, grantee_name);
-  if (role.id == kInitialRoleId || changes.empty()) return;
-  for (const auto& [relation_id, changed_privileges] : changes) {
-    PrivilegeSet& privileges = role.privileges[relation_id];
-    privileges = is_revoke ? privileges & ~changed_privileges : privileges | changed_privileges;
-  }
-  std::erase_if(role.privileges, [](const auto& entry) { return entry.second == 0; });
-  // A snapshot reader still needs its privileges on a dropped object. REVOKE cannot name such an
-  // object, so it ends them all. GRANT does so only to bound the size of the role.
-  prune_dropped_objects(editor.open_reader(), role.privileges,
-                        is_revoke ? 0 : kMaxDroppedObjectCount);
-  store_role(editor, role);
+bool is_own_password_change(const ast::AlterRole& statement, const ExecutionContext& context) {
+  CatalogReader catalog(context.access, ReadMode::kLatest);
+  return statement.attributes == ast::RoleAttributes{.password = statement.attributes.password} &&
+         statement.name.value_or(std::string(context.user_name)) ==
+             context.authorizer.get_current_role(catalog, context).name;
 }
 
 void create_role(CatalogEditor& editor, const ast::CreateRole& statement) {
@@ -192,6 +178,7 @@ void create_role(CatalogEditor& editor, const ast::CreateRole& statement) {
   // The initial role may have had this name.
   drop_default_privileges(editor, role);
   store_role(editor, role);
+  for (const ast::GrantRole& grant : statement.grants) change_memberships(editor, grant);
 }
 
 void alter_role(CatalogEditor& editor, const ast::AlterRole& statement) {
@@ -211,7 +198,7 @@ void drop_roles(CatalogEditor& editor, const ast::DropRole& statement) {
       continue;
     }
     const RoleDefinition role = get_role(editor, name);
-    if (role.id == context.role_id) {
+    if (role.id == context.role_id || role.name == context.session_user_name) {
       throw_sql_error(sqlstate::kObjectInUse, "current user cannot be dropped");
     }
     reject_initial_role(role);
@@ -222,38 +209,23 @@ void drop_roles(CatalogEditor& editor, const ast::DropRole& statement) {
                                   role.name),
            .hint = "Run ALTER SCHEMA public OWNER TO another role first."});
     }
+    remove_role_references(editor, role);
     drop_role_defaults(editor, role);
     editor.get_access().get_writer().erase_entry(kCatalogTree, make_role_key(role.name));
   }
 }
 
-void change_privileges(CatalogEditor& editor, const ast::Grant& statement) {
-  lock_roles(editor);
-  check_containers(statement, editor);
-  PrivilegesByRelation changes;
-  if ((statement.target == Target::kSchema || statement.target == Target::kDatabase) &&
-      !statement.is_revoke && !statement.privileges) {
-    editor.send_notice(
-        "CREATE was not granted: only the owner of schema public can create objects");
-  }
-  if (statement.target == Target::kRoutines) {
-    for (const ObjectId id : change_public_execution(editor, statement))
-      changes[id] = kExecutePrivilege;
-  }
-  for (const std::string& name : statement.container_names) {
-    if (statement.target != Target::kSchema || statement.privileges == 0) break;
-    const std::optional<SchemaDefinition> schema = editor.open_reader().find_schema(name);
-    if (schema && schema->id >= kFirstUserTree) {
-      changes[schema->id] = kUsagePrivilege;
-    } else if (statement.is_revoke) {
-      throw_unsupported("revoking USAGE on a built-in schema");
+void change_memberships(CatalogEditor& editor, const ast::GrantRole& statement) {
+  for (const ast::RoleName& name : statement.roles) {
+    if (resolve_name(editor, name).starts_with("pg_"))
+      throw_unsupported("the predefined role " + *name);
+    check_admin_option(editor, get_role(editor, name));  // A refused statement takes no lock.
+    lock_roles(editor);
+    check_admin_option(editor, get_role(editor, name));
+    for (const ast::RoleName& member_name : statement.members) {
+      const RoleDefinition role = get_role(editor, name);
+      change_membership(editor, statement, role, get_role(editor, member_name));
     }
-  }
-  for (const RelationEntry& relation : list_granted_relations(editor.open_reader(), statement)) {
-    changes[relation.id] = get_changed_privileges(statement, relation.kind, relation.name);
-  }
-  for (const ast::RoleName& name : statement.grantees) {
-    change_role_privileges(editor, name, changes, statement.is_revoke);
   }
 }
 

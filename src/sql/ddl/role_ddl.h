@@ -1,6 +1,6 @@
 #pragma once
 
-// The statements about roles and privileges. The caller has checked that the role may run them.
+// The statements about roles. The caller has checked that the role may run them, except for GRANT.
 // They share one lock, so one transaction at a time changes roles.
 
 #include "sql/ddl/catalog_editor.h"
@@ -13,17 +13,15 @@ RoleDefinition get_role(CatalogEditor& editor, const ast::RoleName& name);
 RoleDefinition get_grantee(CatalogEditor& editor, const ast::RoleName& name);
 // Throws 3D000 unless `name` is that of the pair.
 void check_database_name(const ExecutionContext& context, std::string_view name);
-// Throws 0LP01 if `statement` names a privilege that a relation of `kind` cannot have.
-PrivilegeSet get_changed_privileges(const ast::Grant& statement, RelationKind kind,
-                                    std::string_view relation_name);
 // Precondition: lock_roles() has been called.
-void change_role_privileges(CatalogEditor& editor, const ast::RoleName& grantee_name,
-                            const PrivilegesByRelation& changes, bool is_revoke);
+void store_role(CatalogEditor& editor, const RoleDefinition& role);
+// Returns whether `statement` changes only the password of the statement's role.
+bool is_own_password_change(const ast::AlterRole& statement, const ExecutionContext& context);
 
 void create_role(CatalogEditor& editor, const ast::CreateRole& statement);
 void alter_role(CatalogEditor& editor, const ast::AlterRole& statement);
 void drop_roles(CatalogEditor& editor, const ast::DropRole& statement);
-void change_privileges(CatalogEditor& editor, const ast::Grant& statement);
+void change_memberships(CatalogEditor& editor, const ast::GrantRole& statement);
 void set_schema_owner(CatalogEditor& editor, const ast::SetSchemaOwner& statement);
 
 // Every object belongs to the owner of public. Dumps name other owners, so that is no error.

@@ -119,6 +119,8 @@ ResolvedType resolve_result_type(CatalogEditor& editor, const RoutineDefinition&
 void change_setting(const ExecutionContext& context, RoutineDefinition& routine,
                     const ast::RoutineSetting& change) {
   if (change.name.empty()) return routine.settings.clear();
+  if (is_role_setting(change.name))
+    throw_unsupported("SET " + change.name + " as a clause of a routine");
   const CheckedSetting setting = context.session.check_setting(
       change.name,
       change.is_from_current ? context.session.get_setting(change.name) : change.value);
@@ -299,7 +301,7 @@ void drop_routines(CatalogEditor& editor, const ast::DropRoutine& statement) {
   }
 }
 
-std::vector<ObjectId> change_public_execution(CatalogEditor& editor, const ast::Grant& statement) {
+std::vector<ObjectId> list_granted_routines(CatalogEditor& editor, const ast::Grant& statement) {
   std::vector<ObjectId> ids;
   ids.reserve(statement.routines.size());
   for (const ast::RoutineName& name : statement.routines)
@@ -311,15 +313,16 @@ std::vector<ObjectId> change_public_execution(CatalogEditor& editor, const ast::
         ids.push_back(routine->id);
     }
   }
-  if (std::ranges::count(statement.grantees, ast::RoleName(kPublicRoleName)) == 0) return ids;
-  for (const ObjectId id : ids) {
-    const RoutinePtr old_routine = lock_routine(editor, id, LockMode::kForNoKeyUpdate);
-    if (!old_routine) continue;
-    RoutineDefinition routine = *old_routine;
-    routine.is_executable_by_public = !statement.is_revoke;
-    store_routine(editor, old_routine.get(), &routine);
-  }
   return ids;
+}
+
+void change_public_execution(CatalogEditor& editor, ObjectId routine_id,
+                             const ast::Grant& statement) {
+  const RoutinePtr old_routine = lock_routine(editor, routine_id, LockMode::kForNoKeyUpdate);
+  if (!old_routine) return;
+  RoutineDefinition routine = *old_routine;
+  routine.is_executable_by_public = !statement.is_revoke;
+  store_routine(editor, old_routine.get(), &routine);
 }
 
 }  // namespace holdfast::sql

@@ -8,7 +8,8 @@ void create_routine(CatalogEditor& editor, const ast::CreateRoutine& statement);
 void alter_routine(CatalogEditor& editor, const ast::AlterRoutine& statement);
 void drop_routines(CatalogEditor& editor, const ast::DropRoutine& statement);
 
-// Applies a GRANT or REVOKE on routines to PUBLIC, if that is a grantee. Returns the routines.
-std::vector<ObjectId> change_public_execution(CatalogEditor& editor, const ast::Grant& statement);
+std::vector<ObjectId> list_granted_routines(CatalogEditor& editor, const ast::Grant& statement);
+void change_public_execution(CatalogEditor& editor, ObjectId routine_id,
+                             const ast::Grant& statement);
 
 }  // namespace holdfast::sql

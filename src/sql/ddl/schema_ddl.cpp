@@ -60,6 +60,12 @@ void drop_schemas(CatalogEditor& editor, const ast::DropSchema& statement) {
   }
 }
 
+void change_public_usage(CatalogEditor& editor, const ast::Grant& statement) {
+  SchemaDefinition schema = *lock_schema(editor, kPublicSchema, LockMode::kForNoKeyUpdate);
+  if (std::exchange(schema.is_usage_revoked, statement.is_revoke) != statement.is_revoke)
+    store_schema(editor, schema);
+}
+
 void set_schema_comment(CatalogEditor& editor, const ast::CommentOnSchema& statement) {
   auto schema = lock_schema(editor, statement.name, LockMode::kForNoKeyUpdate);
   if (!schema) throw_undefined_schema(statement.name);

@@ -83,8 +83,8 @@ Value set_setting(Arguments arguments, const CallContext& context) {
     throw_sql_error(sqlstate::kNullValueNotAllowed, "SET requires parameter name");
   std::optional<std::string> value;
   if (!arguments[1].is_null()) value = arguments[1].get_string();
-  context.execution->session.set_setting(arguments[0].get_string(), std::move(value),
-                                         arguments[2].is_true());
+  context.execution->set_setting(arguments[0].get_string(), std::move(value),
+                                 arguments[2].is_true());
   return get_setting(arguments.first(1), context);
 }
 
@@ -220,7 +220,7 @@ void add_information_functions(FunctionBuilder& builder) {
   const auto get_user = [](const CallContext& context) { return context.execution->user_name; };
   builder.add_function("current_user", {}, kName, get_user, kStable);
   const auto get_session_user = [](const CallContext& context) {
-    return context.execution->get_session_user_name();
+    return context.execution->session_user_name;
   };
   builder.add_function("session_user", {}, kName, get_session_user, kStable);
   const auto get_database = [](const CallContext& context) {

@@ -365,7 +365,7 @@ using DdlStatement =
                  Drop, Truncate, AlterTable, Rename, Comment, LockTable, Vacuum, ChangeExtensions,
                  CreateRoutine, AlterRoutine, DropRoutine, CreateTrigger, DefinePolicy,
                  ChangeTableRule, EnableTableRules, CreateRole, AlterRole, DropRole, Grant,
-                 CreateSchema, DropSchema, CommentOnSchema, CreateEnum, AddEnumLabel,
+                 GrantRole, CreateSchema, DropSchema, CommentOnSchema, CreateEnum, AddEnumLabel,
                  RenameEnumLabel, ChangeCast, AlterType, DropType, CommentOnType, SetSchemaOwner,
                  SetSessionDefault, AlterDefaultPrivileges, ChangeHierarchy, RefreshView,
                  ChangePublication, ChangeSubscription, Reindex>;

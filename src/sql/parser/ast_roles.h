@@ -13,15 +13,29 @@ using RoleName = std::optional<std::string>;
 
 // An attribute that the statement does not name is absent.
 struct RoleAttributes {
+  bool operator==(const RoleAttributes&) const = default;
+
   std::optional<bool> can_log_in;
   std::optional<bool> is_administrator;
   std::optional<bool> can_replicate;
   std::optional<std::string> password;  // Plaintext or a SCRAM verifier. Empty removes it.
+  std::optional<std::string> valid_until;
+  std::optional<bool> inherits_privileges;
+  std::optional<bool> bypasses_row_security;
+};
+
+// GRANT or REVOKE of a membership.
+struct GrantRole {
+  bool is_revoke = false;
+  bool has_admin_option = false;  // REVOKE then removes only that.
+  std::vector<RoleName> roles;
+  std::vector<RoleName> members;
 };
 
 struct CreateRole {
   std::string name;
   RoleAttributes attributes;
+  std::vector<GrantRole> grants;  // IN ROLE, ROLE and ADMIN.
 };
 
 struct AlterRole {
@@ -36,7 +50,7 @@ struct DropRole {
 
 // GRANT or REVOKE.
 struct Grant {
-  // Every role has CONNECT on the database and USAGE on public, so those only check names.
+  // Every role has CONNECT and TEMPORARY on the database, so those only check names.
   enum class Target : std::uint8_t { kTables, kSequences, kSchema, kDatabase, kRoutines };
   bool is_revoke = false;
   Target target = Target::kTables;
@@ -47,6 +61,9 @@ struct Grant {
   std::vector<RoleName> grantees;
   std::vector<RoutineName> routines;
   std::optional<RoutineKind> routine_kind;  // Absent for ROUTINES.
+  std::map<std::string, PrivilegeSet> column_privileges;
+  bool has_grant_option = false;  // REVOKE then removes only that.
+  bool is_cascade = false;
 };
 
 // ALTER ROLE or ALTER DATABASE with SET or RESET.

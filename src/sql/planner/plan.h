@@ -412,7 +412,7 @@ struct StatementPlan {
   std::vector<TypeId> literal_types;
 
   std::vector<TableLock> table_locks;  // One for each table and view, in order of first use.
-  PrivilegesByRelation required_privileges;
+  RequiredPrivileges required_privileges;
   std::vector<TableSize> table_sizes;
   std::vector<TreeId> scanned_tree_ids;
   std::vector<ObjectId> scanned_index_ids;  // Of those that are not unique.

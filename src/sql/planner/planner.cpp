@@ -143,7 +143,7 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
     plan->literal_types.push_back(literal.type_id);
   }
   plan->table_locks = statement.table_locks;
-  plan->required_privileges = statement.required_privileges;
+  plan->required_privileges = {statement.required_privileges, statement.used_columns};
   plan->table_sizes = std::move(state.table_sizes);
   plan->can_pause = !query.has_write() && std::ranges::none_of(statement.ctes, is_data_modifying);
   plan->is_single_scan = find_single_scan(statement, *plan->root.plan) != nullptr;

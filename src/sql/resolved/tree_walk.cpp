@@ -35,6 +35,7 @@ class TreeWalker {
     visit_parts(query.ctes, query.relations, query.where, query.group_by, query.having,
                 query.windows, query.outputs, query.distinct_on, query.order_by, query.limit,
                 query.offset);
+    visit_part(query.write);
     queries_.pop_back();
   }
 
@@ -65,6 +66,21 @@ class TreeWalker {
   void visit_part(const resolved::MergedColumn& column) {
     visit_parts(column.equality, column.value);
   }
+  static void visit_part(std::monostate /*no_write*/) {}
+  static void visit_part(const resolved::Delete& /*deletion*/) {}
+  void visit_part(const resolved::Insert& insert) {
+    visit_part(insert.values);
+    if (const auto& clause = insert.on_conflict)
+      visit_parts(clause->index_keys, clause->index_predicate, clause->assignments,
+                  clause->condition);
+  }
+  void visit_part(const resolved::Update& update) { visit_part(update.assignments); }
+  void visit_part(const resolved::Merge& merge) { visit_part(merge.clauses); }
+  void visit_part(const resolved::MergeClause& clause) {
+    visit_parts(clause.condition, clause.action);
+  }
+  void visit_part(const resolved::Assignment& item) { visit_parts(item.row, item.values); }
+  void visit_part(const resolved::ColumnValue& column) { visit_part(column.value); }
   void visit_part(const resolved::SortKey& key) { visit_part(key.value); }
   void visit_part(const resolved::ValuesRow& row) { visit_part(row.values); }
   void visit_part(const resolved::OutputColumn& output) { visit_part(output.value); }
@@ -77,6 +93,10 @@ class TreeWalker {
   template <typename Part>
   void visit_part(const std::vector<Part>& parts) {
     for (const Part& part : parts) visit_part(part);
+  }
+  template <typename... Parts>
+  void visit_part(const std::variant<Parts...>& part) {
+    std::visit([this](const auto& alternative) { this->visit_part(alternative); }, part);
   }
   template <typename... Parts>
   void visit_parts(const Parts&... parts) {

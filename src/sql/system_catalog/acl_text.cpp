@@ -36,13 +36,15 @@ constexpr auto kPrivilegeLetters =
                                                   {kTruncatePrivilege, 'D'},
                                                   {kReferencesPrivilege, 'x'},
                                                   {kTriggerPrivilege, 't'},
+                                                  {kExecutePrivilege, 'X'},
                                                   {kUsagePrivilege, 'U'},
                                                   {kMaintainPrivilege, 'm'}});
 
-std::string format_privileges(PrivilegeSet privileges) {
+std::string format_privileges(PrivilegeSet privileges, PrivilegeSet grant_options = 0) {
   std::string letters;
   for (const auto& [privilege, letter] : kPrivilegeLetters) {
     if ((privileges & privilege) != 0) letters += letter;
+    if ((grant_options & privilege) != 0) letters += '*';
   }
   return letters;
 }
@@ -81,14 +83,33 @@ Value make_default_acl(std::string_view kind_code, std::string_view owner_name) 
   return Value::from_array(list_default_items(kind_code, owner_name));
 }
 
-Value make_acl(std::string_view kind_code, std::string_view owner_name, ObjectId object_id,
+Value make_acl(std::string_view kind_code, std::string_view owner_name, ObjectPart part,
                std::span<const RoleDefinition> grantees) {
   std::vector<Value> items;
+  // pg_dump restores the items in order, so each follows the grant option of its grantor.
+  std::vector<std::pair<RoleId, std::string_view>> grantors = {{kOwnerGrantor, owner_name}};
+  // An option on the relation covers its columns.
   for (const RoleDefinition& grantee : grantees) {
-    const auto entry = grantee.privileges.find(object_id);
-    if (entry == grantee.privileges.end() || grantee.name == owner_name) continue;
-    if (items.empty()) items = list_default_items(kind_code, owner_name);
-    items.push_back(make_acl_item(grantee.name, format_privileges(entry->second), owner_name));
+    if (part.second != 0 &&
+        std::ranges::any_of(std::ranges::equal_range(grantee.grants, ObjectPart(part.first, 0), {},
+                                                     &PrivilegeGrant::get_part),
+                            &PrivilegeGrant::grant_options))
+      grantors.emplace_back(grantee.id, grantee.name);
+  }
+  for (std::size_t index = 0; index < grantors.size(); ++index) {
+    for (const RoleDefinition& grantee : grantees) {
+      for (const PrivilegeGrant& grant :
+           std::ranges::equal_range(grantee.grants, part, {}, &PrivilegeGrant::get_part)) {
+        if (grant.grantor_id != grantors[index].first || grantee.name == owner_name) continue;
+        if (items.empty()) items = list_default_items(kind_code, owner_name);
+        items.push_back(make_acl_item(grantee.name,
+                                      format_privileges(grant.privileges, grant.grant_options),
+                                      grantors[index].second));
+        const std::pair<RoleId, std::string_view> grantor(grantee.id, grantee.name);
+        if (grant.grant_options != 0 && std::ranges::count(grantors, grantor) == 0)
+          grantors.push_back(grantor);
+      }
+    }
   }
   return items.empty() ? Value() : Value::from_array(std::move(items));
 }

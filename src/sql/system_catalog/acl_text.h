@@ -11,9 +11,9 @@ namespace holdfast::sql {
 // Returns what acldefault() does. Throws 22023 for an unknown `kind_code`.
 Value make_default_acl(std::string_view kind_code, std::string_view owner_name);
 
-// Returns the default ACL followed by the privileges of `grantees` on `object_id`, or NULL if they
-// have none.
-Value make_acl(std::string_view kind_code, std::string_view owner_name, ObjectId object_id,
+// Returns the default ACL followed by the privileges of `grantees` on `part`, or NULL if they have
+// none. Precondition: `grants` has all grants of each role, sorted by part.
+Value make_acl(std::string_view kind_code, std::string_view owner_name, ObjectPart part,
                std::span<const RoleDefinition> grantees);
 
 // Returns pg_default_acl.defaclacl.

@@ -33,16 +33,6 @@ std::vector<SessionDefaults> list_visible_defaults(const VirtualScan& scan) {
                                get_catalog_read_mode(scan.context.concurrency_mode));
 }
 
-// Omits the defaults that were set with IN DATABASE.
-std::map<RoleId, Value> read_role_settings(const VirtualScan& scan) {
-  std::map<RoleId, Value> settings_by_role;
-  for (const SessionDefaults& defaults : list_visible_defaults(scan)) {
-    if (defaults.is_in_database) continue;
-    settings_by_role[defaults.role_id] = make_option_array(defaults.values);
-  }
-  return settings_by_role;
-}
-
 void generate_pg_db_role_setting(VirtualScan& scan) {
   const std::vector<RoleDefinition> roles = scan.context.authorizer.list_roles(scan.catalog);
   for (const SessionDefaults& defaults : list_visible_defaults(scan)) {
@@ -117,51 +107,10 @@ void generate_pg_namespace(VirtualScan& scan) {
   }
 }
 
-void generate_pg_roles(VirtualScan& scan) {
-  std::map<RoleId, Value> settings_by_role = read_role_settings(scan);
-  for (const RoleDefinition& role : scan.context.authorizer.list_roles(scan.catalog)) {
-    scan.emit_row({{"oid", role.id},
-                   {"rolname", role.name},
-                   {"rolsuper", role.is_administrator},
-                   {"rolreplication", role.can_replicate},
-                   {"rolinherit", true},
-                   {"rolcanlogin", role.can_log_in},
-                   {"rolconnlimit", -1},
-                   {"rolconfig", settings_by_role[role.id]}});
-  }
-}
-
-void generate_pg_user(VirtualScan& scan) {
-  std::map<RoleId, Value> settings_by_role = read_role_settings(scan);
-  for (const RoleDefinition& role : scan.context.authorizer.list_roles(scan.catalog)) {
-    if (!role.can_log_in) continue;
-    scan.emit_row({{"usename", role.name},
-                   {"usesysid", role.id},
-                   {"usesuper", role.is_administrator},
-                   {"userepl", role.can_replicate},
-                   {"passwd", "********"},
-                   {"useconfig", settings_by_role[role.id]}});
-  }
-}
-
 void generate_pg_settings(VirtualScan& scan) {
   const SessionServices& session = scan.context.session;
   for (const std::string_view name : session.list_setting_names()) {
     scan.emit_row({{"name", name}, {"setting", session.get_setting(name).value_or("")}});
-  }
-}
-
-void generate_pg_shadow(VirtualScan& scan) {
-  if (!is_administrator(scan.context))
-    throw_sql_error(sqlstate::kInsufficientPrivilege, "permission denied for view pg_shadow");
-  std::map<RoleId, Value> settings_by_role = read_role_settings(scan);
-  for (const RoleDefinition& role : scan.context.authorizer.list_roles(scan.catalog)) {
-    if (!role.can_log_in) continue;
-    scan.emit_row({{"usename", role.name},
-                   {"usesysid", role.id},
-                   {"usesuper", role.is_administrator},
-                   {"passwd", role.verifier.empty() ? Value() : Value::from_string(role.verifier)},
-                   {"useconfig", settings_by_role[role.id]}});
   }
 }
 
@@ -208,9 +157,6 @@ VirtualTableSources get_database_sources() {
        "name:text statement:text from_sql:bool"},
       {12012, "pg_timezone_names", generate_pg_timezone_names,
        "name:text abbrev:text utc_offset:interval is_dst:bool"},
-      {12013, "pg_shadow", generate_pg_shadow,
-       "usename:name usesysid:oid usecreatedb:bool usesuper:bool userepl:bool usebypassrls:bool "
-       "passwd:text? valuntil:timestamptz? useconfig:_text?"},
       {1262, "pg_database", generate_pg_database,
        "oid:oid datname:name datdba:oid encoding:int4 datlocprovider:char datistemplate:bool "
        "datallowconn:bool datconnlimit:int4 dattablespace:oid datcollate:text datctype:text "
@@ -224,14 +170,7 @@ VirtualTableSources get_database_sources() {
        "extconfig:_oid? extcondition:_text?"},
       {2615, "pg_namespace", generate_pg_namespace,
        "oid:oid nspname:name nspowner:oid nspacl:_aclitem?"},
-      {12000, "pg_roles", generate_pg_roles,
-       "rolname:name rolsuper:bool rolinherit:bool rolcreaterole:bool rolcreatedb:bool "
-       "rolcanlogin:bool rolreplication:bool rolconnlimit:int4 rolvaliduntil:timestamptz? "
-       "rolbypassrls:bool rolconfig:_text? oid:oid"},
       {12004, "pg_settings", generate_pg_settings, "name:text setting:text"},
-      {12102, "pg_user", generate_pg_user,
-       "usename:name usesysid:oid usecreatedb:bool usesuper:bool userepl:bool usebypassrls:bool "
-       "passwd:text valuntil:timestamptz? useconfig:_text?"},
   });
   return kSources;
 }

@@ -9,7 +9,6 @@ VirtualTableSources get_empty_sources() {
   static constexpr auto kSources = std::to_array<VirtualTableSource>({
       {2602, "pg_amop", nullptr, "oid:oid amopfamily:oid"},
       {2603, "pg_amproc", nullptr, "oid:oid amprocfamily:oid"},
-      {1261, "pg_auth_members", nullptr, "roleid:oid member:oid grantor:oid admin_option:bool"},
       {2607, "pg_conversion", nullptr, "oid:oid conname:name connamespace:oid conowner:oid"},
       {3466, "pg_event_trigger", nullptr,
        "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char "

@@ -13,10 +13,6 @@ namespace holdfast::sql {
 inline constexpr std::string_view kInformationSchema = "information_schema";
 inline constexpr std::uint32_t kInformationSchemaOid = 13000;
 
-// Any of these reveals a table's columns.
-inline constexpr PrivilegeSet kColumnPrivileges =
-    kSelectPrivilege | kInsertPrivilege | kUpdatePrivilege | kReferencesPrivilege;
-
 // Returns the stored tables and views that the role owns, or on which it has one of `privileges`.
 std::vector<TablePtr> list_accessible_tables(VirtualScan& scan, PrivilegeSet privileges);
 

@@ -264,7 +264,9 @@ std::vector<TablePtr> list_accessible_tables(VirtualScan& scan, PrivilegeSet pri
   std::erase_if(tables, [](const TablePtr& table) { return table->is_materialized_view(); });
   if (is_owner(scan.context)) return tables;
   std::erase_if(tables, [&](const TablePtr& table) {
-    return !has_any_privilege(scan.context, table->id, privileges);
+    return (scan.context.authorizer.get_authorization(scan.context)
+                ->get_privileges_on_any_column(table->id) &
+            privileges) == 0;
   });
   return tables;
 }

@@ -43,6 +43,9 @@ void emit_attribute(VirtualScan& scan, ObjectId relation_id, const ColumnDefinit
        {"attstorage", get_storage_code(type)},
        {"attalign", get_alignment_code(type)},
        {"attnotnull", column.is_not_null},
+       {"attacl", scan.is_column_used("attacl") && !column.is_dropped
+                      ? scan.make_object_acl("c", relation_id, column.number)
+                      : Value()},
        {"atthasdef", has_visible_default(column) || column.is_generated()},
        {"attgenerated", column.is_generated() ? "s" : ""},
        {"atthasmissing", column.missing_value.has_value()},

@@ -74,13 +74,24 @@ const RoleDefinition& VirtualScan::get_owner() {
   return *owner_;
 }
 
-Value VirtualScan::make_object_acl(std::string_view kind_code, ObjectId id) {
+Value VirtualScan::make_object_acl(std::string_view kind_code, ObjectId id,
+                                   ColumnNumber column_number) {
   if (grantees_.empty()) {
     grantees_ = catalog.list_roles();
-    grantees_.push_back({.name = std::string(kPublicRoleName),
-                         .privileges = {{ObjectId{kPublicSchemaOid}, kUsagePrivilege}}});
+    const ObjectId public_id{kPublicSchemaOid};
+    for (RoleDefinition& role : grantees_) {
+      role.grants = role.list_grants();
+      std::ranges::stable_sort(role.grants, {}, &PrivilegeGrant::get_part);
+      if (role.name != kPublicRoleName) continue;
+      std::erase_if(role.grants, [&](const PrivilegeGrant& grant) {
+        return grant.object_id == public_id && grant.grantor_id == kOwnerGrantor;
+      });
+    }
+    grantees_.push_back({.name = std::string(kPublicRoleName)});
+    if (is_usable_by_public(*catalog.find_schema(kPublicSchema)))
+      grantees_.back().grants = {{.object_id = public_id, .privileges = kUsagePrivilege}};
   }
-  return make_acl(kind_code, get_owner().name, id, grantees_);
+  return make_acl(kind_code, get_owner().name, {id, column_number}, grantees_);
 }
 
 Value make_nullable_lsn(LogPosition position) {

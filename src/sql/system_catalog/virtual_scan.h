@@ -50,7 +50,7 @@ class VirtualScan {
   std::vector<TablePtr> list_all_tables();
   ObjectId get_schema_id(std::string_view name);
   // `kind_code` is that of acldefault().
-  Value make_object_acl(std::string_view kind_code, ObjectId id);
+  Value make_object_acl(std::string_view kind_code, ObjectId id, ColumnNumber column_number = 0);
   // Returns the owner of the schema, or the initial role if that hides it.
   const RoleDefinition& get_owner();
 
@@ -86,6 +86,7 @@ VirtualTableSources get_index_sources();
 VirtualTableSources get_partition_sources();
 VirtualTableSources get_refusal_sources();
 VirtualTableSources get_relation_sources();
+VirtualTableSources get_role_sources();
 VirtualTableSources get_routine_sources();
 VirtualTableSources get_trigger_sources();
 VirtualTableSources get_statistics_sources();

@@ -61,6 +61,7 @@ const VirtualCatalog& get_virtual_catalog() {
              get_information_schema_relation_sources(),
              get_refusal_sources(),
              get_relation_sources(),
+             get_role_sources(),
              get_routine_sources(),
              get_trigger_sources(),
              get_statistics_sources(),
