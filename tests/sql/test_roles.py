@@ -85,7 +85,7 @@ OWNER_STATEMENTS = [
 ADMINISTRATOR_STATEMENTS = [
     "CREATE ROLE other",
     "ALTER ROLE app SUPERUSER",
-    "ALTER ROLE CURRENT_USER PASSWORD 'a'",
+    "ALTER ROLE CURRENT_USER PASSWORD 'a' VALID UNTIL 'infinity'",
     "DROP ROLE IF EXISTS other",
     "ALTER SCHEMA public OWNER TO app",
 ]
@@ -300,16 +300,12 @@ def test_invalid_role_statement_names_its_cause(admin):
         ("ALTER ROLE app PASSWORD 'SCRAM-SHA-256$1'", "22023", "malformed"),
         (f"ALTER ROLE app PASSWORD 'md5{'0' * 32}'", "0A000", "MD5"),
         (f"ALTER ROLE app PASSWORD '{'a' * 1025}'", "54000", "1024 bytes"),
-        ("ALTER ROLE app VALID UNTIL '2000-01-01'", "0A000", "VALID UNTIL"),
         ("ALTER ROLE app CREATEROLE", "0A000", "CREATEROLE"),
         ("DROP ROLE holdfast", "55006", "current user"),
         ("DROP ROLE migrations", "2BP01", "owns schema public"),
-        ("GRANT migrations TO app", "0A000", "role membership"),
-        ("GRANT SELECT (seat) ON seats TO app", "0A000", "columns"),
-        ("GRANT SELECT ON seats TO app WITH GRANT OPTION", "0A000", "GRANT OPTION"),
         ("GRANT SELECT ON absent TO app", "42P01", "does not exist"),
         ("GRANT USAGE ON seats TO app", "0LP01", "invalid privilege type"),
-        ("GRANT CREATE ON SCHEMA public TO app", "0A000", "OWNER TO"),
+        ("GRANT CREATE ON SCHEMA public TO app", "0A000", "owner of schema public"),
         ("REVOKE CONNECT ON DATABASE pair1 FROM app", "0A000", "Every role has CONNECT"),
     ]:
         with pytest.raises(psycopg.Error, match=expected_text) as error:

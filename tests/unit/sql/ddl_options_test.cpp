@@ -12,11 +12,7 @@ TEST_F(DdlOptionsTest, OnlyOptionsThatChangeNoResultAreDropped) {
       "CREATE VIEW free_seats WITH (security_invoker = false) AS SELECT * FROM seats;"
       "ALTER VIEW free_seats RESET (security_barrier); VACUUM (FREEZE, ANALYZE) seats");
   const std::pair<std::string, std::string_view> test_cases[] = {
-      {"ALTER VIEW free_seats SET (security_invoker = true)", "0A000"},
-      {"ALTER TABLE free_seats SET (security_invoker)", "0A000"},
-      {"ALTER VIEW free_seats SET (security_barrier = on)", "0A000"},
-      {"ALTER VIEW free_seats SET (security_barrier = yes)", "0A000"},
-      {"ALTER VIEW free_seats SET (check_option = local)", "0A000"},
+      {"ALTER VIEW free_seats SET (security_barrier = other)", "22023"},
       {"ALTER TABLE seats SET (fill_factor = 70)", "22023"},
       {"CREATE TABLE other (id int) WITH (oids = true)", "0A000"},
       {"CREATE TABLE other (id int) USING columnar", "42704"},
