@@ -97,3 +97,26 @@ def test_the_holder_of_the_first_row_passes_an_equal_query_that_waits_for_it(ser
         rows = holder.execute(query).fetchall()
         holder.commit()
         assert rows == future.result().fetchall() == [("A",), ("B",), ("C",)]
+
+
+@pytest.mark.parametrize("held_id", [3, 100, 1400])
+def test_index_scan_lets_the_holder_of_a_row_change_its_key(server_uris, held_id):
+    uri = server_uris[-1]
+    query = "SELECT id FROM coach WHERE train_id = 1 FOR UPDATE"
+    with (
+        psycopg.connect(uri, autocommit=True) as monitor,
+        ThreadPoolExecutor(1) as executor,
+        psycopg.connect(uri) as waiter,
+        psycopg.connect(uri) as holder,
+    ):
+        monitor.execute(SCHEMA)
+        monitor.execute(
+            "INSERT INTO coach SELECT n, n, 1 + n / 1501 FROM generate_series(4, 20000) n"
+        )
+        assert "coach_train_id_idx" in str(monitor.execute(f"EXPLAIN {query}").fetchall())
+        holder.execute("UPDATE coach SET sold = 1 WHERE id = %s", [held_id])
+        future = executor.submit(waiter.execute, query)
+        wait_until(lambda: monitor.execute("SELECT 1 FROM pg_locks WHERE NOT granted").fetchone())
+        holder.execute("UPDATE coach SET train_id = 9 WHERE id = %s", [held_id])
+        holder.commit()
+        assert {row_id for (row_id,) in future.result()} == set(range(1, 1501)) - {held_id}

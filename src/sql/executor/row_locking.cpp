@@ -122,18 +122,23 @@ std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string& 
 void lock_contended_indexed_rows(const TableDefinition& table, const IndexDefinition& index,
                                  const KeyRange& entries, ScanDirection direction, LockMode mode,
                                  DataAccess& access) {
-  constexpr std::size_t kMaxRowCount = 64;
-  std::vector<std::string> row_keys;
+  const auto open_scanner = [&] {
+    return Scanner(access.get_reader(), index.tree_id, entries, direction, ReadMode::kLatest);
+  };
+  std::string row_key;
+  const auto read_row_key = [&](Scanner& scanner) {
+    const Entry* entry = scanner.read_next();
+    if (entry != nullptr) row_key = get_indexed_row_key(index, entry->key, entry->value);
+    return entry != nullptr;
+  };
+  std::size_t row_count = 0;
   std::size_t lock_count = 0;
-  Scanner scanner(access.get_reader(), index.tree_id, entries, direction, ReadMode::kLatest);
-  for (const Entry* entry = nullptr;
-       row_keys.size() < kMaxRowCount && (entry = scanner.read_next()) != nullptr;) {
-    row_keys.emplace_back(get_indexed_row_key(index, entry->key, entry->value));
-    if (access.get_locks().is_key_contended(table.tree_id, row_keys.back(), mode))
-      lock_count = row_keys.size();
+  for (Scanner scanner = open_scanner(); read_row_key(scanner);) {
+    ++row_count;
+    if (access.get_locks().is_key_contended(table.tree_id, row_key, mode)) lock_count = row_count;
   }
-  for (const std::string& key : std::span(row_keys).first(lock_count))
-    access.get_locks().lock_entry(table.tree_id, key, mode);
+  for (Scanner scanner = open_scanner(); lock_count > 0 && read_row_key(scanner); --lock_count)
+    access.get_locks().lock_entry(table.tree_id, row_key, mode);
 }
 
 bool has_later_own_write(const TableDefinition& table, std::string_view key,

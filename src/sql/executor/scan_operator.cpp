@@ -315,7 +315,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     }
     if (follow_snapshot_phase()) snapshot_reads_->add_range(tree_id_, range);
     const bool is_forward = node_.direction == ScanDirection::kForward;
-    const bool is_segmented = (range_lock_ && node_.is_limited) || unlocked_reads_ != nullptr;
+    const bool is_segmented = (range_lock_ && node_.is_limited) || may_wait_for_indexed_rows() ||
+                              unlocked_reads_ != nullptr;
     // A resumed scan requests the same range again, which finds the lock that it already holds.
     if (range_lock_ && !is_segmented) {
       if (!resume_key_) lock_contended_rows(range);
@@ -357,6 +358,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   // reads.
   void open_next_segment() {
     constexpr std::size_t kEntriesPerExtraEntry = 8;
+    constexpr std::size_t kUnlimitedSegmentSize = 1024;
     DataAccess& access = runtime_.get_access();
     KeyRange segment = *remaining_range_;
     if (can_start_snapshot_phase())
@@ -367,11 +369,16 @@ class ScanOperator final : public NodeOperator<ScanNode> {
       remaining_range_.reset();
       return open_scanner(std::move(segment));
     }
-    const std::size_t entry_count = 1 + segment_entry_count_ / kEntriesPerExtraEntry;
+    const std::size_t entry_count = node_.is_limited || unlocked_reads_ != nullptr
+                                        ? 1 + segment_entry_count_ / kEntriesPerExtraEntry
+                                        : kUnlimitedSegmentSize + segment_entry_count_;
     segment_entry_count_ += entry_count;
     Scanner preview(access.get_reader(), tree_id_, segment, node_.direction, ReadMode::kLatest);
     const Entry* last_entry = nullptr;
-    for (std::size_t count = 0; count < entry_count; ++count) last_entry = preview.read_next();
+    for (std::size_t count = 0; count < entry_count; ++count) {
+      last_entry = preview.read_next();
+      if (last_entry == nullptr) break;
+    }
     if (last_entry == nullptr) {
       remaining_range_.reset();
     } else if (node_.direction == ScanDirection::kForward) {
@@ -384,15 +391,18 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     open_scanner(std::move(segment));
   }
 
+  // A write list never waits.
+  [[nodiscard]] bool may_wait_for_indexed_rows() const {
+    return is_secondary_ && range_lock_ && range_lock_->wait_action == WaitAction::kWait &&
+           (!node_.is_index_only || node_.lock) && runtime_.get_access().is_on_write_thread();
+  }
+
   // Precedes the lock on index entries. With that lock, a wait for one of their rows would deadlock
-  // as soon as the row's holder changed its entry. A write list never waits.
+  // as soon as the row's holder changed its entry.
   void lock_contended_rows(const KeyRange& entries) {
-    DataAccess& access = runtime_.get_access();
-    if (!is_secondary_ || !range_lock_ || range_lock_->wait_action != WaitAction::kWait ||
-        (node_.is_index_only && !node_.lock) || !access.is_on_write_thread())
-      return;
+    if (!may_wait_for_indexed_rows()) return;
     lock_contended_indexed_rows(table_, *node_.index, entries, node_.direction, range_lock_->mode,
-                                access);
+                                runtime_.get_access());
   }
 
   // Precondition: `range_lock_` is set.
