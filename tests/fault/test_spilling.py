@@ -78,6 +78,28 @@ def test_spilled_cursors_continue_after_a_takeover(create_cluster, level):
     connection.execute("COMMIT")
 
 
+def test_spilled_cursor_continues_on_a_node_that_is_short_of_memory(create_cluster):
+    limit_size = 128 << 20
+    cluster = create_cluster()
+    cluster.restart_with_node_options(total_memory_limit=f"{limit_size >> 20}MB")
+    connection = load_codes(cluster)
+    connection.execute(f"BEGIN; SET work_mem = '3MB'; DECLARE c CURSOR FOR {QUERIES['grouping']}")
+    rows = connection.execute("FETCH 50000 FROM c").fetchall()
+    primary = cluster.find_node("primary")
+    holders = []
+    while fetch_engine_size(primary, "used_memory_size") < 0.78 * limit_size:
+        holders.append(cluster.open_connection())
+        holders[-1].execute(
+            """BEGIN; DECLARE c CURSOR FOR SELECT DISTINCT n, repeat('x', 500) || n
+            FROM generate_series(1, 8000) n ORDER BY n DESC; MOVE c"""
+        )
+    cluster.kill_node("primary")
+    for holder in holders:
+        holder.execute("MOVE c")
+    rows += connection.execute("FETCH ALL FROM c").fetchall()
+    assert sorted(code for (code,) in rows) == CODES
+
+
 def test_takeover_during_a_spill_gives_the_same_answer(create_cluster):
     cluster = create_cluster()
     connection = load_codes(cluster)

@@ -251,8 +251,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
     overflow_rows_.clear();
     remaining_rows_.clear();
     input_.start_rows();
-    has_pending_row_ = false;
-    is_input_finished_ = false;
+    has_pending_row_ = is_flushing_ = is_input_finished_ = false;
   }
 
   bool read_next() override {
@@ -329,7 +328,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
     } else {
       aggregate_hashed_rows();
     }
-    is_input_finished_ = !has_pending_row_ && !overflow_rows_.has_rows();
+    is_input_finished_ = !has_pending_row_ && !is_flushing_ && !overflow_rows_.has_rows();
     for (GroupedAggregate& aggregate : aggregates_) aggregate.accumulate_buffered_rows();
   }
 
@@ -367,6 +366,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
   }
 
   void aggregate_hashed_rows() {
+    if (std::exchange(is_flushing_, false)) restore_slots(pending_states_, slots_, group_slots_);
     while (read_keyed_row()) {
       const KeyTable::Insertion insertion = group_keys_.insert_key(key_);
       if (insertion.is_new) add_group();
@@ -421,7 +421,14 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
     return size;
   }
 
+  // A partial aggregation instead returns its groups and starts again, so that the order in which
+  // the final one first sees each group does not depend on the parts.
   void divert_new_groups() {
+    if (node_.phase == AggregatePhase::kPartial) {
+      is_flushing_ = true;
+      pending_states_.clear();
+      return append_slots(pending_states_, slots_, group_slots_);
+    }
     while (read_keyed_row()) {
       if (const std::optional<std::size_t> index = group_keys_.find_key(key_)) {
         add_current_row(*index);
@@ -488,10 +495,11 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
   std::vector<Value> key_values_;   // Of the input's current row, like `key_`.
   std::string key_;
   std::string batch_key_;
-  std::string pending_states_;  // Of the pending row, if the results overwrite them.
+  std::string pending_states_;  // The slots of the input that the results overwrite.
   std::string row_;
   bool has_batch_ = false;        // Also if an error has left it incomplete.
   bool has_pending_row_ = false;  // The input's current row starts the next batch.
+  bool is_flushing_ = false;      // See divert_new_groups().
   bool is_input_finished_ = false;
   KeyTable group_keys_;
   RowBuffer group_rows_;            // The values of `group_slots_` for each group.

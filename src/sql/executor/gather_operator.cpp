@@ -104,6 +104,10 @@ class GatherOperator final : public NodeOperator<GatherNode> {
     if (pool == nullptr || executor_.get_part_range() != nullptr ||
         runtime_.get_context().distribution != nullptr)
       return false;
+    // A join that spills in a helper returns its rows in an order that depends on the parts.
+    if (runtime_.get_spill_policy().is_replaying() &&
+        (!node_.other_tree_ids || !node_.other_tree_ids->empty()))
+      return false;
     ranges_.start_ranges(nullptr, /*is_resumed=*/false);
     if (!ranges_.advance_range()) return false;
     const KeyRange range = ranges_.make_range();

@@ -126,6 +126,7 @@ void PlanExecutor::start_step(const StepOptions& options) {
   if (std::exchange(has_retained_state_, false)) return;
   const ReplayPosition replay = options.state != nullptr ? options.state->replay : ReplayPosition();
   runtime_.get_spill_policy().set_work_size(replay.work_size);
+  runtime_.get_spill_policy().set_replaying(replay.row_count > 0);
   if (options.state != nullptr && options.state->has_started()) {
     OperatorState state(runtime_, options.pause.storage, pause_history_, *options.state);
     serialize_state(state);
@@ -139,15 +140,14 @@ void PlanExecutor::start_step(const StepOptions& options) {
 void PlanExecutor::replay_rows(const ReplayPosition& position) {
   std::uint64_t row_count = 0;
   while (row_count < position.row_count && result_.read_next()) ++row_count;
+  runtime_.get_spill_policy().set_replaying(false);
   if (row_count == position.row_count && runtime_.get_spill_policy().is_reproducible() &&
       compute_row_checksum(result_.get_row()) == position.last_row_checksum)
     return;
-  throw SqlException(
-      {.sqlstate = sqlstate::kSerializationFailure,
-       .message = "could not continue a query that used temporary files",
-       .detail =
-           "This node computed its rows in another order, as it does when it is short of memory.",
-       .hint = "Retry the transaction."});
+  throw SqlException({.sqlstate = sqlstate::kSerializationFailure,
+                      .message = "could not continue a query that used temporary files",
+                      .detail = "This node computed its rows in another order.",
+                      .hint = "Retry the transaction."});
 }
 
 // Without a row limit, the session runs nothing else before the last row.

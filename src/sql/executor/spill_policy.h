@@ -19,12 +19,16 @@ class SpillPolicy {
   // Without a shortage, the result depends only on `size` and the work size.
   [[nodiscard]] bool is_hash_table_full(std::size_t size, const ExecutionContext& context) {
     if (!is_buffer_full(size / kHashSizeFactor, context)) return false;
-    is_reproducible_ &= size / kHashSizeFactor >= work_size_;
-    return true;
+    if (size / kHashSizeFactor >= work_size_) return true;
+    is_reproducible_ &= is_replaying_;
+    return !is_replaying_;
   }
   // Returns whether another execution with the same work size would return the same order.
   [[nodiscard]] bool is_reproducible() const { return is_reproducible_; }
   void mark_irreproducible() { is_reproducible_ = false; }
+  // While an execution repeats the rows of a reproducible one, it must make the same decisions.
+  void set_replaying(bool is_replaying) { is_replaying_ = is_replaying; }
+  [[nodiscard]] bool is_replaying() const { return is_replaying_; }
 
   [[nodiscard]] std::size_t get_work_size(const ExecutionContext& context) {
     if (work_size_ == 0) [[unlikely]]
@@ -49,6 +53,7 @@ class SpillPolicy {
   bool is_enabled_ = false;
   bool is_memory_short_ = false;
   bool is_reproducible_ = true;
+  bool is_replaying_ = false;
 };
 
 }  // namespace holdfast::sql
