@@ -15,7 +15,8 @@ question of what the standby continues from.
 
 The order of rows must then depend only on what is mirrored: the plan, the snapshot and the work size. So a hash table spills at a size computed
 from those, and the work size is stored with the cursor. A sort may spill at any time, because its merge is stable. When the node is short of
-memory, a hash table also spills early. The repeated query can then have another order, and fails with 40001 instead of returning a row twice.
+memory, a hash table also spills early. Such a query counts as one that cannot be repeated. A repetition never spills early: at first it did, and
+the cursor then failed with 40001.
 
 A query that locks rows or calls a volatile function cannot be repeated. At its first pause after spilling, it mirrors its remaining result.
 
