@@ -135,19 +135,21 @@ ForeignKeyEnforcer::~ForeignKeyEnforcer() = default;
 void ForeignKeyEnforcer::record_write(const WritePlan& plan, std::span<const Value> old_row,
                                       std::string_view new_key, std::span<const Value> new_row,
                                       bool checks_all_references) {
+  const std::size_t previous_action_count = pending_actions_.get_row_count();
   if (!old_row.empty()) {
     for (const BoundForeignKey& foreign_key : plan.referencing_foreign_keys) {
       record_removed_key(foreign_key, old_row, new_row);
     }
   }
-  if (new_row.empty()) return;
   for (const BoundForeignKey& foreign_key : plan.foreign_keys) {
+    if (new_row.empty()) break;
     if (old_row.empty() || checks_all_references ||
         !are_columns_equal(*plan.table, foreign_key.definition->columns, old_row, new_row)) {
       record_reference(foreign_key, new_key, new_row,
                        old_row.empty() ? pending_actions_ : pending_checks_);
     }
   }
+  triggers_.record_actions(previous_action_count, pending_actions_.get_row_count());
 }
 
 void ForeignKeyEnforcer::record_reference(const BoundForeignKey& foreign_key, std::string_view key,
@@ -232,11 +234,18 @@ void ForeignKeyEnforcer::check_index_entry(const ForeignKeyCheck& check) {
 }
 
 void ForeignKeyEnforcer::finish_statement() {
+  triggers_.queue_statement_events();
   if (pending_actions_.get_row_count() + pending_checks_.get_row_count() > 0) {
     runtime_.get_access().advance_command();
     // An action may queue further actions.
     for (std::size_t index = 0; index < pending_actions_.get_row_count(); ++index) {
+      // A trigger may have changed the definition of an open table.
+      if (triggers_.fire_events(index)) {
+        ++statement_number_;
+        runtime_.get_access().advance_command();
+      }
       run_action(decode_value<ForeignKeyCheck>(pending_actions_.get_row(index)));
+      triggers_.queue_statement_events();
     }
     for (std::size_t index = 0; index < pending_checks_.get_row_count(); ++index) {
       run_check(decode_value<ForeignKeyCheck>(pending_checks_.get_row(index)));

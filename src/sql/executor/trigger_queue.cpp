@@ -20,6 +20,8 @@ class TriggerQueue::Target {
       const TriggerDefinition& definition = *trigger.definition;
       if (!definition.has_event(event)) continue;
       has_transition_table |= definition.has_transition_table();
+      has_after_statement_trigger |=
+          !definition.is_row_level && definition.timing == TriggerTiming::kAfter;
       if (definition.is_row_level)
         (definition.timing == TriggerTiming::kAfter ? has_after_row_trigger
                                                     : has_before_row_trigger) = true;
@@ -67,6 +69,10 @@ class TriggerQueue::Target {
   const TriggerEvent event;
   std::vector<ColumnNumber> assigned_columns;
   bool is_started = false;  // Statement triggers fire only for the table that a statement names.
+  bool needs_statement_event = false;
+  std::size_t statement_event_index = 0;  // Of the latest one, which replaces those not yet fired.
+  bool is_closed = false;  // A trigger has seen the transition tables, so later writes get others.
+  bool has_after_statement_trigger = false;
   bool has_before_row_trigger = false;
   bool has_after_row_trigger = false;
   bool has_transition_table = false;
@@ -110,6 +116,7 @@ void TriggerQueue::start_statement(const WritePlanPtr& plan, TriggerEvent event,
   Target* target = open_target(plan, event);
   if (target == nullptr) return;
   target->set_assigned_columns(assigned_columns);
+  target->needs_statement_event = target->has_after_statement_trigger;
   if (!std::exchange(target->is_started, true) && !is_continued)
     fire_statement_triggers(*target, TriggerTiming::kBefore);
 }
@@ -117,7 +124,8 @@ void TriggerQueue::start_statement(const WritePlanPtr& plan, TriggerEvent event,
 TriggerQueue::Target* TriggerQueue::open_target(const WritePlanPtr& plan, TriggerEvent event) {
   if (plan->triggers.empty() || runtime_.get_context().is_applying_rows) return nullptr;
   for (const std::unique_ptr<Target>& target : targets_) {
-    if (target->plan->table->id == plan->table->id && target->event == event) return target.get();
+    if (target->plan->table->id == plan->table->id && target->event == event && !target->is_closed)
+      return target.get();
   }
   runtime_.get_access().abandon_write_list();  // A trigger must not run speculatively.
   return targets_.emplace_back(std::make_unique<Target>(plan, event)).get();
@@ -144,6 +152,7 @@ void TriggerQueue::fire_statement_triggers(Target& target, TriggerTiming timing)
     if (definition.is_row_level || definition.timing != timing ||
         !is_fired(target, trigger, {}, {}))
       continue;
+    target.is_closed |= definition.has_transition_table();
     context.get_routines().call_trigger(
         {*target.plan->table, definition, target.event, {}, {}, &target.transition_tables},
         context);
@@ -188,7 +197,8 @@ void TriggerQueue::record_write(const WritePlanPtr& plan, std::span<const Value>
 
 void TriggerQueue::record_change(Target& target, Value old_row, Value new_row,
                                  bool is_descendant_row) {
-  RowChange change{&target, std::move(old_row), std::move(new_row)};
+  Event change{&target, action_count_,         std::move(old_row), std::move(new_row),
+               {},      previous_action_count_};
   for (const BoundTrigger& trigger : target.plan->triggers) {
     const TriggerDefinition* definition = trigger.definition;
     if (!is_descendant_row && definition->is_row_level &&
@@ -197,24 +207,24 @@ void TriggerQueue::record_change(Target& target, Value old_row, Value new_row,
       change.triggers.push_back(definition);
   }
   if (change.triggers.empty() && !target.has_transition_table) return;
-  runtime_.charge_memory(sizeof(RowChange) + change.old_row.get_heap_size() +
+  runtime_.charge_memory(sizeof(Event) + change.old_row.get_heap_size() +
                          change.new_row.get_heap_size());
   if (target.has_transition_table) {
     if (!change.old_row.is_null()) target.transition_tables.old_rows.push_back(change.old_row);
     if (!change.new_row.is_null()) target.transition_tables.new_rows.push_back(change.new_row);
   }
-  changes_.push_back(std::move(change));
+  events_.push_back(std::move(change));
 }
 
 // The table's id stands for the constraint of a postponed event.
 void TriggerQueue::postpone_events() {
-  for (const RowChange& change : changes_) {
+  for (const Event& change : events_) {
     const ObjectId table_id = change.target->plan->table->id;
     store_deferred_check(
         encode_event(table_id, table_id, change.target->event, change.old_row, change.new_row),
         runtime_.get_access());
   }
-  changes_.clear();
+  events_.clear();
   targets_.clear();
 }
 
@@ -230,35 +240,69 @@ void TriggerQueue::load_postponed_events(const WritePlanPtr& plan) {
   });
 }
 
-void TriggerQueue::fire_after_triggers() {
-  ExecutionContext& context = runtime_.get_context();
-  for (RowChange& queued : changes_) {
-    const RowChange change = std::move(queued);
-    const Target& target = *change.target;
-    const TableDefinition& table = *target.plan->table;
-    for (const TriggerDefinition* trigger : change.triggers) {
-      if (is_constraint_deferred(
-              ForeignKeyDefinition{.id = trigger->constraint_id,
-                                   .is_deferrable = trigger->is_deferrable,
-                                   .is_initially_deferred = trigger->is_initially_deferred},
-              context.access)) {
-        store_deferred_check(encode_event(table.id, trigger->constraint_id, target.event,
-                                          change.old_row, change.new_row),
-                             context.access);
-      } else {
-        context.get_routines().call_trigger({table, *trigger, target.event, change.old_row,
-                                             change.new_row, &target.transition_tables},
-                                            context);
-      }
-    }
-  }
-  changes_ = std::vector<RowChange>();
+void TriggerQueue::queue_statement_events() {
+  const auto queue_event = [this](const std::unique_ptr<Target>& target) {
+    if (!std::exchange(target->needs_statement_event, false)) return;
+    runtime_.charge_memory(sizeof(Event));
+    target->statement_event_index = events_.size();
+    events_.push_back({target.get(), action_count_});
+  };
   // As in PostgreSQL, ON CONFLICT and MERGE finish their events in reverse order.
-  std::reverse(targets_.begin(), std::ranges::find_if(targets_, [&](const auto& target) {
-                 return target->plan != targets_[0]->plan;
-               }));
-  for (const std::unique_ptr<Target>& target : std::exchange(targets_, {}))
-    fire_statement_triggers(*target, TriggerTiming::kAfter);
+  const auto other_targets = std::ranges::find_if(
+      targets_, [&](const auto& target) { return target->plan != targets_[0]->plan; });
+  std::for_each(std::make_reverse_iterator(other_targets), targets_.rend(), queue_event);
+  std::for_each(other_targets, targets_.end(), queue_event);
+}
+
+bool TriggerQueue::fire_events(std::size_t action_count) {
+  // PostgreSQL's foreign keys are triggers, which take their turns by name.
+  constexpr std::string_view kForeignKeyTriggerName = "RI_ConstraintTrigger";
+  bool has_fired = false;
+  for (; fired_event_count_ < events_.size(); ++fired_event_count_) {
+    Event& event = events_[fired_event_count_];
+    if (event.previous_action_count > action_count) break;
+    has_fired = true;
+    const bool awaits_actions = event.action_count > action_count;
+    while (!event.triggers.empty() &&
+           (!awaits_actions || event.triggers.front()->name < kForeignKeyTriggerName)) {
+      fire_row_trigger(event, *event.triggers.front());
+      event.triggers.erase(event.triggers.begin());
+    }
+    if (awaits_actions) break;
+    if (event.old_row.is_null() && event.new_row.is_null() &&
+        event.target->statement_event_index == fired_event_count_)
+      fire_statement_triggers(*event.target, TriggerTiming::kAfter);
+    event = {};
+  }
+  return has_fired;
+}
+
+void TriggerQueue::fire_row_trigger(const Event& event, const TriggerDefinition& trigger) {
+  ExecutionContext& context = runtime_.get_context();
+  Target& target = *event.target;
+  const TableDefinition& table = *target.plan->table;
+  if (is_constraint_deferred(
+          ForeignKeyDefinition{.id = trigger.constraint_id,
+                               .is_deferrable = trigger.is_deferrable,
+                               .is_initially_deferred = trigger.is_initially_deferred},
+          context.access)) {
+    return store_deferred_check(
+        encode_event(table.id, trigger.constraint_id, target.event, event.old_row, event.new_row),
+        context.access);
+  }
+  target.is_closed |= trigger.has_transition_table();
+  context.get_routines().call_trigger(
+      {table, trigger, target.event, event.old_row, event.new_row, &target.transition_tables},
+      context);
+}
+
+void TriggerQueue::finish_statement() {
+  if (!targets_.empty()) {
+    fire_events(std::numeric_limits<std::size_t>::max());
+    events_ = std::vector<Event>();
+    targets_.clear();
+  }
+  fired_event_count_ = previous_action_count_ = action_count_ = 0;
 }
 
 void fire_deferred_trigger(const ForeignKeyCheck& event, ExecutionContext& context) {

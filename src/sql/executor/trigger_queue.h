@@ -39,19 +39,33 @@ class TriggerQueue {
   void postpone_events();
   void load_postponed_events(const WritePlanPtr& plan);
 
-  void finish_statement() {
-    if (!targets_.empty()) fire_after_triggers();
+  // As in PostgreSQL, AFTER events and foreign key actions run in the order in which they were
+  // queued. An `action_count` is a position in the queue of the ForeignKeyEnforcer.
+
+  // Precedes record_write(), with the positions before and after the actions of that row.
+  void record_actions(std::size_t previous_action_count, std::size_t action_count) {
+    previous_action_count_ = previous_action_count;
+    action_count_ = action_count;
   }
+  // Follows the writes of the statement, and those of each action.
+  void queue_statement_events();
+  // Fires the events that follow at most `action_count` actions. Returns whether there were any.
+  bool fire_events(std::size_t action_count);
+  // Fires the remaining events.
+  void finish_statement();
 
  private:
   // The writes of one kind to one table.
   class Target;
 
-  struct RowChange {
+  // An AFTER STATEMENT event has neither row.
+  struct Event {
     Target* target;
+    std::size_t action_count;
     Value old_row;
     Value new_row;
     std::vector<const TriggerDefinition*> triggers;  // Those whose condition holds.
+    std::size_t previous_action_count = action_count;
   };
 
   // Returns null if no trigger of the table fires. The result is valid until finish_statement().
@@ -60,11 +74,14 @@ class TriggerQueue {
                 const Value& new_row);
   void fire_statement_triggers(Target& target, TriggerTiming timing);
   void record_change(Target& target, Value old_row, Value new_row, bool is_descendant_row);
-  void fire_after_triggers();
+  void fire_row_trigger(const Event& event, const TriggerDefinition& trigger);
 
   StatementRuntime& runtime_;
   std::vector<std::unique_ptr<Target>> targets_;
-  std::vector<RowChange> changes_;
+  std::vector<Event> events_;
+  std::size_t fired_event_count_ = 0;
+  std::size_t previous_action_count_ = 0;
+  std::size_t action_count_ = 0;
 };
 
 // Fires the trigger of a ForeignKeyCheck::Kind::kTriggerEvent, unless it has been dropped.
