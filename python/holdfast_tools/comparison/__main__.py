@@ -8,7 +8,7 @@ import signal
 import sys
 from pathlib import Path
 
-from holdfast_tools.comparison import large_data, queries, transactions
+from holdfast_tools.comparison import catalogs, documents, large_data, queries, timetables, transactions, wholesale
 from holdfast_tools.comparison.measurement import Comparison, Report
 from holdfast_tools.comparison.servers import ServerOptions, StatementError, run_servers
 
@@ -16,6 +16,10 @@ MIN_BUFFER_POOL_MB = 16
 WORKLOADS = {
     "reports": (queries.compare_reports, ServerOptions()),
     "mappers": (queries.compare_mapper_statements, ServerOptions()),
+    "wholesale": (wholesale.compare_wholesale, ServerOptions()),
+    "timetables": (timetables.compare_timetables, ServerOptions()),
+    "documents": (documents.compare_documents, ServerOptions()),
+    "catalogs": (catalogs.compare_catalogs, ServerOptions()),
     "orders": (transactions.compare_order_entry, ServerOptions()),
     "contention": (transactions.compare_contention, ServerOptions()),
     "logins": (transactions.compare_logins, ServerOptions(has_tls=True)),
