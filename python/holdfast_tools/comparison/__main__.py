@@ -8,7 +8,16 @@ import signal
 import sys
 from pathlib import Path
 
-from holdfast_tools.comparison import catalogs, documents, large_data, queries, timetables, transactions, wholesale
+from holdfast_tools.comparison import (
+    catalogs,
+    documents,
+    large_data,
+    maintenance,
+    queries,
+    timetables,
+    transactions,
+    wholesale,
+)
 from holdfast_tools.comparison.measurement import Comparison, Report
 from holdfast_tools.comparison.servers import ServerOptions, StatementError, run_servers
 
@@ -30,6 +39,7 @@ WORKLOADS = {
         ServerOptions(buffer_pool_mb=large_data.UNCACHED_BUFFER_POOL_MB, has_direct_io=True),
     ),
     "large": (large_data.compare_large_statements, ServerOptions()),
+    "maintenance": (maintenance.compare_maintenance, ServerOptions()),
 }
 
 

@@ -8,6 +8,7 @@ from holdfast_tools.comparison.parcels import (
     load_parcels,
     make_skewed,
 )
+from holdfast_tools.comparison.servers import Server, Timing
 
 UNCACHED_BUFFER_POOL_MB = 128
 
@@ -20,12 +21,12 @@ def compare_bulk_writes(comparison: Comparison) -> None:
     comparison.compare_stream("COPY out", export)
     csv_path = comparison.servers.directory / "parcels.csv"
     comparison.servers.postgres.stream_statement(export, csv_path)
-    comparison.compare_action(
-        "COPY in",
-        lambda server: server.stream_statement(
-            "COPY history FROM STDIN (FORMAT csv)", csv_path.with_suffix(".out"), csv_path
-        ),
-    )
+
+    def copy_in(server: Server) -> Timing:
+        statement = "COPY history FROM STDIN (FORMAT csv)"
+        return server.stream_statement(statement, csv_path.with_suffix(".out"), csv_path)
+
+    comparison.compare_action("COPY in", copy_in)
     comparison.load_data(
         "INSERT INTO history SELECT * FROM parcels WHERE NOT EXISTS (TABLE history)"
     )
@@ -49,6 +50,11 @@ def compare_bulk_writes(comparison: Comparison) -> None:
         GROUP BY 1 ORDER BY 1"""
     for name, statement in writes.items():
         comparison.compare_write(name, statement, check_query)
+    comparison.load_data("TRUNCATE history")
+    comparison.servers.postgres.stream_statement(
+        export.replace("ORDER BY", "WHERE sender_id IN (SELECT id FROM senders) ORDER BY"), csv_path
+    )
+    comparison.compare_action("COPY in with three indexes and a foreign key", copy_in)
 
     comparison.load_data(
         """CREATE TABLE scans (id uuid PRIMARY KEY DEFAULT gen_random_uuid(),
@@ -111,19 +117,24 @@ def compare_uncached_reads(comparison: Comparison) -> None:
     )
 
 
+def load_stops(comparison: Comparison, row_count: int) -> None:
+    comparison.load_data(
+        "DROP TABLE IF EXISTS stops",
+        "CREATE TABLE stops (id bigint PRIMARY KEY, tour_id int, fee numeric(7,2), code text)",
+        f"""INSERT INTO stops SELECT n, {make_skewed(6007, 25000)}, n % 7000 * 0.01,
+            md5(n::text) FROM generate_series(1::bigint, {row_count}) n""",
+    )
+
+
 def compare_large_statements(comparison: Comparison) -> None:
     """The same statements at two sizes, which shows how their time grows."""
     comparison.load_data(
         "CREATE TABLE tours (tour_id int PRIMARY KEY, driver text)",
         "INSERT INTO tours SELECT n, 'Driver ' || n FROM generate_series(1, 25000) n",
     )
-    for row_count in (comparison.scale_count(1_000_000), comparison.scale_count(10_000_000)):
-        comparison.load_data(
-            "DROP TABLE IF EXISTS stops",
-            "CREATE TABLE stops (id bigint PRIMARY KEY, tour_id int, fee numeric(7,2), code text)",
-            f"""INSERT INTO stops SELECT n, {make_skewed(6007, 25000)}, n % 7000 * 0.01,
-                md5(n::text) FROM generate_series(1::bigint, {row_count}) n""",
-        )
+    row_counts = comparison.scale_count(1_000_000), comparison.scale_count(10_000_000)
+    for row_count in row_counts:
+        load_stops(comparison, row_count)
         for name, query in {
             "scan result": "SELECT * FROM stops ORDER BY id",
             "join result": "SELECT * FROM stops JOIN tours USING (tour_id) ORDER BY id",
@@ -134,6 +145,7 @@ def compare_large_statements(comparison: Comparison) -> None:
         }.items():
             comparison.compare_stream(f"{name}, {row_count:,} rows", query)
         for name, statement in {
+            "CREATE TABLE AS": f"CREATE TABLE stops_{row_count} AS TABLE stops",
             "FOR UPDATE": "SELECT count(*) FROM (SELECT FROM stops FOR UPDATE) locked",
             "UPDATE": "UPDATE stops SET fee = fee + 1",
             "CREATE INDEX": "CREATE INDEX ON stops (code)",
@@ -141,3 +153,4 @@ def compare_large_statements(comparison: Comparison) -> None:
         }.items():
             check_query = "SELECT count(*), sum(fee), sum(id * tour_id) FROM stops"
             comparison.compare_write(f"{name}, {row_count:,} rows", statement, check_query)
+    comparison.report.print_growth(*(f", {row_count:,} rows" for row_count in row_counts))

@@ -23,12 +23,20 @@ MAX_REPEATED_SECONDS = 2
 @dataclass
 class Report:
     ratios: dict[str, float] = field(default_factory=dict)
+    holdfast_values: dict[str, float] = field(default_factory=dict)
     violations: list[str] = field(default_factory=list)
 
     def check_equal(self, name: str, actual: Any, expected: Any) -> None:
         if actual != expected:
             self.violations.append(name)
             print(f"   WRONG  {name}: got {actual!s:.200}, expected {expected!s:.200}", flush=True)
+
+    def print_growth(self, small_suffix: str, large_suffix: str) -> None:
+        """Print the quotient of Holdfast's times for each name that has both suffixes."""
+        for name, value in self.holdfast_values.items():
+            prefix = name.removesuffix(large_suffix)
+            if small_value := self.holdfast_values.get(prefix + small_suffix):
+                print(f"{value / small_value:7.1f}x  {prefix}: growth of the time", flush=True)
 
     def count_failures(self) -> int:
         return list(self.ratios.values()).count(0)
@@ -102,6 +110,7 @@ class Comparison:
             holdfast, postgres = (max(statistics.median(series), 1e-9) for series in values)
             ratio = holdfast / postgres if unit == "/s" else postgres / holdfast
             self.report.ratios[name] = ratio
+            self.report.holdfast_values[name] = holdfast
             worst = min(values[0]) if unit == "/s" else max(values[0])
             print(
                 f"{ratio:8.3g}  {name}: {holdfast:,.1f} (worst {worst:,.1f})"

@@ -70,6 +70,15 @@ def compare_mapper_statements(comparison: Comparison) -> None:
     compare_reads = comparison.compare_reads
     compare_reads("wide join by key", f"{WIDE_JOIN} WHERE p.id = :key", parcel_count)
     compare_reads(
+        "wide join by key, unnamed", f"{WIDE_JOIN} WHERE p.id = :key", parcel_count, 16, "extended"
+    )
+    compare_reads(
+        "wide join by key, distinct texts",
+        f"SELECT 0 AS alias:key, {WIDE_JOIN.removeprefix('SELECT')} WHERE p.id = :key",
+        min(20_000, parcel_count),
+        distribution="random(1, {key_count})",
+    )
+    compare_reads(
         "wide join of one sender",
         f"{WIDE_JOIN} WHERE p.sender_id = :key ORDER BY p.id DESC LIMIT 25",
         sender_count,

@@ -90,26 +90,36 @@ class Server:
             output_file.seek(0)
             return Timing(seconds, hashlib.file_digest(output_file, "sha1").hexdigest())
 
-    def run_pgbench(
-        self, scripts: Scripts, client_count: int, seconds: int, options: Sequence[str] = ()
-    ) -> LoadResult:
+    def make_pgbench_command(
+        self,
+        scripts: Scripts,
+        client_count: int,
+        seconds: int,
+        options: Sequence[str],
+        directory: str,
+    ) -> list[str]:
+        """`directory` receives the scripts, and with --rate the logs."""
         thread_count = min(client_count, len(os.sched_getaffinity(0)), 8)
         command = [str(self.binary_directory / "pgbench"), "--no-vacuum", "--protocol=prepared"]
         command += [f"--client={client_count}", f"--jobs={thread_count}", *options]
         # --time includes the logins, so a run with many clients gives a transaction count.
         if not any(option.startswith("--transactions") for option in options):
             command.append(f"--time={seconds}")
+        if any(option.startswith("--rate") for option in options):
+            command += ["--log", f"--log-prefix={directory}/log"]
+        for index, (script, weight) in enumerate(scripts.items()):
+            Path(directory, str(index)).write_text(script)
+            command.append(f"--file={directory}/{index}@{weight}")
+        return [*command, self.uri]
+
+    def run_pgbench(
+        self, scripts: Scripts, client_count: int, seconds: int, options: Sequence[str] = ()
+    ) -> LoadResult:
         with tempfile.TemporaryDirectory() as directory:
-            if any(option.startswith("--rate") for option in options):
-                command += ["--log", f"--log-prefix={directory}/log"]
-            for index, (script, weight) in enumerate(scripts.items()):
-                Path(directory, str(index)).write_text(script)
-                command.append(f"--file={directory}/{index}@{weight}")
+            command = self.make_pgbench_command(scripts, client_count, seconds, options, directory)
             timeout_s = seconds + 2 * STATEMENT_TIMEOUT_S
             try:
-                result = subprocess.run(
-                    [*command, self.uri], capture_output=True, text=True, timeout=timeout_s
-                )
+                result = subprocess.run(command, capture_output=True, text=True, timeout=timeout_s)
             except subprocess.TimeoutExpired:
                 raise StatementError(f"pgbench reached its timeout of {timeout_s} s") from None
             if result.returncode != 0:

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from holdfast_tools.comparison.measurement import Comparison
 from holdfast_tools.comparison.parcels import load_parcels
 from holdfast_tools.comparison.queries import REPORTS
-from holdfast_tools.comparison.servers import WORKLOAD_DIRECTORY, Server, StatementError
+from holdfast_tools.comparison.servers import WORKLOAD_DIRECTORY, Scripts, Server, StatementError
 
 ORDER_SCHEMA = """
 CREATE TABLE sites (site int PRIMARY KEY, tax numeric(4,4), income numeric(14,2));
@@ -126,6 +126,19 @@ def compare_contention(comparison: Comparison) -> None:
             counter_query = "SELECT total FROM counters WHERE id = 1"
             comparison.compare_load(name, script, client_count, options, counter_query)
 
+    comparison.load_data(
+        "CREATE TABLE seats (id int PRIMARY KEY, is_free bool)",
+        "INSERT INTO seats SELECT n, n <= 20 FROM generate_series(1, 800) n",
+    )
+    comparison.compare_load(
+        "last seats of a train, SERIALIZABLE",
+        """BEGIN ISOLATION LEVEL SERIALIZABLE;
+            SELECT id FROM seats WHERE is_free ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;
+            COMMIT;""",
+        400,
+        ["--transactions=50"],
+    )
+
     backlog_count = 100_000  # Not scaled: it must exceed what all clients can lock at once.
     add_tasks = "INSERT INTO tasks (body) SELECT repeat('t', 200) FROM generate_series(1, {});"
     for batch_size in (1, 50):
@@ -197,11 +210,23 @@ def repeat_statements(server: Server, statements: str, stop_event: threading.Eve
     return durations
 
 
-def compare_bookings_beside(comparison: Comparison, name: str) -> None:
-    session_count, statements = BACKGROUND_WORK[name]
+def read_booking_scripts() -> tuple[Scripts, list[str]]:
+    """Return the scripts and their options of pgbench."""
     weights = {"book": 1, "search": 1, "lookup": 4}
     scripts = {(WORKLOAD_DIRECTORY / f"{key}.pgbench").read_text(): weights[key] for key in weights}
-    options = [f"--define=service_count={SERVICE_COUNT}", "--define=think_ms=0"]
+    return scripts, [f"--define=service_count={SERVICE_COUNT}", "--define=think_ms=0"]
+
+
+def load_bookings(comparison: Comparison) -> None:
+    comparison.load_data(
+        (WORKLOAD_DIRECTORY / "schema.sql").read_text(),
+        (WORKLOAD_DIRECTORY / "load.sql").read_text().replace(":service_count", str(SERVICE_COUNT)),
+    )
+
+
+def compare_bookings_beside(comparison: Comparison, name: str) -> None:
+    session_count, statements = BACKGROUND_WORK[name]
+    scripts, options = read_booking_scripts()
 
     def measure_bookings(server: Server) -> list[float]:
         stop_event = threading.Event()
@@ -227,10 +252,9 @@ def compare_bookings_beside(comparison: Comparison, name: str) -> None:
 def compare_bookings(comparison: Comparison) -> None:
     load_parcels(comparison)
     comparison.load_data(
-        "CREATE TABLE totals (zone text, vehicle text, parcel_count bigint, postage numeric)",
-        (WORKLOAD_DIRECTORY / "schema.sql").read_text(),
-        (WORKLOAD_DIRECTORY / "load.sql").read_text().replace(":service_count", str(SERVICE_COUNT)),
+        "CREATE TABLE totals (zone text, vehicle text, parcel_count bigint, postage numeric)"
     )
+    load_bookings(comparison)
     for name in BACKGROUND_WORK:
         compare_bookings_beside(comparison, name)
     for query in (WORKLOAD_DIRECTORY / "check.sql").read_text().split(";"):
