@@ -89,12 +89,14 @@ def load_timetables(comparison: Comparison) -> None:
             f"CREATE TABLE delays_{index} PARTITION OF delays FOR VALUES FROM ({start}) TO ({end})"
             for index, (start, end) in enumerate(zip(months, months[1:], strict=False))
         ),
-        "INSERT INTO stations SELECT n, 'Station ' || n, (n + 1) / 3 FROM generate_series(1, 3000) n",
+        """INSERT INTO stations SELECT n, 'Station ' || n, (n + 1) / 3
+            FROM generate_series(1, 3000) n""",
         """INSERT INTO tracks SELECT id, 1 + (id * 7 + n * 531) % 3000, 2 + (id + n) % 40
             FROM stations, generate_series(1, 4) n""",
         f"INSERT INTO trips SELECT n, 'Line ' || n % 400 FROM generate_series(0, {trip_count}) n",
         f"""INSERT INTO calls SELECT n / 12, n % 12, {make_skewed(6007, 3000)},
-            timestamp '2031-03-01' + (n / 12 * 7919 % 43200 + n % 12 * 9 + n % 5) * interval '1 min',
+            timestamp '2031-03-01' + (n / 12 * 7919 % 43200 + n % 12 * 9 + n % 5)
+                * interval '1 min',
             {make_uniform(90001, 100)} FROM generate_series(0::bigint, {12 * trip_count}) n""",
         f"""INSERT INTO occupations SELECT n, n % 50, tsrange(start, start + (2 + n % 9) * minute)
             FROM generate_series(1::bigint, {2 * trip_count}) n, CAST('1 min' AS interval) minute,

@@ -138,7 +138,8 @@ def load_wholesale(comparison: Comparison) -> None:
             ('{{retail,farming,mining,health,energy}}'::text[])[1 + {make_uniform(7001, 5)}]
             FROM generate_series(1::bigint, {clients}) n""",
         f"""INSERT INTO sales SELECT n, {make_skewed(7368787, clients)}, {sale_date("n")},
-            'U' || {make_uniform(73, 5)}, md5(n::text) FROM generate_series(1::bigint, {sales}) n""",
+            'U' || {make_uniform(73, 5)}, md5(n::text)
+            FROM generate_series(1::bigint, {sales}) n""",
         f"""INSERT INTO items SELECT n / 4, n % 4, article, {offering_vendor("article", "n % 4")},
             1 + {make_uniform(79, 50)}, 900 + {make_uniform(8009, 1_000_000)} * 0.09,
             {make_uniform(90001, 11)} * 0.01, n % 9 * 0.01, {make_uniform(97, 4)} = 0,

@@ -19,6 +19,15 @@ INSERT INTO events SELECT n, nullif(1300 / (1 + n * 7919 % 1301) + n % 3 * (n * 
     nullif(n / 9, 100), nullif(round(n * 613 % 997 / 4.0, 2 + n % 2), 25), n % 16 * 0.25,
     repeat(md5(n::text), n % 3) FROM generate_series(1, 20000) n;
 INSERT INTO archive SELECT * FROM events WHERE id % 4 = 0;
+CREATE TABLE periods (LIKE events) PARTITION BY RANGE (day);
+CREATE TABLE first_period PARTITION OF periods FOR VALUES FROM (0) TO (1500);
+CREATE TABLE empty_period PARTITION OF periods FOR VALUES FROM (-9) TO (0);
+CREATE TABLE other_periods PARTITION OF periods DEFAULT PARTITION BY LIST (kind);
+CREATE TABLE rare_events PARTITION OF other_periods FOR VALUES IN ('rare');
+CREATE TABLE other_events PARTITION OF other_periods DEFAULT;
+INSERT INTO periods SELECT id + n, owner, kind, day, amount, weight, note
+    FROM events, generate_series(0, 20000, 20000) n;
+CREATE INDEX ON periods (owner);
 CREATE INDEX ON events (owner);
 CREATE INDEX ON events (day);
 CREATE INDEX ON events (kind DESC, amount);
@@ -136,6 +145,60 @@ class ReportGenerator:
         return f"""SELECT {", ".join(keys)}, {self.make_aggregates()} FROM {source}
             WHERE {self.make_condition()} GROUP BY {", ".join(keys)}
             ORDER BY {self.make_order(*keys)} {self.make_limit()}"""
+
+    def make_partition_scan(self):
+        source = self.choose_text("events e", self.make_source()).replace("events", "periods")
+        key = self.choose_text("kind", "day % 3", "note < '8'")
+        return self.choose_text(
+            f"""SELECT {key}, {self.make_aggregates()} FROM {source} WHERE {self.make_condition()}
+                GROUP BY 1 ORDER BY 1""",
+            f"""SELECT * FROM periods WHERE {self.make_condition()}
+                ORDER BY {self.make_order("amount", "id")} {self.make_limit()}""",
+            f"""SELECT {self.make_aggregates()} FROM (TABLE events UNION ALL TABLE periods) e
+                WHERE {self.make_condition()}""",
+            f"""SELECT part, count(*) FROM periods, unnest(ARRAY[day % 3, owner % 5]) part
+                WHERE {self.make_condition()} GROUP BY 1 ORDER BY 1""",
+        )
+
+    def make_arithmetic(self, depth):
+        if depth == 0:
+            return self.choose_text(
+                "amount", "amount", "day::bigint", "owner::numeric", "1.25", "999999999999999.99"
+            )
+        left, right = (self.make_arithmetic(self.random.randrange(depth)) for _ in range(2))
+        return self.choose_text(
+            f"({left} {self.choose_text('+', '-', '*')} {right})",
+            f"({left} {self.choose_text('+', '-', '*')} {right})",
+            f"CASE WHEN {self.make_predicate(depth - 1)} THEN {left} ELSE {right} END",
+            f"CASE WHEN {right} = 0 THEN NULL WHEN day > 9 THEN {left} / {right} END",
+            f"coalesce({left}, {right})",
+        )
+
+    def make_predicate(self, depth):
+        if depth == 0:
+            return self.choose_text(self.make_condition(), "weight * 2 < day % 9", "note > kind")
+        left, right = (self.make_predicate(depth - 1) for _ in range(2))
+        return self.choose_text(
+            f"({left} {self.choose_text('AND', 'OR')} NOT {right})",
+            f"(({left}) IS NULL)",
+            f"{self.make_arithmetic(depth)} {self.choose_text('<', '=', '>=')} amount",
+        )
+
+    def make_computation(self):
+        source = self.choose_text("events e", "events e", self.make_source())
+        return f"""SELECT {self.make_predicate(2)}, sum({self.make_arithmetic(2)}),
+            count(*) FILTER (WHERE {self.make_predicate(2)}),
+            trim_scale(max({self.make_arithmetic(2)}))
+            FROM {source} WHERE {self.make_predicate(1)} GROUP BY 1 ORDER BY 1"""
+
+    def make_alternatives(self):
+        tests = ("tier = 1", "tier IS NULL", "home < 3")
+        branches = [
+            f"{self.make_condition()} AND {self.choose_text(*tests)}"
+            for _ in range(self.random.randint(2, 3))
+        ]
+        return f"""SELECT {self.make_aggregates()} FROM events e {self.choose_text("", "LEFT")}
+            JOIN owners o ON o.id = owner WHERE {" OR ".join(branches)}"""
 
     def make_first_groups(self):
         key = self.choose_text("owner", "day")
