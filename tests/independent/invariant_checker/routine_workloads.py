@@ -180,4 +180,7 @@ class TriggerReplay(SerialReplay):
         "UPDATE heavy_parcels SET weight = %s WHERE id = %s RETURNING *",
         "DELETE FROM heavy_parcels WHERE coach = %s RETURNING *",
         "DELETE FROM coaches WHERE id = %s RETURNING *",
+        "MERGE INTO heavy_parcels USING (SELECT id FROM coaches WHERE id IN (%s, %s)) source"
+        " ON heavy_parcels.id = source.id WHEN MATCHED THEN DELETE"
+        " WHEN NOT MATCHED THEN INSERT VALUES (source.id, %s, NULL, source.id)",
     )

@@ -53,6 +53,10 @@ class SerialReplay(Workload):
         "DELETE FROM items WHERE id = %s RETURNING *",
         "DELETE FROM items WHERE category = %s %% 10 AND amount > %s",
         "DELETE FROM notes WHERE item = %s RETURNING *",
+        "MERGE INTO items USING (VALUES (%s, %s)) source (number, change) ON code = number"
+        " WHEN MATCHED AND amount > change THEN DELETE"
+        " WHEN MATCHED AND category > 4 THEN UPDATE SET amount = change"
+        " WHEN NOT MATCHED THEN INSERT VALUES (change, number, 5, 0)",
     )
 
     def __init__(self) -> None:
