@@ -8,33 +8,66 @@ namespace holdfast::cli {
 
 AdminSession::AdminSession(const AdminOptions& options, const FleetDirectory& directory,
                            PairId pair_id)
-    : network_(loop_, options.tls_directory),
-      pair_name_(directory.pairs.at(pair_id).name),
-      client_(loop_, network_, random_,
-              {.pair_name = pair_name_,
-               .pair_id = pair_id,
-               .cluster_secret = options.cluster_secret,
-               .node_addresses = directory.list_client_addresses(pair_id),
-               .unavailable_timeout = std::chrono::seconds(10)}) {}
+    : network_(loop_, options.tls_directory), name_(directory.pairs.at(pair_id).name) {
+  add_client(options, directory, pair_id);
+}
+
+AdminSession::AdminSession(const AdminOptions& options, const FleetDirectory& directory,
+                           const std::string& database_name)
+    : network_(loop_, options.tls_directory), name_(database_name) {
+  const DirectoryDatabase& database = directory.databases.at(database_name);
+  std::vector<DatabasePair> pairs;
+  for (const PairId id : database.pair_ids) {
+    pairs.push_back(
+        {directory.find_pair(id) != nullptr ? &add_client(options, directory, id) : nullptr,
+         database.get_pair_state(pairs.size())});
+  }
+  database_.emplace(loop_, pairs);
+}
+
+PairClient& AdminSession::add_client(const AdminOptions& options, const FleetDirectory& directory,
+                                     PairId pair_id) {
+  return clients_.emplace_back(
+      loop_, network_, random_,
+      ClientOptions{.pair_name = directory.pairs.at(pair_id).name,
+                    .pair_id = pair_id,
+                    .cluster_secret = options.cluster_secret,
+                    .node_addresses = directory.list_client_addresses(pair_id),
+                    .unavailable_timeout = std::chrono::seconds(10)});
+}
 
 // The pair would otherwise keep the session for its grace period.
 AdminSession::~AdminSession() {
-  session_.close_session();
+  routed_session_.reset();
+  pair_session_.reset();
+  if (database_) database_->close_idle_sessions();
   Timer stop_timer(loop_, [this] { loop_.request_stop(); });
   stop_timer.start_after(std::chrono::milliseconds(5));
   loop_.run_until_stopped();
 }
 
 void AdminSession::log_in(std::string user, std::string password) {
-  session_.close_session();
-  session_.open_with_password(std::move(user), std::move(password));
+  routed_session_.reset();
+  SessionObserver& observer = *this;
+  ClientSession& session = pair_session_.emplace(clients_.front(), observer);
+  session.open_with_password(
+      user, std::move(password),
+      database_ ? StartupParameters{{kDatabaseParameter, name_}} : StartupParameters());
   wait_for_result();
+  if (!database_) return;
+  routed_session_.emplace(*database_, observer,
+                          FirstSession{kFirstPair, std::move(user), session.detach_session(),
+                                       session.get_key(), output_});
+}
+
+bool AdminSession::is_open() const {
+  return routed_session_ ? routed_session_->is_open() : pair_session_ && pair_session_->is_open();
 }
 
 std::string AdminSession::run_query(std::string_view text) {
   std::string payload;
   postgres::append_query(payload, text);
-  session_.send_request(payload);
+  routed_session_ ? routed_session_->send_request(payload) : pair_session_->send_request(payload);
   return wait_for_result();
 }
 
@@ -44,7 +77,9 @@ void AdminSession::handle_open_reply(const OpenReply& reply) {
 
 void AdminSession::handle_reply(ReplyStatus status, std::string_view payload) {
   output_ += payload;
-  if (status == ReplyStatus::kPartial) return session_.fetch_partial_reply();
+  if (status == ReplyStatus::kPartial)
+    return routed_session_ ? routed_session_->fetch_partial_reply()
+                           : pair_session_->fetch_partial_reply();
   loop_.request_stop();
 }
 
@@ -55,8 +90,10 @@ std::string AdminSession::wait_for_result() {
   for (std::string_view rest = output_; !rest.empty();) {
     const auto [type, body] = postgres::take_backend_message(rest);
     if (type == postgres::BackendType::kErrorResponse) {
-      throw std::runtime_error(
-          fmt::format("pair \"{}\": {}", pair_name_, postgres::decode_error(body).message));
+      const postgres::ErrorFields error = postgres::decode_error(body);
+      throw AdminSqlError(
+          fmt::format("{} \"{}\": {}", database_ ? "database" : "pair", name_, error.message),
+          error.sqlstate);
     }
     if (type == postgres::BackendType::kDataRow && fields.empty())
       postgres::decode_data_row(body, fields);

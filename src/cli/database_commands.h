@@ -8,10 +8,17 @@
 
 namespace holdfast::cli {
 
+// Returns the options --user and --password-file.
+std::vector<OptionDefinition> define_login_options(std::string& user, SecretRing& password);
+
+// Returns an SQL literal of type bigint[].
+std::string format_pair_ids(const std::vector<PairId>& pair_ids);
+
 struct DatabaseCreation {
   std::string name;
-  std::vector<std::string> pair_names;  // Their order decides which shards each owns.
-  std::string user = "holdfast";        // An administrator of every pair.
+  // Their order decides which shards each owns. In a restore, "-" stands for a removed pair.
+  std::vector<std::string> pair_names;
+  std::string user = "holdfast";  // An administrator of every pair.
   SecretRing password;
   bool is_restored = false;  // The pairs are those of one database, each restored to the same time.
 };

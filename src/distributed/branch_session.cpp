@@ -72,8 +72,12 @@ void BranchSession::open_session() {
 void BranchSession::abandon_session(const SqlError& error) {
   unlink();
   session_.close_session();
-  postgres::append_error(end_payload_, error, postgres::Severity::kFatal);
+  refuse_requests(error);
   send_first_request();
+}
+
+void BranchSession::refuse_requests(const SqlError& error) {
+  postgres::append_error(end_payload_, error, postgres::Severity::kFatal);
 }
 
 void BranchSession::cancel_request() {

@@ -45,6 +45,8 @@ class BranchObserver {
                                    std::string_view payload) = 0;
   // The branch has changed without a reply for the observer.
   virtual void handle_branch_change() {}
+  // Repeats while the branch is open on a pair that has left the database.
+  virtual void handle_pair_removal(BranchSession& /*branch*/) {}
 };
 
 // A session on one pair of a distributed database, which serves one connection at a time. It opens
@@ -75,6 +77,8 @@ class BranchSession final : public LoginHook, private SessionObserver {
   void cancel_request();
   // Closes the session, which then reports `error` as its end.
   void abandon_session(const SqlError& error);
+  // Makes the session report `error` as its end, at each request. Precondition: it is new.
+  void refuse_requests(const SqlError& error);
   // Leaves the session open on the pair. Only destruction may follow.
   void detach_session() {
     unlink();
@@ -88,6 +92,7 @@ class BranchSession final : public LoginHook, private SessionObserver {
   void restore_image(const BranchImage& image, const ProfilePointer& connection_profile);
 
   [[nodiscard]] PairIndex get_pair() const { return pair_; }
+  [[nodiscard]] BranchObserver& get_observer() const { return *observer_; }
   [[nodiscard]] BranchLogin& get_login() const { return login_; }
   [[nodiscard]] const ProfilePointer& get_profile() const { return profile_; }
   [[nodiscard]] bool has_ended() const { return !end_payload_.empty(); }

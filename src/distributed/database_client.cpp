@@ -1,5 +1,7 @@
 #include "distributed/database_client.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -9,26 +11,59 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kMaxIdleTime = std::chrono::seconds(5);
-constexpr Duration kExpiryInterval = std::chrono::seconds(1);
 constexpr std::ptrdiff_t kMaxSearchedSessionCount = 16;
 
 }  // namespace
 
-DatabaseClient::DatabaseClient(EventLoop& loop, std::vector<PairClient*> pairs)
-    : loop_(loop), pairs_(std::move(pairs)) {
-  expiry_timer_.start_after(kExpiryInterval);
+DatabaseClient::DatabaseClient(EventLoop& loop, const std::vector<DatabasePair>& pairs)
+    : loop_(loop), pairs_(pairs), shard_map_(make_initial_map(pairs.size())) {
+  expiry_timer_.start_after(kMaintenanceInterval);
+}
+
+void DatabaseClient::update_pairs(const std::vector<DatabasePair>& pairs) {
+  pairs_.resize(std::max(pairs_.size(), pairs.size()));
+  for (std::size_t index = 0; index < pairs.size(); ++index) {
+    pairs_[index].state = pairs[index].state;
+    if (pairs[index].client != nullptr) pairs_[index].client = pairs[index].client;
+  }
+}
+
+void DatabaseClient::forget_pair(const PairClient& client) {
+  const auto entry = std::ranges::find(pairs_, &client, &DatabasePair::client);
+  if (entry == pairs_.end()) return;
+  entry->client = nullptr;
+  const auto pair = static_cast<PairIndex>(entry - pairs_.begin());
+  for (auto& [credentials, pool] : pools_) pool.idle_sessions.erase(pair);
+  absl::erase_if(notifying_sessions_,
+                 [&](const auto& other) { return other.first->get_pair() == pair; });
+}
+
+bool DatabaseClient::has_active_pair(const PairClient& client) const {
+  const auto entry = std::ranges::find(pairs_, &client, &DatabasePair::client);
+  return entry != pairs_.end() && entry->state == PairState::kActive;
+}
+
+void DatabaseClient::learn_owner(const ShardAssignment& assignment) {
+  if (shard_map_.find_assignment(assignment.shards.first) != assignment)
+    shard_map_.assign_shards(assignment);
+}
+
+bool DatabaseClient::is_pair_active(PairIndex pair) const {
+  return to_integer(pair) < pairs_.size() && pairs_[to_integer(pair)].state == PairState::kActive;
 }
 
 bool DatabaseClient::is_pair_serving(PairIndex pair) const {
-  return pairs_[to_integer(pair)]->get_primary_status().state == ServingState::kServing;
+  const PairClient* client = find_client(pair);
+  return client != nullptr && client->get_primary_status().state == ServingState::kServing;
 }
 
 PairIndex DatabaseClient::choose_pair() {
   for (std::size_t count = 0; count < pairs_.size(); ++count) {
     last_chosen_index_ = (last_chosen_index_ + 1) % pairs_.size();
-    if (is_pair_serving(static_cast<PairIndex>(last_chosen_index_))) break;
+    const auto pair = static_cast<PairIndex>(last_chosen_index_);
+    if (is_pair_active(pair) && is_pair_serving(pair)) return pair;
   }
-  return static_cast<PairIndex>(last_chosen_index_);
+  return kFirstPair;
 }
 
 BranchLogin& DatabaseClient::intern_login(const BranchCredentials& credentials) {
@@ -53,7 +88,15 @@ DatabaseClient::IdleSessions& DatabaseClient::get_idle_sessions(PairIndex pair,
 }
 
 std::unique_ptr<BranchSession> DatabaseClient::create_session(PairIndex pair, BranchLogin& login) {
-  return std::make_unique<BranchSession>(loop_, *pairs_.at(to_integer(pair)), pair, login);
+  if (PairClient* client = find_client(pair))
+    return std::make_unique<BranchSession>(loop_, *client, pair, login);
+  auto session = std::make_unique<BranchSession>(loop_, *find_client(kFirstPair), pair, login);
+  session->refuse_requests(
+      {.sqlstate = sqlstate::kSessionLost,
+       .message =
+           fmt::format("the gateway does not know pair {} of the database", to_integer(pair) + 1),
+       .hint = "Check that the gateway can read the fleet directory."});
+  return session;
 }
 
 std::unique_ptr<BranchSession> DatabaseClient::acquire_session(PairIndex pair, BranchLogin& login,
@@ -116,8 +159,23 @@ void DatabaseClient::close_sessions_released_before(TimePoint time) {
   }
 }
 
+void DatabaseClient::leave_removed_pairs() {
+  const auto is_removed = [](const DatabasePair& pair) {
+    return pair.state == PairState::kRemoved && pair.client != nullptr;
+  };
+  if (std::ranges::none_of(pairs_, is_removed)) return;
+  std::vector<BranchSession*> sessions;
+  for (auto& [credentials, pool] : pools_) {
+    for (BranchSession& session : pool.open_sessions) {
+      if (is_removed(pairs_[to_integer(session.get_pair())])) sessions.push_back(&session);
+    }
+  }
+  for (BranchSession* session : sessions) session->get_observer().handle_pair_removal(*session);
+}
+
 void DatabaseClient::expire_unused() {
-  expiry_timer_.start_after(kExpiryInterval);
+  expiry_timer_.start_after(kMaintenanceInterval);
+  leave_removed_pairs();
   close_sessions_released_before(loop_.get_time() - kMaxIdleTime);
   absl::erase_if(profiles_by_signature_, [](const auto& entry) { return entry.second.expired(); });
 }

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <algorithm>
 #include <deque>
 #include <functional>
 #include <map>
@@ -14,21 +13,41 @@
 
 namespace holdfast {
 
+struct DatabasePair {
+  PairClient* client = nullptr;  // May be null if the pair is not active.
+  PairState state{};
+};
+
 // The client of one distributed database, for one thread. It pools the sessions that no connection
 // needs at present, so their number follows that of the connections, and not that times the pairs.
 // It must outlive its RoutedSessions.
 class DatabaseClient final : private BranchObserver {
  public:
-  // `pairs` are in the order of PairIndex, and must outlive the client.
-  DatabaseClient(EventLoop& loop, std::vector<PairClient*> pairs);
+  // How often it closes unused sessions, and moves idle connections from removed pairs.
+  static constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
+
+  // `pairs` are in the order of PairIndex.
+  DatabaseClient(EventLoop& loop, const std::vector<DatabasePair>& pairs);
+
+  // A pair keeps its earlier client if it now has none, since sessions may remain there.
+  void update_pairs(const std::vector<DatabasePair>& pairs);
+  // Precedes the destruction of `client`. Precondition: no RoutedSession uses it.
+  void forget_pair(const PairClient& client);
 
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
-  [[nodiscard]] const std::vector<PairClient*>& get_pairs() const { return pairs_; }
-  [[nodiscard]] bool has_pair(const PairClient& client) const {
-    return std::ranges::count(pairs_, &client) > 0;
+  // Returns null if the gateway does not know the pair.
+  [[nodiscard]] PairClient* find_client(PairIndex pair) const {
+    return to_integer(pair) < pairs_.size() ? pairs_[to_integer(pair)].client : nullptr;
   }
+  [[nodiscard]] bool has_active_pair(const PairClient& client) const;
+  // Starts as a guess, and learns from redirects.
+  [[nodiscard]] PairIndex predict_owner(ShardNumber shard) const {
+    return shard_map_.get_owner(shard);
+  }
+  void learn_owner(const ShardAssignment& assignment);
+  [[nodiscard]] bool is_pair_active(PairIndex pair) const;
   [[nodiscard]] bool is_pair_serving(PairIndex pair) const;
-  // Returns the pairs in turn, but one without a primary only if none has one.
+  // Returns the active pairs that have a primary in turn, or else the first pair.
   PairIndex choose_pair();
 
   // Both return one object for equal arguments. A login lasts as long as the client.
@@ -68,9 +87,11 @@ class DatabaseClient final : private BranchObserver {
   static IdleSessions& get_idle_sessions(PairIndex pair, BranchLogin& login);
   void close_sessions_released_before(TimePoint time);
   void expire_unused();
+  void leave_removed_pairs();
 
   EventLoop& loop_;
-  std::vector<PairClient*> pairs_;
+  std::vector<DatabasePair> pairs_;
+  ShardMap shard_map_;
   std::size_t last_chosen_index_ = 0;
   std::map<BranchCredentials, LoginPool> pools_;
   absl::flat_hash_map<const BranchSession*, NotifyingSession> notifying_sessions_;

@@ -73,11 +73,32 @@ void RoutedSession::send_request(std::string_view payload) {
   if (!std::exchange(is_movable_, false)) return active_->send_request(payload);
 
   std::optional<PairIndex> pair = find_key_owner(payload);
-  if (!pair && !database_.is_pair_serving(active_->get_pair())) pair = database_.choose_pair();
+  if (!database_.is_pair_active(pair.value_or(active_->get_pair())) ||
+      (!pair && !database_.is_pair_serving(active_->get_pair()))) {
+    pair = database_.choose_pair();
+  }
   if (!pair || pair == active_->get_pair()) return active_->send_request(payload);
-  database_.release_session(remove_branch(active_->get_pair()));
-  active_ = &get_branch(*pair);
+  replace_active_branch(*pair);
   active_->send_request(profile_, context_, payload);
+}
+
+void RoutedSession::replace_active_branch(PairIndex pair) {
+  database_.release_session(remove_branch(active_->get_pair()));
+  active_ = &get_branch(pair);
+}
+
+bool RoutedSession::uses_client(const PairClient& client) const {
+  return database_.has_active_pair(client) ||
+         std::ranges::any_of(branches_, [&](const auto& branch) {
+           return database_.find_client(branch->get_pair()) == &client;
+         });
+}
+
+void RoutedSession::handle_pair_removal(BranchSession& branch) {
+  if (&branch != active_ || !is_movable_ || has_request_) return;
+  replace_active_branch(database_.choose_pair());
+  active_->send_request(profile_, context_, {}, ReplyUse::kDropped);
+  handle_branch_change();
 }
 
 // The pair checks the key again, so a wrong result costs only a redirect.
@@ -95,7 +116,7 @@ std::optional<PairIndex> RoutedSession::find_key_owner(std::string_view payload)
     const std::optional<ShardNumber> shard = hash_parameter(
         kind, *bind.parameters[index], postgres::get_format(bind.parameter_formats, index));
     if (!shard) break;
-    return get_shard_owner(*shard, database_.get_pairs().size());
+    return database_.predict_owner(*shard);
   }
   return std::nullopt;
 } catch (const SqlException&) {
@@ -207,6 +228,8 @@ void RoutedSession::apply_directive(Directive& directive) {
                            if (!notice.context.empty()) context_ = notice.context;
                          },
                          [this](Redirect& redirect) {
+                           if (redirect.shards)
+                             database_.learn_owner({*redirect.shards, redirect.pair});
                            redirect_ = std::make_unique<PendingRedirect>(PendingRedirect{
                                redirect.pair, redirect.keeps_session, std::string(redirect.context),
                                std::string(redirect.messages)});

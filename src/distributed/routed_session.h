@@ -51,7 +51,8 @@ class RoutedSession final : private BranchObserver {
   [[nodiscard]] bool has_request() const { return has_request_; }
   [[nodiscard]] std::size_t get_request_size() const { return request_size_; }
 
-  [[nodiscard]] const DatabaseClient& get_database() const { return database_; }
+  // Returns whether the connection cannot continue without the pair of `client`.
+  [[nodiscard]] bool uses_client(const PairClient& client) const;
 
   // See session_image.cpp, which must cover every member.
   enum class Change : std::uint8_t { kNone, kProgress, kLoginAndProgress };
@@ -87,6 +88,7 @@ class RoutedSession final : private BranchObserver {
   void handle_branch_reply(BranchSession& branch, ReplyStatus status,
                            std::string_view payload) override;
   void handle_branch_change() override;
+  void handle_pair_removal(BranchSession& branch) override;
   void dispatch_branch_reply(BranchSession& branch, ReplyStatus status, std::string_view payload);
   void record_change() { change_ = std::max(change_, Change::kProgress); }
   void handle_active_reply(ReplyStatus status, std::string_view payload);
@@ -100,6 +102,8 @@ class RoutedSession final : private BranchObserver {
   void report_end(std::string_view payload);
 
   [[nodiscard]] std::optional<PairIndex> find_key_owner(std::string_view payload) const;
+  // Precondition: the active session has no state that the new one cannot get from a context.
+  void replace_active_branch(PairIndex pair);
   BranchSession& get_branch(PairIndex pair);
   std::unique_ptr<BranchSession> remove_branch(PairIndex pair);
 

@@ -93,9 +93,10 @@ struct MovableNotice {
 // The request continues on another pair.
 struct Redirect {
   PairIndex pair;
-  bool keeps_session = false;  // Otherwise the connection no longer needs the sender.
-  std::string_view context;    // Signed.
-  std::string_view messages;   // The rest of the request.
+  bool keeps_session = false;        // Otherwise the connection no longer needs the sender.
+  std::string_view context;          // Signed.
+  std::string_view messages;         // The rest of the request.
+  std::optional<ShardRange> shards;  // Later requests with a key of these should start there.
 };
 
 enum class CallMode : std::uint8_t {

@@ -83,6 +83,7 @@ BranchImage BranchSession::make_image(const ProfilePointer& connection_profile) 
 void BranchSession::restore_image(const BranchImage& image,
                                   const ProfilePointer& connection_profile) {
   is_replaceable_ = image.is_replaceable;
+  if (has_ended()) return send_first_request();
   end_payload_ = image.end_payload;
   for (const QueuedRequestImage& request : image.queue) {
     queue_.push_back({request.other_profile

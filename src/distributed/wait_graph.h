@@ -15,9 +15,11 @@ namespace holdfast {
 
 enum class GlobalTransactionId : std::uint64_t {};  // Random. 0: none.
 
-// The greatest one on a cycle fails: the latest, but one that has run DDL only if all have.
+enum class VictimClass : std::uint8_t { kDdl, kOrdinary, kMapChange };
+
+// The greatest one on a cycle fails.
 struct TransactionRank {
-  bool is_without_ddl = true;
+  VictimClass victim_class = VictimClass::kOrdinary;
   WallTime start_time;
   GlobalTransactionId id{};
 

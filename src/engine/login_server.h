@@ -33,6 +33,8 @@ class LoginServer {
   void answer_calls();
   // A pair can join a database at any time, and that has no effect before the next login.
   void look_up_database();
+  // Keeps the pairs of `membership_` current, and reports them.
+  void follow_shard_map();
   void answer_call(ClientId client_id, const SaltRequest& request);
   void answer_call(ClientId client_id, const OpenRequest& request);
   [[nodiscard]] std::optional<Authentication> authenticate_user(const OpenRequest& request,
@@ -59,6 +61,8 @@ class LoginServer {
   std::optional<BranchResolver> branch_resolver_;
   std::optional<WaitReporter> wait_reporter_;
   std::optional<SponsorChecker> sponsor_checker_;
+  bool is_joining_ = false;
+  Task map_task_;
   Task task_;
 };
 

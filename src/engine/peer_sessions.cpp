@@ -10,6 +10,12 @@ namespace {
 
 constexpr Duration kMaxIdleTime = std::chrono::seconds(1);
 
+// Returns 0, which no node answers to, for a pair that has only just been added.
+PairId find_pair_id(const sql::Membership& membership, PairIndex pair) {
+  return to_integer(pair) < membership.pair_ids.size() ? membership.pair_ids[to_integer(pair)]
+                                                       : PairId{};
+}
+
 }  // namespace
 
 class PeerSessions::Peer final : private BranchObserver {
@@ -17,7 +23,7 @@ class PeerSessions::Peer final : private BranchObserver {
   Peer(PeerSessions& owner, PairIndex pair)
       : owner_(owner),
         pair_(pair),
-        client_(owner.options_.connect_to_pair(owner.membership_.pair_ids.at(to_integer(pair)))) {}
+        client_(owner.options_.connect_to_pair(find_pair_id(owner.membership_, pair))) {}
 
   void send_work(const BranchWork& work) {
     if (!session_ || session_->has_ended()) {

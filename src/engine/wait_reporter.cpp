@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "common/digest.h"
+#include "txn/shard_lock.h"
 
 namespace holdfast {
 namespace {
@@ -30,7 +31,7 @@ WaitReporter::WaitReporter(TransactionManager& transactions, const SessionTable&
     : transactions_(transactions),
       sessions_(sessions),
       random_(random),
-      pair_count_(membership.member.pair_count),
+      membership_(membership),
       peers_(transactions.scheduler, options, membership),
       report_{membership.member.own_pair, random.generate_value<std::uint64_t>(), {}},
       task_(transactions.scheduler.start_task([this] { report_periodically(); })) {}
@@ -58,7 +59,10 @@ TransactionRank WaitReporter::find_rank(SessionId session_id) const {
   }
   const Session* session = sessions_.find_by_id(session_id);
   if (session == nullptr) return {};
-  return {!load_relaxed(session->has_distributed_ddl),
+  using enum VictimClass;
+  const VictimClass victim_class = load_relaxed(session->has_distributed_ddl) ? kDdl : kOrdinary;
+  return {is_changing_shard_map(transactions_.locks.get_state(), session_id) ? kMapChange
+                                                                             : victim_class,
           load_relaxed(session->transaction_start_time),
           load_relaxed(session->global_transaction_id)};
 }
@@ -130,7 +134,7 @@ bool WaitReporter::send_report() {
   const auto answers =
       peers_.send_work({{static_cast<PairIndex>(receiver_index_), report_}}, kAnswerTimeout);
   if (answers.empty()) {
-    receiver_index_ = (receiver_index_ + 1) % pair_count_;
+    receiver_index_ = (receiver_index_ + 1) % membership_.pair_ids.size();
     receiver_reset_delay_ =
         std::clamp(4 * receiver_reset_delay_, kMinReceiverResetDelay, kMaxReceiverResetDelay);
     receiver_reset_time_ = loop.get_time() + receiver_reset_delay_;

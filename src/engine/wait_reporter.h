@@ -40,7 +40,7 @@ class WaitReporter {
   TransactionManager& transactions_;
   const SessionTable& sessions_;
   Random& random_;
-  std::size_t pair_count_;
+  const sql::Membership& membership_;
   PeerSessions peers_;
   WaitReport report_;
   std::vector<WaitOrigin> origins_;  // Parallel to WaitReport::waits.

@@ -65,6 +65,25 @@ DirectoryNode parse_node(const std::string& name, const Json& json) {
           parse_pair_id(json.at("pair_id"))};
 }
 
+Json format_database(const DirectoryDatabase& database) {
+  Json json{{"last_pair_joining", database.is_last_pair_joining},
+            {"map_version", database.map_version}};
+  for (const PairId pair_id : database.pair_ids) json["pairs"].push_back(format_pair_id(pair_id));
+  return json;
+}
+
+// Earlier releases stored only the array of pairs.
+DirectoryDatabase parse_database(const Json& json) {
+  DirectoryDatabase database;
+  if (!json.is_array()) database = {{}, json.at("last_pair_joining"), json.at("map_version")};
+  for (const Json& pair_id : json.is_array() ? json : json.at("pairs"))
+    database.pair_ids.push_back(parse_pair_id(pair_id.get<std::string>()));
+  if (database.pair_ids.size() < (database.is_last_pair_joining ? 2U : 1U) ||
+      database.pair_ids[0] == PairId{})
+    throw_invalid_directory("a database has no first pair");
+  return database;
+}
+
 std::vector<DirectoryNode> list_voters(const FleetDirectory& directory, PairId pair_id,
                                        bool is_arbiter) {
   const DirectoryPair* pair = directory.find_pair(pair_id);
@@ -120,13 +139,15 @@ std::vector<DirectoryNode> FleetDirectory::list_arbiters(PairId pair_id) const {
   return list_voters(*this, pair_id, /*is_arbiter=*/true);
 }
 
-DirectoryDatabases FleetDirectory::list_databases() const {
+std::map<std::string, std::vector<PairId>> FleetDirectory::list_databases() const {
   const auto is_deleted = [this](PairId id) {
     return pairs.contains(id) && pairs.at(id).is_deleted;
   };
-  DirectoryDatabases live_databases = databases;
-  std::erase_if(live_databases,
-                [&](const auto& entry) { return std::ranges::any_of(entry.second, is_deleted); });
+  std::map<std::string, std::vector<PairId>> live_databases;
+  for (const auto& [name, database] : databases) {
+    if (std::ranges::none_of(database.list_active_pairs(), is_deleted))
+      live_databases[name] = database.pair_ids;
+  }
   return live_databases;
 }
 
@@ -182,10 +203,8 @@ std::string format_directory(const FleetDirectory& directory) {
             {"nodes", Json::object()}};
   for (const auto& [pair_id, pair] : directory.pairs) json["pairs"][format_pair_id(pair_id)] = pair;
   for (const auto& [name, node] : directory.nodes) json["nodes"][name] = format_node(node);
-  for (const auto& [name, pair_ids] : directory.databases) {
-    for (const PairId pair_id : pair_ids)
-      json["databases"][name].push_back(format_pair_id(pair_id));
-  }
+  for (const auto& [name, database] : directory.databases)
+    json["databases"][name] = format_database(database);
   return json.dump();
 }
 
@@ -203,10 +222,8 @@ FleetDirectory parse_directory(std::string_view text) try {
     directory.nodes[name] = parse_node(name, node);
   }
   const Json databases = json.value("databases", Json::object());
-  for (const auto& [name, pair_ids] : databases.items()) {
-    for (const Json& pair_id : pair_ids)
-      directory.databases[name].push_back(parse_pair_id(pair_id.get<std::string>()));
-  }
+  for (const auto& [name, database] : databases.items())
+    directory.databases[name] = parse_database(database);
   return directory;
 } catch (const Json::exception& error) {
   throw_invalid_directory(error.what());

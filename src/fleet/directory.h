@@ -14,6 +14,7 @@
 
 #include "common/ids.h"
 #include "common/pair_id.h"
+#include "distributed/directory_database.h"
 
 namespace holdfast {
 
@@ -75,12 +76,11 @@ struct DirectoryPair {
   friend bool operator==(const DirectoryPair&, const DirectoryPair&) = default;
 };
 
-// The pairs of each distributed database, in order. Each entry copies the catalogs of those pairs.
-using DirectoryDatabases = std::map<std::string, std::vector<PairId>>;
+using DirectoryDatabases = std::map<std::string, DirectoryDatabase>;  // By name.
 
 struct FleetDirectory {
-  // Omits each database of which a pair is deleted.
-  [[nodiscard]] DirectoryDatabases list_databases() const;
+  // Returns the pair ids of each database, unless one of its active pairs is deleted.
+  [[nodiscard]] std::map<std::string, std::vector<PairId>> list_databases() const;
   // Returns the pairs that are not deleted, in the order of their names.
   [[nodiscard]] std::vector<PairId> list_pairs() const;
   // Returns those of them that claim `pair_name`. There can be several after etcd has lost data.

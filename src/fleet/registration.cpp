@@ -43,6 +43,17 @@ void publish_pair(FleetDirectory& directory, PairId pair_id, DirectoryPair pair)
   directory.pairs[pair_id] = std::move(pair);
 }
 
+void publish_database(FleetDirectory& directory, const std::string& name,
+                      const DirectoryDatabase& database) {
+  DirectoryDatabase& entry = directory.databases.try_emplace(name, database).first->second;
+  if (entry.pair_ids.front() == database.pair_ids.front() &&
+      entry.map_version < database.map_version &&
+      (entry.pair_ids != database.pair_ids ||
+       entry.is_last_pair_joining != database.is_last_pair_joining)) {
+    entry = database;
+  }
+}
+
 void register_node(FleetDirectory& directory, const NodeRegistration& registration,
                    const NodeHoldings& holdings) {
   DirectoryNode node{registration};
@@ -79,7 +90,8 @@ FleetDirectory merge_directories(const FleetDirectory& known, FleetDirectory fet
   for (const auto& [name, node] : known.nodes) {
     if (is_listed(merged, node.pair_id, name)) merged.nodes.emplace(name, node);
   }
-  merged.databases.merge(known.list_databases());
+  for (const auto& [name, pair_ids] : known.list_databases())
+    publish_database(merged, name, known.databases.at(name));
   return merged;
 }
 

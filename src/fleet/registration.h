@@ -11,6 +11,10 @@ namespace holdfast {
 // Assigns its data nodes, and retires those that it no longer has.
 void publish_pair(FleetDirectory& directory, PairId pair_id, DirectoryPair pair);
 
+// Adds the entry, or replaces an earlier one of the same database that has other pairs.
+void publish_database(FleetDirectory& directory, const std::string& name,
+                      const DirectoryDatabase& database);
+
 // What a node's data directory holds.
 struct NodeHoldings {
   bool has_data = false;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "fleet/registration.h"
@@ -32,12 +33,14 @@ PairRoutes make_routes(const FleetDirectory& directory) {
 DatabaseRoutes make_database_routes(const FleetDirectory& directory, const PairRoutes& pairs) {
   DatabaseRoutes routes;
   for (const auto& [name, pair_ids] : directory.list_databases()) {
-    std::vector<std::string> pair_names;
-    for (const PairId pair_id : pair_ids) {
-      const DirectoryPair* pair = directory.find_pair(pair_id);
-      if (pair != nullptr && pairs.contains(pair->name)) pair_names.push_back(pair->name);
+    std::vector<DatabasePairRoute> route;
+    for (std::size_t index = 0; index < pair_ids.size(); ++index) {
+      const DirectoryPair* pair = directory.find_pair(pair_ids[index]);
+      route.push_back({pair != nullptr && pairs.contains(pair->name) ? pair->name : "",
+                       directory.databases.at(name).get_pair_state(index)});
     }
-    if (pair_names.size() == pair_ids.size()) routes[name] = std::move(pair_names);
+    if (std::ranges::count(route, DatabasePairRoute{"", PairState::kActive}) == 0)
+      routes[name] = std::move(route);
   }
   return routes;
 }

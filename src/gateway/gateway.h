@@ -11,6 +11,7 @@
 #include "common/credential_ring.h"
 #include "common/event_loop.h"
 #include "coordination/etcd_client.h"
+#include "distributed/shard_map.h"
 #include "fleet/directory.h"
 #include "gateway/shared_state.h"
 #include "io/polling_policy.h"
@@ -30,8 +31,16 @@ struct PairRoute {
 
 // By the name that applications give as the database.
 using PairRoutes = std::map<std::string, PairRoute>;
-// The pairs of each distributed database, in order. PairRoutes has them all.
-using DatabaseRoutes = std::map<std::string, std::vector<std::string>>;
+
+struct DatabasePairRoute {
+  std::string pair_name;  // In PairRoutes. May be empty if the pair is not active.
+  PairState state{};
+
+  friend bool operator==(const DatabasePairRoute&, const DatabasePairRoute&) = default;
+};
+
+// The pairs of each distributed database, in order.
+using DatabaseRoutes = std::map<std::string, std::vector<DatabasePairRoute>>;
 
 class ClientIdFile;
 

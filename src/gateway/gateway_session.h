@@ -63,7 +63,7 @@ class GatewaySession {
   [[nodiscard]] RoutedSession* find_routed_session() {
     return routed_ ? &routed_->session : nullptr;
   }
-  // In a distributed database, these three return a pair of it, no handle, and the gateway's key.
+  // In a distributed database, these three return its first pair, no handle, and the gateway's key.
   [[nodiscard]] PairId get_pair_id() const { return pair_session_.get_client().get_pair_id(); }
   [[nodiscard]] const SessionHandle& get_handle() const { return pair_session_.get_handle(); }
   [[nodiscard]] postgres::BackendKeyData get_cancel_key() const {
@@ -80,8 +80,7 @@ class GatewaySession {
     return routed_ ? routed_->session.get_request_size() : pair_session_.get_request_size();
   }
   [[nodiscard]] bool uses_client(const PairClient& client) const {
-    return routed_ ? routed_->session.get_database().has_pair(client)
-                   : &pair_session_.get_client() == &client;
+    return routed_ ? routed_->session.uses_client(client) : &pair_session_.get_client() == &client;
   }
 
  private:

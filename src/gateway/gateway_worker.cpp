@@ -60,17 +60,19 @@ void GatewayWorker::remove_pair(const std::string& name) {
       [&](const ApplicationConnection& connection) {
         return connection.uses_client(entry->second);
       });
-  std::erase_if(targets_.databases,
-                [&](const auto& database) { return database.second.has_pair(entry->second); });
+  std::erase_if(targets_.databases, [&](const auto& database) {
+    return database.second.has_active_pair(entry->second);
+  });
+  for (auto& [database_name, database] : targets_.databases) database.forget_pair(entry->second);
   targets_.pairs.erase(entry);
 }
 
 void GatewayWorker::add_databases(const DatabaseRoutes& databases) {
-  for (const auto& [name, pair_names] : databases) {
-    std::vector<PairClient*> clients;
-    for (const std::string& pair_name : pair_names)
-      clients.push_back(&targets_.pairs.at(pair_name));
-    targets_.databases.try_emplace(name, loop_, std::move(clients));
+  for (const auto& [name, route] : databases) {
+    std::vector<DatabasePair> pairs;
+    for (const auto& [pair_name, state] : route)
+      pairs.push_back({pair_name.empty() ? nullptr : &targets_.pairs.at(pair_name), state});
+    targets_.databases.try_emplace(name, loop_, pairs).first->second.update_pairs(pairs);
   }
 }
 

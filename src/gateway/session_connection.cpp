@@ -66,7 +66,7 @@ void SessionConnection::resume_connection(ConnectionSet& owner, FileDescriptor d
       std::string_view(routing).substr(0, checkpoint.login_size),
       std::string_view(routing).substr(routing.size() - checkpoint.progress_size)};
   for (auto& [name, database] : targets.databases) {
-    if (!database.has_pair(client)) continue;
+    if (!database.has_active_pair(client)) continue;
     const InheritedLogin login{database, targets.cancels, targets.loop, image, saved.cancel_key};
     return owner.add_connection<SessionConnection>(std::move(socket), client, login)
         .restore_session(saved, input);

@@ -60,7 +60,8 @@ StartupConnection::~StartupConnection() {
 }
 
 bool StartupConnection::uses_client(const PairClient& client) const {
-  return client_ == &client || (database_login_ && database_login_->database.has_pair(client)) ||
+  return client_ == &client ||
+         (database_login_ && database_login_->database.has_active_pair(client)) ||
          std::ranges::count(calls_, &client, &PendingCall::client) > 0;
 }
 
@@ -68,7 +69,8 @@ void StartupConnection::process_input(std::string_view& input) {
   if (step_ == Step::kHandover && database_login_) {
     database_login_->first_session.handle = session_->detach_session();
     get_owner()
-        .add_connection<SessionConnection>(release_socket(), *client_, *database_login_)
+        .add_connection<SessionConnection>(
+            release_socket(), *database_login_->database.find_client(kFirstPair), *database_login_)
         .process_events(input);
     return;
   }
@@ -186,7 +188,7 @@ void StartupConnection::select_pair() {
     database_login_.emplace(
         DatabaseLogin{database, targets_.cancels, targets_.loop, {database.choose_pair(), user_}});
     parameters_[kDatabaseParameter] = database_name_;
-    client_ = database.get_pairs()[to_integer(database_login_->first_session.pair)];
+    client_ = database.find_client(database_login_->first_session.pair);
     return;
   }
   const auto entry = targets_.pairs.find(database_name_);

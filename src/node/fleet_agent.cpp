@@ -164,7 +164,10 @@ void FleetAgent::update_entries(const AgentInput& input) {
       }
     }
     register_self(directory, input);
-    directory.databases.insert(input.databases.begin(), input.databases.end());
+    for (const auto& [name, database] : input.databases) {
+      // A joining pair has no shard map yet.
+      if (!database.pair_ids.empty()) publish_database(directory, name, database);
+    }
   });
 }
 

@@ -38,7 +38,8 @@ using AddressedOperation = sql::DistributionContext::AddressedOperation;
 bool changes_catalog(const AddressedOperation& entry) {
   const auto* statement = std::get_if<sql::RepeatedStatement>(&entry.operation);
   return statement != nullptr ? statement->kind == sql::RepeatedStatement::Kind::kDdl
-                              : std::holds_alternative<sql::TableDistribution>(entry.operation);
+                              : std::holds_alternative<sql::TableDistribution>(entry.operation) ||
+                                    std::holds_alternative<sql::MapReplacement>(entry.operation);
 }
 
 void append_operation(std::vector<sql::RemoteOperation>& operations,
@@ -89,9 +90,11 @@ void BranchCoordinator::append_call(BranchCall call, const BranchWork& work) {
   append_directive(session_.reply.get_output(), std::move(call));
 }
 
-void BranchCoordinator::redirect_request(PairIndex pair, bool has_run_statement) {
+void BranchCoordinator::redirect_request(const sql::DistributionContext::Destination& destination,
+                                         bool has_run_statement) {
   ContinueWork work{*session_.progress, *session_.query_text,
-                    static_cast<std::uint8_t>(session_.routing->redirect_count + 1)};
+                    static_cast<std::uint8_t>(session_.routing->redirect_count + 1),
+                    std::max(session_.routing->map_version, destination.map_version)};
   const bool has_query_message = work.progress.query && work.query_text.empty();
   const std::size_t first_offset = has_query_message
                                        ? std::exchange(work.progress.query->message_offset, 0)
@@ -115,7 +118,8 @@ void BranchCoordinator::redirect_request(PairIndex pair, bool has_run_statement)
   if (keeps_session) edit_branch(own_branch.pair) = own_branch;
   if (own_branch.is_in_transaction) assign_transaction_id();
   const std::string context = export_context(session_);
-  append_directive(session_.reply.get_output(), Redirect{pair, keeps_session, context, messages});
+  append_directive(session_.reply.get_output(), Redirect{destination.pair, keeps_session, context,
+                                                         messages, destination.shards});
 
   session_.routing.edit().branches.clear();
   if (!own_branch.is_in_transaction) {
@@ -130,14 +134,14 @@ void BranchCoordinator::redirect_request(PairIndex pair, bool has_run_statement)
 void BranchCoordinator::send_operations(const std::vector<AddressedOperation>& operations) {
   // The pairs that no operation names get the same work, under the key without a value.
   std::map<std::optional<PairIndex>, std::vector<CallTarget>> targets_by_address;
-  for (const AddressedOperation& entry : operations) targets_by_address.try_emplace(entry.pair);
-  for (std::size_t index = 0; index < session_.distribution->get_pair_count(); ++index) {
-    const auto pair = static_cast<PairIndex>(index);
-    auto entry = targets_by_address.find(pair);
-    if (entry == targets_by_address.end()) entry = targets_by_address.find(std::nullopt);
-    if (entry != targets_by_address.end() && pair != session_.distribution->get_own_pair()) {
-      entry->second.push_back({pair});
-    }
+  bool is_for_all_pairs = false;
+  for (const auto& [pair, operation] : operations) {
+    is_for_all_pairs |= !pair;
+    if (pair) targets_by_address[pair] = {{*pair}};
+  }
+  for (const PairIndex pair : session_.distribution->list_other_pairs()) {
+    if (is_for_all_pairs && !targets_by_address.contains(pair))
+      targets_by_address[std::nullopt].push_back({pair});
   }
   std::vector<std::string> works;
   std::size_t total_size = 0;
@@ -157,6 +161,7 @@ void BranchCoordinator::send_operations(const std::vector<AddressedOperation>& o
   RoutingState& routing = session_.routing.edit();
   routing.has_ddl |= std::ranges::any_of(operations, changes_catalog);
   routing.awaited_calls = AwaitedCalls::kOperations;
+  routing.continuation = session_.distribution->take_continuation();
   const std::string context = export_context(session_);
   const bool has_writes = std::ranges::any_of(operations, may_write);
   auto work = works.begin();
@@ -179,12 +184,9 @@ void BranchCoordinator::request_snapshot_stage(const SnapshotWork& work) {
   routing.snapshot_stage = work.stage;
   const std::string context = export_context(session_);
   BranchCall call{.mode = CallMode::kAwaited, .context = context};
-  for (std::size_t index = 0; index < session_.distribution->get_pair_count(); ++index) {
-    const auto pair = static_cast<PairIndex>(index);
-    if (pair == session_.distribution->get_own_pair()) continue;
-    call.targets.push_back({pair});
+  for (const PairIndex pair : session_.distribution->list_other_pairs())
     edit_branch(pair).is_in_transaction = true;
-  }
+  for (const PairIndex pair : list_participants()) call.targets.push_back({pair});
   append_call(std::move(call), work);
 }
 

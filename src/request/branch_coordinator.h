@@ -18,10 +18,11 @@ class BranchCoordinator {
   // The other pairs of the transaction.
   [[nodiscard]] std::vector<PairIndex> list_participants() const;
 
-  // Continues the request on `pair`, from the start of the unfinished step, whose writes the caller
-  // has undone. This session stays a branch if `has_run_statement` in the transaction left it
-  // locks.
-  void redirect_request(PairIndex pair, bool has_run_statement);
+  // Continues the request at `destination`, from the start of the unfinished step, whose writes the
+  // caller has undone. This session stays a branch if `has_run_statement` in the transaction left
+  // it locks.
+  void redirect_request(const sql::DistributionContext::Destination& destination,
+                        bool has_run_statement);
 
   // The request then waits for the results, after each of these three.
   void send_operations(const std::vector<sql::DistributionContext::AddressedOperation>& operations);

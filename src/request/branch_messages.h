@@ -24,6 +24,7 @@ struct ContinueWork {
   RequestProgress progress;
   std::string_view query_text;
   std::uint8_t redirect_count = 0;
+  std::uint64_t map_version = 0;
 };
 
 // The answer is a sql::OperationResult.

@@ -28,6 +28,7 @@ class WorkVisitor {
     progress.message_offset += work.progress.message_offset;
     if (!work.query_text.empty()) session_.query_text.edit() = work.query_text;
     session_.routing.edit().redirect_count = work.redirect_count;
+    session_.routing.edit().map_version = work.map_version;
     return WorkOutcome::kFinished;
   }
 

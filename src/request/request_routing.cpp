@@ -8,9 +8,9 @@
 namespace holdfast {
 namespace {
 
-// From the session's pair to the one that the plan prefers, and on to the one that a function
-// needs.
-constexpr std::uint8_t kMaxRedirectCount = 2;
+// From a removed pair to the first, to the one that the plan prefers, and on to the one that a
+// function needs.
+constexpr std::uint8_t kMaxRedirectCount = 3;
 // The delays between that many attempts add up to more than a takeover may take.
 constexpr std::uint8_t kMaxSnapshotAttemptCount = 7;
 
@@ -18,12 +18,44 @@ VersionStore& get_versions(const Session& session) {
   return session.handle->get_link().get_manager().versions;
 }
 
+// Runs what the OperationResults in `answers` leave to this pair, and the continuation of the
+// statement. Returns the sum of their row counts. Suspends before it changes the session.
+std::uint64_t run_follow_up_operations(SessionEnvironment& environment, Session& session,
+                                       std::span<const std::string_view> answers) {
+  std::uint64_t row_count = 0;
+  std::uint64_t map_version = 0;
+  std::vector<sql::RemoteOperation> operations;
+  for (const std::string_view answer : answers) {
+    auto result = decode_value<sql::OperationResult>(answer);
+    row_count += result.row_count;
+    map_version = std::max(map_version, result.map_version);
+    std::ranges::move(result.returned_batches, std::back_inserter(operations));
+  }
+  if (!session.routing->continuation.empty())
+    operations.push_back(decode_value<sql::RemoteOperation>(session.routing->continuation));
+  if (operations.empty()) return row_count;
+  session.distribution->start_step(/*is_redirected=*/false, map_version);
+  StatementScope scope(environment, session, StatementScope::Purpose::kQuery);
+  environment.sql.run_remote_operations(operations, scope.get_context());
+  scope.finish_step();
+  return row_count;
+}
+
+// Returns whether the snapshot shows a pair that was added too late to take part. Suspends.
+bool has_pair_without_snapshot(SessionEnvironment& environment, Session& session) {
+  StatementScope scope(environment, session, StatementScope::Purpose::kQuery);
+  session.distribution->lock_pair_list(scope.get_context());
+  return std::ranges::any_of(session.distribution->list_other_pairs(), [&](PairIndex pair) {
+    return std::ranges::count(session.routing->branches, pair, &RemoteBranch::pair) == 0;
+  });
+}
+
 }  // namespace
 
 void RequestRunner::run_routed_step() {
   const RoutingState& routing = *session_.routing;
   sql::DistributionContext& distribution = *session_.distribution;
-  distribution.start_step(/*is_redirected=*/routing.redirect_count > 0);
+  distribution.start_step(/*is_redirected=*/routing.redirect_count > 0, routing.map_version);
   was_locking_ = session_.transaction->concurrency_mode == sql::ConcurrencyMode::kTwoPhaseLocking;
   distribution.needs_global_snapshot = needs_global_snapshot(session_);
   distribution.has_global_snapshot = session_.transaction->has_global_snapshot;
@@ -45,8 +77,10 @@ void RequestRunner::run_routed_step() {
 
 void RequestRunner::forget_step_route() {
   if (session_.routing->redirect_count > 0) session_.routing.edit().redirect_count = 0;
+  if (session_.routing->map_version > 0) session_.routing.edit().map_version = 0;
   if (session_.routing->awaited_calls == AwaitedCalls::kNone) return;
   session_.routing.edit().awaited_calls = AwaitedCalls::kNone;
+  session_.routing.edit().continuation.clear();
   session_.call_results.reset();
 }
 
@@ -86,19 +120,22 @@ bool RequestRunner::defer_completion(std::string_view tag, std::optional<std::ui
 
 void RequestRunner::finish_calls() {
   const auto answers = BranchCoordinator(environment_, session_).read_answers();
+  const bool are_votes = session_.routing->awaited_calls == AwaitedCalls::kVotes;
+  const std::uint64_t row_count =
+      are_votes ? 0 : run_follow_up_operations(environment_, session_, answers);
   RoutingState& routing = session_.routing.edit();
-  routing.has_votes = routing.awaited_calls == AwaitedCalls::kVotes;
-  std::uint64_t row_count = 0;
+  routing.has_votes = are_votes;
   for (const std::string_view answer : answers) {
-    if (routing.has_votes) {
+    if (are_votes)
       routing.timestamp_floor = std::max(routing.timestamp_floor, decode_value<WallTime>(answer));
-    } else {
-      row_count += decode_value<sql::OperationResult>(answer).row_count;
-    }
   }
   forget_step_route();
+  if (routing.completion && routing.completion->row_count)
+    *routing.completion->row_count += row_count;
+  if (session_.distribution->has_operations())
+    return BranchCoordinator(environment_, session_)
+        .send_operations(session_.distribution->take_operations());
   if (std::optional<StatementCompletion> completion = std::exchange(routing.completion, {})) {
-    if (completion->row_count) *completion->row_count += row_count;
     // A new primary lacks it.
     if (!session_.latest_statement) session_.latest_statement = binder_.intern_placeholder();
     complete_statement(completion->command_tag, completion->row_count);
@@ -126,7 +163,7 @@ void RequestRunner::continue_snapshot() {
   if (stage < SnapshotStage::kResume) {
     coordinator.request_snapshot_stage(is_paused ? next_work
                                                  : SnapshotWork{SnapshotStage::kAbandon});
-  } else if (is_paused) {
+  } else if (is_paused && !has_pair_without_snapshot(environment_, session_)) {
     session_.transaction.edit().has_global_snapshot = true;
     session_.transaction.edit().concurrency_mode = sql::ConcurrencyMode::kTransactionSnapshot;
     forget_step_route();
@@ -152,6 +189,11 @@ bool RequestRunner::request_missing_votes() {
 }
 
 void RequestRunner::handle_routed_error(SqlError error) {
+  // The earlier redirects have followed an outdated map.
+  if (error.sqlstate == sqlstate::kWrongPair &&
+      session_.distribution->get_destination().map_version > session_.routing->map_version) {
+    session_.routing.edit().redirect_count = 0;
+  }
   if (error.sqlstate == sqlstate::kWrongPair &&
       session_.routing->redirect_count == kMaxRedirectCount) {
     error = {.sqlstate = sqlstate::kFeatureNotSupported,
@@ -192,7 +234,7 @@ void RequestRunner::handle_routed_error(SqlError error) {
     session_.routing.edit().awaited_calls = AwaitedCalls::kRows;
   } else if (error.sqlstate == sqlstate::kWrongPair) {
     coordinator.redirect_request(
-        session_.distribution->get_required_pair(),
+        session_.distribution->get_destination(),
         was_locking_ || session_.routing->transaction_id != GlobalTransactionId{});
     forget_step_route();
     is_active_session_ = false;

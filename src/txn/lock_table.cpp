@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/sql_error.h"
+#include "txn/shard_lock.h"
 #include "txn/system_trees.h"
 #include "txn/table_lock_key.h"
 #include "txn/wait_search.h"
@@ -249,6 +250,15 @@ bool LockTable::resolve_cycles(SessionId session_id) {
 void LockTable::break_cycle(WaitPath cycle) {
   const auto queue_edge = std::ranges::find_if(cycle, &WaitEdge::is_queue_order);
   if (queue_edge == cycle.end()) {
+    const auto map_change = std::ranges::find_if(cycle, [this](const WaitEdge& edge) {
+      return is_changing_shard_map(state_, edge.waiter_id);
+    });
+    if (map_change != cycle.end()) {
+      // After a takeover, its step has yet to repeat the request, which will close the cycle again.
+      if (state_.find_waiter(map_change->waiter_id)->grant_signal == nullptr)
+        return cancel_wait(map_change->waiter_id);
+      std::ranges::rotate(cycle, map_change);
+    }
     Waiter& victim = *state_.find_waiter(cycle.front().waiter_id);
     victim.deadlock = std::move(cycle);
     victim.search_state = SearchState::kNone;

@@ -17,6 +17,7 @@ inline constexpr TreeId kMovedRowTree{7};      // See RowTracker.
 inline constexpr TreeId kTableLockSpace{8};
 inline constexpr TreeId kAdvisoryLockSpace{9};
 inline constexpr TreeId kTransactionLockSpace{10};
+inline constexpr TreeId kShardLockSpace{14};  // See shard_lock.h.
 inline constexpr TreeId kIndexBuildLockSpace{15};
 
 // A counter without a tree: the number of restores and forced promotions in the pair's history.

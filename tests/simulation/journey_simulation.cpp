@@ -6,7 +6,7 @@
 #include <array>
 
 #include "common/digest.h"
-#include "simulation/journey_workload.h"
+#include "simulation/shard_map_workload.h"
 
 namespace holdfast::testing {
 namespace {
@@ -21,7 +21,10 @@ class JourneySimulation {
  public:
   explicit JourneySimulation(const SimulationOptions& options)
       : world_(options.seed, options.should_print_log),
-        has_only_takeovers_(options.scenario == Scenario::kJourneyTakeovers) {
+        has_only_takeovers_(options.scenario == Scenario::kJourneyTakeovers ||
+                            options.scenario == Scenario::kMoveTakeovers) {
+    if (options.scenario == Scenario::kMoveTakeovers || options.scenario == Scenario::kMoveFaults)
+      map_workload_.emplace(world_, workload_);
     world_.session_grace_period = 2s;
     world_.on_log_line = [this](const std::string& host, std::string_view line) {
       log_digest_.add_values(world_.clock.get_time(), host, line);
@@ -63,6 +66,10 @@ class JourneySimulation {
       return std::ranges::none_of(gateway.tasks, &Task::is_active);
     };
     wait_until("ending the transactions", [&] { return std::ranges::all_of(gateways_, is_idle); });
+    use_connection(std::nullopt, [&](DatabaseConnection& connection) {
+      while (map_workload_ && map_workload_->get_stage() != ShardMapWorkload::Stage::kRemoved)
+        map_workload_->change_map(connection);
+    });
     check_errors();
     check_data();
   }
@@ -88,27 +95,42 @@ class JourneySimulation {
 
   void create_database() {
     inspector_.emplace(world_, "inspector");
-    inspector_->run_task([&] { join_pairs(world_, *inspector_, kPairCount); });
-    use_connection(std::nullopt,
-                   [&](DatabaseConnection& connection) { workload_.create_tables(connection); });
+    inspector_->run_task([&] {
+      join_pairs(world_, *inspector_,
+                 map_workload_ ? ShardMapWorkload::kInitialPairCount : kPairCount);
+    });
+    use_connection(std::nullopt, [&](DatabaseConnection& connection) {
+      workload_.create_tables(connection);
+      if (map_workload_) map_workload_->create_tables(connection);
+    });
   }
 
   void start_gateway(Gateway& gateway) {
     world_.network.power_on_host(gateway.host);
     gateway.process = std::make_unique<SimulatedGateway>(world_, gateway.host);
-    for (std::size_t index = 0; index < kConnectionsPerGateway; ++index) {
-      gateway.tasks.push_back(gateway.process->scheduler.start_task([this, &gateway, index] {
-        DatabaseConnection connection(world_, *gateway.process,
-                                      fmt::format("{}.{}", gateway.host, index));
-        while (!is_stopping_) {
-          // Only the transactions around a fault are worth their simulation time.
-          const bool is_busy = world_.clock.get_time() < busy_end_time_;
-          if (is_busy || world_.random.generate_bool(0.05)) workload_.run_transaction(connection);
-          gateway.process->scheduler.sleep_for(is_busy ? world_.generate_duration(10us, 3ms)
-                                                       : 15ms);
-        }
-      }));
-    }
+    for (std::size_t index = 0; index < kConnectionsPerGateway; ++index)
+      start_client(gateway, 3ms,
+                   [this](auto& connection) { workload_.run_transaction(connection); });
+    if (!map_workload_) return;
+    start_client(gateway, 40ms, [this, is_first = &gateway == gateways_.data()](auto& connection) {
+      is_first ? map_workload_->change_map(connection) : map_workload_->insert_events(connection);
+    });
+  }
+
+  void start_client(Gateway& gateway, Duration max_pause,
+                    std::function<void(DatabaseConnection&)> run_transaction) {
+    const std::string name = fmt::format("{}.{}", gateway.host, gateway.tasks.size());
+    gateway.tasks.push_back(gateway.process->scheduler.start_task(
+        [=, this, &gateway, run_transaction = std::move(run_transaction)] {
+          DatabaseConnection connection(world_, *gateway.process, name);
+          while (!is_stopping_) {
+            // Only the transactions around a fault are worth their simulation time.
+            const bool is_busy = world_.clock.get_time() < busy_end_time_;
+            if (is_busy || world_.random.generate_bool(0.05)) run_transaction(connection);
+            gateway.process->scheduler.sleep_for(is_busy ? world_.generate_duration(10us, max_pause)
+                                                         : 5 * max_pause);
+          }
+        }));
   }
 
   void recover_pairs() {
@@ -188,14 +210,17 @@ class JourneySimulation {
                     .rows.empty()) {
           inspector_->scheduler.sleep_for(200ms);
         }
+        if (map_workload_ && index == 1) return;  // It has left the database.
         const auto state = workload_.read_copied_state(connection);
         if (index == 0) first_state = state;
         if (state != first_state)
           world_.report_violation("the pairs have different catalogs or copies");
       });
     }
-    use_connection(std::nullopt,
-                   [&](DatabaseConnection& connection) { workload_.check_history(connection); });
+    use_connection(std::nullopt, [&](DatabaseConnection& connection) {
+      workload_.check_history(connection);
+      if (map_workload_) map_workload_->check_events(connection);
+    });
   }
 
   Digest log_digest_;
@@ -203,6 +228,7 @@ class JourneySimulation {
   bool has_only_takeovers_;
   std::deque<SimulatedPair> pairs_;
   JourneyWorkload workload_{world_};
+  std::optional<ShardMapWorkload> map_workload_;
   std::string phase_;
   TimePoint busy_end_time_;
   bool is_stopping_ = false;

@@ -22,12 +22,13 @@ class JourneyWorkload {
   void check_history(DatabaseConnection& connection);
   // Returns a description of the pair's catalog and copied table.
   std::vector<std::vector<std::int64_t>> read_copied_state(DatabaseConnection& pair_connection);
+  // Records the error, if any. Returns whether there is none.
+  bool check_result(const QueryResult& result);
 
   std::uint64_t commit_count = 0;
   std::map<std::string, std::string> messages_by_sqlstate;  // Of the errors so far.
 
  private:
-  bool check_result(const QueryResult& result);
   std::vector<std::int64_t> choose_keys();
   bool read_length(DatabaseConnection& connection, ListTransaction& transaction, std::int64_t key);
   bool read_all_lengths(DatabaseConnection& connection, ListTransaction& transaction);

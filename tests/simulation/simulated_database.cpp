@@ -8,10 +8,10 @@ namespace holdfast::testing {
 
 SimulatedGateway::SimulatedGateway(SimulatedWorld& world, const std::string& host)
     : SimulatedProcess(world, host, std::rethrow_exception), world_scheduler(world.scheduler) {
-  std::vector<PairClient*> pairs;
+  std::vector<DatabasePair> pairs;
   pairs.reserve(world.client_options_by_pair.size());
   for (const auto& [pair_id, options] : world.client_options_by_pair) {
-    pairs.push_back(&clients.emplace_back(loop, *network, random, options));
+    pairs.push_back({&clients.emplace_back(loop, *network, random, options)});
   }
   database.emplace(loop, std::move(pairs));
 }
@@ -25,15 +25,15 @@ void join_pairs(SimulatedWorld& world, SimulatedGateway& gateway, std::size_t pa
   std::vector<std::uint64_t> pair_ids;
   for (const PairId id : world.client_options_by_pair | std::views::keys)
     pair_ids.push_back(to_integer(id));
-  pair_ids.resize(pair_count);
   std::string key;
-  for (std::size_t index = 0; index < pair_count; ++index) {
+  for (std::size_t index = 0; index < pair_ids.size(); ++index) {
     DatabaseConnection connection(world, gateway, "creator", static_cast<PairIndex>(index));
-    const QueryResult result = connection.run_query(
-        fmt::format("SELECT ascii(substr(encode(key, 'hex'), index, 1)) "
-                    "FROM holdfast_join_database('{}', '{{{}}}', {}, '\\x{}', false) key, "
-                    "generate_series(1, 32) index ORDER BY index",
-                    kDatabaseName, fmt::join(pair_ids, ","), index + 1, std::exchange(key, {})));
+    const QueryResult result = connection.run_query(fmt::format(
+        "SELECT ascii(substr(encode(key, 'hex'), index, 1)) "
+        "FROM holdfast_join_database('{}', '{{{}}}', {}, '\\x{}'{}) key, "
+        "generate_series(1, 32) index ORDER BY index",
+        kDatabaseName, fmt::join(std::span(pair_ids).first(std::max(pair_count, index + 1)), ","),
+        index + 1, std::exchange(key, {}), index < pair_count ? ", false" : ""));
     if (!result.sqlstate.empty()) world.report_violation(result.error_message);
     for (const auto& row : result.rows) key += static_cast<char>(row.at(0));
   }

@@ -25,7 +25,8 @@ struct SimulatedGateway : SimulatedProcess {
   std::optional<DatabaseClient> database;
 };
 
-// Makes the first `pair_count` pairs of the world a database. Suspends a task of `gateway`.
+// Makes the first `pair_count` pairs of the world a database, and prepares any further one for
+// its addition. Suspends a task of `gateway`.
 void join_pairs(SimulatedWorld& world, SimulatedGateway& gateway, std::size_t pair_count);
 
 // A connection whose calls suspend a task of its gateway.

@@ -130,6 +130,8 @@ class Simulation {
         break;
       case Scenario::kJourneyTakeovers:
       case Scenario::kJourneyFaults:
+      case Scenario::kMoveTakeovers:
+      case Scenario::kMoveFaults:
         HOLDFAST_UNREACHABLE();
       case Scenario::kRandomPolicy:
         world_.has_random_policy = true;
@@ -561,7 +563,8 @@ class Simulation {
 
 SimulationResult run_simulation(const SimulationOptions& options) {
   if (options.scenario == Scenario::kJourneyTakeovers ||
-      options.scenario == Scenario::kJourneyFaults)
+      options.scenario == Scenario::kJourneyFaults ||
+      options.scenario == Scenario::kMoveTakeovers || options.scenario == Scenario::kMoveFaults)
     return run_journey_simulation(options);
   return Simulation(options).run_scenario();
 }

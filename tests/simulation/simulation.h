@@ -48,6 +48,9 @@ enum class Scenario : std::uint8_t {
   // off,
   // gateways die, and pairs lose their standby or all their nodes.
   kJourneyFaults,
+  // The faults of those two, while shards move, a pair joins and another leaves.
+  kMoveTakeovers,
+  kMoveFaults,
 };
 
 struct SimulationOptions {

@@ -99,6 +99,7 @@ using PreparedPlanPtr = std::shared_ptr<PreparedPlan>;
 struct BoundPlan {
   PreparedPlanPtr plan;
   LiteralValues literals;
+  ShardList shards;  // In a distributed database, those of its shard keys.
 };
 
 // Keeps a few plans for each statement shape. They differ in their parameter types, in the literals

@@ -33,6 +33,7 @@ enum class CatalogKeyKind : char {
   kSubscriptions = 'B',      // Subscriptions (subscriptions.h).
   kSchemaOwner = 'o',        // The RoleId of the schema's owner. Absent: the initial role.
   kMembership = 'F',         // Membership (distribution/membership.h).
+  kShardMap = 'M',           // ShardMap (distribution/shard_map_store.h).
   kExtensionSchema = 'X',    // Name of an extension: SchemaDefinition.
   kExtension = 'x',          // Name: the id of an extension (extensions.h).
 };

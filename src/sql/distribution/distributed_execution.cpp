@@ -5,7 +5,10 @@
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/sequences.h"
 #include "sql/distribution/distributed_tables.h"
+#include "sql/distribution/map_changes.h"
+#include "sql/distribution/pair_changes.h"
 #include "sql/distribution/row_forwarding.h"
+#include "sql/distribution/shard_move.h"
 #include "sql/types/storage_encoding.h"
 
 namespace holdfast::sql {
@@ -51,12 +54,13 @@ void check_snapshot(const ExecutionContext& context) {
 }
 
 void check_route(const StatementRoute& route, const ExecutionContext& context) {
-  const DistributionContext& distribution = *context.distribution;
+  DistributionContext& distribution = *context.distribution;
   if (!route.local_object_name.empty() && distribution.is_origin()) {
     throw_not_distributable(route.local_object_name,
                             "It describes one pair. Connect to that pair by its name.");
   }
   if (distribution.needs_global_snapshot && !distribution.has_global_snapshot) {
+    distribution.lock_pair_list(context);
     throw_sql_error(sqlstate::kSnapshotRequired, "statement needs a snapshot of every pair");
   }
   // A second run under locks would repeat the effects of its functions.
@@ -69,21 +73,22 @@ ExecutionResult run_and_repeat(RepeatedStatement repetition, ExecutionContext& c
                                absl::FunctionRef<ExecutionResult()> run_locally) {
   DistributionContext& distribution = *context.distribution;
   distribution.require_pair(kFirstPair);
+  distribution.lock_pair_list(context);
   const ScopedAssignment choices(distribution.ddl_choices, &repetition.choices);
   ExecutionResult result = run_locally();
-  distribution.add_operation(std::move(repetition));
+  distribution.add_operation(std::move(repetition), context);
   return result;
 }
 
 }  // namespace
 
-void route_nested_plan(const PreparedPlan& plan, std::span<const Value> parameters,
-                       ExecutionContext& context) {
+ShardList route_nested_plan(const PreparedPlan& plan, std::span<const Value> parameters,
+                            ExecutionContext& context) {
   check_route(plan.get_route(), context);
-  if (context.distribution->get_role() != DistributionContext::Role::kInspector &&
-      !require_key_owner(plan.get_route(), plan.get_plan(), parameters, {}, context)) {
-    throw_missing_key(plan.get_route());
-  }
+  if (context.distribution->get_role() == DistributionContext::Role::kInspector) return {};
+  auto shards = require_key_owner(plan.get_route(), plan.get_plan(), parameters, {}, context);
+  if (!shards) throw_missing_key(plan.get_route());
+  return std::move(*shards);
 }
 
 ExecutionResult repeat_nested_utility(const StatementData& statement, ExecutionContext& context,
@@ -101,23 +106,24 @@ ExecutionResult repeat_nested_utility(const StatementData& statement, ExecutionC
                         context, run_locally);
 }
 
-std::span<const std::string_view> route_statement(const StatementCall& call,
-                                                  const PreparedPlan& plan,
-                                                  std::span<const Value> literals,
+std::span<const std::string_view> route_statement(const StatementCall& call, BoundPlan& bound,
                                                   ExecutionContext& context) {
   DistributionContext& distribution = *context.distribution;
+  const PreparedPlan& plan = *bound.plan;
   const StatementRoute& route = plan.get_route();
   check_route(route, context);
-  if (!distribution.is_origin() ||
-      require_key_owner(route, plan.get_plan(), call.parameters, literals, context)) {
+  if (!distribution.is_origin()) return {};
+  if (auto shards =
+          require_key_owner(route, plan.get_plan(), call.parameters, bound.literals, context)) {
+    bound.shards = std::move(*shards);
     return {};
   }
   if (plan.get_plan().can_pause) {
-    return distribution.require_rows(make_repetition(call, Kind::kRead, context));
+    return distribution.require_rows(make_repetition(call, Kind::kRead, context), context);
   }
   if (!route.is_partitionable_write) throw_missing_key(route);
   distribution.require_pair(kFirstPair);  // Two such statements then queue there.
-  distribution.add_operation(make_repetition(call, Kind::kWrite, context));
+  distribution.add_operation(make_repetition(call, Kind::kWrite, context), context);
   return {};
 }
 
@@ -156,6 +162,7 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
                                                     ExecutionContext& context) {
   OperationResult result;
   DataAccess& access = context.access;
+  context.distribution->read_map(context);  // Waits if this pair's activation is still prepared.
   const auto repeat_statement = [&](const RepeatedStatement& repetition) {
     Statement statement = parse_script(repetition.text).at(0);
     if (repetition.is_inner) statement = statement.get_inner_statement();
@@ -187,13 +194,13 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
     }
     if (repetition.kind == Kind::kWrite) result.row_count += execution.row_count.value_or(0);
   };
-  const Overloaded run_operation{
+  const Overloaded dispatch_operation{
       repeat_statement,
-      [&](const RowBatch& batch) {
-        access.run_on_write_thread([&] { apply_row_batch(batch, context); });
+      [&](const auto& operation) {
+        access.run_on_write_thread([&] { run_operation(operation, context); });
       },
-      [&](const TableDistribution& change) {
-        access.run_on_write_thread([&] { distribute_table(change, context); });
+      [&](const RowBatch& batch) {
+        access.run_on_write_thread([&] { apply_row_batch(batch, context, result); });
       },
       [&](const SequenceRead& read) {
         result.sequence = {read.sequence_id, read_sequence_position(read.sequence_id, context)};
@@ -204,7 +211,7 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
                               assignment.position.is_called, context);
       }};
   for (const RemoteOperation& operation : operations) {
-    std::visit(run_operation, operation);
+    std::visit(dispatch_operation, operation);
     access.advance_command();
   }
   return result;

@@ -12,18 +12,17 @@ struct StatementCall {
   std::span<const Value> parameters;
 };
 
-// Precedes each execution of `plan` in a distributed database. Returns if this pair can run it, and
-// leaves the other pairs' writes, if any, in the DistributionContext. Otherwise throws a routing
-// signal or 0A000. The result is empty unless the query must be split, and then has the other
-// pairs' encoded OperationResults.
-std::span<const std::string_view> route_statement(const StatementCall& call,
-                                                  const PreparedPlan& plan,
-                                                  std::span<const Value> literals,
+// Precedes each execution of `bound` in a distributed database. Returns if this pair can run it,
+// and leaves the other pairs' writes, if any, in the DistributionContext. Otherwise throws a
+// routing signal or 0A000. The result is empty unless the query must be split, and then has the
+// other pairs' encoded OperationResults. Sets `bound.shards`.
+std::span<const std::string_view> route_statement(const StatementCall& call, BoundPlan& bound,
                                                   ExecutionContext& context);
 
-// The same for a statement of a routine, which needs all of its rows on this pair.
-void route_nested_plan(const PreparedPlan& plan, std::span<const Value> parameters,
-                       ExecutionContext& context);
+// The same for a statement of a routine, which needs all of its rows on this pair. Returns
+// its shards.
+ShardList route_nested_plan(const PreparedPlan& plan, std::span<const Value> parameters,
+                            ExecutionContext& context);
 
 // Calls `run_locally` for a utility statement of a routine, and makes the other pairs repeat it if
 // they must.

@@ -6,6 +6,7 @@
 
 #include "distributed/message_signer.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/distribution/map_changes.h"
 #include "sql/distribution/query_splitter.h"
 #include "sql/executor/table_scanner.h"
 #include "sql/executor/table_writer.h"
@@ -13,14 +14,6 @@
 
 namespace holdfast::sql {
 namespace {
-
-DistributionContext& get_distribution(const ExecutionContext& context) {
-  if (context.distribution != nullptr) return *context.distribution;
-  throw SqlException(
-      {.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
-       .message = fmt::format("database \"{}\" is not distributed", context.database_name),
-       .hint = "Create one with `holdfast database create`."});
-}
 
 TablePtr get_stored_table(std::int64_t oid, CatalogReader& catalog) {
   const std::optional<RelationEntry> relation = catalog.find_relation(static_cast<ObjectId>(oid));
@@ -67,12 +60,13 @@ Value create_distributed_table(std::int64_t oid, std::string_view column_name,
                     "permission denied for function create_distributed_table");
   }
   distribution.require_pair(kFirstPair);
+  distribution.lock_pair_list(context);
   context.access.run_on_write_thread([&] {
     CatalogReader catalog(context);
     const TablePtr table = get_stored_table(oid, catalog);
     const TableDistribution change{table->id, table->get_column(column_name).number};
-    distribute_table(change, context);
-    distribution.add_operation(change);
+    run_operation(change, context);
+    distribution.add_operation(change, context);
   });
   return Value::from_string("");
 }
@@ -83,17 +77,14 @@ std::optional<std::string> find_shard_key_name(std::int64_t oid, const CallConte
   return table->get_column(table->shard_column).name;
 }
 
-std::int64_t find_key_pair(const Value& key, const CallContext& call) {
-  return to_integer(get_distribution(*call.execution).find_owner(key)) + 1;
-}
-
 [[noreturn]] void throw_cannot_join(std::string detail) {
   throw SqlException({.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
                       .message = "the pair cannot join the database: " + std::move(detail)});
 }
 
 // Arguments: the database name, its pair ids, this pair's number from 1, the signing key, which
-// is empty for the first pair, and whether the pairs were restored. Returns the key. A repetition
+// is empty for the first pair, and whether the pairs were restored. Without the last, the pair is
+// being added to an existing database. A removed pair has the id 0. Returns the key. A repetition
 // has no effect.
 Value join_database(Arguments arguments, const CallContext& call) {
   ExecutionContext& context = *call.execution;
@@ -104,14 +95,15 @@ Value join_database(Arguments arguments, const CallContext& call) {
   const std::span<const Value> ids = arguments[1].get_elements();
   const std::int64_t number = arguments[2].get_integer();
   const std::string_view key = arguments[3].get_string();
-  const bool is_restored = arguments[4].get_bool();
+  const bool is_added = arguments.size() == 4;
+  const bool is_restored = !is_added && arguments[4].get_bool();
   if (ids.size() > kMaxPairCount || std::ranges::any_of(ids, &Value::is_null) || number < 1 ||
       number > std::ssize(ids) || key.size() != (number == 1 ? 0 : kSigningKeySize)) {
     throw_sql_error(sqlstate::kInvalidParameterValue,
                     "invalid pair ids, pair number or key for holdfast_join_database");
   }
   Membership membership{{std::string(arguments[0].get_string()), static_cast<PairIndex>(number - 1),
-                         static_cast<std::uint16_t>(ids.size()), std::string(key)}};
+                         static_cast<std::uint16_t>(is_added ? 0 : ids.size()), std::string(key)}};
   for (const Value& id : ids) membership.pair_ids.push_back(static_cast<PairId>(id.get_integer()));
 
   DataAccess& access = context.access;
@@ -119,19 +111,26 @@ Value join_database(Arguments arguments, const CallContext& call) {
     access.get_locks().lock_key(kCatalogTree, make_catalog_key(CatalogKeyKind::kMembership),
                                 LockMode::kForUpdate);
     if (const std::optional<Membership> stored = read_membership(access)) {
+      const ShardMap map = *ShardMapReader(stored->member).read_map(access, ReadMode::kLatest);
+      const std::vector<PairId> stored_ids = list_pair_ids(*stored, map);
+      membership.pair_ids.resize(std::max(ids.size(), stored_ids.size()));
       const bool is_unchanged = stored->member.database_name == membership.member.database_name &&
-                                stored->pair_ids == membership.pair_ids;
-      const bool is_new_pair =
-          std::ranges::count(stored->pair_ids, membership.pair_ids[number - 1]) == 0;
+                                stored_ids == membership.pair_ids;
+      const bool is_new_pair = std::ranges::count(stored_ids, membership.pair_ids[number - 1]) == 0;
+      const auto is_listed = [&](PairIndex pair) {
+        return to_integer(pair) < ids.size() && membership.pair_ids[to_integer(pair)] != PairId{};
+      };
+      const bool has_all_pairs = ids.size() <= stored_ids.size() &&
+                                 std::ranges::all_of(map.list_active_pairs(), is_listed);
       if (stored->member.own_pair != membership.member.own_pair ||
-          stored->member.pair_count != membership.member.pair_count ||
           (!key.empty() && key != stored->member.signing_key) ||
-          !(is_unchanged || (is_restored && is_new_pair))) {
+          !(is_unchanged || (is_restored && is_new_pair && has_all_pairs))) {
         throw_cannot_join(fmt::format("it is pair {} of {} of another database, named \"{}\"",
-                                      to_integer(stored->member.own_pair) + 1,
-                                      stored->member.pair_count, stored->member.database_name));
+                                      to_integer(stored->member.own_pair) + 1, stored_ids.size(),
+                                      stored->member.database_name));
       }
       if (!is_unchanged) {
+        membership.member.initial_pair_count = stored->member.initial_pair_count;
         membership.member.signing_key = stored->member.signing_key;
         membership.restored_history_id =
             access.get_manager().versions.get_transaction_ids().get_state().history_id;
@@ -193,7 +192,8 @@ void check_distribution_rules(const TableDefinition& table, CatalogReader& catal
   }
 }
 
-void distribute_table(const TableDistribution& distribution, ExecutionContext& context) {
+void run_operation(const TableDistribution& distribution, ExecutionContext& context) {
+  const ShardMap map = lock_shard_map(context, LockMode::kAccessShare);
   CatalogEditor editor(context);
   TableDefinition& table = editor.edit_table(distribution.table_id);
   if (table.shard_column != 0) {
@@ -209,7 +209,7 @@ void distribute_table(const TableDistribution& distribution, ExecutionContext& c
       runtime, nullptr);
   for (TableScanner scanner(table, context.access, ReadMode::kLatest); scanner.read_next();) {
     const Value& key = scanner.get_row()[get_column_index(table.shard_column)];
-    if (context.distribution->find_owner(key) != context.distribution->get_own_pair()) {
+    if (map.get_owner(hash_shard_key(key)) != context.distribution->get_own_pair()) {
       writer.delete_row(scanner.get_key(), scanner.get_row());
     }
   }
@@ -223,10 +223,9 @@ FunctionTable make_distribution_functions() {
                        call_adapted<create_distributed_table>, Volatility::kVolatile);
   builder.add_function("holdfast_shard_key", {kRegclass}, kText, call_adapted<find_shard_key_name>,
                        Volatility::kStable);
-  for (const TypeId type : {kInt8, kText, kUuid}) {
-    builder.add_function("holdfast_key_pair", {type}, kInt4, call_adapted<find_key_pair>,
-                         Volatility::kStable);
-  }
+  add_shard_map_functions(builder);
+  builder.add_function("holdfast_join_database", {kText, kInt8Array, kInt4, kBytea}, kBytea,
+                       join_database, Volatility::kVolatile);
   builder.add_function("holdfast_join_database", {kText, kInt8Array, kInt4, kBytea, kBool}, kBytea,
                        join_database, Volatility::kVolatile);
   FunctionTable table = builder.take_table();

@@ -15,9 +15,9 @@ void check_shard_key(const TableDefinition& table);
 void check_distribution_rules(const TableDefinition& table, CatalogReader& catalog);
 
 // Turns this pair's copy of a table into its share of the rows. For the write thread.
-void distribute_table(const TableDistribution& distribution, ExecutionContext& context);
+void run_operation(const TableDistribution& distribution, ExecutionContext& context);
 
-// create_distributed_table, holdfast_shard_key, holdfast_key_pair and holdfast_join_database.
+// create_distributed_table, holdfast_shard_key, holdfast_join_database and those of map_changes.h.
 FunctionTable make_distribution_functions();
 
 }  // namespace holdfast::sql

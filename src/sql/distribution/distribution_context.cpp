@@ -3,15 +3,27 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/digest.h"
 #include "distributed/routing_messages.h"
+#include "txn/shard_lock.h"
 
 namespace holdfast::sql {
 namespace {
 
 // Ids that only one pair has, as for a rebuilt index, must not equal a later choice of the first.
 constexpr TreeId kFirstLocalId{std::uint32_t{1} << 31};
+
+bool is_locking(const ExecutionContext& context) {
+  return context.concurrency_mode == ConcurrencyMode::kTwoPhaseLocking;
+}
+
+// The first pair is always active.
+bool has_second_pair(const ShardMap& map) {
+  return std::ranges::any_of(map.pairs | std::views::drop(1),
+                             [](const PairSlot& slot) { return slot.state == PairState::kActive; });
+}
 
 }  // namespace
 
@@ -34,24 +46,112 @@ void throw_not_distributable(std::string_view feature, std::string hint) {
        .hint = std::move(hint)});
 }
 
-PairIndex DistributionContext::find_owner(const Value& key) const {
-  return get_shard_owner(key.get_kind() == Value::Kind::kInteger
-                             ? hash_integer_key(key.get_integer())
-                             : hash_string_key(key.get_string()),
-                         pair_count_);
+ShardNumber hash_shard_key(const Value& key) {
+  return key.get_kind() == Value::Kind::kInteger ? hash_integer_key(key.get_integer())
+                                                 : hash_string_key(key.get_string());
 }
 
-void DistributionContext::start_step(bool is_redirected) {
+DistributionContext& get_distribution(const ExecutionContext& context) {
+  if (context.distribution != nullptr) return *context.distribution;
+  throw SqlException(
+      {.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
+       .message = fmt::format("database \"{}\" is not distributed", context.database_name),
+       .hint = "Create one with `holdfast database create`."});
+}
+
+void DistributionContext::start_step(bool is_redirected, std::uint64_t min_map_version) {
   if (role_ == Role::kParticipant) role_ = Role::kOrigin;
   is_redirected_ = is_redirected;
+  min_map_version_ = min_map_version;
+  has_step_map_ = is_changing_map = false;
+  may_change_map = true;
+  pair_list_map_.reset();
+  last_locked_shard_.reset();
+  continuation_.clear();
   operations_.clear();
   first_open_index_ = row_change_size_ = 0;
   gathered_results_.reset();
 }
 
-void DistributionContext::require_pair(PairIndex pair) {
-  if (pair == own_pair_) return;
-  required_pair_ = pair;
+std::vector<PairIndex> DistributionContext::list_other_pairs() const {
+  if (!pair_list_map_) return {};
+  std::vector<PairIndex> pairs = pair_list_map_->list_active_pairs();
+  std::erase(pairs, own_pair_);
+  return pairs;
+}
+
+const ShardMapPtr& DistributionContext::read_map(const ExecutionContext& context) {
+  if (is_changing_map)
+    throw_not_distributable("other work in a statement that changes the shard map");
+  const ShardMapPtr& map = map_reader_.read_map(
+      context.access, is_locking(context) ? ReadMode::kLatest : ReadMode::kSnapshot);
+  if ((map->version >= min_map_version_ && !map->pairs.empty()) || role_ == Role::kInspector ||
+      needs_global_snapshot || context.concurrency_mode == ConcurrencyMode::kStatementSnapshot) {
+    return map;
+  }
+  // Another pair has committed a change that is still prepared here.
+  if (!is_locking(context)) require_locks();
+  return map_reader_.read_map(context.access, ReadMode::kLocking);
+}
+
+const ShardMap& DistributionContext::get_step_map(const ExecutionContext& context) {
+  if (has_step_map_) return *step_map_;
+  if (const ShardMapPtr& map = read_map(context); map != step_map_) step_map_ = map;
+  require_active_pair(*step_map_);
+  has_step_map_ = true;
+  return *step_map_;
+}
+
+const ShardMap& DistributionContext::lock_shard(ShardNumber shard,
+                                                const ExecutionContext& context) {
+  if (is_locking(context) && last_locked_shard_ != shard) {
+    may_change_map = false;
+    context.access.get_locks().lock_key(kShardLockSpace, make_shard_lock_key(shard),
+                                        LockMode::kAccessShare);
+    last_locked_shard_ = shard;
+  }
+  return *read_map(context);
+}
+
+void DistributionContext::lock_own_shards(std::span<const ShardNumber> shards,
+                                          const ExecutionContext& context) {
+  last_locked_shard_.reset();  // The request may have been in a write list that was refused.
+  if (!is_locking(context)) return;
+  if (shards.empty()) require_active_pair(*read_map(context));
+  for (const ShardNumber shard : shards) require_owner(shard, lock_shard(shard, context));
+}
+
+bool DistributionContext::lock_pair_list(const ExecutionContext& context) {
+  if (!pair_list_map_) {
+    if (is_locking(context)) {
+      context.access.abandon_write_list();
+      context.access.get_locks().lock_key(kShardLockSpace, kPairListLockKey,
+                                          LockMode::kAccessShare);
+    }
+    const ShardMapPtr& map = read_map(context);
+    require_active_pair(*map);
+    pair_list_map_ = map;
+  }
+  return has_second_pair(*pair_list_map_);
+}
+
+bool DistributionContext::is_only_pair(const ExecutionContext& context) {
+  return !has_second_pair(get_step_map(context)) && !lock_pair_list(context);
+}
+
+void DistributionContext::require_active_pair(const ShardMap& map) {
+  if (is_origin() && !map.has_state(own_pair_, PairState::kActive))
+    require_destination({.pair = kFirstPair, .map_version = map.version});
+}
+
+void DistributionContext::require_owner(ShardNumber shard, const ShardMap& map) {
+  const ShardAssignment& assignment = map.find_assignment(shard);
+  require_destination({assignment.pair, assignment.shards, map.version});
+}
+
+void DistributionContext::require_destination(const Destination& destination) {
+  if (destination.pair == own_pair_) return;
+  destination_ = destination;
   throw_sql_error(is_origin() ? sqlstate::kWrongPair : sqlstate::kFeatureNotSupported,
                   "statement must run on another pair of the database");
 }
@@ -60,21 +160,31 @@ void DistributionContext::require_locks() {
   throw_sql_error(sqlstate::kLocksRequired, "statement must run under two-phase locking");
 }
 
-std::span<const std::string_view> DistributionContext::require_rows(RemoteOperation query) {
+std::span<const std::string_view> DistributionContext::require_rows(
+    RemoteOperation query, const ExecutionContext& context) {
   if (gathered_results_) return *gathered_results_;
+  lock_pair_list(context);
   operations_ = {{std::nullopt, std::move(query)}};
   throw_sql_error(sqlstate::kRowsRequired, "statement needs the rows of other pairs");
 }
 
-void DistributionContext::add_operation(RemoteOperation operation) {
-  if (!is_origin() || pair_count_ == 1) return;
+void DistributionContext::add_operation(RemoteOperation operation,
+                                        const ExecutionContext& context) {
+  // Earlier operations may be for a pair that is joining.
+  if (!is_origin() || (!lock_pair_list(context) && operations_.empty())) return;
+  may_change_map = false;
   operations_.push_back({std::nullopt, std::move(operation)});
+  end_row_batches();
+}
+
+void DistributionContext::add_operation(PairIndex pair, RemoteOperation operation) {
+  operations_.push_back({pair, std::move(operation)});
   end_row_batches();
 }
 
 // The changes of one statement to different tables need no order.
 void DistributionContext::add_row_change(std::optional<PairIndex> pair, const RowChange& change) {
-  if (pair_count_ == 1) return;
+  may_change_map = false;
   const std::span open_batches = std::span(operations_).subspan(first_open_index_);
   const auto batch = std::ranges::find(open_batches, pair, &AddressedOperation::pair);
   AddressedOperation& target =

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstddef>
 #include <optional>
 #include <span>
@@ -8,11 +10,17 @@
 
 #include "sql/distribution/membership.h"
 #include "sql/distribution/remote_operation.h"
+#include "sql/distribution/shard_map_store.h"
 
 namespace holdfast::sql {
 
 // Returns nothing if `type` cannot be that of a shard key.
 std::optional<ShardKeyKind> find_shard_key_kind(TypeId type);
+
+// Precondition: `key` is not NULL.
+ShardNumber hash_shard_key(const Value& key);
+
+using ShardList = absl::InlinedVector<ShardNumber, 4>;
 
 // Throws 54000 if `size` exceeds kMaxTransferSize.
 void check_transfer_size(std::size_t size);
@@ -35,24 +43,31 @@ class DistributionContext final : public IdSource {
     RemoteOperation operation;
   };
 
+  struct Destination {
+    PairIndex pair{};
+    std::optional<ShardRange> shards;  // Of that pair, if a shard has selected it.
+    std::uint64_t map_version = 0;
+  };
+
   DistributionContext(const DatabaseMember& member, Role role)
-      : own_pair_(member.own_pair), pair_count_(member.pair_count), role_(role) {}
+      : own_pair_(member.own_pair), role_(role), map_reader_(member) {}
 
   [[nodiscard]] PairIndex get_own_pair() const { return own_pair_; }
-  [[nodiscard]] std::size_t get_pair_count() const { return pair_count_; }
   [[nodiscard]] Role get_role() const { return role_; }
   [[nodiscard]] bool is_origin() const { return role_ == Role::kOrigin; }
-  // Precondition: `key` is not NULL.
-  [[nodiscard]] PairIndex find_owner(const Value& key) const;
 
   // For the session.
 
-  // `is_redirected`: another pair has sent the step here.
-  void start_step(bool is_redirected);
+  // `is_redirected`: another pair has sent the step here. Some pair has `min_map_version`.
+  void start_step(bool is_redirected, std::uint64_t min_map_version);
   void become_participant() { role_ = Role::kParticipant; }
   [[nodiscard]] bool is_redirected() const { return is_redirected_; }
-  // The pair of the latest require_pair() that has thrown.
-  [[nodiscard]] PairIndex get_required_pair() const { return required_pair_; }
+  // Describes the latest kWrongPair.
+  [[nodiscard]] const Destination& get_destination() const { return destination_; }
+  // Returns the other active pairs, or none unless the step has called lock_pair_list().
+  [[nodiscard]] std::vector<PairIndex> list_other_pairs() const;
+  // Returns the encoded argument of set_continuation(), or an empty string.
+  std::string take_continuation() { return std::exchange(continuation_, {}); }
   [[nodiscard]] bool has_operations() const { return !operations_.empty(); }
   std::vector<AddressedOperation> take_operations() { return std::exchange(operations_, {}); }
   // The encoded OperationResults that kRowsRequired has asked for. They must outlive the step.
@@ -62,15 +77,41 @@ class DistributionContext final : public IdSource {
 
   // For the statement.
 
-  // Unless this is `pair`, throws kWrongPair, and the step starts again there.
-  void require_pair(PairIndex pair);
+  // Returns the map of the statement's snapshot, or under two-phase locking the latest one. The
+  // reference is valid until the next call of any function with a context.
+  const ShardMapPtr& read_map(const ExecutionContext& context);
+  // Returns the step's first result of that. It decides which shards are elsewhere, so that a step
+  // never reads a shard here after it has sent rows of it away. On a pair that is not active, it
+  // redirects the step.
+  const ShardMap& get_step_map(const ExecutionContext& context);
+  // Keeps `shard` from leaving or reaching this pair until the transaction ends, and returns
+  // read_map(). A snapshot needs no lock.
+  const ShardMap& lock_shard(ShardNumber shard, const ExecutionContext& context);
+  // Follows a plan's table locks. Locks `shards`, and redirects the step unless they are here.
+  void lock_own_shards(std::span<const ShardNumber> shards, const ExecutionContext& context);
+  // Keeps the active pairs unchanged until the transaction ends. Returns whether there is another.
+  bool lock_pair_list(const ExecutionContext& context);
+  // Returns true only if the transaction can rely on that.
+  [[nodiscard]] bool is_only_pair(const ExecutionContext& context);
+
+  // Unless this is that pair, both throw kWrongPair, and the step starts again there.
+  void require_pair(PairIndex pair) { require_destination({pair}); }
+  void require_owner(ShardNumber shard, const ShardMap& map);
   // Throws kLocksRequired, and the step starts again under two-phase locking.
   [[noreturn]] static void require_locks();
   // Returns the other pairs' encoded OperationResults of `query`. The first time, it throws
   // kRowsRequired instead, and the step starts again once they have arrived.
-  std::span<const std::string_view> require_rows(RemoteOperation query);
-  // Has no effect unless is_origin().
-  void add_operation(RemoteOperation operation);
+  std::span<const std::string_view> require_rows(RemoteOperation query,
+                                                 const ExecutionContext& context);
+  // For every other pair. Has no effect unless is_origin().
+  void add_operation(RemoteOperation operation, const ExecutionContext& context);
+  void add_operation(PairIndex pair, RemoteOperation operation);
+  // This pair runs `operation` in a further step of the statement, after the others have run
+  // theirs. Precondition: has_operations().
+  void set_continuation(const RemoteOperation& operation) {
+    continuation_ = encode_value(operation);
+  }
+  // Precondition: without `pair`, lock_pair_list() has returned true.
   void add_row_change(std::optional<PairIndex> pair, const RowChange& change);
   // A subtransaction passes the first result to the second function, to take back its operations.
   [[nodiscard]] std::size_t mark_operations() { return first_open_index_ = operations_.size(); }
@@ -85,24 +126,37 @@ class DistributionContext final : public IdSource {
 
   bool needs_global_snapshot = false;  // Both describe the transaction.
   bool has_global_snapshot = false;
+  bool may_change_map = false;   // The step has used no shard and no other pair.
+  bool is_changing_map = false;  // The step may then route nothing else.
   // The number of open exception blocks. They cannot catch the errors of other pairs.
   int subtransaction_depth = 0;
   // Set while DDL runs. The origin records its choices, and a participant repeats them.
   DdlChoices* ddl_choices = nullptr;
 
  private:
+  void require_destination(const Destination& destination);
+  void require_active_pair(const ShardMap& map);
   template <typename Choice>
   Choice record_or_repeat(std::vector<Choice>& choices, Choice own_choice);
 
   PairIndex own_pair_;
-  std::uint16_t pair_count_;
   Role role_;
   bool is_redirected_ = false;
-  PairIndex required_pair_{};
+  Destination destination_;
+  ShardMapReader map_reader_;
+  std::uint64_t min_map_version_ = 0;
+  ShardMapPtr step_map_;  // It is kept between steps, because its reference count is shared.
+  bool has_step_map_ = false;
+  ShardMapPtr pair_list_map_;
+  std::optional<ShardNumber> last_locked_shard_;
+  std::string continuation_;
   std::vector<AddressedOperation> operations_;
   std::size_t first_open_index_ = 0;  // The operations from here on are RowBatches that may grow.
   std::size_t row_change_size_ = 0;
   std::optional<std::vector<std::string_view>> gathered_results_;
 };
+
+// Throws 55000 unless the database is distributed.
+DistributionContext& get_distribution(const ExecutionContext& context);
 
 }  // namespace holdfast::sql

@@ -8,7 +8,8 @@ namespace holdfast {
 template <>
 constexpr std::tuple kNumberedFields<sql::DatabaseMember>{
     Field{1, &sql::DatabaseMember::database_name}, Field{2, &sql::DatabaseMember::own_pair},
-    Field{3, &sql::DatabaseMember::pair_count}, Field{4, &sql::DatabaseMember::signing_key}};
+    Field{3, &sql::DatabaseMember::initial_pair_count},
+    Field{4, &sql::DatabaseMember::signing_key}};
 
 template <>
 constexpr std::tuple kNumberedFields<sql::Membership>{
@@ -16,6 +17,12 @@ constexpr std::tuple kNumberedFields<sql::Membership>{
     Field{3, &sql::Membership::restored_history_id}};
 
 namespace sql {
+
+std::vector<PairId> list_pair_ids(const Membership& membership, const ShardMap& map) {
+  std::vector<PairId> ids = membership.pair_ids;
+  while (ids.size() < map.pairs.size()) ids.push_back(map.pairs[ids.size()].added_id);
+  return ids;
+}
 
 std::optional<Membership> read_membership(DataAccess& access) {
   const std::optional<Entry> entry = access.get_reader().read_entry(

@@ -15,7 +15,7 @@ namespace holdfast::sql {
 struct DatabaseMember {
   std::string database_name;
   PairIndex own_pair{};
-  std::uint16_t pair_count = 0;
+  std::uint16_t initial_pair_count = 0;  // See make_initial_map(). 0 on a pair that was added.
   // In the catalog, the database's secret. In a session, its login key; see engine/branch_login.h.
   std::string signing_key;
 };
@@ -23,9 +23,12 @@ struct DatabaseMember {
 // The catalog entry that makes a pair part of a distributed database.
 struct Membership {
   DatabaseMember member;
-  std::vector<PairId> pair_ids;     // In the order of PairIndex.
+  std::vector<PairId> pair_ids;     // By PairIndex, as of the pair's latest joining.
   HistoryId restored_history_id{};  // It began with a restore of all pairs to one time.
 };
+
+// Returns the id of each pair of `map`.
+std::vector<PairId> list_pair_ids(const Membership& membership, const ShardMap& map);
 
 // Both may suspend.
 std::optional<Membership> read_membership(DataAccess& access);

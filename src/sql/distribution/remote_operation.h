@@ -4,11 +4,13 @@
 // the statement has produced them.
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
 #include <vector>
 
+#include "distributed/shard_map.h"
 #include "sql/catalog/definitions.h"
 #include "sql/execution_context.h"
 
@@ -69,13 +71,68 @@ struct SequenceRead {
   ObjectId sequence_id{};
 };
 
+// The remaining operations change the shard map; see map_changes.h.
+
+struct MapReplacement {
+  ShardMap map;
+};
+
+// Precedes the MovedRows on their new pair.
+struct ShardReservation {
+  ShardRange shards;
+};
+
+struct MovedRows {
+  std::string changes;  // Encoded RowChanges, all of them insertions.
+};
+
+struct TableRange {
+  ObjectId table_id{};
+  std::string first_key;
+  std::string last_key;
+};
+
+// The continuation of a move.
+struct ShardTransfer {
+  ShardAssignment move;
+  std::vector<TableRange> ranges;  // They hold the remaining rows, and descend.
+};
+
+// Waits for the transactions that have sent work to every pair, and delays further ones.
+struct PairListLock {};
+
+// A part of what a joining pair needs.
+struct CopiedEntries {
+  std::string entries;
+  std::map<TreeId, std::optional<std::int64_t>> counters;
+  std::optional<TreeId> next_object_id;
+};
+
+// The continuation of a pair's activation.
+struct PairCopy {
+  PairIndex pair{};
+  std::vector<TreeId> tree_ids;  // The last one is being copied, from `next_key` on.
+  std::string next_key;
+};
+
+// Keeps the position of a sequence at or beyond the last value of a removed pair.
+struct SequenceAdvance {
+  ObjectId sequence_id{};
+  std::int64_t value = 0;
+};
+
 using RemoteOperation =
-    std::variant<RowBatch, RepeatedStatement, TableDistribution, SequenceAssignment, SequenceRead>;
+    std::variant<RowBatch, RepeatedStatement, TableDistribution, SequenceAssignment, SequenceRead,
+                 MapReplacement, ShardReservation, MovedRows, ShardTransfer, PairListLock,
+                 CopiedEntries, PairCopy, SequenceAdvance>;
 
 struct OperationResult {
   std::uint64_t row_count = 0;  // What a RepeatedStatement adds to the count of its command tag.
   std::vector<std::string> fragment_rows;      // See SplitPlan::run_fragments().
   std::optional<SequenceAssignment> sequence;  // Answers a SequenceRead.
+  // The new rows of shards that have left the pair by `map_version`. The origin routes them again.
+  std::vector<RowBatch> returned_batches;
+  std::uint64_t map_version = 0;
 };
 
 }  // namespace holdfast::sql

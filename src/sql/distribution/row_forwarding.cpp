@@ -2,38 +2,31 @@
 
 #include <fmt/core.h>
 
-#include <map>
-
 #include "common/scoped_assignment.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/ddl/index_rebuild.h"
 #include "sql/executor/foreign_key_enforcer.h"
-#include "sql/executor/table_writer.h"
 
 namespace holdfast::sql {
 namespace {
 
-PairIndex find_row_owner(const TableDefinition& table, std::span<const Value> row,
-                         const DistributionContext& distribution) {
-  return distribution.find_owner(row[get_column_index(table.shard_column)]);
+ShardNumber find_row_shard(const TableDefinition& table, std::span<const Value> row) {
+  return hash_shard_key(row[get_column_index(table.shard_column)]);
 }
 
-WritePlanPtr open_table(ObjectId table_id, ExecutionContext& context) {
-  // The origin's lock on its own copy of the table excludes DDL, which may still be prepared here.
-  lock_table(context.access, table_id, LockMode::kRowExclusive);
-  const TablePtr table = CatalogReader(context).find_table(table_id);
-  if (!table) throw_concurrent_change("a table of the statement");
-  if (has_outdated_object(*table)) rebuild_outdated_indexes({&table_id, 1}, context);
-  CatalogReader catalog(context);
-  return bind_write_plan(catalog.find_table(table_id), {get_function_registry(), catalog, context});
+// Returns the map that decides where the step writes the rows of `shard`.
+const ShardMap& lock_shard_if_owned(ShardNumber shard, const ExecutionContext& context) {
+  DistributionContext& distribution = *context.distribution;
+  const ShardMap& map = distribution.get_step_map(context);
+  return map.get_owner(shard) == distribution.get_own_pair()
+             ? distribution.lock_shard(shard, context)
+             : map;
 }
 
-void apply_change(const RowChange& change, TableWriter& writer, DataAccess& access) {
+void apply_copied_change(const RowChange& change, Row& new_row, TableWriter& writer,
+                         DataAccess& access) {
   const TableDefinition& table = writer.get_table();
-  Row new_row(table.columns.size());
-  if (change.new_key)
-    writer.get_row_format().decode_row(*change.new_key, change.new_value, new_row);
   if (!change.old_key) return writer.insert_completed_row(*change.new_key, new_row);
 
   access.get_locks().lock_key(table.tree_id, *change.old_key,
@@ -59,9 +52,11 @@ bool route_insertion(const TableDefinition& table, std::span<const Value> row,
                      const RowChange& change, ExecutionContext& context) {
   DistributionContext& distribution = *context.distribution;
   if (table.shard_column != 0 && !distribution.is_in_ddl() && distribution.is_origin()) {
-    const PairIndex owner = find_row_owner(table, row, distribution);
+    const ShardNumber shard = find_row_shard(table, row);
+    const ShardMap& map = lock_shard_if_owned(shard, context);
+    const PairIndex owner = map.get_owner(shard);
     if (owner == distribution.get_own_pair()) return true;
-    if (distribution.subtransaction_depth > 0) distribution.require_pair(owner);
+    if (distribution.subtransaction_depth > 0) distribution.require_owner(shard, map);
     context.access.abandon_write_list();
     distribution.add_row_change(owner, change);
     return false;
@@ -73,15 +68,17 @@ bool route_insertion(const TableDefinition& table, std::span<const Value> row,
 void require_row_owner(const TableDefinition& table, std::span<const Value> row,
                        ExecutionContext& context) {
   if (table.shard_column == 0) return;
-  context.distribution->require_pair(find_row_owner(table, row, *context.distribution));
+  const ShardNumber shard = find_row_shard(table, row);
+  context.distribution->require_owner(shard, lock_shard_if_owned(shard, context));
 }
 
 void forward_change(const TableDefinition& table, std::span<const Value> new_row,
                     const RowChange& change, ExecutionContext& context) {
   DistributionContext& distribution = *context.distribution;
   if (table.shard_column != 0) {
-    if (new_row.empty() ||
-        find_row_owner(table, new_row, distribution) == distribution.get_own_pair())
+    if (new_row.empty()) return;
+    const ShardNumber shard = find_row_shard(table, new_row);
+    if (distribution.lock_shard(shard, context).get_owner(shard) == distribution.get_own_pair())
       return;
     throw_not_distributable(
         fmt::format("changing the shard key of a row of table \"{}\"", table.name),
@@ -101,20 +98,60 @@ void forward_change(const TableDefinition& table, std::span<const Value> new_row
   // One pair numbers the rows of a table that has no primary key.
   if (!change.old_key && table.find_primary_key() == nullptr) distribution.require_pair(kFirstPair);
   context.access.abandon_write_list();
-  distribution.add_row_change(std::nullopt, change);
+  if (distribution.lock_pair_list(context)) distribution.add_row_change(std::nullopt, change);
 }
 
-void apply_row_batch(const RowBatch& batch, ExecutionContext& context) {
+WritePlanPtr open_written_table(ObjectId table_id, ExecutionContext& context) {
+  // The origin's lock on its own copy of the table excludes DDL, which may still be prepared here.
+  lock_table(context.access, table_id, LockMode::kRowExclusive);
+  const TablePtr table = CatalogReader(context).find_table(table_id);
+  if (!table) throw_concurrent_change("a table of the statement");
+  if (has_outdated_object(*table)) rebuild_outdated_indexes({&table_id, 1}, context);
+  CatalogReader catalog(context);
+  return bind_write_plan(catalog.find_table(table_id), {get_function_registry(), catalog, context});
+}
+
+TableWriter& TableWriters::get_writer(ObjectId table_id) {
+  std::optional<TableWriter>& writer = writers_[table_id];
+  if (!writer)
+    writer.emplace(open_written_table(table_id, runtime_.get_context()), runtime_, foreign_keys_);
+  return *writer;
+}
+
+Row decode_new_row(const RowChange& change, const TableWriter& writer) {
+  Row row(writer.get_table().columns.size());
+  if (change.new_key) writer.get_row_format().decode_row(*change.new_key, change.new_value, row);
+  return row;
+}
+
+void apply_row_batch(const RowBatch& batch, ExecutionContext& context, OperationResult& result) {
+  DistributionContext& distribution = *context.distribution;
   const ScopedAssignment applying(context.is_applying_rows, true);
   StatementRuntime runtime(context);
   ForeignKeyEnforcer foreign_keys(runtime);
-  std::map<ObjectId, std::optional<TableWriter>> writers;
+  TableWriters writers(runtime, &foreign_keys);
+  RowBatch returned_batch{batch.statement_number};
   for (Decoder decoder(batch.changes); !decoder.is_at_end(); runtime.check_interrupts()) {
     const auto change = decoder.read_value<RowChange>();
-    std::optional<TableWriter>& writer = writers[change.table_id];
-    if (!writer) writer.emplace(open_table(change.table_id, context), runtime, &foreign_keys);
-    apply_change(change, *writer, context.access);
+    TableWriter& writer = writers.get_writer(change.table_id);
+    Row row = decode_new_row(change, writer);
+    if (writer.get_table().shard_column == 0) {
+      apply_copied_change(change, row, writer, context.access);
+      continue;
+    }
+    const ShardNumber shard = find_row_shard(writer.get_table(), row);
+    const ShardMap& map = distribution.lock_shard(shard, context);
+    if (const PairIndex owner = map.get_owner(shard); owner == distribution.get_own_pair()) {
+      writer.insert_completed_row({}, row);  // Each pair numbers its rows without a primary key.
+    } else if (distribution.is_origin()) {
+      distribution.add_row_change(owner, change);
+    } else {
+      append_encoded(returned_batch.changes, change);
+      result.map_version = map.version;
+    }
   }
+  distribution.end_row_batches();
+  if (!returned_batch.changes.empty()) result.returned_batches.push_back(std::move(returned_batch));
   foreign_keys.finish_statement();
 }
 

@@ -3,9 +3,11 @@
 // The writes that other pairs must make: new rows of their shards, and each change of a copied
 // table.
 
+#include <map>
 #include <span>
 
 #include "sql/distribution/distribution_context.h"
+#include "sql/executor/table_writer.h"
 
 namespace holdfast::sql {
 
@@ -21,7 +23,29 @@ void require_row_owner(const TableDefinition& table, std::span<const Value> row,
 void forward_change(const TableDefinition& table, std::span<const Value> new_row,
                     const RowChange& change, ExecutionContext& context);
 
-// For the write thread of a participant. The origin has checked the privileges.
-void apply_row_batch(const RowBatch& batch, ExecutionContext& context);
+// The rest is for the write thread, and checks no privileges, because the origin has.
+
+// Locks the table for writing.
+WritePlanPtr open_written_table(ObjectId table_id, ExecutionContext& context);
+
+// Opens each table on first use. See TableWriter for the arguments.
+class TableWriters {
+ public:
+  TableWriters(StatementRuntime& runtime, ForeignKeyEnforcer* foreign_keys)
+      : runtime_(runtime), foreign_keys_(foreign_keys) {}
+
+  TableWriter& get_writer(ObjectId table_id);
+
+ private:
+  StatementRuntime& runtime_;
+  ForeignKeyEnforcer* foreign_keys_;
+  std::map<ObjectId, std::optional<TableWriter>> writers_;
+};
+
+// The values are NULL for a deletion.
+Row decode_new_row(const RowChange& change, const TableWriter& writer);
+
+// A participant returns the rows of other pairs' shards in `result`, and the origin forwards them.
+void apply_row_batch(const RowBatch& batch, ExecutionContext& context, OperationResult& result);
 
 }  // namespace holdfast::sql

@@ -128,11 +128,13 @@ std::optional<KeyParameter> find_key_parameter(const StatementRoute& route,
   return kind ? std::optional(KeyParameter{key->index, *kind}) : std::nullopt;
 }
 
-bool require_key_owner(const StatementRoute& route, const StatementPlan& plan,
-                       std::span<const Value> parameters, std::span<const Value> literals,
-                       ExecutionContext& context) {
+std::optional<ShardList> require_key_owner(const StatementRoute& route, const StatementPlan& plan,
+                                           std::span<const Value> parameters,
+                                           std::span<const Value> literals,
+                                           ExecutionContext& context) {
   DistributionContext& distribution = *context.distribution;
-  if (distribution.get_pair_count() == 1) return true;
+  ShardList shards;
+  if (distribution.is_only_pair(context)) return shards;
   // Locks on different copies of a row would not conflict.
   if (route.locks_copied_rows) {
     if (route.first_table) {
@@ -140,31 +142,36 @@ bool require_key_owner(const StatementRoute& route, const StatementPlan& plan,
                               "Use FOR UPDATE OF, or a separate statement.");
     }
     distribution.require_pair(kFirstPair);
-    return true;
+    return shards;
   }
-  if (route.keyless_table) return false;
+  if (route.keyless_table) return std::nullopt;
   const KeyEvaluator evaluator(plan, parameters, literals, context);
-  std::optional<PairIndex> owner;
+  const ShardMap& map = distribution.get_step_map(context);
   for (const KeyExpression& key : route.keys) {
     const Value value = evaluator.evaluate_key(*key.value);
     if (value.is_null()) continue;
     for (const Value& element : key.is_array ? value.get_elements() : std::span(&value, 1)) {
       if (element.is_null()) continue;
-      const PairIndex pair = distribution.find_owner(element);
-      if (std::exchange(owner, pair).value_or(pair) != pair) return false;
+      const ShardNumber shard = hash_shard_key(element);
+      if (!shards.empty() && shard == shards.back()) continue;
+      if (!shards.empty() && map.get_owner(shard) != map.get_owner(shards.back()))
+        return std::nullopt;
+      shards.push_back(shard);
     }
   }
-  // The remaining choices only save work, so they yield to a function that needs another pair.
-  if (!owner && !distribution.is_redirected() && context.caller == nullptr) {
+  if (!shards.empty()) {
+    distribution.require_owner(shards.front(), map);
+  } else if (!distribution.is_redirected() && context.caller == nullptr) {
+    // These choices only save work, so they yield to a function that needs another pair.
     const Value key = route.inserted_key ? evaluator.evaluate_key(*route.inserted_key) : Value();
     if (!key.is_null()) {
-      owner = distribution.find_owner(key);
+      distribution.require_owner(hash_shard_key(key), map);
     } else if (route.writes_copied_table) {
-      owner = kFirstPair;  // Two writers of one row then queue there, and cannot deadlock.
+      // Two writers of one row then queue there, and cannot deadlock.
+      distribution.require_pair(kFirstPair);
     }
   }
-  if (owner) distribution.require_pair(*owner);
-  return true;
+  return shards;
 }
 
 void throw_missing_key(const StatementRoute& route) {

@@ -40,11 +40,13 @@ StatementRoute analyze_route(BoundStatement& statement, DataAccess& access);
 std::optional<KeyParameter> find_key_parameter(const StatementRoute& route,
                                                const StatementPlan& plan);
 
-// Calls require_pair() and returns true if one pair suffices. `parameters` and `literals` are those
-// of an execution of `plan`.
-[[nodiscard]] bool require_key_owner(const StatementRoute& route, const StatementPlan& plan,
-                                     std::span<const Value> parameters,
-                                     std::span<const Value> literals, ExecutionContext& context);
+// If one pair suffices, redirects the step to it, and there returns the shards to lock.
+// `parameters` and `literals` are those of an execution of `plan`.
+[[nodiscard]] std::optional<ShardList> require_key_owner(const StatementRoute& route,
+                                                         const StatementPlan& plan,
+                                                         std::span<const Value> parameters,
+                                                         std::span<const Value> literals,
+                                                         ExecutionContext& context);
 
 // Throws the 0A000 of a statement that needs several pairs and cannot use them.
 [[noreturn]] void throw_missing_key(const StatementRoute& route);

@@ -149,6 +149,7 @@ std::string convert_entry_value(CatalogKeyKind kind, std::string_view released_v
     case kRoutineName:
     case kRoutine:
     case kMembership:
+    case kShardMap:
     case kPublications:
     case kSubscriptions:
       break;

@@ -77,6 +77,8 @@ int run_command(int argument_count, char** arguments) {
       {"random-policy", Scenario::kRandomPolicy},
       {"journey-takeovers", Scenario::kJourneyTakeovers},
       {"journey-faults", Scenario::kJourneyFaults},
+      {"move-takeovers", Scenario::kMoveTakeovers},
+      {"move-faults", Scenario::kMoveFaults},
       {"lossy", Scenario::kPacketLoss},
       {"overlapping", Scenario::kOverlappingFaults}};
   SimulationOptions options{.seed = 1};

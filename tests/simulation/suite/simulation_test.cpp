@@ -77,6 +77,14 @@ TEST(SimulationTest, JourneysAreAtomicUnderAllFaults) {
   expect_no_violations(Scenario::kJourneyFaults, 12);
 }
 
+TEST(SimulationTest, ShardMovesSurviveTakeovers) {
+  expect_no_violations(Scenario::kMoveTakeovers, 5);
+}
+
+TEST(SimulationTest, ShardMovesAreAtomicUnderAllFaults) {
+  expect_no_violations(Scenario::kMoveFaults, 7);
+}
+
 TEST(SimulationTest, SeedDeterminesTheRun) {
   const std::uint64_t log_hash = run_simulation({.seed = 1}).log_hash;
   EXPECT_EQ(run_simulation({.seed = 1}).log_hash, log_hash);

@@ -37,7 +37,7 @@ TEST_F(WaitGraphTest, FailsOnlyTheLatestTransactionOfACycle) {
 }
 
 TEST_F(WaitGraphTest, SparesATransactionWithDdl) {
-  cycle[1].waiter.is_without_ddl = false;
+  cycle[1].waiter.victim_class = VictimClass::kDdl;
   EXPECT_EQ(report_waits(cycle, 5), std::vector{cycle[2]});
 }
 

@@ -1,0 +1,147 @@
+#include "sql/distribution/map_changes.h"
+
+#include <fmt/core.h>
+
+#include "sql/catalog/authorizer.h"
+#include "sql/distribution/pair_changes.h"
+#include "sql/distribution/shard_move.h"
+#include "txn/shard_lock.h"
+
+namespace holdfast::sql {
+namespace {
+
+std::int64_t check_range(std::string_view name, std::int64_t value, std::int64_t minimum,
+                         std::int64_t maximum) {
+  if (value >= minimum && value <= maximum) return value;
+  throw_sql_error(sqlstate::kInvalidParameterValue,
+                  fmt::format("{} is {}, expected {} to {}", name, value, minimum, maximum));
+}
+
+ShardNumber parse_shard(std::int64_t number) {
+  return static_cast<ShardNumber>(check_range("the shard number", number, 0, kShardCount - 1));
+}
+
+PairIndex parse_pair(std::int64_t number) {
+  return static_cast<PairIndex>(check_range("the pair number", number, 1, kMaxPairCount) - 1);
+}
+
+// The change is complete only after its statement, so nothing else may run within that.
+template <typename Change>
+auto run_map_change(std::string_view name, const CallContext& call, const Change& change) {
+  ExecutionContext& context = *call.execution;
+  DistributionContext& distribution = get_distribution(context);
+  if (!is_administrator(context)) {
+    throw_sql_error(sqlstate::kInsufficientPrivilege,
+                    fmt::format("permission denied for function {}", name));
+  }
+  if (context.is_read_only) {
+    throw_sql_error(sqlstate::kReadOnlySqlTransaction,
+                    fmt::format("cannot execute {}() in a read-only transaction", name));
+  }
+  context.access.abandon_write_list();
+  const bool has_deferred_checks = context.access.run_on_write_thread(
+      [&] { return context.access.get_writer().has_written_tree(kDeferredCheckTree); });
+  if (!distribution.is_origin() || context.caller != nullptr || has_deferred_checks ||
+      !std::exchange(distribution.may_change_map, false)) {
+    throw_sql_error(
+        sqlstate::kActiveSqlTransaction,
+        fmt::format("{}() must be a statement of its own, and precede any deferred check", name));
+  }
+  auto result = context.access.run_on_write_thread([&] { return change(context); });
+  distribution.is_changing_map = true;
+  return result;
+}
+
+std::int64_t move_shards(std::int64_t first, std::int64_t last, std::int64_t pair_number,
+                         const CallContext& call) {
+  const ShardAssignment move{{parse_shard(first), parse_shard(last)}, parse_pair(pair_number)};
+  check_range("the last shard", last, first, kShardCount - 1);
+  return run_map_change("holdfast_move_shards", call, [&](ExecutionContext& context) {
+    return std::int64_t{to_integer(start_shard_move(move, context))};
+  });
+}
+
+Value add_pair(std::int64_t pair_id, const CallContext& call) {
+  return run_map_change("holdfast_add_pair", call, [&](ExecutionContext& context) {
+    reserve_pair_slot(static_cast<PairId>(pair_id), context);
+    return Value::from_string(read_membership(context.access).value().member.signing_key);
+  });
+}
+
+Value activate_pair(std::int64_t pair_number, const CallContext& call) {
+  return run_map_change("holdfast_activate_pair", call, [&](ExecutionContext& context) {
+    start_pair_activation(parse_pair(pair_number), context);
+    return Value::from_string("");
+  });
+}
+
+Value remove_pair(std::int64_t pair_number, const CallContext& call) {
+  return run_map_change("holdfast_remove_pair", call, [&](ExecutionContext& context) {
+    remove_empty_pair(parse_pair(pair_number), context);
+    return Value::from_string("");
+  });
+}
+
+const ShardMap& get_map(const CallContext& call) {
+  return get_distribution(*call.execution).get_step_map(*call.execution);
+}
+
+std::int64_t find_key_shard(const Value& key, const CallContext& /*call*/) {
+  return to_integer(hash_shard_key(key));
+}
+
+std::int64_t find_shard_pair(std::int64_t shard, const CallContext& call) {
+  return to_integer(get_map(call).get_owner(parse_shard(shard))) + 1;
+}
+
+std::int64_t find_key_pair(const Value& key, const CallContext& call) {
+  return find_shard_pair(find_key_shard(key, call), call);
+}
+
+Value encode_map(Arguments /*arguments*/, const CallContext& call) {
+  return Value::from_string(encode_value(get_map(call)));
+}
+
+}  // namespace
+
+ShardMap lock_shard_map(ExecutionContext& context, LockMode mode) {
+  context.access.get_locks().lock_key(kShardLockSpace, kShardMapLockKey, mode);
+  return *context.distribution->read_map(context);
+}
+
+void publish_shard_map(ShardMap map, ExecutionContext& context) {
+  ++map.version;
+  context.distribution->add_operation(MapReplacement{map}, context);
+  store_shard_map(context.access, map);
+}
+
+void run_operation(const MapReplacement& replacement, ExecutionContext& context) {
+  lock_shard_map(context);
+  store_shard_map(context.access, replacement.map);
+}
+
+void throw_invalid_map_change(std::string message) {
+  throw_sql_error(sqlstate::kObjectNotInPrerequisiteState, std::move(message));
+}
+
+void add_shard_map_functions(FunctionBuilder& builder) {
+  using enum TypeId;
+  using enum Volatility;
+  for (const TypeId type : {kInt8, kText, kUuid}) {
+    builder.add_function("holdfast_key_shard", {type}, kInt4, call_adapted<find_key_shard>,
+                         kImmutable);
+    builder.add_function("holdfast_key_pair", {type}, kInt4, call_adapted<find_key_pair>, kStable);
+  }
+  builder.add_function("holdfast_shard_pair", {kInt4}, kInt4, call_adapted<find_shard_pair>,
+                       kStable);
+  builder.add_function("holdfast_shard_map", {}, kBytea, encode_map, kStable);
+  builder.add_function("holdfast_move_shards", {kInt4, kInt4, kInt4}, kInt4,
+                       call_adapted<move_shards>, kVolatile);
+  builder.add_function("holdfast_add_pair", {kInt8}, kBytea, call_adapted<add_pair>, kVolatile);
+  builder.add_function("holdfast_activate_pair", {kInt4}, kVoid, call_adapted<activate_pair>,
+                       kVolatile);
+  builder.add_function("holdfast_remove_pair", {kInt4}, kVoid, call_adapted<remove_pair>,
+                       kVolatile);
+}
+
+}  // namespace holdfast::sql

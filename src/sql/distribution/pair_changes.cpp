@@ -1,0 +1,194 @@
+#include "sql/distribution/pair_changes.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "sql/catalog/catalog_keys.h"
+#include "sql/catalog/sequences.h"
+#include "sql/distribution/map_changes.h"
+#include "txn/shard_lock.h"
+
+namespace holdfast::sql {
+namespace {
+
+constexpr std::uint32_t kMaxSequencePeriod = 1 << 20;
+
+struct CopiedEntry {
+  TreeId tree_id{};
+  std::string_view key;
+  std::string_view value;
+};
+
+void check_no_joining_pair(const ShardMap& map) {
+  const auto slot = std::ranges::find(map.pairs, PairState::kJoining, &PairSlot::state);
+  if (slot == map.pairs.end()) return;
+  throw_invalid_map_change(fmt::format("pair {} is still joining; repeat its addition, or drain it",
+                                       slot - map.pairs.begin() + 1));
+}
+
+// Only that pair has returned values of the joining pair's share, so its counters are beyond them.
+PairIndex find_sequence_donor(const ShardMap& map, const PairSlot& joining) {
+  const auto is_donor = [&](const PairSlot& slot) {
+    return slot.sequence_turn == joining.sequence_turn - joining.sequence_period / 2;
+  };
+  return static_cast<PairIndex>(std::ranges::find_if(map.pairs, is_donor) - map.pairs.begin());
+}
+
+// Returns the trees with entries that every pair has.
+std::vector<TreeId> list_copied_trees(CatalogReader& catalog) {
+  std::vector<TreeId> tree_ids;
+  for (const TablePtr& table : catalog.list_tables()) {
+    if (table->kind != RelationKind::kTable || table->shard_column != 0) continue;
+    tree_ids.push_back(table->tree_id);
+    for (const IndexDefinition& index : table->indexes) {
+      if (!index.is_primary) tree_ids.push_back(index.tree_id);
+    }
+  }
+  std::erase_if(tree_ids, [](TreeId id) { return id < kFirstUserTree; });
+  return tree_ids;
+}
+
+void add_counters(CopiedEntries& copied, CatalogReader& catalog, DataAccess& access) {
+  for (const SequencePtr& sequence : catalog.list_sequences()) {
+    for (const TreeId id : {sequence->counter_id, sequence->pending_counter_id})
+      copied.counters[id] = access.get_reader().get_counter(id);
+  }
+  access.assert_write_thread();
+  copied.next_object_id = access.get_manager().versions.get_next_object_id();
+}
+
+// Returns whether the last tree of `copy` has no further entries.
+bool take_entries(PairCopy& copy, DataAccess& access, std::string& entries) {
+  const TreeId tree_id = copy.tree_ids.back();
+  // A writer that has committed on its own pair may still be prepared here.
+  Scanner scanner(access.get_reader(), tree_id, {std::exchange(copy.next_key, {})},
+                  ScanDirection::kForward, ReadMode::kLocking);
+  while (const Entry* entry = scanner.read_next()) {
+    if (entries.size() >= kTransferRoundSize) {
+      copy.next_key = entry->key;
+      return false;
+    }
+    if (tree_id != kCatalogTree || entry->key != make_catalog_key(CatalogKeyKind::kMembership))
+      append_encoded(entries, CopiedEntry{tree_id, entry->key, entry->value});
+  }
+  return true;
+}
+
+// Waits for the transactions that use this pair's copies, which no later write will reach.
+void stop_using_own_pair(ExecutionContext& context) {
+  CatalogReader catalog(context);
+  for (const RelationEntry& relation : catalog.list_relations())
+    lock_table(context.access, relation.id, LockMode::kAccessExclusive);
+  for (const SequencePtr& sequence : catalog.list_sequences()) {
+    if (const auto value = context.access.get_reader().get_counter(sequence->counter_id))
+      context.distribution->add_operation(kFirstPair, SequenceAdvance{sequence->id, *value});
+  }
+}
+
+}  // namespace
+
+void reserve_pair_slot(PairId pair_id, ExecutionContext& context) {
+  context.distribution->require_pair(kFirstPair);
+  ShardMap map = lock_shard_map(context);
+  const std::vector<PairId> ids = list_pair_ids(read_membership(context.access).value(), map);
+  if (const auto known = std::ranges::find(ids, pair_id); known != ids.end()) {
+    if (!map.has_state(static_cast<PairIndex>(known - ids.begin()), PairState::kRemoved)) return;
+    throw_invalid_map_change("the pair was removed from the database, and cannot return");
+  }
+  check_no_joining_pair(map);
+  PairSlot& donor = *std::ranges::min_element(map.pairs, {}, [](const PairSlot& slot) {
+    return std::pair(slot.state != PairState::kActive, slot.sequence_period);
+  });
+  if (map.pairs.size() == kMaxPairCount || donor.sequence_period >= kMaxSequencePeriod) {
+    throw_sql_error(
+        sqlstate::kProgramLimitExceeded,
+        fmt::format("cannot add a pair to a database that has had {}", map.pairs.size()));
+  }
+  const std::uint32_t turn = donor.sequence_turn + donor.sequence_period;
+  donor.sequence_period *= 2;
+  map.pairs.push_back({PairState::kJoining, donor.sequence_period, turn, pair_id});
+  publish_shard_map(std::move(map), context);
+}
+
+void start_pair_activation(PairIndex pair, ExecutionContext& context) {
+  DistributionContext& distribution = *context.distribution;
+  const ShardMap map = lock_shard_map(context);
+  if (map.has_state(pair, PairState::kActive)) return;
+  if (!map.has_state(pair, PairState::kJoining))
+    throw_invalid_map_change(
+        fmt::format("the database has no joining pair {}", to_integer(pair) + 1));
+  distribution.require_pair(find_sequence_donor(map, map.pairs[to_integer(pair)]));
+  run_operation(PairListLock{}, context);
+  distribution.add_operation(PairListLock{}, context);
+  distribution.add_operation(pair, PairListLock{});
+  distribution.set_continuation(PairCopy{pair, {kCatalogTree}});
+}
+
+void remove_empty_pair(PairIndex pair, ExecutionContext& context) {
+  ShardMap map = lock_shard_map(context);
+  if (pair == kFirstPair || to_integer(pair) >= map.pairs.size() || map.count_shards(pair) > 0) {
+    throw_invalid_map_change(
+        fmt::format("cannot remove pair {}: it must exist, have no shard, and not be the first",
+                    to_integer(pair) + 1));
+  }
+  if (map.has_state(pair, PairState::kRemoved)) return;
+  if (map.has_state(pair, PairState::kActive)) {
+    check_no_joining_pair(map);
+    context.distribution->require_pair(pair);
+    run_operation(PairListLock{}, context);
+    context.distribution->add_operation(PairListLock{}, context);
+    stop_using_own_pair(context);
+  }
+  map.pairs[to_integer(pair)].state = PairState::kRemoved;
+  publish_shard_map(std::move(map), context);
+}
+
+void run_operation(const PairListLock& /*lock*/, ExecutionContext& context) {
+  lock_shard_map(context);
+  context.access.get_locks().lock_key(kShardLockSpace, kPairListLockKey,
+                                      LockMode::kAccessExclusive);
+}
+
+void run_operation(const CopiedEntries& copied, ExecutionContext& context) {
+  DataAccess& access = context.access;
+  for (Decoder decoder(copied.entries); !decoder.is_at_end(); access.check_interrupts()) {
+    const auto entry = decoder.read_value<CopiedEntry>();
+    access.get_writer().put_entry(entry.tree_id, entry.key, entry.value);
+  }
+  for (const auto& [id, value] : copied.counters) access.get_writer().set_counter(id, value);
+  access.assert_write_thread();
+  if (copied.next_object_id)
+    access.get_manager().versions.allocate_id(access.get_writer().open_write_set(),
+                                              *copied.next_object_id);
+}
+
+void run_operation(PairCopy copy, ExecutionContext& context) {
+  CopiedEntries copied;
+  while (!copy.tree_ids.empty() && take_entries(copy, context.access, copied.entries)) {
+    if (copy.tree_ids.back() != kCatalogTree) {
+      copy.tree_ids.pop_back();
+      continue;
+    }
+    CatalogReader catalog(context);
+    copy.tree_ids = list_copied_trees(catalog);
+    add_counters(copied, catalog, context.access);
+  }
+  context.distribution->add_operation(copy.pair, std::move(copied));
+  if (!copy.tree_ids.empty()) return context.distribution->set_continuation(std::move(copy));
+  ShardMap map = lock_shard_map(context);
+  map.pairs[to_integer(copy.pair)].state = PairState::kActive;
+  publish_shard_map(std::move(map), context);
+}
+
+void run_operation(const SequenceAdvance& advance, ExecutionContext& context) {
+  const SequenceDefinition sequence = read_sequence(advance.sequence_id, context.access);
+  const auto choose_later = [&](std::int64_t value) {
+    return sequence.increment > 0 ? std::max(value, advance.value) : std::min(value, advance.value);
+  };
+  RowWriter& writer = context.access.get_writer();
+  if (!writer.advance_counter(sequence.counter_id, choose_later))
+    writer.set_counter(sequence.counter_id, advance.value);
+}
+
+}  // namespace holdfast::sql

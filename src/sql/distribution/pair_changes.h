@@ -1,0 +1,22 @@
+#pragma once
+
+// Adds a pair to a database, and removes one. All functions are for the write thread, and repeating
+// one of the first three has no effect.
+
+#include "sql/distribution/remote_operation.h"
+
+namespace holdfast::sql {
+
+// Gives the pair the next index, and half of one pair's share of the sequences.
+void reserve_pair_slot(PairId pair_id, ExecutionContext& context);
+// Copies the catalog, the copied tables and the sequences to a pair that has such a slot and has
+// joined. The statement's further steps complete that.
+void start_pair_activation(PairIndex pair, ExecutionContext& context);
+void remove_empty_pair(PairIndex pair, ExecutionContext& context);
+
+void run_operation(const PairListLock& lock, ExecutionContext& context);
+void run_operation(const CopiedEntries& copied, ExecutionContext& context);
+void run_operation(PairCopy copy, ExecutionContext& context);
+void run_operation(const SequenceAdvance& advance, ExecutionContext& context);
+
+}  // namespace holdfast::sql
