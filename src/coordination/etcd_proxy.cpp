@@ -26,20 +26,36 @@ namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using asio::ip::tcp;
 
-constexpr const char* kRangePath = "/v3/kv/range";
 constexpr std::size_t kMaxRequestSize = 1024;
 constexpr std::chrono::seconds kIdleTimeout{30};
 constexpr std::chrono::seconds kEtcdTimeout{5};
 constexpr std::chrono::milliseconds kAcceptRetryDelay{20};
 
-// Returns the body to send to etcd, or nothing if `request` is not a read of the fleet directory.
-// The caller's text is never forwarded, because etcd might parse it differently.
-std::optional<std::string> build_etcd_body(const http::request<http::string_body>& request) {
-  if (request.method() != http::verb::post || request.target() != kRangePath) return std::nullopt;
+// Returns 0 unless `body` has an integer at `path`.
+std::int64_t find_revision(const nlohmann::json& body, const char* path) {
+  const nlohmann::json::json_pointer pointer(path);
+  return body.contains(pointer) && body.at(pointer).is_number_integer()
+             ? body.at(pointer).get<std::int64_t>()
+             : 0;
+}
+
+// Returns the body to send to etcd, or nothing unless `request` reads or watches the fleet
+// directory. The caller's text is never forwarded, because etcd might parse it differently.
+std::optional<nlohmann::json> build_etcd_body(const http::request<http::string_body>& request) {
   const auto body = nlohmann::json::parse(request.body(), nullptr, /*allow_exceptions=*/false);
+  if (request.method() != http::verb::post || !body.is_object()) return std::nullopt;
   nlohmann::json allowed_body = {{"key", absl::Base64Escape(kDirectoryKey)}};
-  if (body.contains("keys_only")) allowed_body["keys_only"] = true;
-  return body == allowed_body ? std::optional(allowed_body.dump()) : std::nullopt;
+  if (request.target() == kEtcdWatchPath) {
+    allowed_body["start_revision"] = find_revision(body, "/create_request/start_revision");
+    allowed_body = {{"create_request", allowed_body}};
+  } else if (request.target() != kEtcdRangePath) {
+    return std::nullopt;
+  } else if (body.contains("range_end")) {
+    allowed_body["range_end"] = absl::Base64Escape(kDirectoryEndKey);
+    allowed_body["min_mod_revision"] = find_revision(body, "/min_mod_revision");
+  }
+  if (body != allowed_body) return std::nullopt;
+  return std::make_optional(std::move(allowed_body));
 }
 
 class EtcdProxy {
@@ -82,8 +98,10 @@ class EtcdProxy {
       co_await http::async_read(stream, buffer, parser, asio::use_awaitable);
 
       http::response<http::string_body> response;
-      if (std::optional<std::string> body = build_etcd_body(parser.get())) {
-        const HttpResult result = co_await call_etcd(std::move(*body));
+      if (const auto body = build_etcd_body(parser.get())) {
+        HttpRequest request = make_etcd_request(etcd_endpoint_, std::string(parser.get().target()),
+                                                *body, kEtcdTimeout);
+        const HttpResult result = co_await call_etcd(std::move(request));
         if (!result.error.empty()) response.result(http::status::bad_gateway);
         response.body() = result.error.empty() ? result.body : result.error;
       } else {
@@ -97,12 +115,7 @@ class EtcdProxy {
   }
 
   // The timer serves as an event: the coroutine resumes only when the result has cancelled it.
-  asio::awaitable<HttpResult> call_etcd(std::string body) {
-    HttpRequest request{.address = etcd_endpoint_,
-                        .path = kRangePath,
-                        .json_body = std::move(body),
-                        .timeout = kEtcdTimeout};
-    request.headers["Grpc-Metadata-Hasleader"] = "true";
+  asio::awaitable<HttpResult> call_etcd(HttpRequest request) {
     HttpResult result;
     asio::steady_timer completion(context_, asio::steady_timer::time_point::max());
     etcd_client_.send_request(std::move(request), [this, &result, &completion](HttpResult answer) {

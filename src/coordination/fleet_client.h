@@ -8,12 +8,9 @@
 #include <string>
 #include <vector>
 
-#include "coordination/etcd_client.h"
-#include "fleet/directory.h"
+#include "coordination/directory_store.h"
 
 namespace holdfast {
-
-inline constexpr const char* kDirectoryKey = "/holdfast/fleet";
 
 // Blocking access to the fleet directory and the nodes' status endpoints, for commands and
 // background threads. The functions that use etcd throw EtcdUnavailableError after `timeout`. One
@@ -31,15 +28,17 @@ class FleetClient {
 
   EtcdClient& get_etcd() { return etcd_; }
 
-  // Transfers the directory only if it may have changed. After a restore of etcd, the result is
+  // Transfers only the entries that have changed. After a restore of etcd, the result is
   // older than earlier ones. The reference is valid until the next call.
-  const FleetDirectory& fetch_directory();
+  const FleetDirectory& fetch_directory() { return store_.fetch_directory(); }
   // Returns the result of the latest fetch or update.
-  [[nodiscard]] const FleetDirectory& get_directory() const { return directory_; }
+  [[nodiscard]] const FleetDirectory& get_directory() const { return store_.get_directory(); }
 
   // Applies `change` to the current directory and stores the result, unless it is equal. Repeats
   // both if another process wrote first. `change` may throw to refuse.
-  const FleetDirectory& update_directory(const std::function<void(FleetDirectory&)>& change);
+  const FleetDirectory& update_directory(const std::function<void(FleetDirectory&)>& change) {
+    return store_.update_directory(change);
+  }
 
   // Asks `nodes` concurrently, until none has answered for `idle_timeout`. Returns their status
   // documents in the same order, with null for each node that does not answer under its name.
@@ -49,14 +48,10 @@ class FleetClient {
   std::set<std::string> list_live_nodes(const std::vector<DirectoryNode>& nodes);
 
  private:
-  void set_directory(StoredValue stored);
-
   EtcdClient etcd_;
   std::filesystem::path node_tls_directory_;
   std::optional<HttpClient> status_client_;  // Has a thread, so it is created on first use.
-  StoredValue stored_directory_;
-  FleetDirectory directory_;
-  std::optional<std::chrono::steady_clock::time_point> transfer_time_;  // Of stored_directory_.
+  DirectoryStore store_{etcd_};
 };
 
 }  // namespace holdfast

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -107,9 +108,15 @@ class ConnectionPool {
     const auto message = build_message(request);
     co_await http::async_write(*stream, message, asio::use_awaitable);
     beast::flat_buffer buffer;
-    http::response<http::string_body> response;
-    co_await http::async_read(*stream, buffer, response, asio::use_awaitable);
-    if (response.keep_alive()) idle_streams_.emplace(request.address, std::move(stream));
+    http::response_parser<http::string_body> parser;
+    auto& response = parser.get();
+    while (!parser.is_done() &&
+           (request.streamed_line_count == 0 ||
+            std::ranges::count(response.body(), '\n') < request.streamed_line_count)) {
+      co_await http::async_read_some(*stream, buffer, parser, asio::use_awaitable);
+    }
+    if (parser.is_done() && response.keep_alive())
+      idle_streams_.emplace(request.address, std::move(stream));
 
     HttpResult result{.status_code = response.result_int()};
     if (response.result() == http::status::ok) {

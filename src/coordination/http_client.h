@@ -19,6 +19,8 @@ struct HttpRequest {
   std::string json_body;  // The method is GET if this is empty, and POST otherwise.
   std::map<std::string, std::string> headers;
   Duration timeout;
+  // If positive, the response is an endless stream, which the client closes after that many lines.
+  int streamed_line_count = 0;
 };
 
 struct HttpResult {

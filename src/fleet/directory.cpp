@@ -84,6 +84,19 @@ DirectoryDatabase parse_database(const Json& json) {
   return database;
 }
 
+template <typename Map>
+void add_changes(EntryChanges& changes, const Map& before, const Map& after,
+                 const auto& format_name, const auto& format_value) {
+  for (const auto& [key, value] : before) {
+    if (!after.contains(key)) changes[format_name(key)] = std::nullopt;
+  }
+  for (const auto& [key, value] : after) {
+    const auto earlier = before.find(key);
+    if (earlier == before.end() || earlier->second != value)
+      changes[format_name(key)] = format_value(value).dump();
+  }
+}
+
 std::vector<DirectoryNode> list_voters(const FleetDirectory& directory, PairId pair_id,
                                        bool is_arbiter) {
   const DirectoryPair* pair = directory.find_pair(pair_id);
@@ -195,6 +208,40 @@ std::string format_pair_id(PairId pair_id) { return fmt::format("{:016x}", to_in
 
 std::string_view format_node_state(NodeState state) {
   return kStateNames.at(static_cast<std::size_t>(state));
+}
+
+EntryChanges list_entry_changes(const FleetDirectory& before, const FleetDirectory& after) {
+  EntryChanges changes;
+  add_changes(
+      changes, before.pairs, after.pairs, [](PairId id) { return "pairs/" + format_pair_id(id); },
+      [](const DirectoryPair& pair) { return Json(pair); });
+  add_changes(
+      changes, before.nodes, after.nodes, [](const auto& name) { return "nodes/" + name; },
+      format_node);
+  add_changes(
+      changes, before.databases, after.databases,
+      [](const auto& name) { return "databases/" + name; }, format_database);
+  return changes;
+}
+
+void apply_entry_changes(FleetDirectory& directory, const EntryChanges& changes) try {
+  for (const auto& [name, value] : changes) {
+    const std::string key = name.substr(name.find('/') + 1);
+    if (name.starts_with("pairs/")) {
+      directory.pairs.erase(parse_pair_id(key));
+      if (value) Json::parse(*value).get_to(directory.pairs[parse_pair_id(key)]);
+    } else if (name.starts_with("nodes/")) {
+      directory.nodes.erase(key);
+      if (value) directory.nodes[key] = parse_node(key, Json::parse(*value));
+    } else if (name.starts_with("databases/")) {
+      directory.databases.erase(key);
+      if (value) directory.databases[key] = parse_database(Json::parse(*value));
+    } else if (value) {
+      throw_invalid_directory("unknown entry " + name);
+    }
+  }
+} catch (const Json::exception& error) {
+  throw_invalid_directory(error.what());
 }
 
 std::string format_directory(const FleetDirectory& directory) {

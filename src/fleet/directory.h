@@ -1,12 +1,13 @@
 #pragma once
 
-// The fleet directory: which pairs exist, and where their nodes are. It is one value in etcd, so
-// every change is one compare-and-swap. Each entry copies what a node or a pair's record holds, so
+// The fleet directory: which pairs exist, and where their nodes are. Every change is one
+// compare-and-swap in etcd. Each entry copies what a node or a pair's record holds, so
 // the nodes can rebuild it, and a stale directory can delay a process but never mislead it.
 
 #include <cstdint>
 #include <limits>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -111,7 +112,15 @@ struct FleetDirectory {
 std::string format_pair_id(PairId pair_id);
 std::string_view format_node_state(NodeState state);
 
-// The stored form is JSON, so that an operator can read it with etcdctl.
+// Each pair, node and database is an *entry*, with a name such as "nodes/db1". Its value is JSON,
+// so that an operator can read it with etcdctl. An absent value stands for a deletion.
+using EntryChanges = std::map<std::string, std::optional<std::string>>;
+
+EntryChanges list_entry_changes(const FleetDirectory& before, const FleetDirectory& after);
+// Throws std::runtime_error if a name or a value is invalid.
+void apply_entry_changes(FleetDirectory& directory, const EntryChanges& changes);
+
+// All entries as one document: a gateway's cache, and what earlier releases stored in etcd.
 std::string format_directory(const FleetDirectory& directory);
 // Throws std::runtime_error if `text` is not a directory of this format version.
 FleetDirectory parse_directory(std::string_view text);

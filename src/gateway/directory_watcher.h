@@ -23,6 +23,7 @@ class DirectoryWatcher {
   // `on_change` is called on that thread: first with the directory in etcd or, if etcd does not
   // answer, the cached one, and then after each change. `options` must outlive the watcher.
   DirectoryWatcher(const GatewayOptions& options, std::function<void(DirectoryChange)> on_change);
+  ~DirectoryWatcher() { fleet_.get_etcd().cancel_calls(); }
 
  private:
   Duration check_directory();

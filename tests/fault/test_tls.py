@@ -139,13 +139,16 @@ def test_administrative_commands_need_an_administrator_certificate(cluster, tmp_
 
 def test_etcd_proxy_lets_a_gateway_read_the_directory_and_nothing_else(cluster, proxy_port):
     directory_key = {"key": encode_key("/holdfast/fleet")}
-    status, body = call_etcd(cluster, proxy_port, "gateway", RANGE_PATH, directory_key)
+    entries = directory_key | {"range_end": encode_key("/holdfast/fleet0"), "min_mod_revision": 0}
+    status, body = call_etcd(cluster, proxy_port, "gateway", RANGE_PATH, entries)
     assert status == 200
-    assert b"pair1-node1" in base64.b64decode(json.loads(body)["kvs"][0]["value"])
+    assert b"pair1-node1" in base64.b64decode(json.loads(body)["kvs"][-1]["value"])
 
     for path, request in [
         (RANGE_PATH, {"key": encode_key("/holdfast/pairs/pair1")}),
         (RANGE_PATH, directory_key | {"range_end": "AA=="}),
+        (RANGE_PATH, entries | {"range_end": "AA=="}),
+        ("/v3/watch", {"create_request": {"key": encode_key("/holdfast/w"), "start_revision": 1}}),
         (RANGE_PATH, "keys_only"),
         ("/v3/kv/deleterange", directory_key),
         ("/v3/kv/txn", {"success": [{"request_put": directory_key}]}),

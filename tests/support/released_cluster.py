@@ -83,7 +83,12 @@ def install_released_cluster(create_cluster, release_directory, records):
     with tarfile.open(release_directory / "data.tar.xz") as archive:
         archive.extractall(cluster.directory / "data")
 
-    current_nodes = json.loads(read_etcd_value(cluster, CURRENT_DIRECTORY_KEY))["nodes"]
+    current_nodes = {
+        node.name: json.loads(
+            read_etcd_value(cluster, f"{CURRENT_DIRECTORY_KEY}/nodes/{node.name}")
+        )
+        for node in nodes
+    }
     for name, node in directory["nodes"].items():
         current_node = current_nodes.get(name, node)
         node |= {key: current_node[key] for key in node if key.endswith("_address")}

@@ -115,8 +115,9 @@ TEST_F(EtcdClientTest, ReplacesAConnectionThatARestartClosed) {
 TEST_F(EtcdClientTest, NodeRegistersAgainIfAnErasedEtcdReusesTheCachedRevision) {
   const EtcdOptions options{.endpoints = {client_port.get_address()}};
   const auto register_name = [](FleetClient& fleet, const std::string& name) {
-    fleet.update_directory(
-        [&](FleetDirectory& entries) { register_node(entries, {.name = name}, {}); });
+    fleet.update_directory([&](FleetDirectory& entries) {
+      register_node(entries, {.name = name, .machine = std::string(20'000, 'm')}, {});
+    });
   };
   FleetClient first(options, kTimeout);
   register_name(first, "node1");
@@ -131,6 +132,59 @@ TEST_F(EtcdClientTest, NodeRegistersAgainIfAnErasedEtcdReusesTheCachedRevision) 
 
   register_name(first, "node1");
   EXPECT_THAT(second.fetch_directory().nodes, ElementsAre(Key("node1"), Key("node2")));
+}
+
+FleetDirectory make_large_directory() {
+  FleetDirectory directory;
+  for (std::uint64_t number = 1; number <= 1000; ++number) {
+    const std::string name = "pair" + std::to_string(number);
+    DirectoryPair& pair = directory.pairs[PairId{number}] = {.name = name};
+    for (const char* suffix : {"-a", "-b", "-c"}) {
+      directory.nodes[name + suffix] = {
+          {.name = name + suffix}, NodeState::kAssigned, PairId{number}};
+      pair.voters.push_back({name + suffix, "192.0.2.1:7000"});
+    }
+    directory.databases["rail"].pair_ids.push_back(PairId{number});
+  }
+  return directory;
+}
+
+TEST_F(EtcdClientTest, ConvertsAReleasedDirectoryAndThenWritesOnlyChangedEntries) {
+  FleetDirectory expected = make_large_directory();
+  client.compare_and_swap(kDirectoryKey, {}, format_directory(expected));
+  FleetClient reader({.endpoints = {client_port.get_address()}}, kTimeout);
+  FleetClient writer({.endpoints = {client_port.get_address()}}, kTimeout);
+  auto conversion =
+      std::async(std::launch::async, [&] { writer.update_directory([](FleetDirectory&) {}); });
+  do {
+    ASSERT_TRUE(reader.fetch_directory() == expected);
+  } while (conversion.wait_for(100ms) != std::future_status::ready);
+  conversion.get();
+  EXPECT_LT(client.read_value(kDirectoryKey).value.size(), 100U);
+
+  const std::function<void(FleetDirectory&)> changes[] = {
+      [](FleetDirectory& entries) { entries.nodes.at("pair7-a").zone = "north"; },
+      [](FleetDirectory& entries) { entries.nodes.erase("pair8-c"); }};
+  for (const auto& change : changes) {
+    const std::int64_t revision = client.read_revision(kDirectoryKey);
+    change(expected);
+    writer.update_directory(change);
+    EXPECT_LE(client.read_range(kDirectoryKey, kDirectoryEndKey, revision + 1).size(), 2U);
+    EXPECT_TRUE(reader.fetch_directory() == expected);
+  }
+}
+
+TEST_F(EtcdClientTest, WatchEndsAtItsFirstEvent) {
+  const StoredValue stored = client.compare_and_swap("key", {}, "value");
+  const nlohmann::json watch{{"key", "a2V5"}, {"start_revision", stored.revision + 1}};
+  HttpRequest request =
+      make_etcd_request(client_port.get_address(), kEtcdWatchPath, {{"create_request", watch}}, {});
+  request.timeout = kTimeout;
+  HttpClient http_client;
+  std::future<HttpResult> result = http_client.send_request(request);
+  EXPECT_EQ(result.wait_for(100ms), std::future_status::timeout);
+  client.compare_and_swap("key", stored, "other");
+  EXPECT_THAT(result.get(), FieldsAre("", HasSubstr("events"), 200));
 }
 
 }  // namespace
