@@ -7,10 +7,13 @@
 #include <boost/range/adaptor/reversed.hpp>
 #include <iterator>
 #include <numeric>
+#include <ranges>
 #include <set>
 #include <stdexcept>
 
 #include "common/encoding.h"
+
+#include "txn/restore_point_label.h"
 
 namespace holdfast::archive {
 namespace {
@@ -101,12 +104,28 @@ struct PointLocation {
   friend auto operator<=>(const PointLocation&, const PointLocation&) = default;
 };
 
+// Returns nothing unless `name` is a restore point of a distributed database.
+std::optional<WallTime> find_named_time(const ArchivedPair& pair, const std::string& name) {
+  std::set<WallTime> times;
+  for (const Timeline& timeline : pair.timelines) {
+    for (const NamedPoint& point : timeline.list_named_points()) {
+      const auto label = RestorePointLabel::decode_label(point.label);
+      if (label.name == name && label.time) times.insert(*label.time);
+    }
+  }
+  if (times.empty()) return std::nullopt;
+  if (times.size() == 1) return *times.begin();
+  throw std::runtime_error(fmt::format(
+      "pair {} has several restore points {:?}; restore every pair with one --target-time of {}",
+      pair.name, name, fmt::join(times | std::views::transform(format_commit_time), ", ")));
+}
+
 PointLocation find_named_point(const ArchivedPair& pair, const std::string& name) {
   std::set<PointLocation> locations;
   std::vector<std::uint64_t> lsns;
   for (const Timeline& timeline : pair.timelines) {
     for (const NamedPoint& point : timeline.list_named_points()) {
-      if (point.name == name && locations.insert({&timeline, point.lsn}).second)
+      if (point.label == name && locations.insert({&timeline, point.lsn}).second)
         lsns.push_back(to_integer(point.lsn));
     }
   }
@@ -181,6 +200,8 @@ std::vector<RestorableInterval> list_restorable_intervals(const Timeline& timeli
 
 RestorePlan plan_restore(const ArchivedPair& pair, const RestoreTarget& target) {
   if (target.name) {
+    if (const std::optional<WallTime> time = find_named_time(pair, *target.name))
+      return plan_restore(pair, {std::min(*time, target.time.value_or(*time)), target.lsn});
     // On another timeline, the same LSN may follow other commits.
     const auto [timeline, lsn] = find_named_point(pair, *target.name);
     return plan_restore({pair.name, {*timeline}},

@@ -17,6 +17,7 @@
 #include "io/directory.h"
 #include "sql/types/datetime.h"
 #include "sql/types/pg_lsn.h"
+#include "txn/restore_point_label.h"
 
 namespace holdfast::cli {
 namespace {
@@ -163,8 +164,12 @@ bool print_intervals(const archive::ArchivedPair& pair) {
   fmt::print("pair {} (id {}) is {}\n{}", pair.name, pair.format_id(),
              lines.empty() ? "not restorable, for lack of a base backup" : "restorable", lines);
   for (const archive::Timeline& timeline : pair.timelines) {
-    for (const auto& [name, lsn] : timeline.list_named_points())
-      fmt::print("  restore point {:?} at LSN {}\n", name, to_integer(lsn));
+    for (const auto& [label, lsn] : timeline.list_named_points()) {
+      const auto [name, time] = RestorePointLabel::decode_label(label);
+      fmt::print(
+          "  restore point {:?} at {}\n", name,
+          time ? archive::format_commit_time(*time) : fmt::format("LSN {}", to_integer(lsn)));
+    }
   }
   return !lines.empty();
 }

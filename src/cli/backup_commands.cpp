@@ -8,10 +8,14 @@
 
 #include <algorithm>
 #include <fstream>
+#include <future>
 #include <iostream>
 #include <thread>
 
 #include "cli/admin_command.h"
+#include "cli/admin_session.h"
+#include "cli/common_end_time.h"
+#include "cli/database_commands.h"
 #include "cli/option_builders.h"
 #include "cli/option_values.h"
 #include "cli/pair_access.h"
@@ -35,11 +39,16 @@ struct BackupCommand {
   std::string pair_name;
   std::string node_name;  // Empty: the best follower.
   fs::path output_path;
+  std::string database_name;  // Empty for the backup of one pair.
+  std::string user = "holdfast";
+  SecretRing password;
+  CommonEndTime* end_time = nullptr;
 };
 
 struct BackupOrigin {
   Voter node;
   Lsn min_published_lsn{};
+  CommonEndTime* end_time = nullptr;
 };
 
 using BackupConsumer = std::function<BackupSummary(BackupReader&, const std::function<void()>&)>;
@@ -108,7 +117,7 @@ std::vector<BackupOrigin> list_origins(PairAccess& pair, const BackupCommand& co
   for (const std::string& node_name :
        command.node_name.empty() ? rank_source_nodes(primary) : std::vector{command.node_name}) {
     if (const Voter* voter = primary.record->find_voter(node_name))
-      origins.push_back({*voter, primary.published_lsn});
+      origins.push_back({*voter, primary.published_lsn, command.end_time});
   }
   return origins;
 }
@@ -117,7 +126,9 @@ std::vector<BackupOrigin> list_origins(PairAccess& pair, const BackupCommand& co
 bool download_backup(PairAccess& pair, const BackupOrigin& origin, const FileDescriptor& output,
                      const fs::path& output_path) {
   BackupRequest request{.backup_id = SystemRandom().generate_value<BackupId>(),
-                        .min_published_lsn = origin.min_published_lsn};
+                        .min_published_lsn = origin.min_published_lsn,
+                        .has_end_time = origin.end_time != nullptr};
+  if (request.has_end_time) origin.end_time->start_backup(pair.get_id());
   ProgressPrinter progress("copying from node " + origin.node.node_name);
   auto progress_time = std::chrono::steady_clock::now();
   for (bool is_complete = false; !is_complete;) {
@@ -142,7 +153,10 @@ bool download_backup(PairAccess& pair, const BackupOrigin& origin, const FileDes
     }
     request.offset += piece.bytes.size();
     is_complete = piece.is_last;
-    if (!piece.bytes.empty()) progress_time = std::chrono::steady_clock::now();
+    if (piece.awaits_end_time && origin.end_time != nullptr)
+      request.end_time = origin.end_time->poll_time(pair.get_id());
+    if (!piece.bytes.empty() || piece.awaits_end_time)
+      progress_time = std::chrono::steady_clock::now();
     progress.report_progress(request.offset, piece.estimated_total_size);
   }
   progress.report_completion(request.offset);
@@ -200,6 +214,55 @@ void run_backup(const AdminOptions& options, const BackupCommand& command) {
   fmt::print("{} holds {}\n", command.output_path.string(), describe_backup(summary));
 }
 
+// Writes PAIR.backup for each pair into a new directory.
+void run_database_backup(const AdminOptions& options, const BackupCommand& command) {
+  if (!command.pair_name.empty() || !command.node_name.empty() || command.output_path == "-" ||
+      command.password.get_current().empty()) {
+    throw std::runtime_error(
+        "--database needs --password-file, and excludes --pair, --node and --output -");
+  }
+  FleetClient fleet = create_fleet_client(options);
+  const FleetDirectory& directory = fleet.fetch_directory();
+  const std::vector<PairId> pair_ids =
+      get_database(directory, command.database_name).list_active_pairs();
+  AdminSession session(options, directory, command.database_name);
+  session.log_in(command.user, command.password.get_current());
+  CommonEndTime end_time(pair_ids.size(), [&] {
+    session.log_in(command.user, command.password.get_current());
+    return WallTime(Duration(std::stoll(session.run_query(
+        "SELECT (extract(epoch FROM holdfast_create_restore_time()) * 1000000)::bigint"))));
+  });
+
+  const fs::path output_directory = fs::absolute(command.output_path / "").parent_path();
+  const fs::path partial_directory = output_directory.string() + kPartialSuffix;
+  for (const fs::path& path : {output_directory, partial_directory}) {
+    if (fs::exists(path)) throw std::runtime_error(path.string() + " exists already");
+  }
+  create_private_directory(partial_directory);
+  const auto remove_partial_directory = absl::MakeCleanup([&] {
+    std::error_code ignored;
+    fs::remove_all(partial_directory, ignored);
+  });
+  const auto back_up_pair = [&](PairId pair_id) {
+    try {
+      run_backup(options,
+                 {.pair_name = format_pair_id(pair_id),
+                  .output_path = partial_directory / (directory.pairs.at(pair_id).name + ".backup"),
+                  .end_time = &end_time});
+    } catch (const std::exception&) {
+      if (end_time.abandon_backups()) throw;
+    }
+  };
+  std::vector<std::future<void>> backups;
+  backups.reserve(pair_ids.size());
+  for (const PairId pair_id : pair_ids)
+    backups.push_back(std::async(std::launch::async, back_up_pair, pair_id));
+  for (std::future<void>& backup : backups) backup.get();
+  fs::rename(partial_directory, output_directory);
+  sync_path(output_directory.parent_path());
+  fmt::print("{} holds database {}\n", output_directory.string(), command.database_name);
+}
+
 BackupSummary restore_files(const fs::path& directory, BackupReader& reader,
                             const std::function<void()>& on_progress) {
   SystemEventLoop loop;
@@ -220,8 +283,9 @@ BackupSummary restore_files(const fs::path& directory, BackupReader& reader,
   return summary;
 }
 
-void create_node_directory(const std::function<BackupSummary(const BackupConsumer&)>& read_input,
-                           const fs::path& node_directory) {
+BackupSummary create_node_directory(
+    const std::function<BackupSummary(const BackupConsumer&)>& read_input,
+    const fs::path& node_directory) {
   fs::path directory = fs::weakly_canonical(fs::absolute(node_directory));
   if (!directory.has_filename()) directory = directory.parent_path();
   // A node of the pool may be an arbiter of other pairs, and keeps those votes.
@@ -253,6 +317,7 @@ void create_node_directory(const std::function<BackupSummary(const BackupConsume
   fs::rename(partial_directory, directory);
   sync_path(directory.parent_path());
   fmt::print(stderr, "restored {}\n", describe_backup(summary));
+  return summary;
 }
 
 }  // namespace
@@ -262,8 +327,9 @@ BackupHeader read_backup_header(const fs::path& path) {
       path, [](BackupReader& reader) { return std::get<BackupHeader>(reader.read_record()); });
 }
 
-void restore_node_directory(const fs::path& input_path, const fs::path& node_directory) {
-  create_node_directory(std::bind_front(read_backup_file, input_path, "restoring"), node_directory);
+BackupSummary restore_node_directory(const fs::path& input_path, const fs::path& node_directory) {
+  return create_node_directory(std::bind_front(read_backup_file, input_path, "restoring"),
+                               node_directory);
 }
 
 void restore_node_directory(std::istream& input, const fs::path& node_directory) {
@@ -274,6 +340,9 @@ void restore_node_directory(std::istream& input, const fs::path& node_directory)
 
 void add_backup_commands(CLI::App& parent) {
   const auto backup = std::make_shared<BackupCommand>();
+  std::vector<OptionDefinition> login_options =
+      define_login_options(backup->user, backup->password);
+  for (OptionDefinition& option : login_options) option.is_required = false;
   add_admin_command(
       parent, "backup", "Write a consistent backup of a running pair to a file",
       {mark_required(define_path(
@@ -282,8 +351,14 @@ void add_backup_commands(CLI::App& parent) {
        define_pair_option(backup->pair_name),
        define_name("node",
                    "The node to read from (default: a spare, else the standby, else the primary)",
-                   backup->node_name)},
-      [backup](const AdminOptions& options) { run_backup(options, *backup); });
+                   backup->node_name),
+       define_name("database", "Back up every pair of this database to the new directory --output",
+                   backup->database_name),
+       login_options.at(0), login_options.at(1)},
+      [backup](const AdminOptions& options) {
+        backup->database_name.empty() ? run_backup(options, *backup)
+                                      : run_database_backup(options, *backup);
+      });
 
   const auto input_path = std::make_shared<fs::path>();
   const OptionDefinition input_option =

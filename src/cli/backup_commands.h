@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <istream>
 
-#include "replication/backup_format.h"
+#include "replication/backup_restore.h"
 
 namespace holdfast::cli {
 
@@ -16,8 +16,8 @@ BackupHeader read_backup_header(const std::filesystem::path& path);
 
 // Atomically creates `node_directory` from the backup in `input_path`. Throws std::runtime_error,
 // and creates nothing, if the backup is invalid or the directory is not empty.
-void restore_node_directory(const std::filesystem::path& input_path,
-                            const std::filesystem::path& node_directory);
+BackupSummary restore_node_directory(const std::filesystem::path& input_path,
+                                     const std::filesystem::path& node_directory);
 void restore_node_directory(std::istream& input, const std::filesystem::path& node_directory);
 
 }  // namespace holdfast::cli

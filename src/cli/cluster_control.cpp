@@ -158,9 +158,10 @@ void create_cluster(const ClusterLayout& layout, const std::filesystem::path& di
     return layout.create_files(&source);
   }
   if (flags.backups.empty() && flags.archive_location.url.empty()) return layout.create_files();
-  if (!flags.database_name.empty() && (!flags.restore_target.time || flags.restore_target.lsn)) {
+  if (!flags.database_name.empty() && flags.backups.empty() &&
+      (!flags.restore_target.has_limit() || flags.restore_target.lsn)) {
     throw std::runtime_error(
-        "restoring a distributed database needs --from-archive and --target-time, "
+        "restoring a distributed database needs --target-time or --target-name, "
         "because the pairs must stand at one point in time");
   }
   std::vector<std::string> pair_names;
@@ -174,8 +175,12 @@ void create_cluster(const ClusterLayout& layout, const std::filesystem::path& di
   remove_staging_directory();
   const auto cleanup = absl::MakeCleanup(remove_staging_directory);
   if (flags.archive_location.url.empty()) {
+    std::set<WallTime> times;
     for (const auto& [pair_name, path] : assign_backups(flags.backups, pair_names)) {
-      restore_node_directory(path, staging_directory / pair_name);
+      times.insert(restore_node_directory(path, staging_directory / pair_name).trailer.time);
+      if (!flags.database_name.empty() && times.size() > 1)
+        throw std::runtime_error(
+            "restoring a distributed database needs the files of one `holdfast backup --database`");
     }
   } else {
     for (const auto& [pair_name, source] : assign_archived_pairs(
@@ -450,9 +455,10 @@ ClusterStatus wait_until_ready(const ClusterLayout& layout,
 }
 
 void create_cluster_database(const ClusterLayout& layout, const ClusterStartFlags& flags) {
-  DatabaseCreation creation{.name = flags.database_name,
-                            .password = read_secret_file(layout.get_password_path(), 1).front(),
-                            .is_restored = flags.restore_target.time.has_value()};
+  DatabaseCreation creation{
+      .name = flags.database_name,
+      .password = read_secret_file(layout.get_password_path(), 1).front(),
+      .is_restored = flags.restore_target.has_limit() || !flags.backups.empty()};
   for (const PairLayout& pair : layout.get_pairs()) creation.pair_names.push_back(pair.name);
   create_database(read_admin_options(layout), creation);
 }

@@ -82,6 +82,12 @@ std::vector<OptionDefinition> define_login_options(std::string& user, SecretRing
           define_secret("password_file", "that user's password", password, 1)};
 }
 
+const DirectoryDatabase& get_database(const FleetDirectory& directory, const std::string& name) {
+  if (directory.list_databases().contains(name)) return directory.databases.at(name);
+  throw std::runtime_error(
+      fmt::format("database \"{}\" does not exist; see holdfast database list", name));
+}
+
 std::string format_pair_ids(const std::vector<PairId>& pair_ids) {
   const auto to_bigint = [](PairId pair_id) { return static_cast<std::int64_t>(pair_id); };
   return fmt::format("'{{{}}}'", fmt::join(pair_ids | std::views::transform(to_bigint), ","));
@@ -123,7 +129,7 @@ void add_database_commands(CLI::App& parent) {
       database, "create", "Join new pairs into one database", std::move(definitions),
       [creation](const AdminOptions& options) { create_database(options, *creation); });
   create.add_flag("--restored", creation->is_restored,
-                  "The pairs hold a database that was restored with one --target-time");
+                  "The pairs hold a database that was restored to one point in time");
   create.add_option("NAME", creation->name, "Name of the database")->required();
   add_admin_command(database, "list", "List the pairs of each database", {}, list_databases);
   add_shard_commands(parent, database);

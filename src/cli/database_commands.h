@@ -11,6 +11,9 @@ namespace holdfast::cli {
 // Returns the options --user and --password-file.
 std::vector<OptionDefinition> define_login_options(std::string& user, SecretRing& password);
 
+// Throws std::runtime_error if there is no such database.
+const DirectoryDatabase& get_database(const FleetDirectory& directory, const std::string& name);
+
 // Returns an SQL literal of type bigint[].
 std::string format_pair_ids(const std::vector<PairId>& pair_ids);
 

@@ -44,10 +44,7 @@ class ShardAdministrator {
       : admin_options_(admin_options),
         options_(options),
         fleet_(create_fleet_client(admin_options)) {
-    if (!fleet_.fetch_directory().list_databases().contains(options.database_name)) {
-      throw std::runtime_error(fmt::format(
-          "database \"{}\" does not exist; see holdfast database list", options.database_name));
-    }
+    get_database(fleet_.fetch_directory(), options.database_name);
   }
 
   void list_shards() {

@@ -20,11 +20,16 @@ struct BackupRequest {
   BackupId backup_id{};  // Random.
   std::uint64_t offset = 0;
   Lsn min_published_lsn{};  // The backup must hold the commits up to here.
+  // The backup waits after its checkpoint, and then ends at `end_time`. That must follow every
+  // timestamp that the pair had used when BackupPiece::awaits_end_time was set.
+  bool has_end_time = false;
+  std::optional<WallTime> end_time;
 };
 
 struct BackupPiece {
   std::string bytes;  // May be empty, if the node is still waiting for something.
   std::uint64_t estimated_total_size = 0;
+  bool awaits_end_time = false;
   bool is_last = false;
   Lsn published_lsn{};  // Only in the last piece: the backup holds the commits up to here.
 };
@@ -36,7 +41,7 @@ struct CommitPoint {
 
 // A call to pg_create_restore_point().
 struct NamedPoint {
-  std::string name;
+  std::string label;  // See RestorePointLabel.
   Lsn lsn{};
 };
 

@@ -46,10 +46,10 @@ BackupPiece StreamSource::take_backup_piece(const BackupRequest& request) {
     }
     if (data_.get_state() == nullptr) throw std::runtime_error("it has not replayed its WAL yet");
     context_.logger.info("sending a backup");
-    backups_.try_emplace(request.backup_id, context_, data_, request.min_published_lsn,
+    backups_.try_emplace(request.backup_id, context_, data_, request,
                          context_.options.wal_retention_size * kTransferRetentionFactor);
   }
-  return backups_.at(request.backup_id).take_piece(request.offset);
+  return backups_.at(request.backup_id).take_piece(request);
 }
 
 std::optional<LogPiece> StreamSource::take_log_piece(const LogRequest& request) {

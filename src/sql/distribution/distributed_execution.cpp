@@ -7,6 +7,7 @@
 #include "sql/distribution/distributed_tables.h"
 #include "sql/distribution/map_changes.h"
 #include "sql/distribution/pair_changes.h"
+#include "sql/distribution/restore_points.h"
 #include "sql/distribution/row_forwarding.h"
 #include "sql/distribution/shard_move.h"
 #include "sql/types/storage_encoding.h"
@@ -201,6 +202,9 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
       },
       [&](const RowBatch& batch) {
         access.run_on_write_thread([&] { apply_row_batch(batch, context, result); });
+      },
+      [&](const ClockRead& read) {
+        result.clock_time = access.run_on_write_thread([&] { return read_clock(read, context); });
       },
       [&](const SequenceRead& read) {
         result.sequence = {read.sequence_id, read_sequence_position(read.sequence_id, context)};

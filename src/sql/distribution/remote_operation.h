@@ -71,6 +71,16 @@ struct SequenceRead {
   ObjectId sequence_id{};
 };
 
+// See restore_points.h for these two.
+struct ClockRead {
+  WallTime origin_time;
+};
+
+struct ClockAdvance {
+  WallTime time;
+  std::optional<std::string> name;
+};
+
 // The remaining operations change the shard map; see map_changes.h.
 
 struct MapReplacement {
@@ -123,13 +133,14 @@ struct SequenceAdvance {
 
 using RemoteOperation =
     std::variant<RowBatch, RepeatedStatement, TableDistribution, SequenceAssignment, SequenceRead,
-                 MapReplacement, ShardReservation, MovedRows, ShardTransfer, PairListLock,
-                 CopiedEntries, PairCopy, SequenceAdvance>;
+                 ClockRead, ClockAdvance, MapReplacement, ShardReservation, MovedRows,
+                 ShardTransfer, PairListLock, CopiedEntries, PairCopy, SequenceAdvance>;
 
 struct OperationResult {
   std::uint64_t row_count = 0;  // What a RepeatedStatement adds to the count of its command tag.
   std::vector<std::string> fragment_rows;      // See SplitPlan::run_fragments().
   std::optional<SequenceAssignment> sequence;  // Answers a SequenceRead.
+  std::optional<WallTime> clock_time;          // Answers a ClockRead.
   // The new rows of shards that have left the pair by `map_version`. The origin routes them again.
   std::vector<RowBatch> returned_batches;
   std::uint64_t map_version = 0;

@@ -5,9 +5,11 @@
 #include <string>
 
 #include "sql/catalog/authorizer.h"
+#include "sql/distribution/restore_points.h"
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
 #include "sql/node_services.h"
+#include "sql/types/datetime.h"
 #include "sql/types/numeric.h"
 #include "sql/types/pg_lsn.h"
 #include "sql/types/type_info.h"
@@ -34,8 +36,16 @@ Value create_restore_point(std::string_view name, const CallContext& context) {
     throw_formatted_error(sqlstate::kInvalidParameterValue,
                           "value too long for restore point (maximum {} characters)", kMaxNameSize);
   }
-  return make_lsn_value(
-      get_frame_end_position(context.execution->session.create_restore_point(name)));
+  if (context.execution->distribution == nullptr)
+    return make_lsn_value(
+        get_frame_end_position(context.execution->session.create_restore_point(name)));
+  choose_restore_time(std::string(name), *context.execution);
+  return get_current_lsn(context);
+}
+
+std::int64_t create_restore_time(const CallContext& context) {
+  check_administrator(context, "holdfast_create_restore_time");
+  return convert_wall_time_to_timestamp(choose_restore_time(std::nullopt, *context.execution));
 }
 
 bool reload_configuration(const CallContext& context) {
@@ -75,6 +85,8 @@ void add_administration_functions(FunctionBuilder& builder) {
   for (const char* name :
        {"pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_current_wal_insert_lsn"})
     builder.add_function(name, {}, kPgLsn, call_adapted<get_current_lsn>, kVolatile);
+  builder.add_function("holdfast_create_restore_time", {}, kTimestampTz,
+                       call_adapted<create_restore_time>, kVolatile);
   builder.add_function("pg_create_restore_point", {kText}, kPgLsn,
                        call_adapted<create_restore_point>, kVolatile);
   builder.add_function("pg_reload_conf", {}, kBool, call_adapted<reload_configuration>, kVolatile);
