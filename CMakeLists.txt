@@ -39,7 +39,8 @@ include(cmake/targets.cmake)
 
 # Each library depends only on libraries that precede it in this list.
 foreach(directory common io protocol client distributed fleet coordination gateway stream storage txn
-                  sql routines logical session request engine replication failover archive node bench cli)
+                  sql routines logical session request engine replication failover archive subscriber
+                  node bench cli)
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(packaging)

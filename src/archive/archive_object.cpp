@@ -1,13 +1,10 @@
 #include "archive/archive_object.h"
 
-#include <openssl/evp.h>
-#include <openssl/rand.h>
 #include <zstd.h>
-
-#include <memory>
 
 #include "common/check.h"
 #include "common/encoding.h"
+#include "protocol/cipher.h"
 #include "protocol/digest.h"
 #include "storage/checksum.h"
 #include "storage/page.h"
@@ -20,8 +17,6 @@ constexpr std::string_view kPlainPreamble("HOLDARCH\1\0\0\0", 12);
 constexpr std::string_view kEncryptedPreamble("HOLDARCH\1\0\1\0", 12);
 constexpr int kCompressionLevel = 1;
 constexpr std::uint64_t kMaxBlockSize = std::uint64_t{1} << 30;
-constexpr std::size_t kNonceSize = 12;
-constexpr std::size_t kTagSize = 16;
 
 struct BlockPrefix {
   std::uint64_t stored_size;
@@ -33,29 +28,6 @@ std::string make_block_name(ObjectIdentity identity, std::string_view kind) {
   return std::string(identity.key).append(" ").append(kind);
 }
 
-unsigned char* get_bytes(std::string& text) {
-  return reinterpret_cast<unsigned char*>(text.data());
-}
-
-// Runs AES-256-GCM in place on `block`, which is a nonce, the text and a tag. Returns false if
-// decryption finds another tag.
-bool apply_cipher(std::string cipher_key, std::string& block, bool is_encryption) {
-  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> owner(EVP_CIPHER_CTX_new(),
-                                                                              EVP_CIPHER_CTX_free);
-  EVP_CIPHER_CTX* context = owner.get();
-  unsigned char* text = get_bytes(block) + kNonceSize;
-  const auto size = static_cast<int>(block.size() - kNonceSize - kTagSize);
-  int output_size = 0;
-  return EVP_CipherInit(context, EVP_aes_256_gcm(), get_bytes(cipher_key), get_bytes(block),
-                        is_encryption ? 1 : 0) == 1 &&
-         EVP_CipherUpdate(context, text, &output_size, text, size) == 1 &&
-         (is_encryption ||
-          EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_SET_TAG, kTagSize, text + size) == 1) &&
-         EVP_CipherFinal_ex(context, text + size, &output_size) == 1 &&
-         (!is_encryption ||
-          EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_GET_TAG, kTagSize, text + size) == 1);
-}
-
 void append_block(std::string& object, ObjectIdentity identity, std::string_view kind,
                   std::string_view bytes) {
   HOLDFAST_CHECK(bytes.size() <= kMaxBlockSize);
@@ -65,13 +37,8 @@ void append_block(std::string& object, ObjectIdentity identity, std::string_view
       ZSTD_compress(block.data(), block.size(), bytes.data(), bytes.size(), kCompressionLevel);
   if (ZSTD_isError(size) != 0) throw std::runtime_error(ZSTD_getErrorName(size));
   block.resize(size);
-  if (!identity.secret.empty()) {
-    block.insert(0, kNonceSize, '\0').append(kTagSize, '\0');
-    if (RAND_bytes(get_bytes(block), kNonceSize) != 1 ||
-        !apply_cipher(compute_hmac(identity.secret, name), block, /*is_encryption=*/true)) {
-      throw std::runtime_error("cannot encrypt " + name);
-    }
-  }
+  if (!identity.secret.empty())
+    block = encrypt_block(compute_hmac(identity.secret, name), std::move(block));
   const BlockPrefix prefix{block.size(),
                            storage::compute_checksum(block, storage::compute_checksum(name, 0))};
   object.append(storage::get_object_bytes(prefix)).append(block);
@@ -103,13 +70,9 @@ std::string take_block(std::string_view& input, ObjectIdentity identity, std::st
     throw DecodeError("a checksum does not match");
   }
   if (identity.secret.empty()) return decompress_block(block);
-  std::string text(block);
-  if (text.size() < kNonceSize + kTagSize || text.size() >= 2 * kMaxBlockSize ||
-      !apply_cipher(compute_hmac(identity.secret, name), text, /*is_encryption=*/false)) {
-    throw DecodeError("it was encrypted with another key, or is forged");
-  }
-  return decompress_block(
-      std::string_view(text).substr(kNonceSize, text.size() - kNonceSize - kTagSize));
+  const auto text = decrypt_block(compute_hmac(identity.secret, name), std::string(block));
+  if (!text) throw DecodeError("it was encrypted with another key, or is forged");
+  return decompress_block(*text);
 }
 
 std::string take_header(std::string_view& input, ObjectIdentity identity) {

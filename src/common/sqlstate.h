@@ -22,6 +22,7 @@ inline constexpr SqlState kWarning{"01000"};
 inline constexpr SqlState kConnectionException{"08000"};
 inline constexpr SqlState kConnectionDoesNotExist{"08003"};
 inline constexpr SqlState kSqlserverRejectedEstablishmentOfSqlconnection{"08004"};
+inline constexpr SqlState kConnectionFailure{"08006"};
 inline constexpr SqlState kTransactionResolutionUnknown{"08007"};
 inline constexpr SqlState kProtocolViolation{"08P01"};
 inline constexpr SqlState kFeatureNotSupported{"0A000"};

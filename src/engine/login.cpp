@@ -8,6 +8,7 @@
 #include "request/portable_state.h"
 #include "session/setting_definitions.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/subscription_host.h"
 #include "sql/types/utf8.h"
 
 namespace holdfast {
@@ -31,6 +32,17 @@ bool parse_replication_mode(const std::string& value, const sql::RoleDefinition&
   if (!is_requested) throw_invalid_setting("replication", value);
   if (*is_requested) throw_unsupported("a physical replication connection");
   return false;
+}
+
+void assume_subscription_role(Session& session, const std::string& value, const LoginRole& role) {
+  const std::size_t id_size = value.find(' ');
+  std::uint32_t id = 0;
+  if (role.definition.id != sql::kInitialRoleId || !absl::SimpleAtoi(value.substr(0, id_size), &id))
+    throw_invalid_setting(sql::kSubscriptionRoleParameter, value);
+  SessionIdentity& identity = session.identity.edit();
+  identity.is_subscription_worker = true;
+  identity.role_id = sql::RoleId{id};
+  identity.user_name = value.substr(id_size + 1);
 }
 
 // Returns false if `name` is not a part of the application's address.
@@ -110,6 +122,8 @@ void initialize_session(Session& session, ClientId client_id, const OpenRequest&
   for (const auto& [name, value] : request.parameters) {
     if (name == "replication") {
       session.identity.edit().is_replication = parse_replication_mode(value, role.definition);
+    } else if (name == sql::kSubscriptionRoleParameter) {
+      assume_subscription_role(session, value, role);
     } else if (name != "options" && name != kDatabaseParameter && name != kTicketParameter &&
                name != kSponsorParameter &&
                !set_address_part(session.identity.edit(), name, value)) {

@@ -182,6 +182,12 @@ void ReplicationSteps::end_stream() {
   });
 }
 
+sql::ReplicationRole StatementScope::get_replication_role() const {
+  using enum sql::ReplicationRole;
+  if (!get_present_settings().get_parsed_values().is_replica) return kOrigin;
+  return session_.identity->is_subscription_worker ? kSubscription : kReplica;
+}
+
 std::uint64_t StatementScope::get_step_hash() const {
   const RequestProgress& progress = *session_.progress;
   return storage::compute_checksum(encode_value(std::array<std::uint64_t, 5>{

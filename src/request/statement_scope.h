@@ -90,6 +90,8 @@ class StatementScope final : private sql::SessionServices {
   void send_notice(std::string_view severity, const SqlError& notice) override;
 
   // Defined in replication_steps.cpp.
+  sql::ReplicationRole get_replication_role() const override;
+  bool is_step_repeated() const override { return session_.attempt.is_resumed(); }
   std::uint64_t get_step_hash() const override;
   LogPosition advance_slot(const std::string& name, LogPosition position) override;
   std::string export_snapshot() const override;

@@ -41,6 +41,7 @@ struct SessionIdentity {
   std::optional<sql::DatabaseMember> database;  // Present if the pair is part of a distributed one.
   bool is_routed = false;                       // The client is a RoutedSession.
   bool is_replication = false;                  // The client has asked for replication=database.
+  bool is_subscription_worker = false;
   bool has_ticket = false;  // It was opened without a password, for an established connection.
 };
 

@@ -114,6 +114,12 @@ OptionalText normalize_interval_style(std::string_view value) {
   return style == "postgres" || style == "iso_8601" ? OptionalText(style) : std::nullopt;
 }
 
+OptionalText normalize_replication_role(std::string_view value) {
+  const std::string role = convert_to_lowercase(value);
+  return role == "origin" || role == "replica" || role == "local" ? OptionalText(role)
+                                                                  : std::nullopt;
+}
+
 OptionalText normalize_search_path(std::string_view value) {
   return sql::parse_identifier_list(value, ',') ? OptionalText(value) : std::nullopt;
 }
@@ -192,6 +198,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"server_version", "15.0 (Holdfast)", nullptr, true},
     {"server_version_num", "150000", nullptr},
     {"session_authorization", "", accept_any_text},
+    {"session_replication_role", "origin", normalize_replication_role, false, true},
     {"standard_conforming_strings", kOn, require_value<kOn>, true},
     {"statement_timeout", "0", normalize_duration},
     {"TimeZone", "UTC", normalize_time_zone, true},

@@ -245,6 +245,7 @@ const ParsedSettings& Settings::get_parsed_values() const {
             *parse_boolean_setting(get_value("default_transaction_read_only")),
         .is_deferrable_by_default =
             *parse_boolean_setting(get_value("default_transaction_deferrable")),
+        .is_replica = get_value("session_replication_role") == "replica",
         .search_path = get_value("search_path"),
         .has_other_role =
             get_value(sql::kRoleSetting) != "none" || !get_value(sql::kSessionUserSetting).empty()};

@@ -55,6 +55,7 @@ struct ParsedSettings {
   sql::IsolationLevel default_isolation_level;
   bool is_read_only_by_default;
   bool is_deferrable_by_default;
+  bool is_replica;  // session_replication_role.
   std::string search_path;
   bool has_other_role;  // SET ROLE or SET SESSION AUTHORIZATION is in effect.
 };

@@ -15,6 +15,7 @@
 #include "common/sql_error.h"
 #include "sql/privilege.h"
 #include "sql/session_command.h"
+#include "sql/trigger_kinds.h"
 #include "sql/types/ascii.h"
 #include "txn/data_access.h"
 #include "txn/log_position.h"
@@ -152,6 +153,11 @@ class SessionServices {
   virtual Lsn create_restore_point(std::string_view /*name*/) {
     throw_unsupported("a restore point outside a session");
   }
+  [[nodiscard]] virtual ReplicationRole get_replication_role() const {
+    return ReplicationRole::kOrigin;
+  }
+  // Returns whether an earlier primary may have run a part of the step.
+  [[nodiscard]] virtual bool is_step_repeated() const { return false; }
   // Identifies the running step, also when it runs again after a takeover.
   [[nodiscard]] virtual std::uint64_t get_step_hash() const {
     throw_unsupported("a replication slot outside a session");

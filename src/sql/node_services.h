@@ -2,12 +2,17 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "common/event_loop.h"
 #include "common/ids.h"
 
 namespace holdfast {
+
+namespace sql {
+class SubscriptionHost;
+}
 
 // What one node has seen of its pair's archive.
 struct ArchiverStatistics {
@@ -27,6 +32,7 @@ struct ArchiverStatistics {
 // What SQL needs from the node's process. The functions are thread-safe.
 struct NodeServices {
   std::function<ArchiverStatistics()> get_archiver_statistics = [] { return ArchiverStatistics(); };
+  std::shared_ptr<sql::SubscriptionHost> subscription_host;  // Null without a real network.
   // Returns whether the process has been asked to reload its configuration.
   std::function<bool()> request_reload = [] { return false; };
 };

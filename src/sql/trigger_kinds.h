@@ -9,7 +9,6 @@ namespace holdfast::sql {
 
 enum class TriggerEvent : std::uint8_t { kInsert = 4, kDelete = 8, kUpdate = 16, kTruncate = 32 };
 enum class TriggerTiming : std::uint8_t { kAfter = 0, kBefore = 2, kInsteadOf = 64 };
-// A session is never a replica, so kReplica disables a trigger.
 enum class TriggerState : std::uint8_t {
   kEnabled = 'O',
   kDisabled = 'D',
@@ -23,6 +22,16 @@ enum class PolicyCommand : std::uint8_t {
   kUpdate = 'w',
   kDelete = 'd'
 };
+
+// Selects the triggers that fire. Only kOrigin enforces foreign keys. The worker of a subscription
+// is a replica whose row changes fire no statement triggers.
+enum class ReplicationRole : std::uint8_t { kOrigin, kReplica, kSubscription };
+
+constexpr bool is_trigger_enabled(TriggerState state, ReplicationRole role) {
+  return state == TriggerState::kAlways ||
+         state ==
+             (role == ReplicationRole::kOrigin ? TriggerState::kEnabled : TriggerState::kReplica);
+}
 
 constexpr std::string_view get_event_name(TriggerEvent event) {
   switch (event) {

@@ -13,6 +13,18 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
 constexpr Duration kDroppedSlotLifetime = std::chrono::minutes(1);
 
+bool has_other_owner(const ReplicationSlot& slot, SessionId session_id) {
+  return slot.owner_id != SessionId{} && slot.owner_id != session_id;
+}
+
+[[noreturn]] void throw_active_slot(std::string_view name, SessionId owner_id) {
+  throw_sql_error(
+      sqlstate::kObjectInUse,
+      fmt::format("replication slot \"{}\" is active for PID {}", name, to_integer(owner_id)));
+}
+
+}  // namespace
+
 void check_slot_name(const std::string& name) {
   constexpr std::size_t kMaxNameSize = 63;
   if (name.size() > kMaxNameSize) {
@@ -26,18 +38,6 @@ void check_slot_name(const std::string& name) {
                         .hint = "Use lower case letters, digits and underscores."});
   }
 }
-
-bool has_other_owner(const ReplicationSlot& slot, SessionId session_id) {
-  return slot.owner_id != SessionId{} && slot.owner_id != session_id;
-}
-
-[[noreturn]] void throw_active_slot(std::string_view name, SessionId owner_id) {
-  throw_sql_error(
-      sqlstate::kObjectInUse,
-      fmt::format("replication slot \"{}\" is active for PID {}", name, to_integer(owner_id)));
-}
-
-}  // namespace
 
 SlotManager::SlotManager(Resources resources) : resources_(std::move(resources)) {
   resources_.transactions.slots = this;

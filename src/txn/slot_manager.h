@@ -11,6 +11,9 @@
 
 namespace holdfast {
 
+// Throws 42602 or 42622.
+void check_slot_name(const std::string& name);
+
 // What the owner of a slot keeps on the write thread between two of its calls.
 class SlotReader {
  public:

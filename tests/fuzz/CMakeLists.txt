@@ -1,7 +1,8 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(holdfast_fuzz_targets STATIC ${sources} ../unit/engine/engine_pair.cpp)
 target_link_libraries(holdfast_fuzz_targets PUBLIC holdfast_test_support holdfast_engine
-                                                   holdfast_archive holdfast_fleet holdfast_gateway)
+                                                   holdfast_archive holdfast_fleet holdfast_gateway
+                                                   holdfast_subscriber)
 target_compile_definitions(holdfast_fuzz_targets PRIVATE
                            HOLDFAST_FUZZ_SEED_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/seeds")
 

@@ -12,7 +12,7 @@ const std::vector<FuzzTarget>& get_all_targets() {
     std::vector<FuzzTarget> targets;
     for (const auto& group : {make_protocol_targets(), make_storage_targets(), make_value_targets(),
                               make_tree_targets(), make_catalog_targets(), make_engine_targets(),
-                              make_mirror_targets()}) {
+                              make_mirror_targets(), make_logical_targets()}) {
       targets.insert(targets.end(), group.begin(), group.end());
     }
     return targets;

@@ -1,9 +1,7 @@
 """Compares the messages of pgoutput with those of PostgreSQL."""
 
-from pathlib import Path
-
 import psycopg
-from change_stream import ChangeStream
+from change_stream import ChangeStream, run_lines
 
 STREAM_OPTIONS = [
     {"publications": "everything"},
@@ -12,17 +10,6 @@ STREAM_OPTIONS = [
     {"publications": "finish,filtered,odd_days", "binary": "true"},
     {"publications": "finish,roots,odd_days,inserts"},
 ]
-
-
-def run_lines(connection, file_name):
-    """Return the lines that fail, each with its SQLSTATE."""
-    failures = []
-    for line in Path(__file__).with_name(file_name).read_text().splitlines():
-        try:
-            connection.execute(line)
-        except psycopg.Error as error:
-            failures.append((line, error.sqlstate))
-    return failures
 
 
 def record_streams(uri):

@@ -3,10 +3,9 @@
 import signal
 import subprocess
 
-import psycopg
 import psycopg2
 import pytest
-from change_stream import ChangeStream, open_replication_connection, parse_lsn
+from change_stream import ChangeStream, get_sqlstate, open_replication_connection, parse_lsn
 from history import REFUSAL_SQLSTATE
 from holdfast_tools.cluster import kill_serving_process, wait_until
 from node_tools import kill_and_restart, kill_nodes, list_all_nodes, measure_file_size
@@ -48,12 +47,6 @@ def write_unpublished_rows(connection, mebibyte_count):
     connection.execute("CREATE TABLE IF NOT EXISTS padding (bytes text); TRUNCATE padding")
     series = f"generate_series(1, {mebibyte_count * 1024})"
     connection.execute(f"INSERT INTO padding SELECT repeat('x', 1024) FROM {series}")
-
-
-def get_sqlstate(function, *arguments, **options):
-    with pytest.raises((psycopg.Error, psycopg2.Error)) as failure:
-        function(*arguments, **options)
-    return failure.value.diag.sqlstate
 
 
 def test_stream_continues_within_a_spilled_transaction(cluster, connection):

@@ -5,12 +5,31 @@ import struct
 import time
 from io import BytesIO
 
+import psycopg
 import psycopg2
 import psycopg2.extras
-from holdfast_tools.cluster import SLOWDOWN_FACTOR
+import pytest
+from holdfast_tools.cluster import REPOSITORY_ROOT, SLOWDOWN_FACTOR
 
 RECEIVE_TIMEOUT_S = 30 * SLOWDOWN_FACTOR
 FIRST_USER_OID = 16384
+
+
+def run_lines(connection, file_name):
+    """Return the lines that fail, each with its SQLSTATE."""
+    failures = []
+    for line in (REPOSITORY_ROOT / "tests/logical" / file_name).read_text().splitlines():
+        try:
+            connection.execute(line)
+        except psycopg.Error as error:
+            failures.append((line, error.sqlstate))
+    return failures
+
+
+def get_sqlstate(function, *arguments, **options):
+    with pytest.raises((psycopg.Error, psycopg2.Error)) as failure:
+        function(*arguments, **options)
+    return failure.value.diag.sqlstate
 
 
 def parse_lsn(text):

@@ -79,7 +79,7 @@ WritePlan bind_single_table(TablePtr table, const BindingContext& context) {
   plan.slot_count = static_cast<Slot>(state.statement.slots.size());
   plan.may_change_rows_early = std::ranges::any_of(plan.checks, &Expression::is_volatile);
   for (const TriggerDefinition& trigger : table->triggers) {
-    if (!trigger.is_enabled()) continue;
+    if (trigger.state == TriggerState::kDisabled) continue;
     plan.triggers.push_back({&trigger});
     plan.has_triggers = true;
     plan.may_change_rows_early |= trigger.timing == TriggerTiming::kBefore;

@@ -9,6 +9,7 @@
 #include "sql/catalog/publications.h"
 #include "sql/catalog/role_defaults.h"
 #include "sql/catalog/routine_definition.h"
+#include "sql/catalog/subscriptions.h"
 
 // Never change or reuse a number.
 namespace holdfast {
@@ -228,6 +229,7 @@ constexpr std::tuple kNumberedFields<TableDefinition>{
     Field{60, &TableDefinition::publications},
     Field{61, &TableDefinition::replica_identity},
     Field{62, &TableDefinition::replica_identity_index_id},
+    Field{63, &TableDefinition::is_being_populated},
 };
 
 template <>
@@ -342,6 +344,28 @@ constexpr std::tuple kNumberedFields<PublicationDefinition>{
     Field{5, &PublicationDefinition::events},
     Field{6, &PublicationDefinition::is_via_root},
     Field{7, &PublicationDefinition::comment},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<SubscriptionDefinition>{
+    Field{1, &SubscriptionDefinition::id},
+    Field{2, &SubscriptionDefinition::name},
+    Field{3, &SubscriptionDefinition::version},
+    Field{4, &SubscriptionDefinition::encrypted_connection},
+    Field{5, &SubscriptionDefinition::publications},
+    Field{6, &SubscriptionDefinition::slot_name},
+    Field{7, &SubscriptionDefinition::is_enabled},
+    Field{8, &SubscriptionDefinition::history_count},
+    Field{9, &SubscriptionDefinition::is_binary},
+    Field{10, &SubscriptionDefinition::is_disabled_on_error},
+    Field{11, &SubscriptionDefinition::skips_other_origins},
+    Field{12, &SubscriptionDefinition::runs_as_administrator},
+    Field{13, &SubscriptionDefinition::skipped_position},
+    Field{14, &SubscriptionDefinition::initial_position},
+    Field{15, &SubscriptionDefinition::progress_ids_by_table_id},
+    Field{16, &SubscriptionDefinition::comment},
+    Field{17, &SubscriptionDefinition::is_streaming},
+    Field{18, &SubscriptionDefinition::synchronous_commit},
 };
 
 template <>
@@ -462,6 +486,8 @@ template std::string encode_catalog_entry(const DefaultPrivileges&);
 template DefaultPrivileges decode_catalog_entry(std::string_view);
 template std::string encode_catalog_entry(const Publications&);
 template Publications decode_catalog_entry(std::string_view);
+template std::string encode_catalog_entry(const Subscriptions&);
+template Subscriptions decode_catalog_entry(std::string_view);
 template std::string encode_catalog_entry(const TableDescription&);
 template TableDescription decode_catalog_entry(std::string_view);
 

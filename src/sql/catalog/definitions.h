@@ -213,9 +213,6 @@ struct TriggerDefinition {
   [[nodiscard]] bool has_event(TriggerEvent event) const {
     return (events & to_integer(event)) != 0;
   }
-  [[nodiscard]] bool is_enabled() const {
-    return state == TriggerState::kEnabled || state == TriggerState::kAlways;
-  }
   [[nodiscard]] bool has_transition_table() const {
     return !old_table_name.empty() || !new_table_name.empty();
   }
@@ -293,7 +290,8 @@ struct TableDefinition {
   std::vector<ChildTable> children;
   PartitionStrategy partition_strategy = PartitionStrategy::kNone;
   std::vector<IndexKey> partition_keys;
-  bool is_unpopulated = false;  // A materialized view WITH NO DATA.
+  bool is_unpopulated = false;      // A materialized view WITH NO DATA.
+  bool is_being_populated = false;  // A materialized view, which has no `view_query` meanwhile.
 
   [[nodiscard]] bool is_materialized_view() const {
     return kind == RelationKind::kTable && !view_query.is_empty();

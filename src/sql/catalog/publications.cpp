@@ -11,7 +11,8 @@ Publications read_publications(CatalogReader& catalog) {
 }
 
 bool is_publishable(const TableDefinition& table) {
-  return table.kind == RelationKind::kTable && !table.is_materialized_view();
+  return table.kind == RelationKind::kTable && !table.is_being_populated &&
+         !table.is_materialized_view();
 }
 
 const PublicationMember* find_publication_member(const TableDefinition& table,

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "common/scoped_assignment.h"
 #include "sql/binder/definition_binder.h"
 #include "sql/binder/write_target.h"
 #include "sql/catalog/range_types.h"
@@ -156,6 +157,7 @@ std::optional<std::uint64_t> create_table_as(CatalogEditor& editor,
                                 ? define_locked_query(editor, *statement.query).query
                                 : StoredQuery();
   std::optional<std::uint64_t> row_count;
+  const ScopedAssignment populate(table.is_being_populated, statement.is_materialized_view);
   if (statement.has_data) row_count = insert_query_rows(editor, table, statement.query);
   table.view_query = query;
   table.is_unpopulated = statement.is_materialized_view && !statement.has_data;
@@ -182,6 +184,7 @@ void refresh_view(CatalogEditor& editor, const ast::RefreshView& statement) {
       format_resolved_query(view.view_query, view, {editor.open_reader(), editor.get_context()}));
   // Without its query, the view is a table that a statement can write.
   StoredQuery stored_query = std::exchange(view.view_query, {});
+  const ScopedAssignment populate(view.is_being_populated, true);
   if (statement.has_data) insert_query_rows(editor, view, query);
   view.view_query = std::move(stored_query);
   view.is_unpopulated = !statement.has_data;

@@ -22,6 +22,7 @@
 #include "sql/ddl/routine_ddl.h"
 #include "sql/ddl/schema_ddl.h"
 #include "sql/ddl/sequence_ddl.h"
+#include "sql/ddl/subscription_ddl.h"
 #include "sql/ddl/trigger_ddl.h"
 #include "sql/ddl/truncate.h"
 #include "sql/migration/catalog_migration.h"
@@ -276,7 +277,7 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
       [&](const ast::AlterRoutine& node) { alter_routine(editor, node); },
       [&](const ast::DropRoutine& node) { drop_routines(editor, node); },
       [&](const ast::ChangePublication& node) { change_publication(editor, node); },
-      [&](const ast::ChangeSubscription& node) { throw_unsupported(node.command_tag); },
+      [&](const ast::ChangeSubscription& node) { change_subscription(editor, node); },
       [&](const ast::LockTable& node) { lock_tables(editor, node); },
       [&](const ast::Vacuum& node) { check_vacuum_tables(editor, node); }};
   call_with_type_names(context, [&] { std::visit(run_node, statement); });

@@ -135,6 +135,7 @@ ForeignKeyEnforcer::~ForeignKeyEnforcer() = default;
 void ForeignKeyEnforcer::record_write(const WritePlan& plan, std::span<const Value> old_row,
                                       std::string_view new_key, std::span<const Value> new_row,
                                       bool checks_all_references) {
+  if (runtime_.get_context().session.get_replication_role() != ReplicationRole::kOrigin) return;
   const std::size_t previous_action_count = pending_actions_.get_row_count();
   if (!old_row.empty()) {
     for (const BoundForeignKey& foreign_key : plan.referencing_foreign_keys) {

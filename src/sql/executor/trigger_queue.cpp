@@ -138,6 +138,11 @@ bool TriggerQueue::is_fired(Target& target, const BoundTrigger& trigger, const V
       (target.event == TriggerEvent::kUpdate && !columns.empty() &&
        std::ranges::find_first_of(columns, target.assigned_columns) == columns.end()))
     return false;
+  const ReplicationRole role = runtime_.get_context().session.get_replication_role();
+  if (!is_trigger_enabled(trigger.definition->state, role) ||
+      (role == ReplicationRole::kSubscription && !trigger.definition->is_row_level &&
+       runtime_.get_context().caller == nullptr))
+    return false;
   if (!trigger.condition) return true;
   if (!target.condition_evaluator)
     target.condition_evaluator.emplace(runtime_, target.plan->slot_count);
@@ -320,8 +325,8 @@ void fire_truncate_triggers(const TableDefinition& table, TriggerTiming timing,
                             std::span<TableDefinition* const> truncated_tables,
                             ExecutionContext& context) {
   for (const TriggerDefinition& trigger : table.triggers) {
-    if (!trigger.is_enabled() || trigger.timing != timing ||
-        !trigger.has_event(TriggerEvent::kTruncate))
+    if (!is_trigger_enabled(trigger.state, context.session.get_replication_role()) ||
+        trigger.timing != timing || !trigger.has_event(TriggerEvent::kTruncate))
       continue;
     std::vector<TreeId> used_ids;
     std::ranges::transform(truncated_tables, std::back_inserter(used_ids), &TableDefinition::id);

@@ -149,12 +149,16 @@ class LockDescriber {
   absl::flat_hash_map<TreeId, Tree> trees_;
 };
 
-// A statement that sets a password has that keyword before it, however the password is quoted.
+// A statement that sets a password or a connection string has that keyword before it, however it is
+// quoted.
 std::string redact_statement(const std::string& text) {
-  constexpr std::string_view kKeyword = "password";
-  const std::size_t offset = absl::AsciiStrToLower(text).find(kKeyword);
-  return offset == std::string::npos ? text
-                                     : text.substr(0, offset + kKeyword.size()) + " <hidden>";
+  const std::string words = absl::AsciiStrToLower(text);
+  const auto find_end = [&](std::string_view keyword, std::size_t offset) {
+    return std::min(words.find(keyword, offset), words.size()) + keyword.size();
+  };
+  const std::size_t size =
+      std::min(find_end("password", 0), find_end("connection", words.find("subscription")));
+  return size > text.size() ? text : text.substr(0, size) + " <hidden>";
 }
 
 struct WaitEvent {

@@ -1,5 +1,7 @@
 #include "sql/system_catalog/comments.h"
+#include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/publications.h"
+#include "sql/catalog/subscriptions.h"
 #include "sql/types/enum_type.h"
 
 namespace holdfast::sql {
@@ -43,6 +45,10 @@ std::vector<ObjectComment> list_comments(CatalogReader& catalog) {
     for (const TablePtr& type : catalog.list_type_relations(kind))
       comments.push_back({"pg_type", ObjectId{to_integer(make_row_type(type->id))}, type->comment});
   }
+  for (const SubscriptionDefinition& subscription :
+       catalog.find_entry<Subscriptions>(make_catalog_key(CatalogKeyKind::kSubscriptions))
+           .value_or(Subscriptions()))
+    comments.push_back({"pg_subscription", subscription.id, subscription.comment});
   for (const PublicationDefinition& publication : read_publications(catalog))
     comments.push_back({"pg_publication", publication.id, publication.comment});
   for (const RoutinePtr& routine : catalog.list_stored_routines())

@@ -35,10 +35,6 @@ VirtualTableSources get_empty_sources() {
       {3381, "pg_statistic_ext", nullptr,
        "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxstattarget:int4 "
        "stxkeys:int2vector stxkind:_char"},
-      {6100, "pg_subscription", nullptr,
-       "oid:oid subdbid:oid subname:name subowner:oid subenabled:bool subbinary:bool "
-       "substream:bool subtwophasestate:char subdisableonerr:bool subconninfo:text "
-       "subslotname:name? subsynccommit:text subpublications:_text"},
       {1213, "pg_tablespace", nullptr, "oid:oid spcname:name spcowner:oid"},
       {3576, "pg_transform", nullptr,
        "oid:oid trftype:oid trflang:oid trffromsql:regproc trftosql:regproc"},

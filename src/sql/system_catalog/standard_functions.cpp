@@ -17,6 +17,7 @@
 #include "sql/system_catalog/role_functions.h"
 #include "sql/system_catalog/routine_functions.h"
 #include "sql/system_catalog/size_functions.h"
+#include "sql/system_catalog/subscription_rows.h"
 #include "sql/system_catalog/trigger_text.h"
 
 namespace holdfast::sql {
@@ -28,7 +29,8 @@ const FunctionRegistry& get_function_registry() {
        make_role_functions(), make_routine_functions(), make_notification_functions(),
        make_trigger_functions(), make_size_functions(), make_routine_call_functions(),
        make_json_record_functions(), make_index_check_functions(), make_distribution_functions(),
-       make_publication_functions(), make_slot_functions(), make_planner_functions()});
+       make_publication_functions(), make_slot_functions(), make_subscription_functions(),
+       make_planner_functions()});
   return kRegistry;
 }
 

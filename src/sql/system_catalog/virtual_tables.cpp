@@ -9,6 +9,7 @@
 #include "sql/catalog/sequences.h"
 #include "sql/system_catalog/information_schema.h"
 #include "sql/system_catalog/publication_rows.h"
+#include "sql/system_catalog/subscription_rows.h"
 #include "sql/system_catalog/virtual_scan.h"
 #include "sql/types/type_info.h"
 
@@ -57,6 +58,7 @@ const VirtualCatalog& get_virtual_catalog() {
              get_index_sources(),
              get_partition_sources(),
              get_publication_sources(),
+             get_subscription_sources(),
              get_information_schema_constraint_sources(),
              get_information_schema_relation_sources(),
              get_refusal_sources(),

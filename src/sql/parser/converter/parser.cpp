@@ -8,6 +8,7 @@
 #include "common/check.h"
 #include "common/fiber.h"
 #include "sql/parser/converter/converter.h"
+#include "sql/parser/converter/refresh_sequences.h"
 #include "sql/parser/script_cost.h"
 
 namespace holdfast::sql {
@@ -74,8 +75,12 @@ const List* parse_raw_statements(const std::string& script) {
   std::free(result.stderr_buffer);
   const std::unique_ptr<PgQueryError, decltype(&pg_query_free_error)> error(result.error,
                                                                             &pg_query_free_error);
-  if (error) throw_parse_error(*error, script);
-  return result.tree;
+  if (!error) return result.tree;
+  if (absl::EndsWithIgnoreCase(error->message, "\"sequences\"")) {
+    const std::string rewritten_script = converter::rewrite_refresh_sequences(script);
+    if (rewritten_script != script) return parse_raw_statements(rewritten_script);
+  }
+  throw_parse_error(*error, script);
 }
 
 std::vector<ParsedStatement> convert_raw_statements(const List* tree, std::string_view script,

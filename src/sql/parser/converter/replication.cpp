@@ -1,6 +1,7 @@
 // Converts the statements about publications and subscriptions.
 
 #include "sql/parser/converter/converter.h"
+#include "sql/parser/converter/refresh_sequences.h"
 
 namespace holdfast::sql::converter {
 namespace {
@@ -37,10 +38,13 @@ ast::ChangeSubscription convert_alter_subscription(const AlterSubscriptionStmt& 
   // Indexed by AlterSubscriptionType.
   static constexpr std::array kActions = {kSetOptions, kSetConnection, kReplace,    kAdd,
                                           kRemove,     kRefreshTables, kSetEnabled, kSkip};
+  auto options = convert_options(statement.options);
+  const bool refreshes_sequences = statement.kind == ALTER_SUBSCRIPTION_SKIP &&
+                                   options.erase(std::string(kRefreshSequencesOption)) > 0;
   return {{"ALTER SUBSCRIPTION",
-           kActions.at(statement.kind),
+           refreshes_sequences ? kRefreshSequences : kActions.at(statement.kind),
            {statement.subname},
-           convert_options(statement.options),
+           std::move(options),
            copy_string(statement.conninfo)},
           get_strings(statement.publication)};
 }

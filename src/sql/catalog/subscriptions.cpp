@@ -1,0 +1,61 @@
+#include "sql/catalog/subscriptions.h"
+
+#include "sql/catalog/catalog_encoding.h"
+#include "sql/catalog/catalog_keys.h"
+#include "sql/catalog/catalog_reader.h"
+
+namespace holdfast::sql {
+namespace {
+
+std::string make_subscriptions_key() { return make_catalog_key(CatalogKeyKind::kSubscriptions); }
+
+}  // namespace
+
+Subscriptions read_subscriptions(DataAccess& access, ReadMode mode) {
+  const std::string key = make_subscriptions_key();
+  const std::optional<Entry> entry = access.get_reader().read_entry(kCatalogTree, key, mode);
+  if (!entry) return {};
+  auto subscriptions = decode_catalog_entry<Subscriptions>(entry->value);
+  const std::int64_t count = access.get_reader().get_counter(kAbandonedHistoryCounter).value_or(0);
+  for (SubscriptionDefinition& subscription : subscriptions)
+    subscription.is_enabled &= std::exchange(subscription.history_count, count) == count;
+  return subscriptions;
+}
+
+Subscriptions lock_subscriptions(DataAccess& access, LockMode mode) {
+  access.get_locks().lock_key(kCatalogTree, make_subscriptions_key(), mode);
+  return read_subscriptions(access);
+}
+
+void store_subscriptions(DataAccess& access, const Subscriptions& subscriptions) {
+  access.get_writer().put_entry(kCatalogTree, make_subscriptions_key(),
+                                encode_catalog_entry(subscriptions));
+}
+
+LogPosition read_progress(DataAccess& access, ObjectId id) {
+  const std::string key = encode_value(id);
+  const auto entry = access.get_reader().read_entry(kSubscriptionTree, key, ReadMode::kLatest);
+  return entry ? decode_value<LogPosition>(entry->value) : LogPosition{};
+}
+
+void store_progress(DataAccess& access, ObjectId id, LogPosition position) {
+  if (position == LogPosition{})
+    return access.get_writer().erase_entry(kSubscriptionTree, encode_value(id));
+  access.get_writer().put_entry(kSubscriptionTree, encode_value(id), encode_value(position));
+}
+
+void advance_progress(DataAccess& access, std::pair<ObjectId, std::uint32_t> subscription_version,
+                      ObjectId id, LogPosition old_position, LogPosition new_position) {
+  const auto is_current = [&](const SubscriptionDefinition& subscription) {
+    return subscription.is_enabled &&
+           std::pair(subscription.id, subscription.version) == subscription_version;
+  };
+  if (std::ranges::none_of(lock_subscriptions(access, LockMode::kForShare), is_current))
+    throw_concurrent_change("the subscription");
+  access.get_locks().lock_key(kSubscriptionTree, encode_value(id), LockMode::kForUpdate);
+  if (read_progress(access, id) != old_position)
+    throw_concurrent_change("the progress of the subscription");
+  store_progress(access, id, new_position);
+}
+
+}  // namespace holdfast::sql

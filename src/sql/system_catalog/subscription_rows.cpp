@@ -1,0 +1,169 @@
+#include "sql/system_catalog/subscription_rows.h"
+
+#include <fmt/core.h>
+
+#include "sql/catalog/authorizer.h"
+#include "sql/catalog/virtual_tables.h"
+#include "sql/functions/function_builder.h"
+#include "sql/node_services.h"
+#include "sql/subscription_host.h"
+#include "sql/types/pg_lsn.h"
+
+namespace holdfast::sql {
+namespace {
+
+Subscriptions list_subscriptions(const VirtualScan& scan) {
+  return read_subscriptions(scan.context.access,
+                            get_catalog_read_mode(scan.context.concurrency_mode));
+}
+
+const SubscriptionHost& get_host(const VirtualScan& scan) {
+  const auto& host = scan.context.session.get_node_services().subscription_host;
+  if (!host) throw_unsupported("a subscription without a network");
+  return *host;
+}
+
+void generate_pg_subscription(VirtualScan& scan) {
+  const bool has_connection = scan.is_column_used("subconninfo");
+  if (has_connection && !is_administrator(scan.context))
+    throw_sql_error(sqlstate::kInsufficientPrivilege,
+                    "permission denied for table pg_subscription");
+  for (const SubscriptionDefinition& subscription : list_subscriptions(scan)) {
+    std::vector<Value> publications;
+    for (const std::string& name : subscription.publications)
+      publications.push_back(Value::from_string(name));
+    const auto connection =
+        has_connection ? get_host(scan).decrypt_connection(subscription.encrypted_connection)
+                       : std::nullopt;
+    scan.emit_row(
+        {{"oid", subscription.id},
+         {"subdbid", kDatabaseOid},
+         {"subskiplsn", make_lsn_value(read_progress(scan.context.access, subscription.id) >
+                                               subscription.skipped_position
+                                           ? LogPosition{}
+                                           : subscription.skipped_position)},
+         {"subname", subscription.name},
+         {"subowner", scan.get_owner().id},
+         {"subenabled", subscription.is_enabled},
+         {"subbinary", subscription.is_binary},
+         {"substream", subscription.is_streaming},
+         {"subtwophasestate", "d"},
+         {"subdisableonerr", subscription.is_disabled_on_error},
+         {"subconninfo", connection.value_or("")},
+         {"subslotname", make_nullable_text(subscription.slot_name)},
+         {"subsynccommit", subscription.synchronous_commit},
+         {"subpublications", Value::from_array(std::move(publications))},
+         {"subrunasowner", subscription.runs_as_administrator},
+         {"suborigin", subscription.skips_other_origins ? "none" : "any"}});
+  }
+}
+
+void generate_pg_subscription_rel(VirtualScan& scan) {
+  for (const SubscriptionDefinition& subscription : list_subscriptions(scan)) {
+    const SubscriptionStatus status = get_host(scan).get_status(subscription.id);
+    const LogPosition applied_position =
+        std::max(read_progress(scan.context.access, subscription.id), kUncopiedTablePosition);
+    for (const auto& [table_id, progress_id] : subscription.progress_ids_by_table_id) {
+      if (!scan.catalog.find_relation(table_id)) continue;
+      const LogPosition position = read_progress(scan.context.access, progress_id);
+      const char* state = position <= applied_position ? "r" : "s";
+      if (position == LogPosition{}) state = status.copied_table_ids.contains(table_id) ? "d" : "i";
+      scan.emit_row(
+          {{"srsubid", subscription.id},
+           {"srrelid", table_id},
+           {"srsubstate", state},
+           {"srsublsn", position > kUncopiedTablePosition ? make_lsn_value(position) : Value()}});
+    }
+  }
+}
+
+void generate_pg_replication_origin_status(VirtualScan& scan) {
+  for (const SubscriptionDefinition& subscription : list_subscriptions(scan)) {
+    scan.emit_row(
+        {{"local_id", subscription.id},
+         {"external_id", fmt::format("pg_{}", to_integer(subscription.id))},
+         {"remote_lsn", make_lsn_value(read_progress(scan.context.access, subscription.id))}});
+  }
+}
+
+void generate_pg_stat_subscription(VirtualScan& scan) {
+  for (const SubscriptionDefinition& subscription : list_subscriptions(scan)) {
+    SubscriptionStatus status = get_host(scan).get_status(subscription.id);
+    const bool is_running = status.session_id != SessionId{};
+    if (!is_running) status = {};
+    scan.emit_row(
+        {{"subid", subscription.id},
+         {"subname", subscription.name},
+         {"pid", is_running ? Value::from_integer(to_integer(status.session_id)) : Value()},
+         {"received_lsn", make_nullable_lsn(status.received_position)},
+         {"last_msg_send_time", make_nullable_time(status.message_send_time)},
+         {"last_msg_receipt_time", make_nullable_time(status.message_receipt_time)},
+         {"latest_end_lsn", make_nullable_lsn(status.confirmed_position)},
+         {"latest_end_time", make_nullable_time(status.confirmation_time)}});
+  }
+}
+
+void generate_pg_stat_subscription_stats(VirtualScan& scan) {
+  for (const SubscriptionDefinition& subscription : list_subscriptions(scan)) {
+    const SubscriptionStatus status = get_host(scan).get_status(subscription.id);
+    // An error may quote the values of a row.
+    scan.emit_row({{"subid", subscription.id},
+                   {"subname", subscription.name},
+                   {"apply_error_count", status.apply_error_count},
+                   {"sync_error_count", status.copy_error_count},
+                   {"last_error",
+                    make_nullable_text(is_administrator(scan.context) ? status.last_error : "")}});
+  }
+}
+
+// The arguments are those of advance_progress().
+Value advance_subscription(Arguments arguments, const CallContext& call) {
+  ExecutionContext& context = *call.execution;
+  if (context.session.get_replication_role() != ReplicationRole::kSubscription) {
+    throw_sql_error(sqlstate::kInsufficientPrivilege,
+                    "only the worker of a subscription may store its progress");
+  }
+  const auto get_id = [&](std::size_t index) {
+    return static_cast<ObjectId>(arguments[index].get_integer());
+  };
+  context.access.run_on_write_thread([&] {
+    advance_progress(context.access, {get_id(0), arguments[1].get_integer()}, get_id(2),
+                     get_lsn(arguments[3]), get_lsn(arguments[4]));
+  });
+  return Value::from_string("");
+}
+
+}  // namespace
+
+VirtualTableSources get_subscription_sources() {
+  static constexpr auto kSources = std::to_array<VirtualTableSource>({
+      {12610, "pg_replication_origin_status", generate_pg_replication_origin_status,
+       "local_id:oid external_id:text remote_lsn:pg_lsn local_lsn:pg_lsn?"},
+      {12611, "pg_stat_subscription", generate_pg_stat_subscription,
+       "subid:oid subname:name pid:int4? relid:oid? received_lsn:pg_lsn? "
+       "last_msg_send_time:timestamptz? last_msg_receipt_time:timestamptz? latest_end_lsn:pg_lsn? "
+       "latest_end_time:timestamptz?"},
+      {12612, "pg_stat_subscription_stats", generate_pg_stat_subscription_stats,
+       "subid:oid subname:name apply_error_count:int8 sync_error_count:int8 "
+       "stats_reset:timestamptz? last_error:text?"},
+      {6100, "pg_subscription", generate_pg_subscription,
+       "oid:oid subdbid:oid subskiplsn:pg_lsn subname:name subowner:oid subenabled:bool "
+       "subbinary:bool substream:bool subtwophasestate:char subdisableonerr:bool subconninfo:text "
+       "subslotname:name? subsynccommit:text subpublications:_text subrunasowner:bool "
+       "suborigin:text"},
+      {6102, "pg_subscription_rel", generate_pg_subscription_rel,
+       "srsubid:oid srrelid:oid srsubstate:char srsublsn:pg_lsn?"},
+  });
+  return kSources;
+}
+
+FunctionTable make_subscription_functions() {
+  using enum TypeId;
+  return {.functions = {{"holdfast_advance_subscription",
+                         {kOid, kInt8, kOid, kPgLsn, kPgLsn},
+                         kVoid,
+                         advance_subscription,
+                         Volatility::kVolatile}}};
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,3 @@
+pkg_check_modules(libpq REQUIRED IMPORTED_TARGET GLOBAL libpq)
+holdfast_add_library(subscriber holdfast_logical holdfast_client holdfast_io)
+target_link_libraries(holdfast_subscriber PRIVATE PkgConfig::libpq)

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+
+#include "protocol/postgres_messages.h"
+#include "subscriber/change_statements.h"
+
+namespace holdfast::subscriber {
+
+// Turns pgoutput messages into the PostgreSQL messages that apply them. It does no I/O. Several
+// remote transactions share a local one, which also stores the position after the last of them.
+class ChangeApplier {
+ public:
+  struct Options {
+    LogPosition start_position{};    // The stored progress.
+    LogPosition skipped_position{};  // Of a commit whose changes are ignored.
+    std::string advance_statement;   // Stores the progress $2, which must be at $1.
+    // Throws if there is no such table.
+    std::function<LocalTable(const sql::QualifiedName&)> read_table;
+  };
+
+  explicit ChangeApplier(Options options) : options_(std::move(options)) {}
+
+  // Throws SqlException.
+  void apply_message(const pgoutput::Message& message);
+  // The publisher has sent all commits before `position`.
+  void apply_keepalive(LogPosition position);
+  // Ends the local transaction. Precondition: no remote one is unfinished.
+  void append_commit();
+  // Returns the messages so far.
+  std::string take_request();
+
+  [[nodiscard]] std::size_t get_request_size() const { return request_.size(); }
+  [[nodiscard]] bool has_local_transaction() const { return has_local_transaction_; }
+  // Returns the position at which the unfinished remote transaction commits.
+  [[nodiscard]] std::optional<LogPosition> find_remote_transaction() const {
+    return commit_position_;
+  }
+  // Returns the progress that append_commit() would store.
+  [[nodiscard]] LogPosition get_end_position() const { return end_position_; }
+
+ private:
+  struct PreparedChange {
+    std::string statement_name;
+    std::vector<ChangeStatement::Parameter> parameters;
+  };
+
+  struct Target {
+    pgoutput::Relation relation;
+    std::optional<LocalTable> table;
+    std::optional<ChangeTranslator> translator;
+    absl::flat_hash_map<std::string, std::vector<PreparedChange>> statements_by_shape;
+  };
+
+  void apply_content(const pgoutput::Begin& begin);
+  void apply_content(const pgoutput::Commit& commit);
+  void apply_content(const pgoutput::Relation& relation) { targets_[relation.id] = {relation}; }
+  void apply_content(const pgoutput::RowChange& change);
+  void apply_content(const pgoutput::Truncation& truncation);
+  void apply_content(const pgoutput::Annotation& /*annotation*/) {}
+
+  // Returns null if the remote transaction's changes of the relation are not to be applied.
+  Target* find_target(pgoutput::RelationId id);
+  // Returns the name of the statement.
+  std::string prepare_statement(const std::string& text);
+  void begin_local_transaction();
+  void append_execution(postgres::Bind& bind, std::string_view statement_name);
+  void append_statement(const std::string& text, std::vector<postgres::FieldValue> parameters = {});
+
+  Options options_;
+  LogPosition stored_position_ = options_.start_position;
+  LogPosition end_position_ = options_.start_position;
+  std::optional<LogPosition> commit_position_;
+  bool has_local_transaction_ = false;
+  absl::flat_hash_map<pgoutput::RelationId, Target> targets_;
+  absl::flat_hash_map<std::string, std::string> statement_names_by_text_;
+  postgres::Bind change_bind_;
+  std::string request_;
+};
+
+}  // namespace holdfast::subscriber

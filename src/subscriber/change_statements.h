@@ -1,0 +1,49 @@
+#pragma once
+
+#include "logical/pgoutput_reader.h"
+#include "subscriber/local_tables.h"
+
+namespace holdfast::subscriber {
+
+namespace pgoutput = logical::pgoutput;
+
+struct ChangeStatement {
+  struct Parameter {
+    bool is_old;  // Selects the tuple.
+    std::size_t index;
+  };
+
+  std::string text;
+  std::vector<Parameter> parameters;
+};
+
+// Makes the SQL statements that apply the changes of a remote relation to a local table.
+class ChangeTranslator {
+ public:
+  // Throws 55000 unless `table` can be assigned each column of `relation`.
+  ChangeTranslator(pgoutput::Relation relation, LocalTable table);
+
+  // Changes with equal shapes have equal statements. Throws 08P01 if `change` does not fit the
+  // relation.
+  [[nodiscard]] std::string compute_shape(const pgoutput::RowChange& change) const;
+  // Precondition: compute_shape() has accepted `change`.
+  [[nodiscard]] std::vector<ChangeStatement> make_statements(
+      const pgoutput::RowChange& change) const;
+
+ private:
+  class Builder;
+
+  [[nodiscard]] bool is_assignment_skipped(const pgoutput::RowChange& change,
+                                           std::size_t index) const;
+
+  pgoutput::Relation relation_;
+  LocalTable table_;
+  std::vector<std::size_t> local_indexes_;   // Parallel to the columns of the relation.
+  std::vector<std::size_t> search_indexes_;  // The columns of the relation that find a row.
+  bool has_unique_search_ = false;
+};
+
+// Returns the name of `table` for a statement that must not reach the tables that inherit from it.
+std::string format_target(const LocalTable& table);
+
+}  // namespace holdfast::subscriber
