@@ -9,7 +9,7 @@
 
 #include "common/check.h"
 #include "common/heap_limit.h"
-
+#include "common/prefetch.h"
 #include "common/sql_error.h"
 
 namespace holdfast {
@@ -70,6 +70,10 @@ TaskState::~TaskState() {
 }
 
 }  // namespace scheduler_detail
+
+void Task::prefetch_state() const {
+  if (state_) prefetch_memory(state_.get(), sizeof(*state_));
+}
 
 Scheduler::Scheduler(EventLoop& loop, std::function<void(std::exception_ptr)> on_failure,
                      Duration max_round_budget)

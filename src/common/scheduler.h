@@ -76,6 +76,7 @@ class Task {
   [[nodiscard]] bool is_active() const {
     return state_ && (state_->is_running || !state_->fiber.has_finished());
   }
+  void prefetch_state() const;
 
  private:
   friend class Scheduler;

@@ -10,18 +10,27 @@ namespace holdfast {
 // Between two requests of a session, those of thousands of others have evicted it.
 class SessionPrefetcher {
  public:
+  // Prefetches the fields that a worker reads to queue a request.
+  static void prefetch_admission_state(const Session& session);
+
   // Called when the session's task is created, and when it starts.
-  void enqueue_session(Session& session);
-  void start_session(Session& session);
+  void enqueue_session(Session& session, TaskClass task_class);
+  void start_session(Session& session, TaskClass task_class);
 
  private:
-  static void prefetch_referenced_state(const Session& session);
-
-  boost::intrusive::list<
+  using SessionQueue = boost::intrusive::list<
       Session,
       boost::intrusive::member_hook<Session, decltype(Session::start_hook), &Session::start_hook>,
-      boost::intrusive::constant_time_size<false>>
-      queued_sessions_;
+      boost::intrusive::constant_time_size<false>>;
+
+  static void prefetch_referenced_state(const Session& session);
+  SessionQueue& get_queue(TaskClass task_class) {
+    return task_class == TaskClass::kOpenTransaction ? open_transactions_ : new_transactions_;
+  }
+
+  // The scheduler keeps the order of tasks only within a class.
+  SessionQueue open_transactions_;
+  SessionQueue new_transactions_;
 };
 
 }  // namespace holdfast

@@ -22,6 +22,12 @@ void WorkerEndpoint::adopt_connection(ClientId client_id, std::unique_ptr<Connec
   clients_[client_id] = {.connection = std::move(connection)};
 }
 
+void WorkerEndpoint::close_connections() {
+  clients_.clear();
+  received_requests_.clear();
+  delivery_timer_.cancel();
+}
+
 void WorkerEndpoint::handle_bytes(ClientId client_id, std::string_view bytes) {
   ClientEnvelope envelope;
   try {
@@ -30,12 +36,22 @@ void WorkerEndpoint::handle_bytes(ClientId client_id, std::string_view bytes) {
     return close_connection(client_id);
   }
   if (auto* request = std::get_if<Request>(std::get_if<ClientMessage>(&envelope))) {
-    on_request_(client_id, std::move(*request));
+    received_requests_.push_back({client_id, std::move(*request)});
+    if (delivery_timer_.is_pending()) return;
+    // First, so that the later requests join the round that this one starts.
+    delivery_timer_.start_soon();
+    deliver_requests();
   } else if (std::holds_alternative<ClientHeartbeat>(envelope)) {
     clients_.at(client_id).connection->send_message(encode_value(NodeEnvelope{WorkerHeartbeat{}}));
   } else {
     close_connection(client_id);
   }
+}
+
+void WorkerEndpoint::deliver_requests() {
+  if (received_requests_.empty()) return;
+  on_requests_(received_requests_);
+  received_requests_.clear();
 }
 
 void WorkerEndpoint::hold_message(ClientId client_id, const EngineMessageView& message) {

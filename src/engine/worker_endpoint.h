@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -23,16 +24,21 @@ namespace holdfast {
 class WorkerEndpoint {
  public:
   using BatchNumber = std::uint64_t;
-  using RequestHandler = std::function<void(ClientId client_id, Request&& request)>;
+  struct ReceivedRequest {
+    ClientId client_id;
+    Request request;
+  };
+  // Gets the first request of a loop iteration at once, and the others together.
+  using RequestHandler = std::function<void(std::span<ReceivedRequest> requests)>;
 
-  WorkerEndpoint(EventLoop& loop, RequestHandler on_request)
-      : loop_(loop), on_request_(std::move(on_request)) {}
+  WorkerEndpoint(EventLoop& loop, RequestHandler on_requests)
+      : loop_(loop), on_requests_(std::move(on_requests)) {}
 
   // Precondition: `connection` has left its loop after its WorkerHello.
   void adopt_connection(ClientId client_id, std::unique_ptr<Connection> connection,
                         const WorkerAssignment& assignment);
   void close_connection(ClientId client_id) { clients_.erase(client_id); }
-  void close_connections() { clients_.clear(); }
+  void close_connections();
 
   // Adds `message` to the open batch.
   void hold_message(ClientId client_id, const EngineMessageView& message);
@@ -62,13 +68,16 @@ class WorkerEndpoint {
   };
 
   void handle_bytes(ClientId client_id, std::string_view bytes);
+  void deliver_requests();
   [[nodiscard]] bool has_expired(const ReplyPermit& permit) const;
   void send_batch(const Batch& batch, const ReplyPermit& permit);
   void send_encoded_message(ClientId client_id, std::string_view bytes, const ReplyPermit& permit);
 
   EventLoop& loop_;
-  RequestHandler on_request_;
+  RequestHandler on_requests_;
   absl::btree_map<ClientId, Client> clients_;
+  std::vector<ReceivedRequest> received_requests_;
+  Timer delivery_timer_{loop_, [this] { deliver_requests(); }};
   Batch open_batch_;
   std::deque<Batch> closed_batches_;
   std::vector<Batch> spare_batches_;

@@ -19,7 +19,6 @@
 #include <vector>
 
 #include "common/encoding.h"
-#include "common/prefetch.h"
 
 namespace holdfast {
 
@@ -102,10 +101,6 @@ class MirroredMap {
   // An estimate from the encoded sizes of the entries that were sent or applied.
   [[nodiscard]] std::size_t get_memory_size() const { return memory_size_; }
 
-  // For an ordered map.
-  void prefetch_first_slot() const {
-    if (!slots_.empty()) prefetch_memory(&*slots_.begin(), sizeof(typename Slots::value_type));
-  }
   // For a hash map.
   void prefetch_slot(std::string_view key) const {
     slots_.prefetch(absl::string_view(key.data(), key.size()));

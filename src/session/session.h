@@ -175,6 +175,7 @@ struct Session : SessionState {
   bool is_terminated = false;  // By pg_terminate_backend(). It only selects the final error.
   bool has_unsent_notification = false;  // The unfinished reply has one for another pair.
   std::uint64_t known_context_hash = 0;  // Of the context that the gateway has, or 0.
+  Duration queue_entry_time{};           // Of `task`, on the worker's QueueClock.
   std::unique_ptr<Timer> idle_timer;
   // Linked while `task` has not started.
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
