@@ -52,7 +52,7 @@ LogPosition find_start_position(const WorkerContext& context, RemotePublisher& p
     sql::throw_formatted_error(
         sqlstate::kObjectNotInPrerequisiteState,
         "replication slot \"{}\" has discarded the changes from {} to {}, which this pair lacks; "
-        "set slot_name to continue without them",
+        "set slot_name again to continue without them",
         subscription.slot_name, sql::format_lsn(position), sql::format_lsn(confirmed_position));
   }
   session.run_query(context.format_advance(subscription.id,

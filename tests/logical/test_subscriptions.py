@@ -171,11 +171,13 @@ def test_restored_pair_does_not_use_the_slot(cluster, link, create_cluster, tmp_
     link.check_tables("sales")
 
     restored = create_cluster(spares=0, backups=[backup_path]).open_connection()
-    assert query_value(restored, "SELECT subenabled FROM pg_subscription") is False
+    state = restored.execute("SELECT subenabled, subslotname FROM pg_subscription").fetchall()
+    assert state == [(False, None)]
     uri = query_value(link.subscriber, "SELECT subconninfo FROM pg_subscription")
-    restored.execute(f"ALTER SUBSCRIPTION feed CONNECTION '{uri}'; ALTER SUBSCRIPTION feed ENABLE")
+    restored.execute(f"ALTER SUBSCRIPTION feed CONNECTION '{uri}'")
+    restored.execute("ALTER SUBSCRIPTION feed SET (slot_name = feed)")
+    restored.execute("ALTER SUBSCRIPTION feed ENABLE")
     wait_until(lambda: "has discarded the changes" in query_value(restored, LAST_ERROR))
-    assert get_sqlstate(restored.execute, "DROP SUBSCRIPTION feed") == "08006"
     assert query_value(link.subscriber, LAST_ERROR) == ""
 
 

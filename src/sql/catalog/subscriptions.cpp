@@ -17,8 +17,11 @@ Subscriptions read_subscriptions(DataAccess& access, ReadMode mode) {
   if (!entry) return {};
   auto subscriptions = decode_catalog_entry<Subscriptions>(entry->value);
   const std::int64_t count = access.get_reader().get_counter(kAbandonedHistoryCounter).value_or(0);
-  for (SubscriptionDefinition& subscription : subscriptions)
-    subscription.is_enabled &= std::exchange(subscription.history_count, count) == count;
+  for (SubscriptionDefinition& subscription : subscriptions) {
+    if (std::exchange(subscription.history_count, count) == count) continue;
+    subscription.is_enabled = false;
+    subscription.slot_name.clear();  // It may belong to the pair from which this one was restored.
+  }
   return subscriptions;
 }
 

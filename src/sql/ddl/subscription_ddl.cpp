@@ -149,8 +149,9 @@ class SubscriptionEditor {
     set_flag("disable_on_error", subscription_.is_disabled_on_error);
     set_flag("run_as_owner", subscription_.runs_as_administrator);
     if (const auto name = options_.take_text("slot_name")) {
+      if (!subscription_.slot_name.empty() && name != "none")
+        subscription_.initial_position = read_progress(access_, subscription_.id);
       subscription_.slot_name = name == "none" ? "" : *name;
-      subscription_.initial_position = read_progress(access_, subscription_.id);
     }
     if (const auto mode = take_choice("streaming", {"on", "true", "parallel", "off", "false"}))
       subscription_.is_streaming = mode != "off" && mode != "false";
