@@ -156,7 +156,8 @@ void RoleController::execute_transition(const transition::CopyData& copy) {
           *prefix);
     }
   }
-  LocalData::install_copy(context_, *importer);
+  const std::string metadata = LocalData::install_copy(context_, *importer);
+  if (!copy.site_source) fetch_slot_log(context_, copy.source, metadata, is_source_alive);
   context_.logger.info("installed the data copy in {:.1f} ms", get_elapsed_milliseconds());
 }
 

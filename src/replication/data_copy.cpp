@@ -43,11 +43,6 @@ void remove_old_data(Disk& disk) {
   WriteAheadLog::reset_log(disk, Position{});
 }
 
-// Either end may wait for a busy disk between two messages.
-bool is_transferring(const NodeContext& context, const PeerChannel& channel) {
-  return channel.is_open() && channel.get_silence() < 5 * context.options.disk_timeout;
-}
-
 class CopyReceiver {
  public:
   // Suspends.
@@ -134,17 +129,26 @@ class CopyReceiver {
 
 }  // namespace
 
-CopySender::CopySender(NodeContext& context, LocalData& data, std::unique_ptr<PeerChannel> channel)
+bool is_transferring(const NodeContext& context, const PeerChannel& channel) {
+  return channel.is_open() && channel.get_silence() < 5 * context.options.disk_timeout;
+}
+
+CopySender::CopySender(NodeContext& context, LocalData& data, const CopyRequest& request,
+                       std::unique_ptr<PeerChannel> channel)
     : context_(context),
       channel_(std::move(channel)),
       data_(data),
-      exporter_(data.get_store()),
       progress_made_(context.scheduler) {
   channel_->set_handlers({.on_message = [this](std::string_view) {
     ++confirmed_chunk_count_;
     progress_made_.notify_all();
   }});
-  while (tasks_.size() < kQueueDepth) {
+  if (request.slot_log_end) {
+    log_exporter_.emplace(context, data, *request.slot_log_end);
+  } else {
+    exporter_.emplace(data.get_store());
+  }
+  while (tasks_.size() < (exporter_ ? kQueueDepth : 1)) {
     tasks_.push_back(context.scheduler.start_task([this] { send_chunks(); }));
   }
 }
@@ -163,11 +167,12 @@ void CopySender::send_chunks() {
 
 void CopySender::send_next_chunk() {
   progress_made_.wait_until([&] {
-    const std::uint64_t window_size = exporter_.has_listed_blocks() ? kMaxUnconfirmedChunkCount : 1;
+    const std::uint64_t window_size =
+        !exporter_ || exporter_->has_listed_blocks() ? kMaxUnconfirmedChunkCount : 1;
     return started_chunk_count_ < confirmed_chunk_count_ + window_size;
   });
   const std::uint64_t chunk_index = started_chunk_count_++;
-  const std::string chunk = exporter_.read_chunk();
+  const std::string chunk = exporter_ ? exporter_->read_chunk() : log_exporter_->read_chunk();
   progress_made_.wait_until([&] { return sent_chunk_count_ == chunk_index; });
   // Requests run between any two chunks.
   context_.scheduler.yield_now();

@@ -6,15 +6,20 @@
 
 #include "replication/local_data.h"
 #include "replication/peer_channel.h"
+#include "replication/slot_log_copy.h"
 #include "storage/checkpoint_copy.h"
 
 namespace holdfast {
 
-// Sends the last checkpoint of a running store to one node.
+// Either end may wait for a busy disk between two messages.
+bool is_transferring(const NodeContext& context, const PeerChannel& channel);
+
+// Answers one CopyRequest from a running store.
 class CopySender {
  public:
   // Corruption ends the copy and is recorded in the verifier, so the node keeps serving.
-  CopySender(NodeContext& context, LocalData& data, std::unique_ptr<PeerChannel> channel);
+  CopySender(NodeContext& context, LocalData& data, const CopyRequest& request,
+             std::unique_ptr<PeerChannel> channel);
 
   void close_connection() { channel_->close_connection(); }
   // Returns false once the receiver has closed the connection or has timed out.
@@ -27,7 +32,8 @@ class CopySender {
   NodeContext& context_;
   std::unique_ptr<PeerChannel> channel_;
   LocalData& data_;
-  CheckpointExporter exporter_;
+  std::optional<CheckpointExporter> exporter_;  // Exactly one of these two is set.
+  std::optional<SlotLogExporter> log_exporter_;
   std::uint64_t started_chunk_count_ = 0;
   std::uint64_t sent_chunk_count_ = 0;
   std::uint64_t confirmed_chunk_count_ = 0;

@@ -65,11 +65,12 @@ void LocalData::initialize_directory(NodeContext& context, DataId data_id) {
 
 // After a crash between the two steps, LocalLog finds that the old WAL either continues the new
 // checkpoint or must be replaced.
-void LocalData::install_copy(NodeContext& context, CheckpointImporter& importer) {
+std::string LocalData::install_copy(NodeContext& context, CheckpointImporter& importer) {
   importer.install_file();
   context.record_mark(CoverageMark::kCopyFileInstalled);
-  const std::string metadata = take_checkpoint_head(*open_store(context));
+  std::string metadata = take_checkpoint_head(*open_store(context));
   WriteAheadLog::reset_log(context.disk, decode_checkpoint_metadata(metadata).position);
+  return metadata;
 }
 
 LocalData::LocalData(NodeContext& context, std::unique_ptr<PageStore> store, std::string metadata)

@@ -25,8 +25,9 @@ class LocalData {
   static std::unique_ptr<LocalData> open_directory(NodeContext& context);
   // Creates the data of a new pair in an empty directory.
   static void initialize_directory(NodeContext& context, DataId data_id);
-  // Replaces the directory's content with a complete copy. No LocalData may be open.
-  static void install_copy(NodeContext& context, CheckpointImporter& importer);
+  // Replaces the directory's content with a complete copy. No LocalData may be open. Returns the
+  // head of its metadata.
+  static std::string install_copy(NodeContext& context, CheckpointImporter& importer);
 
   LocalData(NodeContext& context, std::unique_ptr<PageStore> store, std::string metadata);
 
@@ -63,6 +64,7 @@ class LocalData {
   [[nodiscard]] bool needs_reload() const {
     return checkpoints_->needs_reload(log_->get_durable_entry_lsn());
   }
+  [[nodiscard]] std::optional<Lsn> find_slot_lsn() const { return checkpoints_->find_slot_lsn(); }
   [[nodiscard]] Lsn get_applied_lsn() const { return applied_position_.lsn; }
   [[nodiscard]] Epoch get_applied_epoch() const { return applied_position_.epoch; }
   [[nodiscard]] Lsn get_stable_lsn() const { return stable_lsn_; }

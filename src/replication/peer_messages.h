@@ -35,6 +35,7 @@ struct StreamRequest {
 struct CopyRequest {
   std::string node_name;
   Incarnation source_incarnation{};
+  std::optional<Position> slot_log_end;  // If set, asks for the WAL of slot_log_copy.h instead.
 };
 
 // Opens a connection to a voter (failover/voter_messages.h).

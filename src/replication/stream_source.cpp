@@ -35,8 +35,11 @@ bool StreamSource::accept_follower(const StreamRequest& request,
 }
 
 void StreamSource::accept_copy(const CopyRequest& request, std::unique_ptr<PeerChannel> channel) {
-  context_.logger.info("sending the data file to node {}", request.node_name);
-  copies_[request.node_name] = std::make_unique<CopySender>(context_, data_, std::move(channel));
+  context_.logger.info("sending the {} to node {}",
+                       request.slot_log_end ? "WAL of the replication slots" : "data file",
+                       request.node_name);
+  copies_[request.node_name] =
+      std::make_unique<CopySender>(context_, data_, request, std::move(channel));
 }
 
 BackupPiece StreamSource::take_backup_piece(const BackupRequest& request) {

@@ -77,7 +77,8 @@ std::map<sql::QualifiedName, sql::SequencePosition> RemotePublisher::read_sequen
 // The slot of an unfinished CREATE_REPLICATION_SLOT ends with its sender.
 bool RemotePublisher::has_slot() {
   terminate_sender();
-  return !connection_.run_query(format_slot_query("1")).empty(); }
+  return !connection_.run_query(format_slot_query("1")).empty();
+}
 
 void RemotePublisher::create_slot() {
   connection_.run_query(fmt::format("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput NOEXPORT_SNAPSHOT",

@@ -182,6 +182,7 @@ class VersionStore {
   // Returns the published LSN of the output of capture_checkpoint(), or 0 if it is empty. Throws
   // DecodeError if `checkpoint` is too short a prefix of it.
   [[nodiscard]] static Lsn read_published_lsn(std::string_view checkpoint);
+  [[nodiscard]] static bool has_slots(std::string_view checkpoint);
   void add_to_digest(Digest& digest);
 
  private:

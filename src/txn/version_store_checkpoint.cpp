@@ -127,6 +127,10 @@ Lsn VersionStore::read_published_lsn(std::string_view checkpoint) {
   return Decoder(checkpoint).read_value<ScalarState>().published_lsn;
 }
 
+bool VersionStore::has_slots(std::string_view checkpoint) {
+  return remove_version_prefix(checkpoint) >= 3;
+}
+
 void VersionStore::restore_outcome_state(ChunkedDecoder& decoder) {
   auto outcomes = decoder.read_value<OutcomeState>();
   last_timestamp_ = outcomes.last_timestamp;

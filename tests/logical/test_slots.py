@@ -1,5 +1,6 @@
 """Replication slots and connections, through takeovers and restarts."""
 
+import shutil
 import signal
 import subprocess
 
@@ -8,7 +9,7 @@ import pytest
 from change_stream import ChangeStream, get_sqlstate, open_replication_connection, parse_lsn
 from history import REFUSAL_SQLSTATE
 from holdfast_tools.cluster import kill_serving_process, wait_until
-from node_tools import kill_and_restart, kill_nodes, list_all_nodes, measure_file_size
+from node_tools import kill_and_restart, kill_nodes, list_all_nodes, measure_file_size, promote_node
 from postgres_server import install_postgres_18
 from postgres_tools import query_column, query_value, start_call
 
@@ -184,7 +185,10 @@ def test_slot_retains_wal_up_to_the_limit(cluster):
     connection.execute(CREATE_SLOT)
     connection.execute("INSERT INTO sales VALUES (1)")
     write_unpublished_rows(connection, 64)
-    kill_and_restart(cluster, "primary")
+    new_node = cluster.kill_node("spare")
+    shutil.rmtree(new_node.data_directory)
+    cluster.start_processes()
+    promote_node(cluster, new_node)
     with ChangeStream(cluster.uri) as stream:
         assert read_ids(stream) == [1]
 
