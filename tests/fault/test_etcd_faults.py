@@ -106,6 +106,11 @@ def test_every_node_fails_and_rejoins_without_etcd(
     cluster = create_networked_cluster(voter_count=voter_count)
     with run_recorded_workload(cluster.open_connection) as workload:
         break_etcd(cluster)
+        for role in "primary", "standby":
+            with cluster.pause_processes(cluster.find_node(role).name):
+                time.sleep(0.6)
+            workload.wait_for_progress()
+            cluster.wait_until_all_nodes_follow()
         for role in "primary", "standby", "spare":
             name = cluster.find_node(role).name
             cluster.kill_processes(name)

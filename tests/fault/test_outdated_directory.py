@@ -3,12 +3,13 @@
 import json
 import shutil
 import signal
+import subprocess
 
 import psycopg
 import pytest
-from holdfast_tools.cluster import Node, run_holdfast, wait_until
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, Node, run_holdfast, wait_until
 from node_tools import kill_nodes, start_without_waiting
-from postgres_tools import query_column
+from postgres_tools import query_column, start_call
 from recovery_tools import (
     restore_snapshots,
     run_command,
@@ -80,6 +81,40 @@ def test_rename_is_kept(create_cluster, has_snapshot):
     check_databases(cluster, {"sales": ["current"]})
     run_command(cluster, "pair", "create", "sales", "--nodes", "pair1-node1", "pair1-node2")
     assert list_labels(cluster, "sales") == ["current"]
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_name_that_is_released_during_the_creation_is_not_served(create_cluster, is_renamed):
+    cluster = create_cluster(spares=0, pool_nodes=2, buffer_pool="16MB")
+    add_label(cluster, "pair1", "first")
+    options = ["--data-dir", cluster.directory]
+    # The creation waits for this node.
+    paused_node = Node(**cluster.fetch_status()["pool"][0])
+    paused_node.send_signal(signal.SIGSTOP)
+    command = [HOLDFAST_PROGRAM, "pair", "create", "pair2", "--nodes", "pool-node1", "pool-node2"]
+    change = ["pair", *(["rename", "pair2", "sales"] if is_renamed else ["delete", "pair2"])]
+    with subprocess.Popen([*command, *options]) as creation:
+        try:
+            wait_until(lambda: "pair2" in run_command(cluster, "pair", "list"))
+            attempt = start_call(run_holdfast, *change, "--force", *options)
+        finally:
+            paused_node.send_signal(signal.SIGCONT)
+            creation.kill()
+    result = attempt.result()
+    labels_by_name = {"pair1": ["first"]}
+    if is_renamed:
+        assert result.returncode == 0 or "not confirmed" in result.stderr
+        wait_until(
+            lambda: "sales" in run_command(cluster, "pair", "list")
+            or run_holdfast(*change, "--force", *options).returncode == 0
+        )
+        labels_by_name["sales"] = ["second"]
+        cluster.stop_processes()
+        cluster.start_processes()
+        add_label(cluster, "sales", "second")
+    else:
+        assert result.returncode == 0 or "is pending" in result.stderr
+    check_databases(cluster, labels_by_name)
 
 
 def test_swap_of_names_is_kept(create_cluster):

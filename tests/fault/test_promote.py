@@ -296,6 +296,24 @@ def test_retired_node_keeps_commits_that_a_promotion_gave_up(create_cluster, has
             assert "keep the data directory" in primary.fetch_status()["activity"]
 
 
+def test_takeover_during_the_survey_is_not_taken_for_a_double_failure(cluster):
+    commit_sale(cluster, 1)
+    connection = cluster.open_connection()
+    connection.execute("BEGIN; INSERT INTO sales VALUES (2)")
+    primary = cluster.find_node("primary")
+    # The command waits for this node, and has the primary's answer meanwhile.
+    with cluster.pause_node("spare") as spare:
+        arguments = ["promote", "--force", "--data-dir", cluster.directory]
+        command = start_call(run_holdfast, *arguments, "--powered-off", primary.name, spare.name)
+        time.sleep(0.5)
+        primary.send_signal(signal.SIGKILL)
+        result = command.result()
+    assert result.returncode == 1 and "cannot promote" in result.stderr
+    cluster.start_processes()
+    connection.execute("COMMIT")
+    assert list_sales(cluster) == [1, 2]
+
+
 @pytest.mark.parametrize("has_records", [False, True])
 def test_member_publishes_no_commit_that_a_lost_epoch_refused(
     create_cluster, monkeypatch, has_records
@@ -374,4 +392,4 @@ def promote_former_members(cluster, tmp_path):
 def test_former_members_do_not_rule_out_a_later_promotion(cluster, tmp_path):
     report = promote_former_members(cluster, tmp_path)
     assert "No acknowledged commit is lost" not in report
-    assert "MAY BE LOST" in report
+    assert "MAY BE LOST, because no record shows how far the pair got" in report
