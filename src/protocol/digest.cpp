@@ -1,9 +1,12 @@
 #include "protocol/digest.h"
 
+#include <openssl/core_names.h>
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
 #include <openssl/sha.h>
+
+#include <array>
+#include <memory>
 
 #include "common/check.h"
 
@@ -19,6 +22,21 @@ unsigned char* get_output_bytes(std::string& text) {
   return reinterpret_cast<unsigned char*>(text.data());
 }
 
+using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
+
+MacContext create_hmac_context() {
+  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> algorithm(
+      EVP_MAC_fetch(nullptr, OSSL_MAC_NAME_HMAC, nullptr), EVP_MAC_free);
+  HOLDFAST_CHECK(algorithm != nullptr);
+  MacContext context(EVP_MAC_CTX_new(algorithm.get()), EVP_MAC_CTX_free);
+  std::string digest_name = OSSL_DIGEST_NAME_SHA2_256;
+  const std::array parameters = {
+      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest_name.data(), 0),
+      OSSL_PARAM_construct_end()};
+  HOLDFAST_CHECK(context && EVP_MAC_CTX_set_params(context.get(), parameters.data()));
+  return context;
+}
+
 }  // namespace
 
 std::string compute_sha256(std::string_view data) {
@@ -29,8 +47,12 @@ std::string compute_sha256(std::string_view data) {
 
 std::string compute_hmac(std::string_view key, std::string_view data) {
   std::string digest(kDigestSize, '\0');
-  HOLDFAST_CHECK(HMAC(EVP_sha256(), get_input_bytes(key), static_cast<int>(key.size()),
-                      get_input_bytes(data), data.size(), get_output_bytes(digest), nullptr));
+  // Creating a context looks up two algorithms by name, which takes longer than the rest.
+  thread_local const MacContext context = create_hmac_context();
+  std::size_t size = 0;
+  HOLDFAST_CHECK(EVP_MAC_init(context.get(), get_input_bytes(key), key.size(), nullptr));
+  HOLDFAST_CHECK(EVP_MAC_update(context.get(), get_input_bytes(data), data.size()));
+  HOLDFAST_CHECK(EVP_MAC_final(context.get(), get_output_bytes(digest), &size, digest.size()));
   return digest;
 }
 
