@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "common/load_memory.h"
 #include "common/prefetch.h"
 
 namespace holdfast {
@@ -38,7 +39,7 @@ void SessionPrefetcher::enqueue_session(Session& session, TaskClass task_class) 
   session.start_hook.unlink();
   SessionQueue& queue = get_queue(task_class);
   // start_session() prefetches a session two starts ahead, which is too late for the first two.
-  if (queue.empty() || &queue.front() == &queue.back()) prefetch_memory(&session, sizeof(Session));
+  if (queue.empty() || &queue.front() == &queue.back()) load_memory(&session, sizeof(Session));
   if (queue.empty()) prefetch_referenced_state(session);
   queue.push_back(session);
 }
@@ -53,7 +54,14 @@ void SessionPrefetcher::start_session(Session& session, TaskClass task_class) {
   if (queue.empty()) return;
   prefetch_referenced_state(queue.front());
   if (const auto second = std::next(queue.begin()); second != queue.end())
-    prefetch_memory(&*second, sizeof(Session));
+    remaining_memory_ = std::as_bytes(std::span(&*second, 1));
+}
+
+void SessionPrefetcher::continue_prefetch() {
+  constexpr std::size_t kPartSize = 768;
+  const std::size_t size = std::min(remaining_memory_.size(), kPartSize);
+  prefetch_memory(remaining_memory_.data(), size);
+  remaining_memory_ = remaining_memory_.subspan(size);
 }
 
 void SessionPrefetcher::prefetch_referenced_state(const Session& session) {

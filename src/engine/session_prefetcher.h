@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <span>
 
 #include "session/session.h"
 
@@ -16,6 +17,9 @@ class SessionPrefetcher {
   // Called when the session's task is created, and when it starts.
   void enqueue_session(Session& session, TaskClass task_class);
   void start_session(Session& session, TaskClass task_class);
+  // Called at several points of each request. A processor drops the prefetches that exceed its
+  // queue of about 20 misses, and a session has three times as many cache lines.
+  void continue_prefetch();
 
  private:
   using SessionQueue = boost::intrusive::list<
@@ -31,6 +35,7 @@ class SessionPrefetcher {
   // The scheduler keeps the order of tasks only within a class.
   SessionQueue open_transactions_;
   SessionQueue new_transactions_;
+  std::span<const std::byte> remaining_memory_;  // Of a session, which may have ended.
 };
 
 }  // namespace holdfast

@@ -251,6 +251,8 @@ void TcpSocket::handle_events(std::uint32_t events) {
 void TcpSocket::prefetch_state() const {
   prefetch_memory(handlers_.get(), sizeof(SocketHandlers));
   prefetch_memory(owner_memory_.data(), owner_memory_.size());
+  constexpr std::size_t kRecorderSize = 256;
+  if (recorder_) prefetch_memory(recorder_.get(), kRecorderSize);
   if (tls_) prefetch_memory(tls_.get(), sizeof(TlsStream));
 }
 

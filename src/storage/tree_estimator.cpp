@@ -81,6 +81,12 @@ double TreeEstimator::count_leaves(const PageReference& reference, int level) co
 
 void TreeEstimator::add_interval(const PageReference& reference, int level, KeyInterval interval,
                                  IntervalSize& size) const {
+  // The misses of the frame's state, the leaf's header and its slots then overlap.
+  if (const FrameIndex hint = load_relaxed(reference.frame_hint);
+      level == 0 && hint <= pool_.get_frame_count()) {
+    reinterpret_cast<const TreeNode*>(pool_.get_page(hint))
+        ->prefetch_leaf(static_cast<std::size_t>(kTypicalLeafEntryCount));
+  }
   const FrameIndex frame = pool_.follow_reference(reference);
   if (frame == kNoFrame) {
     // An interval with both ends in the subtree is presumably narrow.

@@ -81,7 +81,11 @@ class TreeNode {
   void prefetch_cell_of_key(std::string_view key) const;
   // Prefetches what search_key reads in a leaf of up to `entry_count` entries. Reads nothing.
   void prefetch_leaf(std::size_t entry_count) const {
-    prefetch_start(kHeaderSize + entry_count * sizeof(Slot));
+    prefetch_start(get_searched_size(entry_count));
+  }
+  // Returns the size of the header and the slots of such a leaf.
+  static std::size_t get_searched_size(std::size_t entry_count) {
+    return kHeaderSize + entry_count * sizeof(Slot);
   }
 
   // Inner nodes only.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/load_memory.h"
 #include "storage/tree_estimator.h"
 #include "storage/tree_set.h"
 
@@ -168,8 +169,15 @@ void TreeSet::descend_in_batches(std::span<const TreeKey> keys, const Visitor& v
         TreeNode& node = *descent.node;
         descent.reference =
             &node.get_child(choose_child(node, {descent.key->key, SeekMode::kExact}));
-        prefetch_child(node, *descent.reference,
-                       kIsReader ? kTypicalLeafEntryCount : descent.tree->leaf_entry_count);
+        prefetch_child(node, *descent.reference, /*leaf_entry_count=*/0);
+      }
+      // The slots of several leaves are too many for prefetches.
+      for (const Descent& descent : std::span(storage).first(count)) {
+        const FrameIndex hint = load_relaxed(descent.reference->frame_hint);
+        if (descent.node->get_level() != 1 || hint > pool_.get_frame_count()) continue;
+        load_memory(&get_node(hint),
+                    TreeNode::get_searched_size(kIsReader ? kTypicalLeafEntryCount
+                                                          : descent.tree->leaf_entry_count));
       }
     }
   }
