@@ -7,8 +7,9 @@ import signal
 import statistics
 import subprocess
 import sys
+import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
@@ -16,7 +17,13 @@ from pathlib import Path
 import psycopg
 
 from holdfast_tools.benchmark_cluster import run_benchmark, start_cluster
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, Cluster, Connection
+from holdfast_tools.cluster import (
+    HOLDFAST_PROGRAM,
+    REPOSITORY_ROOT,
+    Cluster,
+    Connection,
+    run_holdfast,
+)
 
 WORKLOAD_DIRECTORY = REPOSITORY_ROOT / "bench/workload"
 # One statement may send only 48 MiB of rows to other pairs.
@@ -69,14 +76,15 @@ def check_bookings(uri: str, result_paths: list[Path]) -> bool:
 
 
 def start_load(
-    cluster: Cluster, arguments: Arguments, journey_percent: int
+    cluster: Cluster, arguments: Arguments, journey_percent: int, target_flags: Sequence[str] = ()
 ) -> subprocess.Popen[str]:
+    """`target_flags` replace the databases of `cluster`, which then only keeps the result."""
     names = [uri.rpartition("/")[2] for uri in cluster.uris]
     command = [
+        *("taskset", "--cpu-list", ",".join(map(str, arguments.load_cores))),
         str(HOLDFAST_PROGRAM),
         "bench",
-        f"--uri={cluster.uri}",
-        *(f"--databases={name}" for name in names),
+        *(target_flags or [f"--uri={cluster.uri}", *(f"--databases={name}" for name in names)]),
         f"--journeys={journey_percent}",
         f"--sessions={arguments.sessions}",
         f"--duration={arguments.duration}s",
@@ -85,6 +93,13 @@ def start_load(
         *([f"--rate={arguments.rate}"] if arguments.rate else []),
     ]
     return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+
+def finish_load(load: subprocess.Popen[str]) -> str:
+    report = load.communicate()[0]
+    if load.returncode != 0:
+        raise RuntimeError(report)
+    return report
 
 
 def sum_result_field(cluster: Cluster, name: str) -> int:
@@ -110,12 +125,13 @@ def compare_cpu_time(create_cluster: ClusterFactory, arguments: Arguments) -> bo
     for uri in separate.uris:
         load_workload(uri, arguments.services, is_distributed=False)
     for _ in range(arguments.rounds):
-        for cluster, percent in [(separate, 0), (distributed, 0), (distributed, 20)]:
+        for cluster, percent in [
+            (separate, 0),
+            (distributed, 0),
+            (distributed, arguments.journeys),
+        ]:
             start_time = measure_cpu_time(cluster)
-            load = start_load(cluster, arguments, percent)
-            report = load.communicate()[0]
-            if load.returncode != 0:
-                raise RuntimeError(report)
+            finish_load(start_load(cluster, arguments, percent))
             count = sum_result_field(cluster, "statement_count")
             cost = (measure_cpu_time(cluster) - start_time) / count * 1e6
             print(
@@ -123,6 +139,78 @@ def compare_cpu_time(create_cluster: ClusterFactory, arguments: Arguments) -> bo
                 f"{count / arguments.duration:6.0f} statements/s, {cost:.1f} µs of CPU time each"
             )
     return True
+
+
+def start_postgres_shard(stack: ExitStack, arguments: Arguments, index: int) -> str:
+    """Return the URI of a primary with a synchronous standby, and its share of the services."""
+    directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="holdfast-shard-")))
+    directory.chmod(0o755)
+    script, port = WORKLOAD_DIRECTORY / "postgres-pair", arguments.port - 2 * (index + 1)
+    cores = ",".join(map(str, os.sched_getaffinity(0)))
+    settings = [
+        f"max_connections={arguments.sessions + 20}",
+        f"max_prepared_transactions={arguments.sessions}",
+        f"shared_buffers={arguments.buffer_pool}",
+        "min_wal_size=256MB",
+    ]
+    subprocess.run(
+        [script, "start", directory / "pair", str(port), cores, cores, *settings],
+        check=True,
+        stdout=subprocess.DEVNULL,
+    )
+    stack.callback(subprocess.run, [script, "stop", directory / "pair"], check=True)
+    uri = f"postgresql://postgres@127.0.0.1:{port}/postgres"
+    load_workload(uri, arguments.services * arguments.pairs, is_distributed=False)
+    with psycopg.connect(uri, autocommit=True) as connection:
+        for table in ("services", "seat_legs", "bookings", "tickets"):
+            connection.execute(
+                f"DELETE FROM {table} WHERE service_id % {arguments.pairs} <> {index}".encode()
+            )
+        for statement in (b"VACUUM FULL", b"VACUUM ANALYZE", b"CHECKPOINT"):
+            connection.execute(statement)
+    return uri
+
+
+def compare_with_postgres(create_cluster: ClusterFactory, arguments: Arguments) -> bool:
+    # The servers of both systems inherit these cores, and the load gets the others.
+    server_core_count = arguments.cores or len(arguments.load_cores) // 2
+    os.sched_setaffinity(0, arguments.load_cores[:server_core_count])
+    del arguments.load_cores[:server_core_count]
+    cluster = create_cluster("distributed")
+    load_workload(cluster.uri, arguments.services * arguments.pairs, is_distributed=True)
+    with ExitStack() as stack:
+        uris = [start_postgres_shard(stack, arguments, index) for index in range(arguments.pairs)]
+        flags = [f"--uri={uris[0]}", *(f"--shard-uris={uri}" for uri in uris[1:])]
+        targets = {
+            "Holdfast": [],
+            "PostgreSQL serializable": flags,
+            "PostgreSQL read committed": [*flags, "--isolation=read-committed"],
+        }
+        for name, target_flags in list(targets.items()) * arguments.rounds:
+            report = finish_load(start_load(cluster, arguments, arguments.journeys, target_flags))
+            rate = sum_result_field(cluster, "statement_count") / arguments.duration
+            print(f"{name:25} {rate:7.0f} statements/s; {report.splitlines()[-1]}")
+    return True
+
+
+def measure_drain(create_cluster: ClusterFactory, arguments: Arguments) -> bool:
+    cluster = create_cluster("distributed")
+    load_workload(cluster.uri, arguments.services * arguments.pairs, is_distributed=True)
+    load = start_load(cluster, arguments, arguments.journeys)
+    for line in load.stdout or []:
+        print(line, end="")
+        if line.startswith("2 s:"):
+            start_time = time.monotonic()
+            run_holdfast(
+                "database",
+                "drain-pair",
+                "rail",
+                "--pair=pair1",
+                f"--data-dir={cluster.directory}",
+                f"--password-file={cluster.directory}/secrets/password",
+            ).check_returncode()
+            print(f"drained the first pair in {time.monotonic() - start_time:.1f} s")
+    return load.wait() == 0 and check_bookings(cluster.uri, [cluster.directory / "result.json"])
 
 
 def create_counters(connection: Connection) -> list[int]:
@@ -199,7 +287,7 @@ def kill_primaries(create_cluster: ClusterFactory, arguments: Arguments) -> bool
     service_count = arguments.services * arguments.pairs
     load_workload(cluster.uri, service_count, is_distributed=True)
     nodes = [node for pair in cluster.fetch_status()["pairs"] for node in pair["nodes"]]
-    load = start_load(cluster, arguments, journey_percent=20)
+    load = start_load(cluster, arguments, arguments.journeys)
     for line in load.stdout or []:
         print(line, end="")
         if line.startswith(f"{arguments.duration // 2} s:"):
@@ -214,6 +302,8 @@ MEASUREMENTS = {
     "cost": compare_cpu_time,
     "commit": measure_commits,
     "deadlock": measure_deadlocks,
+    "postgres": compare_with_postgres,
+    "drain": measure_drain,
     "takeover": kill_primaries,
 }
 
@@ -226,6 +316,8 @@ def parse_arguments() -> Arguments:
     parser.add_argument("--pairs", type=int, default=4)
     parser.add_argument("--services", type=int, default=100, help="for each pair")
     parser.add_argument("--sessions", type=int, default=512)
+    parser.add_argument("--journeys", type=int, default=20, help="percent of the bookings")
+    parser.add_argument("--cores", type=int, help="of the servers, for postgres (default: half)")
     parser.add_argument("--rate", type=int, help="statements/s (default: saturation)")
     parser.add_argument("--think-time", default="0s")
     parser.add_argument("--duration", type=int, default=10, help="seconds")
@@ -233,6 +325,7 @@ def parse_arguments() -> Arguments:
     parser.add_argument("--gateways", type=int, default=1)
     parser.add_argument("--buffer-pool", default="256MB")
     parser.add_argument("--port", type=int, default=18000)
+    parser.set_defaults(load_cores=sorted(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
     if (arguments.measurement in MEASUREMENTS) == bool(arguments.uri):
         parser.error("load and check need --uri, and the measurements start their own cluster")

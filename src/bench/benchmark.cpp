@@ -170,6 +170,13 @@ RunResult run_workers(const BenchmarkOptions& options) {
     Target& target = targets.emplace_back(uri);
     target.service_count = fetch_service_count(target, options.timeout);
   }
+  std::deque<Target> shards;
+  for (const ConnectionUri& shard_uri : options.shard_uris) {
+    if (targets.size() > 1 || !options.journey_percent)
+      throw std::runtime_error("--shard-uris needs --journeys and one database");
+    targets.front().servers.push_back(&shards.emplace_back(shard_uri));
+    targets.front().service_count += fetch_service_count(shards.back(), options.timeout);
+  }
   Workers workers;
   for (const std::vector<SessionGroup>& groups : plan) {
     workers.emplace_back(

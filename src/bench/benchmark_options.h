@@ -25,6 +25,7 @@ struct WeightedDatabase {
 struct BenchmarkOptions {
   ConnectionUri uri;
   std::vector<WeightedDatabase> databases;  // Empty means the database of `uri`.
+  std::vector<ConnectionUri> shard_uris;
   std::uint64_t session_count = 16;
   std::uint64_t buyer_count = 0;
   std::optional<std::uint64_t> journey_percent;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "bench/connection_uri.h"
 #include "io/input_buffer.h"
@@ -22,6 +23,7 @@ struct Target {
   scram::ClientKeyCache key_cache;
   std::optional<TlsContext> tls_context;
   std::int64_t service_count = 0;
+  std::vector<Target*> servers{this};  // See ShardedConnection.
 };
 
 // A PostgreSQL protocol connection that logs in with SCRAM-SHA-256 or without authentication.

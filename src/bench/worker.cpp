@@ -8,7 +8,7 @@
 
 #include "bench/answer_checker.h"
 #include "bench/arrival_schedule.h"
-#include "bench/request_encoder.h"
+#include "bench/sharded_connection.h"
 #include "io/precise_timer.h"
 
 namespace holdfast::bench {
@@ -31,7 +31,7 @@ struct Session {
   std::optional<FailureKind> failure;  // Of the current statement.
   bool is_in_transaction = false;
   std::int64_t locked_row_count = 0;
-  std::optional<ServerConnection> connection;
+  std::optional<ShardedConnection> connection;
 };
 
 std::string describe_statement(const Transaction& transaction) {
@@ -75,7 +75,7 @@ class GroupDriver {
     const std::uint64_t session_index = group_.first_session_index + sessions_.size();
     Session& session = sessions_.emplace_back();
     session.connection.emplace(
-        loop_, target_, choose_source_host(options_, session_index),
+        loop_, target_.servers, choose_source_host(options_, session_index), session_index,
         ServerConnection::Handlers{
             .on_message = [this,
                            &session](const auto& message) { handle_message(session, message); },
@@ -131,7 +131,7 @@ class GroupDriver {
     if (message.type != BackendType::kReadyForQuery) return;
     if (session.state == SessionState::kLoggingIn) {
       session.state = SessionState::kPreparing;
-      session.connection->send_messages(encoder_.encode_preparation());
+      session.connection->send_preparation(encoder_);
       return;
     }
     session.state = SessionState::kIdle;
@@ -261,7 +261,7 @@ class GroupDriver {
     session.due_time = due_time;
     session.failure.reset();
     session.answer = checker_.start_answer(session.transaction);
-    session.connection->send_messages(encoder_.encode_statement(session.transaction));
+    session.connection->send_statement(session.transaction, encoder_);
     if (is_measured(due_time)) statistics_.send_delays.add_sample(now - due_time);
   }
 

@@ -46,6 +46,15 @@ std::vector<OptionDefinition> define_options(bench::BenchmarkOptions& options) {
        .kind = OptionKind::kList,
        .apply_value =
            [&options](const std::string& text) { add_database(options.databases, text); }},
+      {.key = "shard_uris",
+       .value_name = "URI",
+       .description =
+           "Further PostgreSQL servers. Service N is on server N modulo the count of all",
+       .kind = OptionKind::kList,
+       .apply_value =
+           [&options](const std::string& text) {
+             options.shard_uris.push_back(bench::parse_connection_uri(text));
+           }},
       define_integer("sessions", "INTEGER",
                      fmt::format("Connections (default: {})", options.session_count),
                      options.session_count, 1, kMaxSessionCount),
