@@ -230,6 +230,10 @@ std::vector<OptionDefinition> define_options(GatewayCommand& command) {
       define_integer("threads", "COUNT", append_default("Number of threads", gateway.thread_count),
                      gateway.thread_count, 1, kMaxGatewayThreadCount),
       define_polling(gateway.polling_mode),
+      define_integer(
+          "max_idle_pairs", "COUNT",
+          append_default("Pairs that stay connected without use", gateway.max_idle_pair_count),
+          gateway.max_idle_pair_count, 0, 1'000'000),
       define_duration("startup_timeout", "Limit for an application to log in",
                       gateway.startup_timeout),
       define_duration("drain_timeout", "Limit for open transactions after SIGTERM",

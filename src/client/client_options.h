@@ -28,6 +28,9 @@ struct ClientOptions {
   // A request fails once it has waited this long with no serving primary. While there is one, a
   // request may take any time.
   Duration unavailable_timeout = std::chrono::seconds(30);
+  // If present, the client connects at its first use, and disconnects after this long without a
+  // session or a call.
+  std::optional<Duration> idle_timeout;
   // Requests per second to one worker, from which a connection to it is worth its handshake.
   std::size_t min_worker_request_rate = 32;
   ReassemblyBudget* reassembly_budget = nullptr;  // Null: no limit. Must outlive the client.

@@ -39,6 +39,13 @@ class PairClient {
   void set_node_addresses(const std::vector<std::string>& addresses) {
     router_.set_node_addresses(addresses);
   }
+  // `handler` cancels the target, if any, and returns the number of the connection's last request.
+  // The client then stays connected.
+  void set_cancel_handler(std::function<SequenceNumber(const CancelNotice&)> handler) {
+    cancel_handler_ = std::move(handler);
+    options_.idle_timeout.reset();
+    router_.resume_links();
+  }
 
   // The answer is a SaltReply.
   CallId request_salt(std::string user, CallCallback on_answer);
@@ -56,6 +63,8 @@ class PairClient {
   [[nodiscard]] ClientId get_client_id() const { return router_.get_client_id(); }
   // Returns the status of the primary that the client follows, or kNotPrimary if it has none.
   [[nodiscard]] NodeStatus get_primary_status() const { return router_.get_primary_status(); }
+  // See ClientOptions::idle_timeout.
+  [[nodiscard]] bool is_disconnected() const { return router_.is_suspended(); }
   // Returns the number of unanswered calls, including those that close sessions.
   [[nodiscard]] std::size_t get_pending_call_count() const { return calls_.size(); }
   [[nodiscard]] std::size_t count_worker_connections() const {
@@ -93,6 +102,8 @@ class PairClient {
   void complete_call(CallId call_id, const EngineMessageView& answer);
   void handle_cancel_target(Call& call, const CancelTarget& target);
   void report_request_number(const RequestNumberQuery& query);
+  void handle_cancel_notice(const CancelNotice& notice);
+  void disconnect_if_idle();
   void expire_unanswered();
 
   EventLoop& loop_;
@@ -108,6 +119,8 @@ class PairClient {
   std::vector<std::string> free_buffers_;
   std::string cached_password_;
   std::optional<scram::ClientKeys> cached_keys_;
+  std::function<SequenceNumber(const CancelNotice&)> cancel_handler_;
+  TimePoint use_time_;
   Timer expiry_timer_;
   PrimaryRouter router_;
   WorkerRouter workers_{loop_, options_, router_,

@@ -64,6 +64,7 @@ void RoutedSession::send_request(std::string_view payload) {
   has_request_ = true;
   is_cancelled_ = false;
   request_size_ = payload.size();
+  request_number_ = get_successor(request_number_);
   // A session that ended during the previous request reports that now.
   if (const auto ended = std::ranges::find_if(branches_, &BranchSession::has_ended);
       ended != branches_.end()) {

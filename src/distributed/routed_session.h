@@ -49,6 +49,8 @@ class RoutedSession final : private BranchObserver {
   void detach_session();
   [[nodiscard]] bool is_open() const { return active_ != nullptr; }
   [[nodiscard]] bool has_request() const { return has_request_; }
+  // Counts the calls of send_request() in this process.
+  [[nodiscard]] SequenceNumber get_request_number() const { return request_number_; }
   [[nodiscard]] std::size_t get_request_size() const { return request_size_; }
 
   // Returns whether the connection cannot continue without the pair of `client`.
@@ -117,6 +119,7 @@ class RoutedSession final : private BranchObserver {
   bool is_movable_ = false;       // See MovableNotice.
   bool is_cancelled_ = false;     // Each pair that continues the request gets the cancel.
   std::size_t request_size_ = 0;
+  SequenceNumber request_number_{};
   ProfilePointer profile_;
   std::string context_;  // Of the latest MovableNotice.
   std::vector<std::unique_ptr<BranchSession>> branches_;

@@ -59,7 +59,7 @@ class LoginServer {
   // first.
   std::optional<sql::Membership> membership_;
   std::optional<BranchResolver> branch_resolver_;
-  std::optional<WaitReporter> wait_reporter_;
+  std::deque<WaitReporter> wait_reporters_;
   std::optional<SponsorChecker> sponsor_checker_;
   bool is_joining_ = false;
   Task map_task_;

@@ -8,6 +8,7 @@
 
 #include "common/overloaded.h"
 #include "engine/image_round.h"
+#include "protocol/gateway_cancel_key.h"
 
 namespace holdfast {
 namespace {
@@ -110,6 +111,11 @@ void SessionServer::handle_message(ClientId client_id, ClientMessage message) {
                  [&](SaltRequest& call) { logins_.queue_call(client_id, std::move(call)); },
                  [&](OpenRequest& call) { logins_.queue_call(client_id, std::move(call)); },
                  [&](const CancelTargetRequest& call) {
+                   if (relay_cancel({to_integer(call.session_id),
+                                     call.secret_key,
+                                     {client_id, call.call_id},
+                                     std::nullopt}))
+                     return;
                    route_call(find_by_key(call.session_id, call.secret_key), client_id, call,
                               CancelTargetReply{.call_id = call.call_id});
                  },
@@ -120,6 +126,10 @@ void SessionServer::handle_message(ClientId client_id, ClientMessage message) {
                                       host_.get_record_writer().get_lsn());
                  },
                  [&](const CancelRequest& call) {
+                   relay_cancel({to_integer(call.session_id),
+                                 call.secret_key,
+                                 {client_id, call.call_id},
+                                 call.target.sequence_number});
                    route_call(find_by_key(call.session_id, call.secret_key), client_id, call,
                               CallCompletion{call.call_id});
                  },
@@ -174,6 +184,19 @@ void SessionServer::route_call(Session* session, ClientId client_id, const Call&
     return host_.send_message(client_id, reply, host_.get_record_writer().get_lsn());
   workers_.post_to_owner(
       session->id, [=](SessionWorker& worker) { worker.handle_call(*session, client_id, call); });
+}
+
+bool SessionServer::relay_cancel(const CancelNotice& notice) {
+  if (!may_be_gateway_key({notice.process_id, notice.secret_key}) ||
+      find_by_key(SessionId{notice.process_id}, notice.secret_key) != nullptr)
+    return false;
+  bool is_relayed = false;
+  for (const ClientId client_id : connected_client_ids_) {
+    if (make_gateway_key(client_id, notice.secret_key).process_id != notice.process_id) continue;
+    host_.send_message(client_id, notice, host_.get_record_writer().get_lsn());
+    is_relayed = true;
+  }
+  return is_relayed;
 }
 
 Session* SessionServer::find_by_key(SessionId session_id, std::uint32_t secret_key) const {

@@ -54,6 +54,8 @@ class SessionServer {
   template <typename Call, typename DefaultReply>
   void route_call(Session* session, ClientId client_id, const Call& call, DefaultReply reply);
   [[nodiscard]] Session* find_by_key(SessionId session_id, std::uint32_t secret_key) const;
+  // Returns false unless the key names a connected client.
+  bool relay_cancel(const CancelNotice& notice);
   void inherit_locks();
   void resume_sessions();
   void close_abandoned_sessions();

@@ -15,9 +15,11 @@ constexpr Duration kReportInterval = std::chrono::milliseconds(10);
 constexpr Duration kConfirmationInterval = std::chrono::milliseconds(2);
 // Most waits are for a commit, and end sooner.
 constexpr Duration kMinWaitTime = std::chrono::milliseconds(5);
+constexpr Duration kMinLongWaitTime = std::chrono::seconds(1);
+constexpr Duration kLongWaitReportInterval = std::chrono::milliseconds(250);
 constexpr Duration kAnswerTimeout = std::chrono::seconds(1);
 // While pairs report to different receivers, nobody sees their cycles. So a pair that alone missed
-// an answer returns soon, and the delay grows only if the first pair keeps failing.
+// an answer returns soon, and the delay grows only if the preferred pair keeps failing.
 constexpr Duration kMinReceiverResetDelay = std::chrono::milliseconds(100);
 constexpr Duration kMaxReceiverResetDelay = std::chrono::seconds(10);
 // With many waiters, the searches get at most this part of the write thread, as a divisor.
@@ -27,26 +29,28 @@ constexpr int kSearchTimeDivisor = 20;
 
 WaitReporter::WaitReporter(TransactionManager& transactions, const SessionTable& sessions,
                            Random& random, const EngineOptions& options,
-                           const sql::Membership& membership)
+                           const sql::Membership& membership, std::size_t preferred_index)
     : transactions_(transactions),
       sessions_(sessions),
       random_(random),
       membership_(membership),
       peers_(transactions.scheduler, options, membership),
       report_{membership.member.own_pair, random.generate_value<std::uint64_t>(), {}},
+      preferred_index_(preferred_index),
       task_(transactions.scheduler.start_task([this] { report_periodically(); })) {}
 
 void WaitReporter::report_periodically() {
   EventLoop& loop = transactions_.scheduler.get_loop();
+  const Duration interval = preferred_index_ == 0 ? kReportInterval : kLongWaitReportInterval;
   while (true) {
     const bool has_reported_waits = !report_.waits.empty();
     const TimePoint start_time = loop.get_time();
     collect_waits();
     const Duration search_time = loop.get_time() - start_time;
     const bool is_urgent = (has_reported_waits || !report_.waits.empty()) && send_report();
-    transactions_.scheduler.sleep_for(std::clamp(
-        search_time * kSearchTimeDivisor, is_urgent ? kConfirmationInterval : kReportInterval,
-        WaitGraph::kReportLifetime / 2));
+    transactions_.scheduler.sleep_for(std::clamp(search_time * kSearchTimeDivisor,
+                                                 is_urgent ? kConfirmationInterval : interval,
+                                                 WaitGraph::kReportLifetime / 2));
   }
 }
 
@@ -70,8 +74,10 @@ TransactionRank WaitReporter::find_rank(SessionId session_id) const {
 void WaitReporter::collect_waits() {
   report_.waits.clear();
   origins_.clear();
+  if (preferred_index_ >= membership_.pair_ids.size()) return;
   const LockState& locks = transactions_.locks.get_state();
-  const TimePoint cutoff_time = transactions_.scheduler.get_loop().get_time() - kMinWaitTime;
+  const TimePoint cutoff_time = transactions_.scheduler.get_loop().get_time() -
+                                (preferred_index_ == 0 ? kMinWaitTime : kMinLongWaitTime);
   for (const SessionId session_id : locks.list_waiting_sessions()) {
     const Waiter* waiter = locks.find_waiter(session_id);
     if (waiter == nullptr || waiter->enqueue_time > cutoff_time) continue;
@@ -130,7 +136,7 @@ void WaitReporter::follow_waits(const Waiter& start, const TransactionRank& rank
 
 bool WaitReporter::send_report() {
   EventLoop& loop = transactions_.scheduler.get_loop();
-  if (loop.get_time() >= receiver_reset_time_) receiver_index_ = 0;
+  if (loop.get_time() >= receiver_reset_time_) receiver_index_ = preferred_index_;
   const auto answers =
       peers_.send_work({{static_cast<PairIndex>(receiver_index_), report_}}, kAnswerTimeout);
   if (answers.empty()) {
@@ -141,7 +147,7 @@ bool WaitReporter::send_report() {
     report_.reporter_id = random_.generate_value<std::uint64_t>();  // The report may still arrive.
     return false;
   }
-  if (receiver_index_ == 0) receiver_reset_delay_ = {};
+  if (receiver_index_ == preferred_index_) receiver_reset_delay_ = {};
   const auto verdict = decode_value<WaitVerdict>(answers.begin()->second);
   for (const std::uint32_t index : verdict.broken_indexes) {
     const WaitOrigin& origin = origins_.at(index);

@@ -11,12 +11,19 @@
 namespace holdfast {
 
 // A primary's part in finding deadlocks across pairs; see distributed/wait_graph.h. It reports to
-// the first pair of the database that answers. Reports repeat, so a takeover need keep nothing.
+// the first pair that answers, from a preferred one on. Reports repeat, so a takeover need keep
+// nothing.
+//
+// The pairs of a cycle may disagree on which pairs answer. So a primary has kCount reporters with
+// different preferences, of which all but the first report only long waits.
 class WaitReporter {
  public:
+  static constexpr std::size_t kCount = 3;
+
   // The arguments must outlive the object.
   WaitReporter(TransactionManager& transactions, const SessionTable& sessions, Random& random,
-               const EngineOptions& options, const sql::Membership& membership);
+               const EngineOptions& options, const sql::Membership& membership,
+               std::size_t preferred_index);
 
  private:
   struct LocalWait {
@@ -44,8 +51,9 @@ class WaitReporter {
   PeerSessions peers_;
   WaitReport report_;
   std::vector<WaitOrigin> origins_;  // Parallel to WaitReport::waits.
+  std::size_t preferred_index_;
   std::size_t receiver_index_ = 0;
-  TimePoint receiver_reset_time_;  // From then on, the first pair gets another try.
+  TimePoint receiver_reset_time_;  // From then on, the preferred pair gets another try.
   Duration receiver_reset_delay_{};
   Task task_;
 };

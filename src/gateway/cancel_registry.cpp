@@ -19,6 +19,14 @@ CancelRegistry::Target CancelRegistry::find_target(const postgres::BackendKeyDat
   return entry != targets_.end() ? entry->second : Target{};
 }
 
+SequenceNumber CancelRegistry::handle_notice(const CancelNotice& notice,
+                                             const SystemEventLoop& loop) {
+  const Target target = find_target({notice.process_id, notice.secret_key});
+  if (target.loop != &loop) return {};
+  if (notice.target == target.session->get_request_number()) target.session->cancel_request();
+  return target.session->get_request_number();
+}
+
 bool CancelRegistry::cancel_request(const postgres::BackendKeyData& key) {
   SystemEventLoop* loop = find_target(key).loop;
   if (loop == nullptr) return false;

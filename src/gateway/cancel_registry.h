@@ -22,6 +22,8 @@ class CancelRegistry {
 
   // Returns false if no session has `key`.
   bool cancel_request(const postgres::BackendKeyData& key);
+  // The cancel handler of a PairClient that runs on `loop`. Returns 0 for an unknown key.
+  SequenceNumber handle_notice(const CancelNotice& notice, const SystemEventLoop& loop);
 
  private:
   struct Target {

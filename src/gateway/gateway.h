@@ -63,6 +63,8 @@ struct GatewayOptions {
   // Lets the gateway start while etcd is down: the last directory that `store_directory` was given.
   std::optional<FleetDirectory> cached_directory;
   std::function<void(const FleetDirectory&)> store_directory;  // May be empty.
+  // Each thread stays connected to this many pairs, and to the others only while it uses them.
+  std::size_t max_idle_pair_count = 128;
   // A connection that has not logged in after this time is closed.
   Duration startup_timeout = std::chrono::seconds(60);
   std::string status_address;  // Empty: no status endpoint.

@@ -12,6 +12,7 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kShutdownTimeout = std::chrono::seconds(1);
+constexpr Duration kPairIdleTimeout = std::chrono::seconds(10);
 constexpr Duration kDrainPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kMaxLoginWaitTime = std::chrono::milliseconds(250);
 constexpr Duration kReleasePollInterval = std::chrono::milliseconds(5);
@@ -25,6 +26,7 @@ GatewayWorker::GatewayWorker(SystemEventLoop& loop, Network& network, Random& ra
       network_(network),
       random_(random),
       cluster_secret_(options.cluster_secret),
+      max_idle_pair_count_(options.max_idle_pair_count),
       client_ids_(options.client_ids),
       startup_options_{.timeout = options.startup_timeout,
                        .tls_context = load_tls_context(options.application_tls_directory,
@@ -39,6 +41,9 @@ void GatewayWorker::update_pairs(const PairRoutes& pairs) {
         .pair_name = name,
         .pair_id = route.pair_id,
         .cluster_secret = cluster_secret_,
+        .idle_timeout = targets_.pairs.size() < max_idle_pair_count_
+                            ? std::nullopt
+                            : std::optional(kPairIdleTimeout),
         .reassembly_budget = &connections_.get_budget().get_reassembly_budget(),
         .ended_client_ids = client_ids_ != nullptr ? client_ids_->list_ended_clients(route.pair_id)
                                                    : std::vector<ClientId>{}};
@@ -73,6 +78,9 @@ void GatewayWorker::add_databases(const DatabaseRoutes& databases) {
     for (const auto& [pair_name, state] : route)
       pairs.push_back({pair_name.empty() ? nullptr : &targets_.pairs.at(pair_name), state});
     targets_.databases.try_emplace(name, loop_, pairs).first->second.update_pairs(pairs);
+    pairs.front().client->set_cancel_handler([this](const CancelNotice& notice) {
+      return targets_.cancels.handle_notice(notice, loop_);
+    });
   }
 }
 
@@ -133,7 +141,8 @@ WorkerStatus GatewayWorker::get_status() const {
                       .connection_count = get_connection_count(),
                       .accepted_count = accepted_count_};
   for (const auto& [name, client] : targets_.pairs) {
-    status.reachable_pairs[name] = client.get_primary_status().state == ServingState::kServing;
+    status.reachable_pairs[name] =
+        client.is_disconnected() || client.get_primary_status().state == ServingState::kServing;
   }
   return status;
 }

@@ -54,6 +54,7 @@ class GatewayWorker {
   Network& network_;
   Random& random_;
   SecretRing cluster_secret_;
+  std::size_t max_idle_pair_count_;
   const ClientIdFile* client_ids_;
   StartupOptions startup_options_;
   LoginTargets targets_;

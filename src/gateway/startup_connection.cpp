@@ -8,6 +8,7 @@
 #include "common/overloaded.h"
 #include "gateway/session_connection.h"
 #include "protocol/client_address.h"
+#include "protocol/gateway_cancel_key.h"
 
 namespace holdfast {
 namespace {
@@ -201,24 +202,39 @@ void StartupConnection::select_pair() {
   client_ = &entry->second;
 }
 
-// The packet names no database, so every pair gets the key. Closing the socket tells the driver
-// that the cancel can no longer hit its next statement. The driver blocks until then, so a pair
-// that is down gets only kCancelTimeout.
+// Closing the socket tells the driver that the cancel can no longer hit its next statement. The
+// driver blocks until then, so a pair that is down gets only kCancelTimeout.
 void StartupConnection::start_cancel(const postgres::BackendKeyData& key) {
-  const auto on_answer = [this](const EngineMessageView* answer) {
-    const bool is_delivered = answer != nullptr && std::holds_alternative<CallCompletion>(*answer);
-    if (++cancel_answer_count_ == calls_.size() || is_delivered) finish_phase();
-    process_events();
-  };
-  if (!targets_.cancels.cancel_request(key)) {
-    for (auto& [name, client] : targets_.pairs) {
-      calls_.push_back(
-          {&client, client.cancel_by_key(SessionId{key.process_id}, key.secret_key, on_answer)});
-    }
-  }
   start_timeout(kCancelTimeout);
   step_ = Step::kPairAnswer;
-  if (calls_.empty()) finish_phase();
+  if (targets_.cancels.cancel_request(key)) return finish_phase();
+  std::vector<PairClient*> relays;
+  for (auto& [name, database] : targets_.databases) {
+    if (may_be_gateway_key(key)) relays.push_back(database.find_client(kFirstPair));
+  }
+  // The key of a session names no pair.
+  send_cancel(key, relays, [this, key] {
+    std::vector<PairClient*> clients;
+    for (auto& [name, client] : targets_.pairs) clients.push_back(&client);
+    send_cancel(key, clients, [this] { finish_phase(); });
+  });
+}
+
+void StartupConnection::send_cancel(const postgres::BackendKeyData& key,
+                                    const std::vector<PairClient*>& clients,
+                                    const std::function<void()>& on_unknown_key) {
+  const auto on_answer = [this, on_unknown_key](const EngineMessageView* answer) {
+    if (answer != nullptr && std::holds_alternative<CallCompletion>(*answer)) {
+      finish_phase();
+    } else if (++cancel_answer_count_ == calls_.size()) {
+      on_unknown_key();
+    }
+    process_events();
+  };
+  for (PairClient* client : clients)
+    calls_.push_back(
+        {client, client->cancel_by_key(SessionId{key.process_id}, key.secret_key, on_answer)});
+  if (clients.empty()) on_unknown_key();
 }
 
 void StartupConnection::start_exchange(std::string_view body) {
@@ -265,8 +281,9 @@ void StartupConnection::handle_open_reply(const OpenReply& reply) {
 std::string StartupConnection::prepare_database_login(const std::string& payload) {
   database_login_->first_session.key = session_->get_key();
   database_login_->first_session.login_payload = payload;
-  database_login_->cancel_key = {session_->get_key().process_id,
-                                 random_.generate_value<std::uint32_t>()};
+  database_login_->cancel_key =
+      make_gateway_key(database_login_->database.find_client(kFirstPair)->get_client_id(),
+                       random_.generate_value<std::uint32_t>());
   std::string output;
   for (std::string_view rest = payload; !rest.empty();) {
     const auto [type, body] = postgres::take_backend_message(rest);

@@ -67,6 +67,8 @@ class StartupConnection final : public ApplicationConnection, private SessionObs
   void start_login(postgres::StartupMessage message);
   void select_pair();
   void start_cancel(const postgres::BackendKeyData& key);
+  void send_cancel(const postgres::BackendKeyData& key, const std::vector<PairClient*>& clients,
+                   const std::function<void()>& on_unknown_key);
   void start_exchange(std::string_view body);
   void handle_salt(const EngineMessageView* answer);
   // Returns the messages of `payload` that are for the application, with its own cancel key.

@@ -157,9 +157,19 @@ struct NotificationHint {
   SessionToken token;
 };
 
+// Relays a call whose key is a result of make_gateway_key() to that client. Without `target`, it is
+// a CancelTargetRequest, which the client answers with a RequestNumberReport.
+struct CancelNotice {
+  std::uint32_t process_id;
+  std::uint32_t secret_key;
+  std::pair<ClientId, CallId> call;
+  std::optional<SequenceNumber> target;
+};
+
 using ClientMessage = std::variant<Request, SaltRequest, OpenRequest, CancelRequest, CloseRequest,
                                    CancelTargetRequest, RequestNumberReport>;
-using EngineMessage = std::variant<Reply, SaltReply, OpenReply, CallCompletion, SessionEndNotice,
-                                   CancelTargetReply, RequestNumberQuery, NotificationHint>;
+using EngineMessage =
+    std::variant<Reply, SaltReply, OpenReply, CallCompletion, SessionEndNotice, CancelTargetReply,
+                 RequestNumberQuery, NotificationHint, CancelNotice>;
 
 }  // namespace holdfast

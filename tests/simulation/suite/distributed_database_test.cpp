@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cstdlib>
+#include <numeric>
 
 #include "simulation/simulated_database.h"
 
@@ -45,6 +47,38 @@ class DistributedDatabaseTest : public ::testing::Test {
     return session.is_open();
   }
 
+  // Returns a key of each pair.
+  static std::vector<std::int64_t> create_counters(DatabaseConnection& connection,
+                                                   std::size_t pair_count) {
+    const QueryResult result = connection.run_query(
+        "CREATE TABLE counters (key bigint PRIMARY KEY, value bigint DEFAULT 0);"
+        "SELECT count(create_distributed_table('counters', 'key'));"
+        "INSERT INTO counters SELECT min(key) FROM generate_series(1, " +
+        std::to_string(20 * pair_count) + ") key GROUP BY holdfast_key_pair(key)");
+    EXPECT_EQ(result.error_message, "");
+    std::vector<std::int64_t> keys;
+    for (const auto& row :
+         connection.run_query("SELECT key FROM counters ORDER BY holdfast_key_pair(key)").rows)
+      keys.push_back(row.at(0));
+    return keys;
+  }
+
+  static std::string format_increment(std::int64_t key) {
+    return "UPDATE counters SET value = value + 1 WHERE key = " + std::to_string(key) + ";";
+  }
+
+  std::vector<std::uint64_t> count_requests_by_pair() {
+    gateway_->scheduler.sleep_for(50ms);
+    std::vector<std::uint64_t> counts;
+    for (const SimulatedPair& pair : pairs_) {
+      const auto buckets = pair.find_node(Role::kPrimary)
+                               ->get_status()
+                               ->engine.requests.request_latency.bucket_counts;
+      counts.push_back(std::reduce(buckets.begin(), buckets.end()));
+    }
+    return counts;
+  }
+
   SimulatedWorld world_{1, false};
   std::deque<SimulatedPair> pairs_;
   std::optional<SimulatedGateway> gateway_;
@@ -71,6 +105,46 @@ TEST_F(DistributedDatabaseTest, TicketEndsWithItsCredentials) {
       EXPECT_FALSE(is_ticket_accepted("clerk", ticket));
       ASSERT_EQ(administrator.run_query("DROP ROLE clerk").sqlstate, "");
     }
+  });
+}
+
+// A simulated fleet has no etcd. HOLDFAST_PAIR_COUNT=1000 takes minutes.
+TEST_F(DistributedDatabaseTest, JourneyInvolvesOnlyItsOwnPairs) {
+  const char* variable = std::getenv("HOLDFAST_PAIR_COUNT");  // NOLINT(concurrency-mt-unsafe)
+  const std::size_t pair_count = variable != nullptr ? std::stoul(variable) : 16;
+  run_with_pairs(pair_count, [&] {
+    DatabaseConnection connection(world_, *gateway_, "buyer");
+    const std::vector<std::int64_t> keys = create_counters(connection, pair_count);
+    ASSERT_EQ(keys.size(), pair_count);
+    ASSERT_EQ(connection.run_query(format_increment(keys.front())).sqlstate, "");
+    std::vector<std::uint64_t> expected_counts = count_requests_by_pair();
+    ASSERT_EQ(connection.run_query(format_increment(keys.front()) + format_increment(keys.back()))
+                  .sqlstate,
+              "");
+    expected_counts.front() += 3;  // The statement, the vote and the decision.
+    expected_counts.back() += 1;
+    EXPECT_EQ(count_requests_by_pair(), expected_counts);
+  });
+}
+
+TEST_F(DistributedDatabaseTest, DeadlockEndsWhileOnlyOneOfItsPairsReachesTheFirst) {
+  run_with_pairs(3, [&] {
+    DatabaseConnection first(world_, *gateway_, "first");
+    DatabaseConnection second(world_, *gateway_, "second");
+    const std::vector<std::int64_t> keys = create_counters(first, 3);
+    for (const auto& node : pairs_[0].nodes)
+      world_.network.cut_two_way(node->get_name(), pairs_[1].find_node(Role::kPrimary)->get_name());
+    first.run_query("BEGIN;" + format_increment(keys.at(1)));
+    second.run_query("BEGIN;" + format_increment(keys.at(2)));
+    std::optional<QueryResult> first_result;
+    const Task task = gateway_->scheduler.start_task(
+        [&] { first_result = first.run_query(format_increment(keys[2])); });
+    const QueryResult result = second.run_query(format_increment(keys[1]));
+    EXPECT_EQ(result.sqlstate, "40P01");
+    EXPECT_LT(result.latency, 3s);
+    second.run_query("ROLLBACK");
+    while (!first_result) gateway_->scheduler.sleep_for(10ms);
+    EXPECT_EQ(first_result->sqlstate, "");
   });
 }
 

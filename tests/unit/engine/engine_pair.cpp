@@ -79,7 +79,7 @@ void EnginePair::deliver_message(EngineMessage message) {
                         },
                         [&](OpenReply& reply) { open_reply_ = std::move(reply); },
                         [&](SessionEndNotice& notice) { end_notices.push_back(std::move(notice)); },
-                        [](NotificationHint&) {},
+                        [](NotificationHint&) {}, [](CancelNotice&) {},
                         [&](const auto& answer) { call_answers.emplace_back(answer); }},
              message);
 }
