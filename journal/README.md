@@ -49,6 +49,8 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Rotating secrets without a restart](reload.md)
 - [Backup](backup.md)
 - [The archive](archive.md)
+- [Logical replication out](logical-replication.md)
+- [Logical replication in](subscriptions.md)
 - [A replica at another site](remote-site.md)
 
 ## Storage, transactions and scheduling
