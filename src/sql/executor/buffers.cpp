@@ -24,6 +24,8 @@ constexpr std::size_t kRadix = std::size_t{1} << kRadixBitCount;
 constexpr std::size_t kMaxComparisonSortSize = 64;
 constexpr std::size_t kRecordsPerCheck = 16;
 constexpr std::size_t kSwapPrefetchDistance = 4;
+constexpr std::size_t kKeyPrefetchDistance = 16;
+constexpr std::size_t kMaxUncheckedKeySize = 1024;
 
 // Returns a different number for each key that fits into one, and 0 for all others.
 std::uint64_t pack_short_key(std::string_view key) {
@@ -186,12 +188,13 @@ inline bool RowSorter::is_record_less(const Record& left, const Record& right) {
 }
 
 void RowSorter::sort_rows() {
+  if (std::exchange(has_later_prefixes_, false)) load_prefixes({0, records_.size()});
   const auto is_less = [this](const Record& left, const Record& right) {
     runtime_.check_interrupts();
     return is_record_less(left, right);
   };
   if (std::is_sorted(records_.begin(), records_.end(), is_less)) return;
-  if (records_.size() <= kMaxComparisonSortSize) return sort_range({0, records_.size()});
+  if (records_.size() <= kMaxComparisonSortSize) return sort_short_range({0, records_.size()});
   for (std::vector<RecordRange> ranges = {{0, records_.size()}}; !ranges.empty();) {
     const RecordRange range = ranges.back();
     ranges.pop_back();
@@ -207,7 +210,12 @@ void RowSorter::partition_range(RecordRange range, std::vector<RecordRange>& uns
     if (index % kRecordsPerCheck == 0) runtime_.check_interrupts();
     differing_bits |= records_[index].key_prefix ^ first_prefix;
   }
-  if (differing_bits == 0) return sort_range(range);
+  if (differing_bits == 0) {
+    range.key_offset += sizeof(first_prefix);
+    has_later_prefixes_ = true;
+    load_prefixes(range);
+    return unsorted_ranges.push_back(range);
+  }
   const int shift = std::max(static_cast<int>(std::bit_width(differing_bits)) - kRadixBitCount, 0);
   const auto get_digit = [shift](const Record& record) {
     return (record.key_prefix >> shift) % kRadix;
@@ -235,23 +243,49 @@ void RowSorter::partition_range(RecordRange range, std::vector<RecordRange>& uns
     }
   }
   for (std::size_t begin = range.begin; const RecordRange& bucket : buckets) {
-    const RecordRange sorted_bucket = {std::exchange(begin, bucket.end), bucket.end};
+    const RecordRange sorted_bucket = {std::exchange(begin, bucket.end), bucket.end,
+                                       range.key_offset};
     if (sorted_bucket.end - sorted_bucket.begin > kMaxComparisonSortSize) {
       unsorted_ranges.push_back(sorted_bucket);
     } else if (sorted_bucket.end - sorted_bucket.begin > 1) {
-      sort_range(sorted_bucket);
+      sort_short_range(sorted_bucket);
     }
   }
 }
 
-void RowSorter::sort_range(RecordRange range) {
-  unsigned comparison_count = 0;
-  const auto is_less = [&](const Record& left, const Record& right) {
-    if (comparison_count++ % kRecordsPerCheck == 0) runtime_.check_interrupts();
+// Past the end of all keys, the prefixes continue with what is_record_less() compares last.
+void RowSorter::load_prefixes(RecordRange range) {
+  constexpr int kArrivalBitCount = 35;
+  bool has_key_bytes = range.key_offset == 0;
+  for (std::size_t index = range.begin; index < range.end && !has_key_bytes; ++index) {
+    if (index % kRecordsPerCheck == 0) runtime_.check_interrupts();
+    has_key_bytes = records_[index].key_size > range.key_offset;
+  }
+  for (std::size_t index = range.begin; index < range.end; ++index) {
+    if (index % kRecordsPerCheck == 0) runtime_.check_interrupts();
+    Record& record = records_[index];
+    if (has_key_bytes) {
+      __builtin_prefetch(records_[std::min(index + kKeyPrefetchDistance, range.end - 1)].bytes);
+      record.key_prefix = load_key_prefix(
+          record.get_key().substr(std::min<std::size_t>(range.key_offset, record.key_size)));
+    } else {
+      record.key_prefix = std::uint64_t{record.key_size} << kArrivalBitCount | record.arrival_index;
+    }
+  }
+}
+
+void RowSorter::sort_short_range(RecordRange range) {
+  const auto begin = records_.begin() + static_cast<std::ptrdiff_t>(range.begin);
+  std::array<Record, kMaxComparisonSortSize> storage;
+  const std::span records = std::span(storage).first(range.end - range.begin);
+  std::copy_n(begin, records.size(), records.begin());
+  std::ranges::sort(records, [this](const Record& left, const Record& right) {
+    if (left.key_size > kMaxUncheckedKeySize) [[unlikely]]
+      runtime_.check_interrupts();
     return is_record_less(left, right);
-  };
-  std::sort(records_.begin() + static_cast<std::ptrdiff_t>(range.begin),
-            records_.begin() + static_cast<std::ptrdiff_t>(range.end), is_less);
+  });
+  std::copy(records.begin(), records.end(), begin);
+  runtime_.check_interrupts();
 }
 
 void RowSorter::discard_rows_past_limit() {
@@ -272,6 +306,8 @@ void RowSorter::discard_rows_past_limit() {
 }
 
 void RowSorter::clear() {
+  arrival_count_ = 0;
+  has_later_prefixes_ = false;
   size_ = 0;
   row_limit_.reset();
   last_kept_key_.reset();

@@ -301,11 +301,13 @@ class RowSorter {
   struct RecordRange {
     std::size_t begin;
     std::size_t end;
+    std::size_t key_offset = 0;  // Of their `key_prefix`. The keys are equal before it.
   };
 
   [[nodiscard]] static bool is_record_less(const Record& left, const Record& right);
   void partition_range(RecordRange range, std::vector<RecordRange>& unsorted_ranges);
-  void sort_range(RecordRange range);
+  void load_prefixes(RecordRange range);
+  void sort_short_range(RecordRange range);
   void discard_rows_past_limit();
 
   StatementRuntime& runtime_;
@@ -313,6 +315,7 @@ class RowSorter {
   ChunkedVector<Record> records_;
   std::uint64_t arrival_count_ = 0;
   std::size_t size_ = 0;
+  bool has_later_prefixes_ = false;  // A sort has replaced the `key_prefix` of some records.
   std::optional<std::uint64_t> row_limit_;
   std::optional<std::string_view> last_kept_key_;
 };
