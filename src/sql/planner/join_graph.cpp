@@ -8,15 +8,17 @@
 
 #include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/planner/condition_order.h"
 #include "sql/planner/prefilters.h"
 
 namespace holdfast::sql {
 namespace {
 
+constexpr std::size_t kMaxNodeCount = 1024;  // Of an OR that is rewritten.
+
 // Appends `a = b AND (x OR y)` for `a = b AND x OR a = b AND y`, where a and b are columns, so that
 // the equality can join their tables.
 void append_factored_condition(const ExpressionPtr& condition, ExpressionList& conjuncts) {
-  constexpr std::size_t kMaxNodeCount = 1024;
   if (condition->kind != ExpressionKind::kOr || condition->is_volatile() ||
       condition->node_count > kMaxNodeCount)
     return conjuncts.push_back(condition);
@@ -42,6 +44,26 @@ void append_factored_condition(const ExpressionPtr& condition, ExpressionList& c
   ExpressionList operands(branches.size());
   std::ranges::transform(branches, operands.begin(), make_and);
   conjuncts.push_back(make_or(operands));
+}
+
+// Returns `a OR b` for `a AND x OR b AND y`, where a and b read only `slots` and cannot fail.
+// Returns null if a branch has no such conjunct.
+ExpressionPtr find_implied_disjunction(const Expression& condition, const SlotSet& slots) {
+  if (condition.kind != ExpressionKind::kOr || condition.is_volatile() ||
+      condition.node_count > kMaxNodeCount)
+    return nullptr;
+  ExpressionList operands;
+  for (const ExpressionPtr& branch : condition.arguments) {
+    ExpressionList conjuncts;
+    append_conjuncts(branch, conjuncts);
+    std::erase_if(conjuncts, [&](const ExpressionPtr& conjunct) {
+      return !conjunct->has_slot || conjunct->has_subquery || can_fail(*conjunct) ||
+             !std::ranges::includes(slots, get_slots(*conjunct));
+    });
+    if (conjuncts.empty()) return nullptr;
+    operands.push_back(make_and(conjuncts));
+  }
+  return make_or(operands);
 }
 
 class GraphBuilder {
@@ -202,6 +224,13 @@ class GraphBuilder {
     if (items.count() == 1 && first_item.kind == JoinKind::kInner) {
       first_item.local_conditions.push_back(condition);
     } else {
+      for (auto index = items.find_first(); index != ItemSet::npos;
+           index = items.find_next(index)) {
+        JoinItem& item = graph_.items[index];
+        if (item.kind != JoinKind::kInner || items.count() == 1) continue;
+        if (ExpressionPtr implied = find_implied_disjunction(*condition, item.slots))
+          item.local_conditions.push_back(std::move(implied));
+      }
       graph_.conditions.push_back({condition, std::move(items)});
     }
   }

@@ -288,6 +288,13 @@ double estimate_selectivity(PlannerState& state, const ExpressionList& condition
   return selectivity;
 }
 
+std::optional<double> find_measured_selectivity(const PlannerState& state,
+                                                const ExpressionList& conditions) {
+  const MeasuredConditions measured = find_best_measurement(state, conditions);
+  return measured.conditions.size() == conditions.size() ? std::optional(measured.selectivity)
+                                                         : std::nullopt;
+}
+
 double estimate_group_count(const PlannerState& state, const ExpressionList& keys, double rows) {
   double largest_count = 1;
   double product = 1;

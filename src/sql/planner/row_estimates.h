@@ -33,6 +33,9 @@ std::optional<ValueDistribution> find_distribution(const PlannerState& state,
 
 // These two return the fraction of rows that pass.
 double estimate_selectivity(PlannerState& state, const ExpressionList& conditions);
+// Returns its earlier result, if a sample or an index has given that.
+std::optional<double> find_measured_selectivity(const PlannerState& state,
+                                                const ExpressionList& conditions);
 // Does not depend on the values of constants and parameters.
 double guess_selectivity(const PlannerState& state, const ExpressionList& conditions);
 double estimate_group_count(const PlannerState& state, const ExpressionList& keys, double rows);

@@ -455,12 +455,15 @@ std::optional<ScanPath> plan_index_search(const ScanRequest& request, const Boun
                      ? guess_selectivity(request.state, {conditions[condition_index]})
                      : kOperatorSelectivity;
   }
-  row_count = std::max(row_count, 1.0);
+  // A sample can show that many rows pass all conditions. A scan can then be parallel.
+  row_count = std::max(
+      {row_count, 1.0,
+       request.estimate.rows * find_measured_selectivity(request.state, conditions).value_or(0)});
   SlotSet key_input_slots;
   for (const SearchCondition& condition : search.conditions)
     collect_slots(*condition.value, key_input_slots);
-  const double cost =
-      3 * kIndexSeekCost + row_count * (kIndexSeekCost + (request.table.lock ? kRowLockCost : 0));
+  const double cost = 3 * kIndexSeekCost + row_count * (get_seek_cost(request.estimate) +
+                                                        (request.table.lock ? kRowLockCost : 0));
   Path path{.rows = std::min(request.output_rows, row_count),
             .startup_cost = cost / 2,
             .total_cost = cost};
