@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "sql/functions/builtin_functions.h"
+#include "sql/functions/parsed_arguments.h"
 #include "sql/json_path/evaluation.h"
 #include "sql/types/json.h"
 
@@ -15,8 +16,9 @@ PathResult evaluate_arguments(Arguments arguments, const CallContext& context,
   const std::string_view variables = arguments.size() > 2 ? arguments[2].get_string() : "{}";
   if (!variables.starts_with('{'))
     throw_sql_error(sqlstate::kInvalidParameterValue, "\"vars\" argument is not an object");
-  PathResult result = evaluate_json_path(parse_json_path(arguments[1].get_string()),
-                                         arguments[0].get_string(), variables, context);
+  PathResult result =
+      evaluate_json_path(*parse_repeated_argument<parse_json_path>(arguments[1].get_string()),
+                         arguments[0].get_string(), variables, context);
   if (result.error && !(arguments.size() > 3 ? arguments[3].get_bool() : is_silent))
     throw SqlException(*result.error);
   return result;

@@ -2,6 +2,7 @@
 
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
+#include "sql/functions/parsed_arguments.h"
 #include "sql/text_search/lexemes.h"
 #include "sql/text_search/matching.h"
 #include "sql/types/ascii.h"
@@ -89,6 +90,10 @@ Value convert_text_to_query(Arguments arguments, const CallContext& context) {
       normalize_query(configuration, kParse(arguments[0].get_string()), kConjunction));
 }
 
+SearchQuery decode_query_bytes(std::string_view bytes) {
+  return decode_search_query(Value::from_string(bytes));
+}
+
 Value match_document(Arguments arguments, const CallContext& context) {
   const Value document = context.argument_types[0] == kText
                              ? convert_text_to_document(arguments, context)
@@ -97,7 +102,8 @@ Value match_document(Arguments arguments, const CallContext& context) {
       context.argument_types[1] == kText
           ? convert_text_to_query<make_operand, Kind::kAnd>(arguments.subspan(1), context)
           : arguments[1];
-  return Value::from_bool(matches_query(decode_document(document), decode_search_query(query)));
+  const auto tree = parse_repeated_argument<decode_query_bytes>(query.get_string());
+  return Value::from_bool(matches_query(decode_queried_lexemes(document, *tree), *tree));
 }
 
 template <Kind kKind>
@@ -183,8 +189,11 @@ Value rank_document(Arguments arguments, const CallContext& context) {
     }
   }
   if (arguments.size() > 2) options.normalization_mask = arguments[2].get_integer();
-  return Value::from_float(kComputeRank(decode_document(arguments[0]),
-                                        decode_search_query(arguments[1]), options, context));
+  const auto query = parse_repeated_argument<decode_query_bytes>(arguments[1].get_string());
+  SearchDocument document = decode_queried_lexemes(arguments[0], *query);
+  // The rank also depends on whether the document has any lexeme, or on how many.
+  if (document.empty() || options.normalization_mask != 0) document = decode_document(arguments[0]);
+  return Value::from_float(kComputeRank(document, *query, options, context));
 }
 
 void add_conversions(FunctionBuilder& builder) {

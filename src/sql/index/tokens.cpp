@@ -86,8 +86,8 @@ void visit_contained_tokens(const IndexKey& key, const Value& value, TokenVisito
     case KeyStrategy::kJsonPaths:
       return visit_path_tokens(value.get_string(), visit);
     case KeyStrategy::kLexemes:
-      for (const auto& [lexeme, positions] : decode_document(value)) visit(lexeme);
-      return;
+      return visit_lexemes(value, [&](std::string_view lexeme,
+                                      std::string_view /*position_bytes*/) { visit(lexeme); });
     case KeyStrategy::kTrigrams:
       for (const Trigram trigram : sort_distinct_trigrams(list_trigrams(value.get_string())))
         visit(format_trigram(trigram));

@@ -42,18 +42,27 @@ std::string read_binary_lexeme(BinaryInput& input) {
   return std::string(lexeme);
 }
 
+void read_positions(BinaryInput& input, std::vector<WordPosition>& positions) {
+  for (int count = input.read_number<std::uint16_t>(); count > 0; --count) {
+    const int bits = input.read_number<std::uint16_t>();
+    positions.push_back({bits & kMaxWordPosition, bits >> kWeightShift});
+    input.require_format(positions.back().number > 0, "a position is 0");
+  }
+}
+
 SearchDocument read_document(BinaryInput& input) {
   SearchDocument document;
-  for (auto count = input.read_number<std::uint32_t>(); count > 0; --count) {
-    auto& positions = document.try_emplace(document.end(), read_binary_lexeme(input))->second;
-    for (int position_count = input.read_number<std::uint16_t>(); position_count > 0;
-         --position_count) {
-      const int bits = input.read_number<std::uint16_t>();
-      positions.push_back({bits & kMaxWordPosition, bits >> kWeightShift});
-      input.require_format(positions.back().number > 0, "a position is 0");
-    }
-  }
+  for (auto count = input.read_number<std::uint32_t>(); count > 0; --count)
+    read_positions(input, document.try_emplace(document.end(), read_binary_lexeme(input))->second);
   return document;
+}
+
+bool has_matching_operand(const SearchQuery& query, std::string_view lexeme) {
+  if (query.kind == Kind::kLexeme)
+    return query.is_prefix ? lexeme.starts_with(query.lexeme) : lexeme == query.lexeme;
+  return std::ranges::any_of(query.operands, [&](const SearchQuery& operand) {
+    return has_matching_operand(operand, lexeme);
+  });
 }
 
 SearchQuery read_query_node(BinaryInput& input, int depth) {
@@ -274,6 +283,18 @@ Value encode_document(SearchDocument document) {
 SearchDocument decode_document(const Value& value) {
   BinaryInput input(TypeId::kTsVector, value.get_string());
   return read_document(input);
+}
+
+SearchDocument decode_queried_lexemes(const Value& value, const SearchQuery& query) {
+  constexpr int kMaxSearchedDepth = 6;  // Each lexeme is compared with each operand.
+  if (query.depth > kMaxSearchedDepth) return decode_document(value);
+  SearchDocument document;
+  visit_lexemes(value, [&](std::string_view lexeme, std::string_view position_bytes) {
+    if (!has_matching_operand(query, lexeme)) return;
+    BinaryInput input(TypeId::kTsVector, position_bytes);
+    read_positions(input, document.try_emplace(document.end(), std::string(lexeme))->second);
+  });
+  return document;
 }
 
 SearchQuery combine_queries(Kind kind, SearchQuery left, SearchQuery right, int distance) {

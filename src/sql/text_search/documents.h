@@ -25,6 +25,18 @@ using SearchDocument = std::map<std::string, std::vector<WordPosition>, std::les
 // Sorts the positions and removes duplicates. Throws 54000 if the result exceeds 1 MiB.
 Value encode_document(SearchDocument document);
 SearchDocument decode_document(const Value& value);
+// Calls `visit(lexeme, position_bytes)` for each lexeme of the tsvector `value`, in order.
+template <typename Visitor>
+void visit_lexemes(const Value& value, const Visitor& visit) {
+  for (std::string_view bytes = value.get_string().substr(sizeof(std::uint32_t)); !bytes.empty();) {
+    const std::string_view lexeme = bytes.substr(0, bytes.find('\0'));
+    bytes.remove_prefix(lexeme.size() + 1);
+    const std::size_t count =
+        static_cast<std::uint8_t>(bytes[0]) << 8 | static_cast<std::uint8_t>(bytes[1]);
+    visit(lexeme, bytes.substr(0, 2 + 2 * count));
+    bytes.remove_prefix(2 + 2 * count);
+  }
+}
 
 struct SearchQuery {
   // The numbers of the operators are those of the wire format.
@@ -46,6 +58,9 @@ SearchQuery negate_query(SearchQuery query);
 SearchQuery parse_search_query(std::string_view text);
 Value encode_search_query(const SearchQuery& query);
 SearchQuery decode_search_query(const Value& value);
+
+// Like decode_document(), but may omit the lexemes that no operand of `query` matches.
+SearchDocument decode_queried_lexemes(const Value& value, const SearchQuery& query);
 
 // Returns -1 unless `letter` is one of A to D, in either case.
 int parse_weight(char letter);

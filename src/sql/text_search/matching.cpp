@@ -1,5 +1,7 @@
 #include "sql/text_search/matching.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cmath>
 #include <numbers>
@@ -11,10 +13,10 @@ namespace {
 
 using Kind = SearchQuery::Kind;
 using DocumentEntry = SearchDocument::value_type;
+using DocumentEntries = absl::InlinedVector<const DocumentEntry*, 4>;
 
-std::vector<const DocumentEntry*> find_entries(const SearchDocument& document,
-                                               const SearchQuery& operand) {
-  std::vector<const DocumentEntry*> entries;
+DocumentEntries find_entries(const SearchDocument& document, const SearchQuery& operand) {
+  DocumentEntries entries;
   for (auto entry = document.lower_bound(operand.lexeme);
        entry != document.end() && (operand.is_prefix ? entry->first.starts_with(operand.lexeme)
                                                      : entry->first == operand.lexeme);

@@ -200,6 +200,19 @@ std::size_t find_string_end(std::string_view json, std::size_t index) {
   return index + 1;
 }
 
+// Returns the size of the array or object with which `json` starts.
+std::size_t find_container_end(std::string_view json) {
+  constexpr char kBracketToBrace = '{' ^ '[';
+  std::size_t size = 0;
+  int depth = 0;
+  do {
+    const int brace = json[size] | kBracketToBrace;
+    depth += static_cast<int>(brace == '{') - static_cast<int>(brace == '}');
+    size = json[size] == '"' ? find_string_end(json, size) : size + 1;
+  } while (depth > 0);
+  return size;
+}
+
 }  // namespace
 
 void validate_json(std::string_view text) { JsonParser(text).parse_document(nullptr); }
@@ -307,13 +320,12 @@ std::optional<JsonMember> JsonIterator::read_next() {
 std::string_view JsonIterator::read_value() {
   ascii::consume_while(input_, is_separator);
   std::size_t size = 0;
-  for (int depth = 0;;) {
-    const char character = input_[size];
-    const bool is_closing = is_container_end(character);
-    if (depth == 0 && (is_closing || is_separator(character))) break;
-    if (is_closing) --depth;
-    if (character == '[' || character == '{') ++depth;
-    size = character == '"' ? find_string_end(input_, size) : size + 1;
+  if (input_[0] == '"') {
+    size = find_string_end(input_, 0);
+  } else if (input_[0] == '[' || input_[0] == '{') {
+    size = find_container_end(input_);
+  } else {
+    while (!is_container_end(input_[size]) && !is_separator(input_[size])) ++size;
   }
   const std::string_view value = input_.substr(0, size);
   input_.remove_prefix(size);
