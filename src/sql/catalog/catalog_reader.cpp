@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <mutex>
+
+#include "common/lru_cache.h"
 #include "sql/catalog/absent_relations.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_keys.h"
@@ -21,11 +24,29 @@ std::optional<Value> decode_entry(const std::optional<std::string>& value) {
 }
 
 template <typename Definition>
-std::shared_ptr<const Definition> decode_definition(const std::optional<std::string>& value) {
-  if (!value) return nullptr;
-  auto stored = decode_catalog_entry<StoredDefinition>(*value);
+std::shared_ptr<const Definition> decode_definition(std::string_view value) {
+  auto stored = decode_catalog_entry<StoredDefinition>(value);
   auto* definition = std::get_if<Definition>(&stored);
   return definition ? std::make_shared<const Definition>(std::move(*definition)) : nullptr;
+}
+
+// The cache's key is the encoding itself, so no change of the catalog can outdate an entry.
+TablePtr decode_shared_table(std::string_view value) {
+  constexpr std::size_t kCapacityBytes = std::size_t{32} << 20;
+  static std::mutex mutex;
+  static LruCache<TablePtr> tables(kCapacityBytes);
+  {
+    const std::scoped_lock lock(mutex);
+    if (const TablePtr* table = tables.find_value(value)) return *table;
+  }
+  TablePtr table = decode_definition<TableDefinition>(value);
+  if (table == nullptr) return nullptr;
+  const std::scoped_lock lock(mutex);
+  tables.insert_value(value, table,
+                      value.size() + sizeof(TableDefinition) +
+                          table->columns.size() * sizeof(ColumnDefinition) +
+                          table->indexes.size() * sizeof(IndexDefinition));
+  return table;
 }
 
 }  // namespace
@@ -158,12 +179,13 @@ TablePtr CatalogReader::get_table(const ast::RelationName& name) {
 TablePtr CatalogReader::find_table(ObjectId id) {
   if (id < kFirstUserTree) return find_virtual_table(id);
   if (const auto known = tables_by_id_.find(id); known != tables_by_id_.end()) return known->second;
-  TablePtr table = decode_definition<TableDefinition>(read_value(make_definition_key(id)));
-  return tables_by_id_[id] = std::move(table);
+  const std::optional<std::string>& value = read_value(make_definition_key(id));
+  return tables_by_id_[id] = value ? decode_shared_table(*value) : nullptr;
 }
 
 SequencePtr CatalogReader::find_sequence(ObjectId id) {
-  return decode_definition<SequenceDefinition>(read_value(make_definition_key(id)));
+  const std::optional<std::string>& value = read_value(make_definition_key(id));
+  return value ? decode_definition<SequenceDefinition>(*value) : nullptr;
 }
 
 TablePtr CatalogReader::find_constraint_table(ObjectId id) {
@@ -175,18 +197,19 @@ std::vector<DependencyEntry> CatalogReader::list_dependents(ObjectId referenced_
   return store_.list_entries<DependencyEntry>(make_dependents_prefix(referenced_id));
 }
 
-std::vector<TablePtr> CatalogReader::list_tables() {
+std::vector<TablePtr> CatalogReader::select_tables(std::span<const RelationEntry> entries) {
   std::vector<TablePtr> tables;
-  for (const RelationEntry& entry : list_relations()) {
+  for (const RelationEntry& entry : entries) {
     if (entry.kind != RelationKind::kTable && entry.kind != RelationKind::kView) continue;
     if (TablePtr table = find_table(entry.id)) tables.push_back(std::move(table));
   }
   return tables;
 }
 
-std::vector<TablePtr> CatalogReader::list_type_relations(RelationKind kind) {
+std::vector<TablePtr> CatalogReader::select_type_relations(std::span<const RelationEntry> entries,
+                                                           RelationKind kind) {
   std::vector<TablePtr> types;
-  for (const RelationEntry& entry : list_relations()) {
+  for (const RelationEntry& entry : entries) {
     if (TablePtr type = entry.kind == kind ? find_table(entry.id) : nullptr)
       types.push_back(std::move(type));
   }
@@ -198,9 +221,9 @@ RelationKind CatalogReader::get_declared_kind(const RelationEntry& entry) {
   return table && table->is_materialized_view() ? RelationKind::kMaterializedView : entry.kind;
 }
 
-std::vector<SequencePtr> CatalogReader::list_sequences() {
+std::vector<SequencePtr> CatalogReader::select_sequences(std::span<const RelationEntry> entries) {
   std::vector<SequencePtr> sequences;
-  for (const RelationEntry& entry : list_relations()) {
+  for (const RelationEntry& entry : entries) {
     if (entry.kind != RelationKind::kSequence) continue;
     if (SequencePtr sequence = find_sequence(entry.id)) sequences.push_back(std::move(sequence));
   }

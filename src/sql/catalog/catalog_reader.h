@@ -116,12 +116,19 @@ class CatalogReader {
   std::vector<DependencyEntry> list_dependents(ObjectId referenced_id);
 
   // Returns the stored tables and views in name order.
-  std::vector<TablePtr> list_tables();
+  std::vector<TablePtr> list_tables() { return select_tables(list_relations()); }
   // `kind` is kCompositeType or kDomain.
-  std::vector<TablePtr> list_type_relations(RelationKind kind);
+  std::vector<TablePtr> list_type_relations(RelationKind kind) {
+    return select_type_relations(list_relations(), kind);
+  }
   // Tells a materialized view from a table.
   RelationKind get_declared_kind(const RelationEntry& entry);
-  std::vector<SequencePtr> list_sequences();
+  std::vector<SequencePtr> list_sequences() { return select_sequences(list_relations()); }
+  // These are like the three lists above, but consider only `entries`.
+  std::vector<TablePtr> select_tables(std::span<const RelationEntry> entries);
+  std::vector<TablePtr> select_type_relations(std::span<const RelationEntry> entries,
+                                              RelationKind kind);
+  std::vector<SequencePtr> select_sequences(std::span<const RelationEntry> entries);
   // Returns the stored relations in name order. The read set does not cover this.
   std::vector<RelationEntry> list_relations();
 

@@ -31,11 +31,20 @@ TablePtr make_sequence_table(const RelationEntry& sequence);
 // Returns whether `column` is tableoid, which `*` and pg_attribute omit.
 bool is_system_column(const TableDefinition& table, const ColumnDefinition& column);
 
+// Returns whether a value of the column narrows the generation of rows, as an index would.
+bool is_virtual_key(const TableDefinition& table, ColumnNumber number);
+
+struct VirtualKey {
+  ColumnNumber column_number = 0;  // It passes is_virtual_key().
+  Value value;                     // Not NULL.
+};
+
 // Calls `consume_row` with each row of `table`, in the statement's view of the catalog. A row has
 // one value for each column, and is valid during the call. Only the values of `used_columns` are
-// meaningful. May suspend.
+// meaningful. Rows that do not have the value of `key` may be omitted. May suspend.
 void generate_virtual_rows(const TableDefinition& table, std::span<const ColumnNumber> used_columns,
                            ExecutionContext& context,
-                           const std::function<void(std::span<const Value>)>& consume_row);
+                           const std::function<void(std::span<const Value>)>& consume_row,
+                           const std::optional<VirtualKey>& key = {});
 
 }  // namespace holdfast::sql

@@ -1,64 +1,10 @@
 // Duplicate removal, set operations and catalog scans.
 
-#include "sql/catalog/virtual_tables.h"
 #include "sql/executor/external_sorter.h"
 #include "sql/executor/plan_executor.h"
 
 namespace holdfast::sql {
 namespace {
-
-// Generates the relation once in each execution, however often it is restarted.
-class VirtualScanOperator final : public NodeOperator<VirtualScanNode> {
- public:
-  VirtualScanOperator(const VirtualScanNode& node, PlanExecutor& executor)
-      : NodeOperator(node, executor), rows_(runtime_) {}
-
-  void start_rows() override {
-    position_ = {};
-    if (is_generated_) return;
-    rows_.clear();
-    std::string encoded_row;
-    std::vector<ColumnNumber> used_columns;
-    used_columns.reserve(node_.target.columns.size());
-    for (const ColumnSlot& column : node_.target.columns) {
-      used_columns.push_back(column.column_number);
-    }
-    generate_virtual_rows(*node_.target.table, used_columns, runtime_.get_context(), [&](auto row) {
-      encoded_row.clear();
-      for (const ColumnSlot& column : node_.target.columns) {
-        append_stored_value(encoded_row, row[get_column_index(column.column_number)]);
-      }
-      rows_.append_row(encoded_row);
-    });
-    is_generated_ = true;
-  }
-
-  bool read_next() override {
-    runtime_.check_interrupts();
-    std::optional<std::string_view> row = rows_.read_row(position_);
-    if (!row) return false;
-    for (const ColumnSlot& column : node_.target.columns) {
-      read_stored_value(*row, slots_[column.slot]);
-    }
-    return true;
-  }
-
-  void finish_execution() override {
-    is_generated_ = false;
-    rows_.clear();
-  }
-
-  void serialize_reused_state(OperatorState& state) override {
-    state.serialize_fields(is_generated_);
-    if (is_generated_) rows_.serialize_rows(state);
-  }
-  void serialize_state(OperatorState& state) override { state.serialize_fields(position_); }
-
- private:
-  bool is_generated_ = false;
-  RowStore rows_;
-  RowStore::Position position_;
-};
 
 // The rows that a full hash table has no room for. It counts as a spill even if they stay in
 // memory, because no pause can save them.
@@ -321,10 +267,6 @@ class SetOperationOperator final : public NodeOperator<SetOperationNode> {
 };
 
 }  // namespace
-
-OperatorPtr make_operator(const VirtualScanNode& node, PlanExecutor& executor) {
-  return std::make_unique<VirtualScanOperator>(node, executor);
-}
 
 OperatorPtr make_operator(const DistinctNode& node, PlanExecutor& executor) {
   return std::make_unique<DistinctOperator>(node, executor);

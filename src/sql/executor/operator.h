@@ -71,8 +71,9 @@ OperatorPtr make_merge_operator(const AppendNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const SortNode& node, PlanExecutor& executor);
 // generate_operator.cpp
 OperatorPtr make_operator(const GenerateNode& node, PlanExecutor& executor);
-// buffering_operators.cpp
+// virtual_scan_operator.cpp
 OperatorPtr make_operator(const VirtualScanNode& node, PlanExecutor& executor);
+// buffering_operators.cpp
 OperatorPtr make_operator(const DistinctNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const SetOperationNode& node, PlanExecutor& executor);
 // join_operators.cpp

@@ -181,6 +181,8 @@ class PlanDescriber {
 
   static void describe_node(const VirtualScanNode& node, NodeText& text) {
     text.title = "Catalog Scan on " + format_table(node.target);
+    if (node.key_column_number != 0)
+      add_list(text, "Key", {node.target.table->get_column(node.key_column_number).name});
   }
   static void describe_node(const ValuesNode& node, NodeText& text) {
     text.title = node.slots.empty() ? "Result" : "Values Scan";

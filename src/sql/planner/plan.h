@@ -140,6 +140,8 @@ inline const IndexKey& get_scan_key(const ScanNode& scan, std::size_t index) {
 // Reads a relation of pg_catalog. It may be restarted often.
 struct VirtualScanNode {
   TableSlots target;
+  ColumnNumber key_column_number = 0;  // If not 0, it passes is_virtual_key(), and `target` has it.
+  KeyEquality key;                     // Restricts that column. Its kind is kValue or kAnyOf.
 };
 
 struct FilterNode {

@@ -355,6 +355,7 @@ class Finalizer {
 
   void finalize_node(VirtualScanNode& node) {
     plan_.effects.uses_shared_state = true;
+    finalize_uncached(node.key.value);
     finalize_target(node.target);
   }
 

@@ -16,6 +16,7 @@
 #include "sql/planner/query_simplifier.h"
 #include "sql/planner/row_estimates.h"
 #include "sql/planner/scan_planner.h"
+#include "sql/planner/virtual_scan_planner.h"
 
 namespace holdfast::sql {
 namespace {
@@ -193,10 +194,7 @@ class RelationPlanner {
     return entry->second;
   }
 
-  Path plan_node(const TableRelation& node) {
-    return make_filtered_path(VirtualScanNode{get_table_slots(node)}, kUnknownRowCount,
-                              kUnknownRowCount);
-  }
+  Path plan_node(const TableRelation& node) { return plan_virtual_scan(state_, node, conditions_); }
   Path plan_node(const ValuesNode& node) {
     const auto rows = static_cast<double>(node.rows.size());
     for (const Slot slot : node.slots) state_.derived_columns[slot] = {.rows = rows};
@@ -421,7 +419,8 @@ std::vector<Path> plan_item(PlannerState& state, const JoinItem& item, const Ord
     paths.back().is_ordered = order.keys.empty();
     if (std::optional<Path> path = planner.plan_ordered_relation(order)) paths.push_back(*path);
     const auto* cte = std::get_if<CteRelation>(&item.relation->node);
-    is_hash_useful &= std::holds_alternative<TableRelation>(item.relation->node) ||
+    is_hash_useful &= (std::holds_alternative<TableRelation>(item.relation->node) &&
+                       paths.front().total_cost >= kUnknownRowCount) ||
                       (cte != nullptr && cte->dependency == nullptr);
   }
   std::optional<Path> path = is_hash_useful ? plan_correlated_hash(state, item) : std::nullopt;
@@ -448,10 +447,10 @@ std::optional<Path> plan_item_lookup(PlannerState& state, const JoinItem& item,
   }
   const auto& node = item.relation->node;
   const auto* derived_table = std::get_if<QueryRelation>(&node);
-  const bool accepts_conditions = std::holds_alternative<InnerJoin>(node) ||
-                                  std::holds_alternative<OuterJoin>(node) ||
-                                  std::holds_alternative<SetRelation>(node) ||
-                                  (derived_table != nullptr && !derived_table->query->has_limit());
+  const bool accepts_conditions =
+      std::holds_alternative<TableRelation>(node) || std::holds_alternative<InnerJoin>(node) ||
+      std::holds_alternative<OuterJoin>(node) || std::holds_alternative<SetRelation>(node) ||
+      (derived_table != nullptr && !derived_table->query->has_limit());
   bool is_volatile = false;
   visit_expressions(*item.relation,
                     [&](ExpressionPtr& expression) { is_volatile |= expression->is_volatile(); });

@@ -10,6 +10,7 @@
 #include "sql/parser/sql_text.h"
 #include "sql/system_catalog/comments.h"
 #include "sql/system_catalog/definition_text.h"
+#include "sql/system_catalog/relation_keys.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -145,7 +146,9 @@ Value get_object_comment(Arguments arguments, const CallContext& context) {
     return arguments.size() == 1 || arguments[1].get_string() == name;
   };
   if (!relation) {
-    for (const ObjectComment& comment : list_comments(catalog)) {
+    const auto owners = find_key_relations(RelationKeyKind::kObjectId, arguments[0], catalog);
+    for (const ObjectComment& comment :
+         list_comments(catalog, owners ? *owners : catalog.list_relations())) {
       if (comment.object_id == get_object_id(arguments[0]) && matches_catalog(comment.catalog_name))
         return Value::from_string(comment.text);
     }

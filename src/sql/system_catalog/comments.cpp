@@ -6,9 +6,10 @@
 
 namespace holdfast::sql {
 
-std::vector<ObjectComment> list_comments(CatalogReader& catalog) {
+std::vector<ObjectComment> list_comments(CatalogReader& catalog,
+                                         std::span<const RelationEntry> relations) {
   std::vector<ObjectComment> comments;
-  for (const TablePtr& table : catalog.list_tables()) {
+  for (const TablePtr& table : catalog.select_tables(relations)) {
     comments.push_back({"pg_class", table->id, table->comment});
     for (const ColumnDefinition& column : table->columns) {
       comments.push_back({"pg_class", table->id, column.comment, column.number});
@@ -32,7 +33,7 @@ std::vector<ObjectComment> list_comments(CatalogReader& catalog) {
       comments.push_back({"pg_constraint", key.id, key.comment});
     }
   }
-  for (const SequencePtr& sequence : catalog.list_sequences()) {
+  for (const SequencePtr& sequence : catalog.select_sequences(relations)) {
     comments.push_back({"pg_class", sequence->id, sequence->comment});
   }
   for (const SchemaDefinition& schema : catalog.list_schemas()) {
@@ -42,7 +43,7 @@ std::vector<ObjectComment> list_comments(CatalogReader& catalog) {
     comments.push_back({"pg_type", ObjectId{to_integer(make_enum_type(type.id))}, type.comment});
   }
   for (const RelationKind kind : {RelationKind::kCompositeType, RelationKind::kDomain}) {
-    for (const TablePtr& type : catalog.list_type_relations(kind))
+    for (const TablePtr& type : catalog.select_type_relations(relations, kind))
       comments.push_back({"pg_type", ObjectId{to_integer(make_row_type(type->id))}, type->comment});
   }
   for (const SubscriptionDefinition& subscription :

@@ -11,6 +11,8 @@ struct ObjectComment {
   ColumnNumber column_number = 0;
 };
 
-std::vector<ObjectComment> list_comments(CatalogReader& catalog);
+// Omits the comments on and within the relations that `relations` lacks.
+std::vector<ObjectComment> list_comments(CatalogReader& catalog,
+                                         std::span<const RelationEntry> relations);
 
 }  // namespace holdfast::sql

@@ -163,7 +163,7 @@ void generate_pg_depend(VirtualScan& scan) {
   for (const EnumDefinition& type : scan.catalog.list_enums()) {
     emit_schema_dependency(scan, make_enum_address(type.id), type.schema);
   }
-  for (const TablePtr& table : scan.catalog.list_tables()) {
+  for (const TablePtr& table : scan.list_tables()) {
     emit_schema_dependency(scan, {"pg_class", table->id}, table->schema);
     emit_stored_dependencies(scan, *table);
     const TypeId row_type = make_row_type(table->id);
@@ -176,12 +176,12 @@ void generate_pg_depend(VirtualScan& scan) {
     emit_table_dependencies(scan, *table);
   }
   for (const RelationKind kind : {RelationKind::kCompositeType, RelationKind::kDomain}) {
-    for (const TablePtr& type : scan.catalog.list_type_relations(kind)) {
+    for (const TablePtr& type : scan.list_type_relations(kind)) {
       emit_schema_dependency(scan, make_type_address(make_row_type(type->id)), type->schema);
       emit_stored_dependencies(scan, *type);
     }
   }
-  for (const SequencePtr& sequence : scan.catalog.list_sequences()) {
+  for (const SequencePtr& sequence : scan.list_sequences()) {
     const ObjectAddress address{"pg_class", sequence->id};
     emit_schema_dependency(scan, address, sequence->schema);
     if (sequence->owner_table_id == kNoObject) continue;
@@ -192,7 +192,7 @@ void generate_pg_depend(VirtualScan& scan) {
 }
 
 void generate_pg_description(VirtualScan& scan) {
-  for (const ObjectComment& comment : list_comments(scan.catalog)) {
+  for (const ObjectComment& comment : list_comments(scan.catalog, scan.list_relations())) {
     scan.emit_row({{"objoid", comment.object_id},
                    {"classoid", get_catalog_id(comment.catalog_name)},
                    {"objsubid", comment.column_number},

@@ -91,9 +91,8 @@ void generate_pg_am(VirtualScan& scan) {
 }
 
 void generate_pg_constraint(VirtualScan& scan) {
-  std::vector<TablePtr> tables = scan.catalog.list_tables();
-  std::ranges::move(scan.catalog.list_type_relations(RelationKind::kDomain),
-                    std::back_inserter(tables));
+  std::vector<TablePtr> tables = scan.list_tables();
+  std::ranges::move(scan.list_type_relations(RelationKind::kDomain), std::back_inserter(tables));
   for (const TablePtr& table : tables) {
     for (const IndexDefinition& index : table->indexes) {
       if (index.constraint_id == kNoObject) continue;
@@ -176,7 +175,7 @@ Value list_key_operator_classes(const IndexDefinition& index) {
 }
 
 void generate_pg_index(VirtualScan& scan) {
-  for (const TablePtr& table : scan.catalog.list_tables()) {
+  for (const TablePtr& table : scan.list_tables()) {
     for (const IndexDefinition& index : table->indexes) {
       std::vector<Value> options;
       options.reserve(index.keys.size());
@@ -210,7 +209,7 @@ void generate_pg_index(VirtualScan& scan) {
 }
 
 void generate_pg_indexes(VirtualScan& scan) {
-  for (const TablePtr& table : scan.catalog.list_tables()) {
+  for (const TablePtr& table : scan.list_tables()) {
     for (const IndexDefinition& index : table->indexes) {
       scan.emit_row(
           {{"schemaname", table->schema},

@@ -190,7 +190,7 @@ void generate_schemata(VirtualScan& scan) {
 }
 
 void generate_sequences(VirtualScan& scan) {
-  for (const SequencePtr& sequence : scan.catalog.list_sequences()) {
+  for (const SequencePtr& sequence : scan.list_sequences()) {
     if (sequence->is_identity) continue;
     if (!has_any_privilege(scan.context, sequence->id, kSequencePrivileges)) continue;
     const TypeDescriptor type = describe_type(sequence->type_id, kNoTypeModifier);
@@ -260,7 +260,7 @@ void generate_views(VirtualScan& scan) {
 }  // namespace
 
 std::vector<TablePtr> list_accessible_tables(VirtualScan& scan, PrivilegeSet privileges) {
-  std::vector<TablePtr> tables = scan.catalog.list_tables();
+  std::vector<TablePtr> tables = scan.list_tables();
   std::erase_if(tables, [](const TablePtr& table) { return table->is_materialized_view(); });
   if (is_owner(scan.context)) return tables;
   std::erase_if(tables, [&](const TablePtr& table) {

@@ -37,7 +37,7 @@ std::string format_limit(const TableDefinition& table, const PartitionLimit& lim
 }
 
 void generate_pg_inherits(VirtualScan& scan) {
-  for (const TablePtr& table : scan.catalog.list_tables()) {
+  for (const TablePtr& table : scan.list_tables()) {
     int number = 0;
     for (const ObjectId id : table->parent_ids)
       scan.emit_row({{"inhrelid", table->id}, {"inhparent", id}, {"inhseqno", ++number}});
@@ -50,7 +50,7 @@ void generate_pg_inherits(VirtualScan& scan) {
 }
 
 void generate_pg_partitioned_table(VirtualScan& scan) {
-  for (const TablePtr& table : scan.catalog.list_tables()) {
+  for (const TablePtr& table : scan.list_tables()) {
     if (!table->is_partitioned()) continue;
     std::vector<Value> columns;
     for (const IndexKey& key : table->partition_keys)

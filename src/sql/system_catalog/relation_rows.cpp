@@ -135,7 +135,7 @@ void emit_class(VirtualScan& scan, const RelationEntry& entry, const TableDefini
 }
 
 void generate_pg_attrdef(VirtualScan& scan) {
-  for (const TablePtr& table : scan.catalog.list_tables()) {
+  for (const TablePtr& table : scan.list_tables()) {
     for (const ColumnDefinition& column : table->columns) {
       if (!has_visible_default(column) && !column.is_generated()) continue;
       scan.emit_row(
@@ -168,13 +168,13 @@ void generate_pg_class(VirtualScan& scan) {
                  get_index_columns(index).size(), &index);
     }
   }
-  for (const SequencePtr& sequence : scan.catalog.list_sequences()) {
+  for (const SequencePtr& sequence : scan.list_sequences()) {
     emit_class(scan, make_relation_entry(*sequence), nullptr, kNoObject, 0);
   }
 }
 
 void generate_pg_sequence(VirtualScan& scan) {
-  for (const SequencePtr& sequence : scan.catalog.list_sequences()) {
+  for (const SequencePtr& sequence : scan.list_sequences()) {
     scan.emit_row({{"seqrelid", sequence->id},
                    {"seqtypid", sequence->type_id},
                    {"seqstart", sequence->start},
@@ -188,7 +188,7 @@ void generate_pg_sequence(VirtualScan& scan) {
 
 void generate_pg_sequences(VirtualScan& scan) {
   const RoleDefinition owner = scan.context.authorizer.get_schema_owner(scan.catalog);
-  for (const SequencePtr& sequence : scan.catalog.list_sequences()) {
+  for (const SequencePtr& sequence : scan.list_sequences()) {
     const SequencePosition position = get_sequence_position(*sequence, scan.context.access);
     const bool has_last_value =
         position.is_called &&
@@ -227,7 +227,7 @@ void generate_pg_tables(VirtualScan& scan) {
 
 void generate_pg_views(VirtualScan& scan) {
   const RoleDefinition owner = scan.context.authorizer.get_schema_owner(scan.catalog);
-  for (const TablePtr& view : scan.catalog.list_tables()) {
+  for (const TablePtr& view : scan.list_tables()) {
     if (view->kind != RelationKind::kView) continue;
     scan.emit_row({{"schemaname", view->schema},
                    {"viewname", view->name},
@@ -239,7 +239,7 @@ void generate_pg_views(VirtualScan& scan) {
 }
 
 void generate_pg_matviews(VirtualScan& scan) {
-  for (const TablePtr& view : scan.catalog.list_tables()) {
+  for (const TablePtr& view : scan.list_tables()) {
     if (!view->is_materialized_view()) continue;
     scan.emit_row({{"schemaname", view->schema},
                    {"matviewname", view->name},
@@ -251,7 +251,7 @@ void generate_pg_matviews(VirtualScan& scan) {
 }
 
 void generate_pg_rewrite(VirtualScan& scan) {
-  for (const RelationEntry& relation : scan.catalog.list_relations()) {
+  for (const RelationEntry& relation : scan.list_relations()) {
     if (relation.kind != RelationKind::kView &&
         scan.catalog.get_declared_kind(relation) != RelationKind::kMaterializedView)
       continue;

@@ -13,7 +13,7 @@ namespace holdfast::sql {
 namespace {
 
 void generate_table_rows(VirtualScan& scan) {
-  for (const RelationEntry& relation : scan.catalog.list_relations()) {
+  for (const RelationEntry& relation : scan.list_relations()) {
     if (relation.kind != RelationKind::kTable) continue;
     scan.emit_row(
         {{"relid", relation.id}, {"schemaname", relation.schema}, {"relname", relation.name}});
@@ -21,7 +21,7 @@ void generate_table_rows(VirtualScan& scan) {
 }
 
 void generate_index_rows(VirtualScan& scan) {
-  for (const TablePtr& table : scan.catalog.list_tables()) {
+  for (const TablePtr& table : scan.list_tables()) {
     for (const IndexDefinition& index : table->indexes) {
       scan.emit_row({{"relid", table->id},
                      {"indexrelid", index.id},

@@ -26,7 +26,7 @@ Value make_condition(VirtualScan& scan, const StoredQuery& query) {
 }
 
 void generate_pg_trigger(VirtualScan& scan) {
-  for (const TablePtr& table : scan.catalog.list_tables()) {
+  for (const TablePtr& table : scan.list_tables()) {
     for (const TriggerDefinition& trigger : table->triggers) {
       std::string arguments;
       for (const std::string& argument : trigger.arguments)
@@ -80,7 +80,7 @@ void generate_triggers(VirtualScan& scan) {
 }
 
 void generate_pg_policy(VirtualScan& scan) {
-  for (const TablePtr& table : scan.catalog.list_tables()) {
+  for (const TablePtr& table : scan.list_tables()) {
     for (const PolicyDefinition& policy : table->policies) {
       scan.emit_row({{"oid", policy.id},
                      {"polname", policy.name},
@@ -103,7 +103,7 @@ void generate_pg_policies(VirtualScan& scan) {
                                                                           {kUpdate, "UPDATE"},
                                                                           {kDelete, "DELETE"}};
   const std::vector<RoleDefinition> roles = scan.context.authorizer.list_roles(scan.catalog);
-  for (const TablePtr& table : scan.catalog.list_tables()) {
+  for (const TablePtr& table : scan.list_tables()) {
     for (const PolicyDefinition& policy : table->policies) {
       std::vector<Value> names(policy.role_ids.empty() ? 1 : 0,
                                Value::from_string(kPublicRoleName));

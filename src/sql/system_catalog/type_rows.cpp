@@ -115,7 +115,7 @@ void generate_pg_type(VirtualScan& scan) {
   for (const EnumDefinition& type : scan.catalog.list_enums()) {
     emit_user_type(scan, make_enum_type(type.id), type.schema, type.name);
   }
-  for (const TablePtr& domain : scan.catalog.list_type_relations(RelationKind::kDomain))
+  for (const TablePtr& domain : scan.list_type_relations(RelationKind::kDomain))
     emit_domain(scan, *domain);
   for (const TablePtr& table : scan.list_all_tables()) {
     if (table->id < kTypeDefinitionIdLimit)
@@ -124,7 +124,7 @@ void generate_pg_type(VirtualScan& scan) {
 }
 
 void generate_pg_range(VirtualScan& scan) {
-  for (const TablePtr& domain : scan.catalog.list_type_relations(RelationKind::kDomain)) {
+  for (const TablePtr& domain : scan.list_type_relations(RelationKind::kDomain)) {
     const TypeId type = get_declared_type(domain->columns[0]);
     if (!is_anonymous_range_type(type)) continue;
     const TypeId subtype = find_range_type(type)->subtype;

@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/system_catalog/acl_text.h"
+#include "sql/system_catalog/relation_keys.h"
 #include "sql/types/datetime.h"
 #include "sql/types/pg_lsn.h"
 
@@ -34,7 +35,8 @@ VirtualScan::VirtualScan(const TableDefinition& table, std::span<const ColumnNum
       catalog(context),
       table_(table),
       used_columns_(used_columns),
-      consume_row_(consume_row) {
+      consume_row_(consume_row),
+      row_(table.columns.size()) {
   std::ranges::transform(table.columns, std::back_inserter(default_row_), make_default_value);
   if (is_system_column(table, table.columns.back())) {
     default_row_.back() = Value::from_integer(to_integer(table.id));
@@ -47,26 +49,51 @@ bool VirtualScan::is_column_used(std::string_view name) const {
 
 void VirtualScan::emit_row(std::initializer_list<VirtualField> fields) {
   context.access.check_interrupts();
-  std::vector<Value> row = default_row_;
+  for (const ColumnNumber number : used_columns_) row_[number - 1] = default_row_[number - 1];
+  field_columns_.resize(fields.size());
+  auto known_column = field_columns_.begin();
   for (const VirtualField& field : fields) {
-    const ColumnDefinition* column = table_.find_column(field.name);
-    HOLDFAST_CHECK(column != nullptr);
-    row[static_cast<std::size_t>(column->number - 1)] = field.value;
+    if (known_column->name != field.name) {
+      const ColumnDefinition* column = table_.find_column(field.name);
+      HOLDFAST_CHECK(column != nullptr);
+      *known_column = {.name = column->name};
+      if (is_column_used(field.name)) known_column->index = column->number - 1;
+    }
+    if (known_column->index) row_[*known_column->index] = field.value;
+    ++known_column;
   }
-  consume_row_(row);
+  consume_row_(row_);
+}
+
+void VirtualScan::restrict_to_key(const VirtualKey& key) {
+  relations_ = find_key_relations(*find_key_kind(table_, key.column_number), key.value, catalog);
+  if (!relations_) return;
+  virtual_tables_.emplace();
+  for (const RelationEntry& entry : *relations_) {
+    if (TablePtr table = find_virtual_table(entry.id)) virtual_tables_->push_back(std::move(table));
+  }
+  std::erase_if(*relations_, [](const RelationEntry& entry) {
+    return entry.kind == RelationKind::kVirtualTable;
+  });
+}
+
+const std::vector<RelationEntry>& VirtualScan::list_relations() {
+  if (!relations_) relations_ = catalog.list_relations();
+  return *relations_;
 }
 
 std::vector<TablePtr> VirtualScan::list_all_tables() {
-  std::vector<TablePtr> tables = catalog.list_tables();
-  std::ranges::move(catalog.list_type_relations(RelationKind::kCompositeType),
-                    std::back_inserter(tables));
-  tables.insert(tables.begin(), get_virtual_tables().begin(), get_virtual_tables().end());
+  const std::span<const TablePtr> virtual_tables =
+      virtual_tables_ ? *virtual_tables_ : get_virtual_tables();
+  std::vector<TablePtr> tables(virtual_tables.begin(), virtual_tables.end());
+  std::ranges::move(list_tables(), std::back_inserter(tables));
+  std::ranges::move(list_type_relations(RelationKind::kCompositeType), std::back_inserter(tables));
   return tables;
 }
 
 ObjectId VirtualScan::get_schema_id(std::string_view name) {
-  const std::optional<SchemaDefinition> schema = catalog.find_schema(name);
-  return schema ? schema->id : kNoObject;
+  if (!last_schema_ || last_schema_->name != name) last_schema_ = catalog.find_schema(name);
+  return last_schema_ ? last_schema_->id : kNoObject;
 }
 
 const RoleDefinition& VirtualScan::get_owner() {

@@ -46,6 +46,15 @@ class VirtualScan {
   // Lets a generator skip a value that is expensive to compute.
   [[nodiscard]] bool is_column_used(std::string_view name) const;
 
+  // Makes the following lists omit the relations that no row with `key` describes.
+  void restrict_to_key(const VirtualKey& key);
+  // These are like the functions of CatalogReader.
+  const std::vector<RelationEntry>& list_relations();
+  std::vector<TablePtr> list_tables() { return catalog.select_tables(list_relations()); }
+  std::vector<TablePtr> list_type_relations(RelationKind kind) {
+    return catalog.select_type_relations(list_relations(), kind);
+  }
+  std::vector<SequencePtr> list_sequences() { return catalog.select_sequences(list_relations()); }
   // Returns the virtual tables, then the stored tables and views.
   std::vector<TablePtr> list_all_tables();
   ObjectId get_schema_id(std::string_view name);
@@ -58,10 +67,20 @@ class VirtualScan {
   CatalogReader catalog;
 
  private:
+  struct FieldColumn {
+    std::string_view name;
+    std::optional<std::size_t> index;  // Absent if the column is not used.
+  };
+
   const TableDefinition& table_;
   std::span<const ColumnNumber> used_columns_;
   const std::function<void(std::span<const Value>)>& consume_row_;
   std::vector<Value> default_row_;
+  std::vector<Value> row_;
+  std::vector<FieldColumn> field_columns_;  // Of the previous row's fields.
+  std::optional<std::vector<RelationEntry>> relations_;
+  std::optional<std::vector<TablePtr>> virtual_tables_;  // Absent if there is no restriction.
+  std::optional<SchemaDefinition> last_schema_;
   std::optional<RoleDefinition> owner_;
   // Read by the first call of make_object_acl().
   std::vector<RoleDefinition> grantees_;

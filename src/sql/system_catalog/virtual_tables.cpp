@@ -123,8 +123,10 @@ bool is_system_column(const TableDefinition& table, const ColumnDefinition& colu
 
 void generate_virtual_rows(const TableDefinition& table, std::span<const ColumnNumber> used_columns,
                            ExecutionContext& context,
-                           const std::function<void(std::span<const Value>)>& consume_row) {
+                           const std::function<void(std::span<const Value>)>& consume_row,
+                           const std::optional<VirtualKey>& key) {
   VirtualScan scan(table, used_columns, context, consume_row);
+  if (key) scan.restrict_to_key(*key);
   if (table.id >= kFirstUserTree) {
     const SequencePosition position = read_sequence_position(table.id, context);
     scan.emit_row({{"last_value", position.value}, {"is_called", position.is_called}});
