@@ -42,12 +42,7 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
       ++session.distribution->subtransaction_depth;
       operation_mark_ = session.distribution->mark_operations();
     }
-    if (session.transaction->keeps_every_lock()) return;
-    const SavepointNumber number = session.transaction->get_savepoint_number(
-        session.counters->savepoint_count + ++scope.subtransaction_count_);
-    scope.access_.get_locks().set_savepoint_number(number);
-    // A restart may rely on a lock that an earlier attempt took under a higher number.
-    if (!session.attempt.is_resumed()) first_released_number_ = number;
+    first_released_number_ = scope.start_lock_group().value_or(first_released_number_);
   }
 
   ~StepSavepoint() override {
@@ -82,6 +77,15 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
   std::unique_ptr<Settings> settings_;
   std::vector<std::string> cursor_names_;
 };
+
+std::optional<SavepointNumber> StatementScope::start_lock_group() {
+  if (session_.transaction->keeps_every_lock()) return std::nullopt;
+  const SavepointNumber number = session_.transaction->get_savepoint_number(
+      session_.counters->savepoint_count + ++subtransaction_count_);
+  access_.get_locks().set_savepoint_number(number);
+  // A restart may rely on a lock that an earlier attempt took under a higher number.
+  return session_.attempt.is_resumed() ? std::nullopt : std::optional(number);
+}
 
 std::unique_ptr<sql::Subtransaction> StatementScope::begin_subtransaction() {
   access_.abandon_write_list();

@@ -69,7 +69,9 @@ class StatementScope final : private sql::SessionServices {
   std::optional<std::int64_t> get_sequence_value(TreeId sequence_id) const override;
   TreeId get_last_sequence_id() const override;
   void set_sequence_value(TreeId sequence_id, std::int64_t value, bool is_nextval) override;
-  void discard_sequence_values() override { changed_sequences_.reset(); }
+  void save_sequence_values(bool is_nested) override;
+  void restore_sequence_values() override;
+  std::optional<SavepointNumber> start_lock_group() override;
   sql::SequencePosition record_sequence_read(
       TreeId counter_id, bool is_nextval, absl::FunctionRef<sql::SequencePosition()> read) override;
   void record_setval(TreeId counter_id, sql::SequencePosition position,
@@ -141,6 +143,11 @@ class StatementScope final : private sql::SessionServices {
   bool is_read_only_query_ = false;
   std::unique_ptr<Settings> changed_settings_;
   std::optional<SequenceValues> changed_sequences_;
+  // These two describe the start of the last write list, if that belongs to a routine.
+  std::optional<SequenceValues> saved_sequences_;
+  std::optional<std::size_t> saved_read_count_;
+  // The sequence calls of such lists. They enter the effect log before the next other effect.
+  std::vector<std::pair<SequenceReadCall, sql::SequencePosition>> unlogged_reads_;
   std::uint64_t subtransaction_count_ = 0;
   sql::RoutineCursors routine_cursors_;
   std::set<std::string> role_names_;  // Owns each one that a context has referred to.

@@ -85,7 +85,7 @@ QueryResult Interpreter::run_statement(EmbeddedStatement& statement, const Varia
   if (std::holds_alternative<ast::CopyFrom>(syntax.node) ||
       std::holds_alternative<ast::CopyTo>(syntax.node))
     throw_unsupported("COPY in a routine");
-  context_.access.abandon_write_list();
+  if (!context_.allows_nested_lists) context_.access.abandon_write_list();
   view_.start_statement();
   const bool is_call = std::holds_alternative<ast::CallProcedure>(syntax.node);
   const ScopedAssignment allow_end(

@@ -119,8 +119,12 @@ class SessionServices {
   // Of the latest nextval, or 0.
   [[nodiscard]] virtual TreeId get_last_sequence_id() const = 0;
   virtual void set_sequence_value(TreeId sequence_id, std::int64_t value, bool is_nextval) = 0;
-  // Forgets the values that the statement has set, because it runs again.
-  virtual void discard_sequence_values() {}
+  // The first precedes a write list, and the second follows it unless it was applied. `is_nested`:
+  // the list is that of a routine's statement, so other effects may follow it.
+  virtual void save_sequence_values(bool /*is_nested*/) {}
+  virtual void restore_sequence_values() {}
+  // Gives later locks a new savepoint number. Returns it if a rollback may release them.
+  virtual std::optional<SavepointNumber> start_lock_group() { return std::nullopt; }
   // Returns `read()`, which advances the counter if `is_nextval`, unless an earlier attempt of the
   // statement has recorded the result of this call.
   virtual SequencePosition record_sequence_read(TreeId /*counter_id*/, bool /*is_nextval*/,
@@ -242,6 +246,7 @@ struct ExecutionContext {
   bool is_sole_ddl = false;  // The DDL statement is its whole transaction.
   // The next plan is the first and only one of its step, so it may record a write list.
   bool allows_write_list = false;
+  bool allows_nested_lists = false;  // So may COPY and the statements of routines.
   WallTime transaction_time;
   WallTime statement_time;
   RoleId role_id;

@@ -25,12 +25,12 @@ bool LockClient::try_lock_by_list(TransactionHandle& handle, const LockRequest& 
                                   WaitPolicy policy, WriterWait writer_wait) {
   if (request.scope != LockScope::kTransaction) return false;
   if (WriteList* list = handle.find_write_list()) {
-    list->add_lock(request, policy);
+    list->add_lock(request, policy, writer_wait);
     return true;
   }
   const WorkerLink::PooledList list =
       handle.get_link().take_list(handle.get_session_id(), request.savepoint_number);
-  list->add_lock(request, policy);
+  list->add_lock(request, policy, writer_wait);
   if (writer_wait == WriterWait::kBeforeGrant)
     list->add_read(request.space, request.target, ReadMode::kLocking, 0);
   return handle.submit_list(*list);

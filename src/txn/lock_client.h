@@ -150,9 +150,6 @@ class LockClient {
     std::optional<Ticket> ticket;  // Of the first such wait. It is the key's position in the queue.
   };
 
-  // Whether a request waits for the writers of the entries in its target.
-  enum class WriterWait : std::uint8_t { kNone, kBeforeGrant };
-
   // Runs `take_lock` on the write thread, unless a worker gets the lock without a call.
   template <typename Function>
   bool request_lock(const LockRequest& request, WaitPolicy policy, WriterWait writer_wait,

@@ -76,4 +76,7 @@ struct LockRequest {
 // Orders waiters. Ascending in the order of arrival, and equal on all nodes.
 enum class Ticket : std::uint64_t {};
 
+// Whether a lock request waits for the writers of the entries in its target.
+enum class WriterWait : std::uint8_t { kNone, kBeforeGrant };
+
 }  // namespace holdfast

@@ -1,19 +1,28 @@
 #include "txn/nested_view.h"
 
+#include "txn/list_recording.h"
+
 namespace holdfast {
 
 void NestedView::start_statement() {
   SnapshotReader& reader = access_.get_reader();
+  WriteList* list = access_.find_write_list();
   if (!caller_) {
-    caller_ = {reader.resolver_.get_snapshot_sequence(), reader.get_write_id_limit(),
-               reader.owns_snapshot_, reader.keeps_snapshot_, access_.get_snapshot_pin()};
+    // A part that ends here is followed by one with a later validation sequence.
+    if (list != nullptr && mode_ == Mode::kLatest && !list->validates_snapshot_reads())
+      access_.find_worker_handle()->get_recording().apply_list_if_full(2);
+    caller_ = {reader.resolver_.get_snapshot_sequence(),
+               reader.get_write_id_limit(),
+               reader.owns_snapshot_,
+               reader.keeps_snapshot_,
+               access_.get_snapshot_pin(),
+               list != nullptr && list->validates_snapshot_reads()};
   }
   if (mode_ == Mode::kFixed) {
     // Two-phase locking has no snapshot, but takes one for SKIP LOCKED.
     if (caller_->snapshot_sequence != SnapshotReader::kNoSnapshot) reader.owns_snapshot_ = false;
     return;
   }
-  access_.abandon_write_list();
   access_.advance_command();
   if (mode_ == Mode::kOwnWrites) return;
   reader.owns_snapshot_ = true;
@@ -26,6 +35,11 @@ NestedView::~NestedView() {
   SnapshotReader& reader = access_.get_reader();
   // The caller's further writes follow those of the routine.
   if (mode_ != Mode::kFixed) access_.advance_command();
+  if (WriteList* list = access_.find_write_list()) {
+    list->restore_snapshot(caller_->validates_snapshot_reads);
+    caller_->write_id_limit =
+        access_.find_worker_handle()->get_recording().resolve_write_id(caller_->write_id_limit);
+  }
   reader.resolver_.set_snapshot_sequence(caller_->snapshot_sequence);
   reader.resolver_.set_write_id_limit(caller_->write_id_limit);
   reader.owns_snapshot_ = caller_->owns_snapshot;

@@ -6,7 +6,8 @@ namespace holdfast {
 
 // Gives the statements of a routine their own views, through the DataAccess of the calling
 // statement. The destructor returns to the caller's view, whose snapshot stays pinned meanwhile and
-// which does not include the routine's writes. No function suspends, and all run on one thread.
+// which does not include the routine's writes. Only start_statement() may suspend, and all
+// functions run on one thread.
 class NestedView {
  public:
   // What each statement sees beyond the caller's view.
@@ -30,6 +31,7 @@ class NestedView {
     bool owns_snapshot;
     bool keeps_snapshot;
     std::optional<Snapshot> pin;
+    bool validates_snapshot_reads;  // See WriteList.
   };
 
   DataAccess& access_;

@@ -4,6 +4,7 @@
 
 #include "common/encoding.h"
 #include "protocol/digest.h"
+#include "txn/list_recording.h"
 
 namespace holdfast {
 namespace {
@@ -23,6 +24,7 @@ RowTracker::Change RowTracker::follow_markers() {
     list->add_read(tree_id_, LockTarget::make_key(key_), ReadMode::kLatest, 1);
     return Change::kNone;
   }
+  if (access_.find_write_list() != nullptr && !may_have_markers()) return Change::kNone;
   // A row may return to a key many times, and each read of the key's markers visits all later ones.
   std::map<std::string, MarkerList> unused_markers;
   for (Change result = Change::kNone;; result = Change::kMoved) {
@@ -50,6 +52,16 @@ RowTracker::Change RowTracker::follow_next_marker(MarkerList& markers) {
   key_ = *markers.back().new_key;
   position_ = markers.back().tombstone_position;
   return Change::kMoved;
+}
+
+// For a later part of a write list. A marker that is written after this search refuses the part.
+bool RowTracker::may_have_markers() {
+  access_.find_write_list()->add_read(tree_id_, LockTarget::make_key(key_), ReadMode::kLatest, 1);
+  const TreeReader::Result result = access_.find_worker_link()->get_reader().visit_leaf(
+      kMovedRowTree, {make_marker_key(tree_id_, key_), storage::SeekMode::kExact},
+      [](const storage::TreeNode& /*leaf*/, std::uint32_t /*index*/) {});
+  access_.get_reader().check_snapshot();
+  return result != TreeReader::Result::kAbsent;
 }
 
 RowTracker::MarkerList RowTracker::read_markers() {

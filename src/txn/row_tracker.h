@@ -52,6 +52,7 @@ class RowTracker {
   using MarkerList = std::vector<Marker>;
 
   // Returns the published markers of `key_` after `position_`, newest first.
+  bool may_have_markers();
   MarkerList read_markers();
   // Applies the oldest of `markers` that follows `position_`, and drops the older ones.
   Change follow_next_marker(MarkerList& markers);

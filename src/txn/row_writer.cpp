@@ -6,7 +6,7 @@
 
 #include "common/large_strings.h"
 #include "storage/disk_space.h"
-#include "txn/transaction_handle.h"
+#include "txn/list_recording.h"
 
 namespace holdfast {
 namespace {
@@ -82,6 +82,7 @@ InsertResult RowWriter::write_entry(WriteKind kind, TreeId tree_id, std::string_
   check_entry_size(key, value);
   has_written_entry_ = true;
   if (WriteList* list = task_.find_write_list()) {
+    task_.find_worker_handle()->get_recording().apply_list_if_full();
     const LockRequest request = make_request(kind, tree_id, key);
     list->add_write(kind, tree_id, key, value,
                     !is_insert(kind) && (list->has_lock(request) ||
@@ -281,38 +282,50 @@ void RowWriter::drop_id(TreeId id) {
 void RowWriter::set_counter(TreeId id, std::optional<std::int64_t> value) {
   task_.assert_write_thread();
   open_write_set();
-  reused_value_count_ = drawn_values_.size();
+  drawn_values_.clear();
   task_.get_manager().versions.set_counter(id, value);
 }
 
 std::optional<std::int64_t> RowWriter::advance_counter(
     TreeId id, absl::FunctionRef<std::int64_t(std::int64_t)> compute_next) {
   require_commit_record();
-  if (const WriteList* list = task_.find_write_list()) {
-    const WorkerLink& link = *task_.find_worker_link();
-    // A value that is drawn under a lock must exceed those of the lock's earlier holders.
-    if (list->has_key_locks() || link.get_view().has_strong_table_request)
-      task_.abandon_write_list();
-    const std::optional<std::int64_t> value =
-        link.get_manager().versions.advance_counter(id, CallerThread::kWorker, compute_next);
-    if (!value) task_.abandon_write_list();
-    drawn_values_.push_back({id, *value, *list->get_header().strong_table_release_count});
-    return value;
-  }
+  if (WriteList* list = task_.find_write_list()) return draw_for_list(*list, id, compute_next);
   task_.assert_write_thread();
-  if (const std::optional<std::int64_t> value = take_drawn_value(id)) return value;
-  return task_.get_manager().versions.advance_counter(id, CallerThread::kWriteThread, compute_next);
+  VersionStore& versions = task_.get_manager().versions;
+  // The holder of a lock that the statement has got since may have reset the counter.
+  if (!drawn_values_.is_empty() &&
+      draw_counts_ == std::pair(locks_.get_lock_wait_count(),
+                                locks_.get_lock_state().get_strong_table_release_count())) {
+    if (const auto value = drawn_values_.take_value(id, versions.get_counter(id), compute_next))
+      return value;
+  }
+  return versions.advance_counter(id, CallerThread::kWriteThread, compute_next);
 }
 
-// The holder of a lock that the statement has got since may have reset the counter.
-std::optional<std::int64_t> RowWriter::take_drawn_value(TreeId id) {
-  if (reused_value_count_ == drawn_values_.size()) return std::nullopt;
-  const DrawnValue& drawn = drawn_values_[reused_value_count_++];
-  if (drawn.counter_id == id && locks_.get_lock_wait_count() == 0 &&
-      drawn.strong_table_release_count == locks_.get_lock_state().get_strong_table_release_count())
-    return drawn.value;
-  reused_value_count_ = drawn_values_.size();
-  return std::nullopt;
+std::int64_t RowWriter::draw_for_list(WriteList& list, TreeId id,
+                                      absl::FunctionRef<std::int64_t(std::int64_t)> compute_next) {
+  const WorkerLink& link = *task_.find_worker_link();
+  if (link.get_view().has_strong_table_request) task_.abandon_write_list();
+  VersionStore& versions = link.get_manager().versions;
+  auto& assumption = list.edit_header().counter_assumption;
+  if (list.has_key_locks() && !assumption) {
+    assumption =
+        WriteList::CounterAssumption{versions.get_table().get_end_counter().get_counts(), {}};
+    assumption->last_values.emplace();
+  }
+  std::int64_t previous_value = 0;
+  const std::optional<std::int64_t> value =
+      versions.advance_counter(id, CallerThread::kWorker, [&](std::int64_t last_value) {
+        previous_value = last_value;
+        return compute_next(last_value);
+      });
+  if (!value) task_.abandon_write_list();
+  if (assumption) assumption->add_draw(id, previous_value, *value);
+  drawn_values_.add_draw(
+      id, {previous_value, *value,
+           assumption || task_.find_worker_handle()->get_recording().has_applied_part()});
+  draw_counts_ = {locks_.get_lock_wait_count(), *list.get_header().strong_table_release_count};
+  return *value;
 }
 
 bool RowWriter::has_written_tree(TreeId tree_id) const {

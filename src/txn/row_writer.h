@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <string_view>
 
+#include "txn/drawn_values.h"
 #include "txn/lock_client.h"
 #include "txn/write_list.h"
 
@@ -87,6 +86,8 @@ class RowWriter {
   // the counter is absent. A statement whose list was refused gets the same values again.
   [[nodiscard]] std::optional<std::int64_t> advance_counter(
       TreeId id, absl::FunctionRef<std::int64_t(std::int64_t)> compute_next);
+  // Called once the statement does not run again.
+  void discard_drawn_values() { drawn_values_.clear(); }
 
   // Like open_write_set(), but also for a write list.
   void require_commit_record();
@@ -103,18 +104,14 @@ class RowWriter {
   // Starts a new command, so that reads see the statement's writes so far.
   void advance_command();
 
+  // Makes the open write set `write_id` that of the command.
+  void continue_command(WriteId write_id) { current_write_id_ = write_id; }
   // Makes a write of `list`, unless it would have to wait or has another result than was assumed.
   // Returns whether it has. Never suspends.
   [[nodiscard]] bool try_apply_write(const WriteList& list,
                                      const WriteList::Operation& write) HOLDFAST_ON_WRITE_THREAD;
 
  private:
-  struct DrawnValue {
-    TreeId counter_id;
-    std::int64_t value;
-    std::uint64_t strong_table_release_count;  // Of the list.
-  };
-
   // The result is meaningful for an insert.
   InsertResult write_entry(WriteKind kind, TreeId tree_id, std::string_view key,
                            std::string_view value, ConflictUse use = ConflictUse::kLock);
@@ -128,7 +125,8 @@ class RowWriter {
   void store_version(TreeSlot& slot, const WriteRecord& record,
                      const Entry* replaced) HOLDFAST_ON_WRITE_THREAD;
   WriteId open_second_write_set() HOLDFAST_ON_WRITE_THREAD;
-  std::optional<std::int64_t> take_drawn_value(TreeId id) HOLDFAST_ON_WRITE_THREAD;
+  std::int64_t draw_for_list(WriteList& list, TreeId id,
+                             absl::FunctionRef<std::int64_t(std::int64_t)> compute_next);
 
   StatementTask& task_;
   VersionResolver& resolver_;
@@ -136,9 +134,10 @@ class RowWriter {
   LockClient& locks_;
   IdSource* id_source_ = nullptr;  // May be null.
   std::optional<WriteId> current_write_id_;
-  std::optional<WriteId> second_write_id_;           // Of erase_keeping_version().
-  absl::InlinedVector<DrawnValue, 2> drawn_values_;  // By the statement's write list.
-  std::size_t reused_value_count_ = 0;
+  std::optional<WriteId> second_write_id_;  // Of erase_keeping_version().
+  DrawnValues drawn_values_;
+  // The counts of lock waits and of strong table releases at the last of those.
+  std::pair<std::uint64_t, std::uint64_t> draw_counts_;
   bool has_written_entry_ = false;
 };
 

@@ -58,8 +58,7 @@ class Scanner {
   bool copy_entries(WorkerLink& link, const storage::TreeNode& leaf, std::uint32_t first_index);
   void copy_on_write_thread();
   void skip_through(std::string_view key);
-  // Defined in list_recording.cpp. The first abandons a list with writes that the scan should see.
-  void check_list_writes(const WriteList& list) const;
+  // Defined in list_recording.cpp.
   void fill_buffer_for_list(TransactionHandle& handle);
 
   SnapshotReader& reader_;

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "txn/transaction_handle.h"
+#include "txn/list_recording.h"
 
 namespace holdfast {
 
@@ -111,8 +111,9 @@ bool SnapshotReader::has_range_changed(TreeId tree_id, const KeyRange& range) {
 
 bool SnapshotReader::has_written_key(TreeId tree_id, std::string_view key, WriteId first_write_id) {
   if (const WriteList* list = task_.find_write_list()) {
+    first_write_id = task_.find_worker_handle()->get_recording().resolve_write_id(first_write_id);
     if (const auto* write = list->find_write(tree_id, key, list->get_next_write_id()))
-      return WriteList::get_write_id(*write) >= first_write_id;
+      return list->get_write_id(*write) >= first_write_id;
   }
   TransactionHandle* handle = task_.find_worker_handle();
   if (handle != nullptr && !may_have_written_key(*handle, tree_id, key, first_write_id))

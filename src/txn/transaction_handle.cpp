@@ -54,18 +54,24 @@ void TransactionHandle::call_write_thread(absl::FunctionRef<void(Interrupts&)> f
 bool TransactionHandle::submit_list(const WriteList& list) {
   if (interrupts_.find_error() != nullptr) return false;
   WorkerLink::ListSubmission submission{.completion = Signal(link_.get_scheduler())};
-  if (list.get_cost() <= kMaxImmediateListCost) {
+  const bool is_short = list.get_cost() <= kMaxImmediateListCost && !list.is_full(2);
+  if (is_short) {
     link_.start_list(list, submission);
     submission.completion.wait_for_notification();
     summary_ = submission.summary;
   } else {
     // A long list takes its turn among the write thread's tasks.
-    call_write_thread(
-        [&](Interrupts&) { submission.is_applied = apply_write_list(link_.get_manager(), list); });
+    call_write_thread([&](Interrupts&) {
+      prepare_long_list(link_.get_manager(), list);
+      submission.is_applied = apply_write_list(link_.get_manager(), list);
+    });
   }
   if (!submission.is_applied) return false;
   for (const WriteList::Operation& operation : list.get_operations()) {
-    if (operation.kind == WriteList::Operation::Kind::kLock)
+    // The row locks of a large statement would displace its table and range locks.
+    if (operation.kind == WriteList::Operation::Kind::kLock &&
+        (is_short || operation.target_kind != LockTarget::Kind::kKey ||
+         operation.tree_id == kTableLockSpace))
       remember_lock(list.get_lock(operation));
   }
   return true;

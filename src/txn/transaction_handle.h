@@ -6,6 +6,8 @@
 
 namespace holdfast {
 
+class ListRecording;
+
 // Ends the recording of a write list, after which the statement runs again in a call. It is no
 // std::exception, so that no handler of SQL errors catches it.
 struct WriteListAbandoned {};
@@ -39,7 +41,12 @@ class TransactionHandle {
 
   // The list that the running statement is recording, or null.
   [[nodiscard]] WriteList* find_write_list() const { return write_list_; }
-  void set_write_list(WriteList* list) { write_list_ = list; }
+  // Precondition: there is one.
+  [[nodiscard]] ListRecording& get_recording() const { return *recording_; }
+  void set_write_list(WriteList* list, ListRecording* recording) {
+    write_list_ = list;
+    recording_ = recording;
+  }
   // Throws WriteListAbandoned if there is one.
   void abandon_write_list() const {
     if (write_list_ != nullptr) throw WriteListAbandoned{};
@@ -76,6 +83,7 @@ class TransactionHandle {
   TransactionSummary summary_;
   const WorkerLink::Call* call_ = nullptr;
   WriteList* write_list_ = nullptr;
+  ListRecording* recording_ = nullptr;
   std::uint64_t last_effect_number_ = 0;
   std::uint64_t handled_index_mark_count_ = 0;
   std::string remembered_locks_;

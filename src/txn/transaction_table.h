@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "txn/session_map.h"
+#include "txn/transaction_end_counter.h"
 #include "txn/write_set_index.h"
 
 namespace holdfast {
@@ -198,6 +199,9 @@ class TransactionTable {
     return drop == drop_sequences_.end() ? std::nullopt : std::optional(drop->second);
   }
 
+  [[nodiscard]] const TransactionEndCounter& get_end_counter() const { return end_counter_; }
+  [[nodiscard]] TransactionEndCounter& get_end_counter() { return end_counter_; }
+
   void mark_system_tree(WriteSet& write_set, TreeId tree_id);
   [[nodiscard]] std::optional<std::uint64_t> get_stable_catalog_version() const {
     return catalog_writer_count_ == 0 ? std::optional(catalog_version_) : std::nullopt;
@@ -291,6 +295,7 @@ class TransactionTable {
   std::size_t max_immediate_count_;
   std::deque<DeferredChange> deferred_changes_;  // The unfinished ones, oldest first.
   std::uint32_t deferred_change_count_ = 0;      // Including the finished ones.
+  TransactionEndCounter end_counter_;
   WriteSetIndex index_;
   SessionMap<Transaction> transactions_;
   // For each bit of Transaction::key_change_mask, the number of transactions that have it.

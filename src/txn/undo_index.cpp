@@ -9,6 +9,7 @@ namespace holdfast {
 namespace {
 
 constexpr std::size_t kMeanShardSize = 1536;
+constexpr std::size_t kMaxPendingCount = 32;
 
 }  // namespace
 
@@ -23,6 +24,12 @@ bool UndoIndex::SlotEquality::operator()(const Slot& slot, const Lookup& lookup)
   if (slot.hash != lookup.hash) return false;
   const UndoRecord record = decode_slot(slot);
   return record.tree_id == lookup.tree_id && record.key == lookup.key;
+}
+
+bool UndoIndex::SlotEquality::operator()(const Slot& left, const Slot& right) const {
+  if (left.hash != right.hash) return false;
+  const UndoRecord record = decode_slot(right);
+  return (*this)(left, Lookup(record.tree_id, record.key));
 }
 
 std::size_t UndoIndex::get_shard_index(std::uint32_t hash) const {
@@ -44,10 +51,18 @@ void UndoIndex::insert_record(const UndoRecord& record, std::string_view encodin
   if (shards_.empty()) shards_.emplace_back();
   if (record_count_ >= shards_.size() * kMeanShardSize) split_next_shard();
   const Lookup lookup(record.tree_id, record.key);
-  shards_[get_shard_index(lookup.hash)].lazy_emplace(lookup, [&](const auto& construct) {
-    construct(Slot{encoding.data(), static_cast<std::uint32_t>(encoding.size()), lookup.hash});
-    ++record_count_;
-  });
+  pending_slots_.push_back(
+      {encoding.data(), static_cast<std::uint32_t>(encoding.size()), lookup.hash});
+  ++record_count_;
+  if (shards_.size() == 1 || pending_slots_.size() == kMaxPendingCount) insert_pending_slots();
+}
+
+void UndoIndex::insert_pending_slots() {
+  for (const Slot& slot : pending_slots_) shards_[get_shard_index(slot.hash)].prefetch(slot);
+  for (const Slot& slot : pending_slots_) {
+    if (!shards_[get_shard_index(slot.hash)].insert(slot).second) --record_count_;
+  }
+  pending_slots_.clear();
 }
 
 std::string_view UndoIndex::find_entry(TreeId tree_id, std::string_view key) const {
@@ -55,12 +70,17 @@ std::string_view UndoIndex::find_entry(TreeId tree_id, std::string_view key) con
   const Lookup lookup(tree_id, key);
   const Shard& shard = shards_[get_shard_index(lookup.hash)];
   const auto slot = shard.find(lookup);
-  return slot == shard.end() ? std::string_view() : decode_slot(*slot).previous_entry;
+  if (slot != shard.end()) return decode_slot(*slot).previous_entry;
+  for (const Slot& pending_slot : pending_slots_) {
+    if (SlotEquality()(pending_slot, lookup)) return decode_slot(pending_slot).previous_entry;
+  }
+  return {};
 }
 
 std::string_view UndoIndex::erase_record(TreeId tree_id, std::string_view key) {
   if (record_count_ == 0) return {};
   const Lookup lookup(tree_id, key);
+  insert_pending_slots();
   const auto slot = shards_[get_shard_index(lookup.hash)].extract(lookup);
   if (!slot) return {};
   --record_count_;

@@ -53,9 +53,7 @@ class UndoIndex {
   };
   struct SlotEquality {
     using is_transparent = void;
-    bool operator()(const Slot& left, const Slot& right) const {
-      return left.encoding == right.encoding;
-    }
+    bool operator()(const Slot& left, const Slot& right) const;
     bool operator()(const Slot& slot, const Lookup& lookup) const;
   };
   using Shard = absl::flat_hash_set<Slot, SlotHash, SlotEquality>;
@@ -63,8 +61,11 @@ class UndoIndex {
   static UndoRecord decode_slot(const Slot& slot);
   [[nodiscard]] std::size_t get_shard_index(std::uint32_t hash) const;
   void split_next_shard();
+  void insert_pending_slots();
 
   std::vector<Shard> shards_;
+  // A large index inserts these together, so that their cache misses overlap.
+  std::vector<Slot> pending_slots_;
   std::size_t record_count_ = 0;
 };
 

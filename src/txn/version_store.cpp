@@ -71,6 +71,7 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
           },
           [&](const CommitRecord& commit) {
             assembler_.discard_entry(commit.session_id);
+            table_.get_end_counter().count_commit_record();
             table_.start_commit(commit.session_id, get_commit_sequence(lsn));
           },
           [&](const PublishRecord& publication) { apply_publication(publication.lsn); },
@@ -197,6 +198,7 @@ void VersionStore::apply_counter(const CounterRecord& record) {
 
 void VersionStore::apply_rollback(const RollbackRecord& record) {
   assembler_.discard_entry(record.session_id);
+  table_.get_end_counter().count_rollback();
   cleaner_.enqueue_rollback(table_.roll_back_write_sets(record.session_id, record.first_write_id));
 }
 
@@ -219,6 +221,7 @@ void VersionStore::apply_publication(Lsn lsn) {
       apply_prepared_action(*transaction, commit_sequence);
       prepared_.finish_action(session_id);
     }
+    table_.get_end_counter().count_publication();
     table_.publish_transaction(session_id, commit_sequence);
     transaction_ids_.finish_transaction(session_id, TransactionStatus::kCommitted);
     if (on_published_) on_published_(session_id);
@@ -254,6 +257,7 @@ void VersionStore::apply_purge(CommitSequence sequence) {
 void VersionStore::apply_epoch_start(const EpochStartRecord& record, Lsn lsn) {
   apply_publication(record.get_published_lsn(lsn));
   table_.void_pending_commits();
+  table_.get_end_counter().void_pending_commits();
   timestamp_lsn_ = {};
   if (!record.is_recovery) return;
   for (const SessionId session_id : table_.list_writing_sessions()) {

@@ -2,6 +2,7 @@
 
 #include <absl/hash/hash.h>
 
+#include <algorithm>
 #include <limits>
 #include <utility>
 
@@ -15,22 +16,49 @@ using Kind = WriteList::Operation::Kind;
 constexpr std::size_t kMaxByteCount = std::numeric_limits<std::uint16_t>::max();
 constexpr std::size_t kSeekCost = 8;
 constexpr std::size_t kChangeCost = 16;
-constexpr std::size_t kMaxCost = 1024 * kChangeCost;  // About 0.4 ms.
 
 }  // namespace
 
+void WriteList::CounterAssumption::add_draw(TreeId counter_id, std::int64_t previous_value,
+                                            std::int64_t value) {
+  if (!last_values) return;
+  for (auto& [id, last_value] : *last_values) {
+    if (id != counter_id) continue;
+    if (std::exchange(last_value, value) != previous_value) last_values.reset();
+    return;
+  }
+  last_values->emplace_back(counter_id, value);
+}
+
 void WriteList::reset(SessionId session_id, SavepointNumber savepoint_number) {
   header_ = {.session_id = session_id, .savepoint_number = savepoint_number};
+  descriptions_.clear();
+  earlier_command_count_ = command_number_ = next_command_number_ = 0;
+  has_changes_ = validates_snapshot_reads_ = false;
+  clear_operations();
+}
+
+void WriteList::start_next_part() {
+  header_ = {.session_id = header_.session_id,
+             .savepoint_number = header_.savepoint_number,
+             .read_sequence = header_.read_sequence,
+             .strong_table_release_count = header_.strong_table_release_count};
+  if (command_number_ < applied_write_ids_.size())
+    header_.continued_write_id = applied_write_ids_[command_number_];
+  applied_write_ids_.clear();
+  earlier_command_count_ += command_number_;
+  next_command_number_ -= std::exchange(command_number_, 0);
+  clear_operations();
+}
+
+void WriteList::clear_operations() {
   operations_.clear();
   bytes_.clear();
-  descriptions_.clear();
   buckets_ = {};
   predecessors_.clear();
-  last_range_lock_ = command_number_ = next_command_number_ = 0;
   written_tree_mask_ = cost_ = 0;
-  key_lock_count_ = claimed_lock_count_ = 0;
+  last_range_lock_ = key_lock_count_ = claimed_lock_count_ = 0;
   claims_.clear();
-  has_changes_ = validates_snapshot_reads_ = false;
 }
 
 std::size_t WriteList::get_bucket_index(TreeId tree_id, std::string_view key) {
@@ -41,7 +69,7 @@ WriteList::Operation& WriteList::add_operation(Kind kind, std::uint8_t mode, Tre
                                                const LockTarget& target, std::size_t cost) {
   const std::size_t offset = bytes_.size();
   cost_ += cost;
-  if (cost_ > kMaxCost || offset + target.begin.size() + target.end.size() > kMaxByteCount)
+  if (cost_ > 2 * kFullCost || offset + target.begin.size() + target.end.size() > kMaxByteCount)
     throw WriteListAbandoned{};
   bytes_.append(target.begin).append(target.end);
   predecessors_.push_back(0);
@@ -50,6 +78,7 @@ WriteList::Operation& WriteList::add_operation(Kind kind, std::uint8_t mode, Tre
                 .mode = mode,
                 .target_kind = target.kind,
                 .is_locked = false,
+                .waits_for_writers = false,
                 .tree_id = tree_id,
                 .command_number = command_number_,
                 .offset = static_cast<std::uint16_t>(offset),
@@ -76,10 +105,11 @@ const WriteList::Operation* WriteList::find_operation(TreeId tree_id, std::strin
   return nullptr;
 }
 
-void WriteList::add_lock(const LockRequest& request, WaitPolicy policy) {
+void WriteList::add_lock(const LockRequest& request, WaitPolicy policy, WriterWait writer_wait) {
   header_.exposes_locks |= policy == WaitPolicy::kNoWait;
   if (has_lock(request)) return;
-  add_operation(Kind::kLock, to_integer(request.mode), request.space, request.target, kChangeCost);
+  add_operation(Kind::kLock, to_integer(request.mode), request.space, request.target, kChangeCost)
+      .waits_for_writers = writer_wait == WriterWait::kBeforeGrant;
   has_changes_ = true;
   if (request.space != kTableLockSpace) ++key_lock_count_;
   if (request.target.kind == LockTarget::Kind::kKey) {
@@ -132,9 +162,18 @@ void WriteList::add_logged_change(std::string_view bytes) {
 }
 
 void WriteList::add_write_set() {
-  if (has_writes()) return;
+  if (has_writes() || header_.continued_write_id || earlier_command_count_ > 0) return;
   add_operation(Kind::kOpenWriteSet, 0, {}, LockTarget::make_key({}), 1);
   has_changes_ = true;
+}
+
+bool WriteList::has_write_in(TreeId tree_id, const LockTarget& target, WriteId end_id) const {
+  return end_id > kFirstWriteId && may_write_tree(tree_id) &&
+         std::ranges::any_of(operations_, [&](const Operation& operation) {
+           return operation.kind == Kind::kWrite && operation.tree_id == tree_id &&
+                  get_write_id(operation) < end_id &&
+                  target.contains(LockTarget::make_key(get_key(operation)));
+         });
 }
 
 const WriteList::Operation* WriteList::find_write(TreeId tree_id, std::string_view key,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -46,13 +48,26 @@ class WriteList {
     Kind kind;
     std::uint8_t mode;  // A LockMode, a ReadMode or a WriteKind.
     LockTarget::Kind target_kind;
-    bool is_locked;  // Of a write: the transaction has a lock for it, or gets one from the list.
+    bool
+        is_locked : 1;  // Of a write: the transaction has a lock for it, or gets one from the list.
+    bool waits_for_writers : 1;  // Of a lock: it precedes a kLocking read.
     TreeId tree_id;
     std::uint16_t command_number;
     // The key or the begin of the range, and then the value or the end, start at this byte.
     std::uint16_t offset;
     std::uint16_t key_size;
     std::uint16_t value_size;
+  };
+
+  // Counter values that were drawn after a lock request of the list must exceed those of the lock's
+  // earlier holders. That is so if either assumption holds.
+  struct CounterAssumption {
+    // No transaction has ended since: see TransactionEndCounter.
+    TransactionEndCounts end_counts;
+    // No other statement has drawn since: each counter has the given value. Absent if one has.
+    std::optional<absl::InlinedVector<std::pair<TreeId, std::int64_t>, 2>> last_values;
+
+    void add_draw(TreeId counter_id, std::int64_t previous_value, std::int64_t value);
   };
 
   // What the list assumes and does besides its operations.
@@ -67,14 +82,25 @@ class WriteList {
     std::optional<CommitSequence> mirrored_snapshot;  // For the AttemptTable.
     ListCommitter* committer = nullptr;               // If set, the transaction then commits.
     bool exposes_locks = false;  // It has a kNoWait request: see LockState::get_held_keys().
+    bool is_partial = false;     // The statement continues in another list.
+    // The write set that an earlier list has opened for this one's first command.
+    std::optional<WriteId> continued_write_id;
+    std::optional<CounterAssumption> counter_assumption;
   };
 
   void reset(SessionId session_id, SavepointNumber savepoint_number);
+  // Empties an applied partial list, so that its statement can continue.
+  void start_next_part();
+  // Returns whether the list should be applied before its next read or write. `divisor` lowers the
+  // limit.
+  [[nodiscard]] bool is_full(std::size_t divisor = 1) const {
+    return cost_ > kFullCost / divisor || bytes_.size() > kFullByteCount / divisor;
+  }
   [[nodiscard]] Header& edit_header() { return header_; }
 
-  // These throw WriteListAbandoned if the list would take too long to apply in one step.
+  // These throw WriteListAbandoned if the operation does not fit.
   // Precondition: `request` has transaction scope and the list's savepoint number.
-  void add_lock(const LockRequest& request, WaitPolicy policy);
+  void add_lock(const LockRequest& request, WaitPolicy policy, WriterWait writer_wait);
   // `entry_count` is the approximate number of entries in `target`.
   void add_read(TreeId tree_id, const LockTarget& target, ReadMode mode, std::size_t entry_count);
   void add_write(WriteKind kind, TreeId tree_id, std::string_view key, std::string_view value,
@@ -101,7 +127,9 @@ class WriteList {
 
   // Called when the statement takes a snapshot. After a lock or a write, that must include the
   // commits for which those could have waited, so reads of it are validated too.
-  void start_snapshot() { validates_snapshot_reads_ = has_key_locks() || has_writes(); }
+  void start_snapshot() { validates_snapshot_reads_ |= has_key_locks() || has_writes(); }
+  // Called at the return to an earlier snapshot, with the value that the next function had then.
+  void restore_snapshot(bool validates_reads) { validates_snapshot_reads_ = validates_reads; }
   [[nodiscard]] bool validates_snapshot_reads() const { return validates_snapshot_reads_; }
   // Ends the current command.
   void advance_command() { command_number_ = next_command_number_; }
@@ -123,6 +151,10 @@ class WriteList {
   [[nodiscard]] const Operation* find_write(TreeId tree_id, std::string_view key,
                                             WriteId end_id) const;
 
+  [[nodiscard]] bool has_write_in(TreeId tree_id, const LockTarget& target, WriteId end_id) const;
+
+  // The applier's result: the write set of each command that has one.
+  [[nodiscard]] auto& get_applied_write_ids() const { return applied_write_ids_; }
   [[nodiscard]] const Header& get_header() const { return header_; }
   [[nodiscard]] std::span<const Operation> get_operations() const { return operations_; }
   [[nodiscard]] std::string_view get_bytes() const { return bytes_; }
@@ -144,17 +176,19 @@ class WriteList {
     return {operation.tree_id, LockMode{operation.mode}, LockScope::kTransaction,
             get_target(operation), header_.savepoint_number};
   }
-  [[nodiscard]] static WriteId get_write_id(const Operation& operation) {
+  [[nodiscard]] WriteId get_write_id(const Operation& operation) const {
     return make_write_id(operation.command_number);
   }
 
  private:
   // One more than an index of `operations_`, or 0 for none.
   using OperationNumber = std::uint16_t;
-  static constexpr std::size_t kBucketCount = 128;
+  static constexpr std::size_t kBucketCount = 256;
+  static constexpr std::size_t kFullCost = 16384;  // About 0.4 ms.
+  static constexpr std::size_t kFullByteCount = std::size_t{40} << 10;
 
-  static WriteId make_write_id(std::uint16_t command_number) {
-    return WriteId{to_integer(kFirstWriteId) + command_number};
+  [[nodiscard]] WriteId make_write_id(std::uint16_t command_number) const {
+    return WriteId{to_integer(kFirstWriteId) + earlier_command_count_ + command_number};
   }
   // The system trees have bits of their own.
   static std::uint64_t get_written_tree_bit(TreeId tree_id) {
@@ -167,6 +201,7 @@ class WriteList {
   static std::size_t get_bucket_index(TreeId tree_id, std::string_view key);
   Operation& add_operation(Operation::Kind kind, std::uint8_t mode, TreeId tree_id,
                            const LockTarget& target, std::size_t cost);
+  void clear_operations();
   void index_last_operation();
   // Returns the last lock or write of the single `key` for which `is_match` holds.
   template <typename Predicate>
@@ -178,6 +213,7 @@ class WriteList {
   std::vector<Operation> operations_;
   std::string bytes_;
   std::vector<LoggedDescriptionPtr> descriptions_;
+  mutable absl::InlinedVector<WriteId, 1> applied_write_ids_;  // Only of a partial list.
 
   // A hash table of the writes and of the locks on single keys, chained through `predecessors_`.
   alignas(kFalseSharingSize) std::array<OperationNumber, kBucketCount> buckets_{};
@@ -185,6 +221,7 @@ class WriteList {
   OperationNumber last_range_lock_ = 0;
   std::uint16_t command_number_ = 0;
   std::uint16_t next_command_number_ = 0;
+  std::uint64_t earlier_command_count_ = 0;  // Those that have ended in earlier parts.
   std::uint64_t written_tree_mask_ = 0;
   std::size_t cost_ = 0;
   std::uint16_t key_lock_count_ = 0;

@@ -10,6 +10,23 @@ namespace {
 
 using Operation = WriteList::Operation;
 
+using KeyBatch = boost::container::static_vector<TreeKey, 16>;
+
+// Fills `keys` with those of the writes from `index` on that probably are in different leaves, and
+// returns the index of the first operation that it has not covered.
+std::size_t collect_written_keys(const WriteList& list, std::size_t index, KeyBatch& keys) {
+  keys.clear();
+  for (; index < list.get_operations().size() && keys.size() < keys.capacity(); ++index) {
+    const Operation& write = list.get_operations()[index];
+    if (write.kind != Operation::Kind::kWrite) continue;
+    const auto previous =
+        std::ranges::find(keys.rbegin(), keys.rend(), write.tree_id, &TreeKey::tree_id);
+    if (previous == keys.rend() || !are_keys_close(previous->key, list.get_key(write)))
+      keys.push_back({write.tree_id, list.get_key(write)});
+  }
+  return index;
+}
+
 class ListApplier {
  public:
   ListApplier(TransactionManager& manager, const WriteList& list)
@@ -20,6 +37,7 @@ class ListApplier {
     if (!is_header_valid() || !can_grant_locks()) return false;
     for (const Operation& operation : list_.get_operations()) {
       if (operation.kind == Operation::Kind::kRead && !is_read_current(operation)) return false;
+      if (header_.is_partial && operation.waits_for_writers && has_writer(operation)) return false;
     }
     // Unlike a lock, a write can be undone. So it is checked as it is made, in one descent.
     if (!try_apply_writes()) {
@@ -55,7 +73,26 @@ class ListApplier {
         header_.strong_table_release_count != locks.get_strong_table_release_count())
       return false;
     if (manager_.versions.is_snapshot_expired(header_.read_sequence)) return false;
+    if (header_.counter_assumption && !is_assumption_true(*header_.counter_assumption))
+      return false;
     return header_.committer == nullptr || header_.committer->can_commit_list(header_.session_id);
+  }
+
+  [[nodiscard]] bool is_assumption_true(const WriteList::CounterAssumption& assumption) const {
+    return !manager_.versions.get_table().get_end_counter().has_transaction_ended(
+               assumption.end_counts) ||
+           (assumption.last_values &&
+            std::ranges::all_of(*assumption.last_values, [&](const auto& last_value) {
+              return manager_.versions.get_counter(last_value.first) == last_value.second;
+            }));
+  }
+
+  // The reads under `lock` may be in a later part, and must not have to wait while it is held.
+  [[nodiscard]] bool has_writer(Operation lock) HOLDFAST_ON_WRITE_THREAD {
+    lock.mode = to_integer(ReadMode::kLocking);
+    return manager_.versions.get_table().may_have_implicit_locks(lock.tree_id,
+                                                                 header_.session_id) &&
+           !is_read_current(lock);
   }
 
   [[nodiscard]] bool can_grant_locks() const {
@@ -121,18 +158,37 @@ class ListApplier {
         {writer_.open_write_set(), AnnotationKind::kChange, list_.get_value(change)});
   }
 
+  [[nodiscard]] bool try_apply_change(const Operation& operation) HOLDFAST_ON_WRITE_THREAD {
+    if (operation.kind == Operation::Kind::kLock || operation.kind == Operation::Kind::kRead)
+      return true;
+    if (std::exchange(command_number_, operation.command_number) != operation.command_number)
+      writer_.advance_command();
+    const WriteId write_id = writer_.open_write_set();
+    if (header_.is_partial && list_.get_applied_write_ids().size() == command_number_)
+      list_.get_applied_write_ids().push_back(write_id);
+    if (operation.kind == Operation::Kind::kLogChange) log_change(operation);
+    return operation.kind != Operation::Kind::kWrite || writer_.try_apply_write(list_, operation);
+  }
+
   // An error, such as a full disk, recurs when the statement runs again.
   [[nodiscard]] bool try_apply_writes() HOLDFAST_ON_WRITE_THREAD {
     try {
       quota_.check_memory_limits(0);
-      std::uint16_t command_number = 0;
-      for (const Operation& operation : list_.get_operations()) {
-        if (operation.kind == Operation::Kind::kOpenWriteSet) writer_.open_write_set();
-        if (operation.kind == Operation::Kind::kLogChange) log_change(operation);
-        if (operation.kind != Operation::Kind::kWrite) continue;
-        if (std::exchange(command_number, operation.command_number) != operation.command_number)
-          writer_.advance_command();
-        if (!writer_.try_apply_write(list_, operation)) return false;
+      if (header_.continued_write_id) {
+        writer_.continue_command(*header_.continued_write_id);
+        if (header_.is_partial)
+          list_.get_applied_write_ids().push_back(*header_.continued_write_id);
+      }
+      const std::span operations = list_.get_operations();
+      // prefetch_for_lists() has covered a short list.
+      std::size_t prefetched_count = kMaxShortOperationCount;
+      for (std::size_t index = 0; index < operations.size(); ++index) {
+        if (index == prefetched_count) {
+          KeyBatch keys;
+          prefetched_count = collect_written_keys(list_, index, keys);
+          manager_.versions.get_pages().prefetch_entries(keys);
+        }
+        if (!try_apply_change(operations[index])) return false;
       }
       return true;
     } catch (const SqlException&) {
@@ -141,12 +197,14 @@ class ListApplier {
   }
 
   static constexpr std::size_t kMaxScannedCount = 16384;
+  static constexpr std::size_t kMaxShortOperationCount = 32;
 
   TransactionManager& manager_;
   const WriteList& list_;
   const WriteList::Header& header_;
   const WriteId first_write_id_ = manager_.versions.get_next_write_id();
   std::size_t scanned_count_ = 0;
+  std::uint16_t command_number_ = 0;
   Interrupts interrupts_{manager_.scheduler};
   StatementTask task_{manager_, header_.session_id, interrupts_};
   VersionResolver resolver_{task_, header_.read_sequence, first_write_id_};
@@ -163,9 +221,23 @@ bool apply_write_list(TransactionManager& manager, const WriteList& list) {
   return is_applied;
 }
 
+void prepare_long_list(TransactionManager& manager, const WriteList& list) {
+  manager.wait_for_stream_capacity();
+  PageStore& pages = manager.versions.get_pages();
+  std::vector<TreeKey> absent_keys;
+  KeyBatch keys;
+  for (std::size_t index = 0; index < list.get_operations().size();) {
+    index = collect_written_keys(list, index, keys);
+    if (pages.prefetch_entries(keys))
+      absent_keys.insert(absent_keys.end(), keys.begin(), keys.end());
+  }
+  for (const TreeKey& key : absent_keys) pages.preload_leaf(key.tree_id, key.key);
+  for (const TreeKey& key : absent_keys) TreeLookup().find_value(pages, key.tree_id, key.key);
+}
+
 std::size_t prefetch_for_lists(const TransactionManager& manager,
                                std::span<const WriteList* const> lists) {
-  boost::container::static_vector<TreeKey, 16> keys;
+  KeyBatch keys;
   std::size_t list_count = 0;
   // A list with more keys than remain would evict the leaves that the store remembers.
   for (; list_count < lists.size() && keys.size() <= keys.capacity() * 3 / 4; ++list_count) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// The write thread's side of write lists. No function suspends, so none needs a task.
+// The write thread's side of write lists. No function suspends unless stated.
 
 #include <absl/functional/any_invocable.h>
 
@@ -29,6 +29,10 @@ class ListCommitter {
 // Applies `list` and returns true if its statement, run now, would wait for nothing and get the
 // same results. Otherwise the list is *refused*: it leaves no lock and no write.
 [[nodiscard]] bool apply_write_list(TransactionManager& manager, const WriteList& list);
+
+// Suspends until the stream has capacity, and reads the absent leaves that `list` writes. For a
+// task.
+void prepare_long_list(TransactionManager& manager, const WriteList& list);
 
 // Starts the cache misses of the leading `lists`, and returns how many it has covered, at least
 // one.

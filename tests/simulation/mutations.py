@@ -552,7 +552,22 @@ MUTATIONS = {
     "lists: a drawn value is logged": [
         ("txn/version_store.cpp", "changed_counters_.insert(counter->first);", "")
     ],
-    "lists: a value is drawn after its lock": [(WRITER, "list->has_key_locks() ||", "")],
+    "lists: a value is drawn after its lock": [(WRITER, "list.has_key_locks() &&", "false &&")],
+    "lists: a reused value follows its lock": [
+        ("txn/drawn_values.cpp", "if (run.follows_lock &&", "if (false &&")
+    ],
+    "lists: a second run follows the rollback of all parts": [
+        ("sql/executor/speculation.cpp", "recording.roll_back_parts();", "{}")
+    ],
+    "lists: a rolled-back part keeps no row lock": [
+        ("txn/list_recording.cpp", "first_released_number_ = start_savepoint_();", "")
+    ],
+    "lists: a scan sees the statement's earlier commands": [
+        ("txn/write_list.cpp", "return end_id > kFirstWriteId &&", "return false &&")
+    ],
+    "lists: a trigger's snapshot follows the statement's locks": [
+        ("txn/write_list.h", "|= has_key_locks() || has_writes();", "= false;")
+    ],
     "lists: write ids come with the response": [
         (
             HANDLE,

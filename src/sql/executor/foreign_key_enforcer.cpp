@@ -1,8 +1,10 @@
 #include "sql/executor/foreign_key_enforcer.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "common/encoding.h"
 #include "sql/catalog/harmless_changes.h"
@@ -24,6 +26,26 @@ namespace {
 // That bounds the memory of a bulk load. It is safe because the statement's own removal of the
 // referenced row is checked from the other side.
 constexpr std::size_t kMaxQueuedCheckCount = 1024;
+
+// Some of the keys that a validation has looked up, in bounded memory.
+class FoundKeySet {
+ public:
+  // Returns false only if `columns` of `row` were added before.
+  bool add_key(std::span<const Value> row, std::span<const ColumnNumber> columns) {
+    bytes_.clear();
+    for (const ColumnNumber number : columns)
+      append_stored_value(bytes_, row[get_column_index(number)]);
+    if (bytes_.size() > kMaxEncodedSize) return true;
+    return keys_.size() < kMaxKeyCount ? keys_.insert(bytes_).second : !keys_.contains(bytes_);
+  }
+
+ private:
+  static constexpr std::size_t kMaxEncodedSize = 64;
+  static constexpr std::size_t kMaxKeyCount = 100'000;
+
+  std::string bytes_;
+  absl::flat_hash_set<std::string> keys_;
+};
 
 std::size_t count_nulls(std::span<const Value> key) {
   return static_cast<std::size_t>(std::ranges::count_if(key, &Value::is_null));
@@ -181,6 +203,8 @@ void ForeignKeyEnforcer::record_removed_key(const BoundForeignKey& foreign_key,
   const ForeignKeyDefinition& definition = *foreign_key.definition;
   const bool is_update = !new_row.empty();
   if (is_update && are_columns_identical(definition.referenced_columns, old_row, new_row)) return;
+  // The search for referencing rows needs the write thread, so nothing more is done in vain.
+  runtime_.get_access().abandon_write_list();
   ForeignKeyCheck check{
       .table_id = foreign_key.referencing_table->id,
       .constraint_id = definition.id,
@@ -485,8 +509,19 @@ void ForeignKeyEnforcer::validate_table(const TableDefinition& table,
   const bool has_old_snapshot =
       runtime_.get_context().concurrency_mode == ConcurrencyMode::kTransactionSnapshot;
   const ReadMode mode = has_old_snapshot ? ReadMode::kLatest : ReadMode::kSnapshot;
-  for (TableScanner scanner(table, access, ReadMode::kSnapshot); scanner.read_next();) {
-    const Row key = extract_columns(scanner.get_row(), foreign_key.columns);
+  std::vector<RowDecoder::Target> targets;
+  for (const ColumnNumber number : std::set(foreign_key.columns.begin(), foreign_key.columns.end()))
+    targets.push_back({number, static_cast<std::uint32_t>(get_column_index(number))});
+  const RowDecoder decoder(table, targets);
+  Row row(table.columns.size());
+  FoundKeySet found_keys;
+  Scanner scanner(access.get_reader(), table.tree_id, {}, ScanDirection::kForward,
+                  ReadMode::kSnapshot);
+  while (const Entry* stored_row = scanner.read_next()) {
+    decoder.decode_row(stored_row->key, stored_row->value, row.data());
+    if (!found_keys.add_key(row, foreign_key.columns)) continue;
+    const std::string row_key(stored_row->key);
+    const Row key = extract_columns(row, foreign_key.columns);
     if (!needs_referenced_row(foreign_key, key) ||
         (count_nulls(key) == 0 &&
          find_referenced_row(referenced_table, foreign_key, key,
@@ -496,7 +531,7 @@ void ForeignKeyEnforcer::validate_table(const TableDefinition& table,
                              }))) {
       continue;
     }
-    const auto entry = access.get_reader().read_entry(table.tree_id, scanner.get_key(), mode);
+    const auto entry = access.get_reader().read_entry(table.tree_id, row_key, mode);
     if (has_old_snapshot && (!entry || entry->is_newer_than_snapshot)) {
       throw_concurrent_change(fmt::format("table \"{}\"", table.name));
     }

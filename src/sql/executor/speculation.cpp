@@ -45,21 +45,31 @@ class BufferingSink final : public RowSink {
 enum class Outcome : std::uint8_t { kApplied, kLostCandidates, kFailed };
 
 // `failure` receives an error that is the statement's result if its list is applied.
-Outcome run_with_list(DataAccess& access, absl::FunctionRef<void()> run,
-                      std::exception_ptr& failure) try {
-  ListRecording recording(access);
-  const std::uint32_t interrupt_count = access.get_interrupts().get_thrown_count();
+Outcome record_and_submit(ListRecording& recording, const Interrupts& interrupts,
+                          absl::FunctionRef<void()> run, std::exception_ptr& failure) try {
+  const std::uint32_t interrupt_count = interrupts.get_thrown_count();
   try {
     run();
   } catch (const SqlException&) {
     // A cancel or a timeout does not depend on what was read, and would not recur.
-    if (access.get_interrupts().get_thrown_count() != interrupt_count) throw;
+    if (interrupts.get_thrown_count() != interrupt_count) throw;
     failure = std::current_exception();
   }
   if (recording.submit_list()) return Outcome::kApplied;
-  return recording.has_claims() ? Outcome::kLostCandidates : Outcome::kFailed;
+  return recording.has_claims() && !recording.has_applied_part() ? Outcome::kLostCandidates
+                                                                 : Outcome::kFailed;
 } catch (const WriteListAbandoned&) {
   return Outcome::kFailed;
+}
+
+Outcome run_with_list(ExecutionContext& context, absl::FunctionRef<void()> run,
+                      std::exception_ptr& failure) {
+  const auto start_savepoint = [&] { return context.session.start_lock_group(); };
+  ListRecording recording(context.access, start_savepoint);
+  const Outcome outcome =
+      record_and_submit(recording, context.access.get_interrupts(), run, failure);
+  if (outcome != Outcome::kApplied) recording.roll_back_parts();
+  return outcome;
 }
 
 }  // namespace
@@ -73,14 +83,15 @@ bool try_run_speculatively(SpeculationBackoff& backoff, ExecutionContext& contex
   for (int count = 0; count < kMaxRunCount && outcome == Outcome::kLostCandidates; ++count) {
     BufferingSink buffer;
     std::exception_ptr failure;
-    outcome = run_with_list(context.access, [&] { run(buffer); }, failure);
+    context.session.save_sequence_values(context.caller != nullptr);
+    outcome = run_with_list(context, [&] { run(buffer); }, failure);
     if (outcome == Outcome::kApplied) {
       backoff.record_success();
       buffer.deliver_rows(sink);
       if (failure) std::rethrow_exception(failure);
       return true;
     }
-    context.session.discard_sequence_values();
+    context.session.restore_sequence_values();
   }
   if (outcome == Outcome::kFailed) backoff.record_failure();
   return false;

@@ -127,7 +127,6 @@ TriggerQueue::Target* TriggerQueue::open_target(const WritePlanPtr& plan, Trigge
     if (target->plan->table->id == plan->table->id && target->event == event && !target->is_closed)
       return target.get();
   }
-  runtime_.get_access().abandon_write_list();  // A trigger must not run speculatively.
   return targets_.emplace_back(std::make_unique<Target>(plan, event)).get();
 }
 

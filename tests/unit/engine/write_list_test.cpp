@@ -143,8 +143,9 @@ TEST_F(WriteListTest, DrawsAValueUnderALockAfterThoseOfEarlierHolders) {
   pair.delay_worker_output(delayed_worker_index, 200ms);
   first_session.send_query(text);
   pair.loop.run_for(20ms);
-  EXPECT_EQ(second_session.run_query(text), "T:nextval|D:2|C:SELECT 1|Z:I");
-  EXPECT_EQ(first_session.wait_for_result(), "T:nextval|D:3|C:SELECT 1|Z:I");
+  // The refused list has drawn 2.
+  EXPECT_EQ(second_session.run_query(text), "T:nextval|D:3|C:SELECT 1|Z:I");
+  EXPECT_EQ(first_session.wait_for_result(), "T:nextval|D:4|C:SELECT 1|Z:I");
 }
 
 TEST_F(WriteListTest, ForgetsTheCurrvalOfARefusedRun) {
@@ -188,6 +189,81 @@ TEST_F(WriteListTest, ReturnsNoCounterValueTwiceAcrossTakeovers) {
     EXPECT_TRUE(results.insert(first_session.run_query("SELECT nextval('numbers')")).second);
     pair.take_over();
   }
+}
+
+// A statement on all rows of `legs` needs several parts.
+class LongListTest : public WriteListTest {
+ protected:
+  LongListTest() {
+    run_commands(second_session, R"(
+        CREATE TABLE legs (id int PRIMARY KEY, fare int);
+        INSERT INTO legs SELECT generate_series(1, 2000), 0;
+        CREATE TABLE audit (id serial PRIMARY KEY, amount bigint);
+        INSERT INTO audit (amount) VALUES (0);
+        CREATE FUNCTION audit_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO audit (amount) VALUES (NEW.fare); RETURN NEW; END $$;
+        CREATE FUNCTION audit_count() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO audit (id, amount) SELECT -count(*), count(*) FROM audit; RETURN NEW; END $$;
+        CREATE TRIGGER audit BEFORE UPDATE ON legs FOR EACH ROW EXECUTE FUNCTION audit_row();
+        CREATE TRIGGER audit AFTER UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION audit_count())");
+    pair.loop.run_for(1s);
+    run_commands(first_session, "BEGIN ISOLATION LEVEL READ COMMITTED");
+  }
+};
+
+TEST_F(LongListTest, RunsTriggersOfManyRowsOnce) {
+  const WriteListStatistics before = get_statistics();
+  EXPECT_EQ(first_session.run_query("UPDATE legs SET fare = fare + id"), "C:UPDATE 2000|Z:T");
+  EXPECT_GT(get_statistics().applied_count - before.applied_count, 5);
+  EXPECT_EQ(get_statistics().refused_count, before.refused_count);
+  EXPECT_EQ(first_session.run_query("SELECT count(*) FROM audit WHERE id = amount + 1"),
+            "T:count|D:2001|C:SELECT 1|Z:T");
+}
+
+TEST_F(LongListTest, ShowsATriggerTheRowsOfEarlierOnesWithoutACall) {
+  const std::uint64_t call_count = get_statistics().call_count;
+  run_commands(first_session, "UPDATE seats SET fare = 1");
+  EXPECT_EQ(get_statistics().call_count, call_count);
+  EXPECT_EQ(first_session.run_query("SELECT sum(amount) FROM audit"), "T:sum|D:6|C:SELECT 1|Z:T");
+}
+
+TEST_F(LongListTest, ShowsATriggerTheCommitsOfEarlierLockHolders) {
+  pair.delay_worker_output(delayed_worker_index, 200ms);
+  first_session.send_query("UPDATE seats SET fare = 1 WHERE id = 1");
+  pair.loop.run_for(20ms);
+  run_commands(second_session,
+               "SELECT FROM seats WHERE id = 1 FOR UPDATE; INSERT INTO audit VALUES (9, 0)");
+  EXPECT_EQ(first_session.wait_for_result(), "C:UPDATE 1|Z:T");
+  EXPECT_EQ(first_session.run_query("SELECT sum(amount) FROM audit"), "T:sum|D:2|C:SELECT 1|Z:T");
+}
+
+TEST_F(LongListTest, UndoesAppliedPartsBeforeItWaits) {
+  run_commands(second_session, "BEGIN; SELECT FROM legs WHERE id = 1990 FOR UPDATE");
+  EXPECT_EQ(first_session.run_query("UPDATE legs SET fare = fare + 1"), "(waiting)");
+  run_commands(second_session, "COMMIT");
+  EXPECT_EQ(first_session.wait_for_result(), "C:UPDATE 2000|Z:T");
+  EXPECT_EQ(first_session.run_query("SELECT sum(fare), (SELECT count(*) FROM audit) FROM legs"),
+            "T:sum,count|D:2000,2001|C:SELECT 1|Z:T");
+}
+
+TEST_F(LongListTest, ReleasesTheRowsThatOnlyTheFirstRunLocked) {
+  pair.delay_worker_output(delayed_worker_index, 200ms);
+  first_session.send_query(
+      "UPDATE legs SET fare = 1 WHERE id > (SELECT fare FROM seats WHERE id = 4)");
+  pair.loop.run_for(20ms);
+  run_commands(second_session, "UPDATE seats SET fare = 1000 WHERE id = 4");
+  run_commands(second_session, "BEGIN; SELECT FROM legs WHERE id = 1990 FOR UPDATE");
+  EXPECT_EQ(first_session.wait_for_result(), "(waiting)");
+  run_commands(second_session, "SELECT FROM legs WHERE id = 1 FOR UPDATE NOWAIT; COMMIT");
+  EXPECT_EQ(first_session.wait_for_result(), "C:UPDATE 1000|Z:T");
+}
+
+TEST_F(LongListTest, LeavesNoGapInASequenceIfAbandoned) {
+  run_commands(first_session,
+               "UPDATE legs SET fare = CASE WHEN id < 1990 THEN 1 ELSE length(set_config('a.b', "
+               "'c', true)) END");
+  EXPECT_EQ(first_session.run_query("SELECT count(*), max(id) FROM audit"),
+            "T:count,max|D:2001,2001|C:SELECT 1|Z:T");
 }
 
 class SkipLockedListTest : public WriteListTest, public ::testing::WithParamInterface<const char*> {
