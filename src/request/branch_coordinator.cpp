@@ -6,6 +6,7 @@
 #include <map>
 
 #include "request/portable_state.h"
+#include "request/script_window.h"
 #include "request/transaction_block.h"
 
 namespace holdfast {
@@ -95,6 +96,7 @@ void BranchCoordinator::redirect_request(const sql::DistributionContext::Destina
   ContinueWork work{*session_.progress, *session_.query_text,
                     static_cast<std::uint8_t>(session_.routing->redirect_count + 1),
                     std::max(session_.routing->map_version, destination.map_version)};
+  const bool keeps_script = open_script_window(session_, work);
   const bool has_query_message = work.progress.query && work.query_text.empty();
   const std::size_t first_offset = has_query_message
                                        ? std::exchange(work.progress.query->message_offset, 0)
@@ -113,7 +115,7 @@ void BranchCoordinator::redirect_request(const sql::DistributionContext::Destina
                                                  session_.transaction->has_global_snapshot ||
                                                  !session_.portal_positions.get_slots().empty()),
       .has_writes = has_run_statement && summary.has_writes,
-      .has_session_state = has_session_state(session_)};
+      .has_session_state = keeps_script || has_session_state(session_)};
   const bool keeps_session = own_branch.is_in_transaction || own_branch.has_session_state;
   if (keeps_session) edit_branch(own_branch.pair) = own_branch;
   if (own_branch.is_in_transaction) assign_transaction_id();
@@ -128,7 +130,7 @@ void BranchCoordinator::redirect_request(const sql::DistributionContext::Destina
   // Without a ReadyForQuery, the branch is not idle, and so has no idle timeout.
   session_.progress.edit() = {.message_offset = session_.request->size(),
                               .is_ready_for_query_due = own_branch.is_in_transaction};
-  session_.query_text.reset();
+  if (!keeps_script) session_.forget_query_text();
 }
 
 void BranchCoordinator::send_operations(const std::vector<AddressedOperation>& operations) {

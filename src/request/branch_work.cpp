@@ -1,5 +1,6 @@
 #include "request/branch_work.h"
 
+#include "request/script_window.h"
 #include "request/statement_scope.h"
 #include "request/transaction_block.h"
 #include "txn/two_phase_commit.h"
@@ -26,7 +27,7 @@ class WorkVisitor {
     if (progress.query) progress.query->message_offset = next_offset_;
     // The end of this step adds the size of its own message.
     progress.message_offset += work.progress.message_offset;
-    if (!work.query_text.empty()) session_.query_text.edit() = work.query_text;
+    adopt_query_text(session_, work);
     session_.routing.edit().redirect_count = work.redirect_count;
     session_.routing.edit().map_version = work.map_version;
     return WorkOutcome::kFinished;

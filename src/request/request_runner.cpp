@@ -291,14 +291,17 @@ void RequestRunner::convert_error_position(SqlError& error) const {
   std::string_view text = command_text_;
   std::size_t offset = error.position - 1;
   const std::optional<QueryProgress>& query = session_.progress->query;
-  if (query && query->statement_index < script_.size()) {
+  const std::vector<sql::Statement>& script = session_.parsed_script.statements;
+  std::uint64_t first_position = 1;
+  if (query && query->get_index_in_text() < script.size()) {
+    if (query->window) first_position += query->window->character_offset;
     text = session_.get_query_text();
-    offset += script_[query->statement_index].get_script_offset();
+    offset += script[query->get_index_in_text()].get_script_offset();
   }
-  error.position =
-      offset > text.size() || text.empty()
-          ? 0
-          : static_cast<int>(sql::count_characters(sql::truncate_utf8(text, offset))) + 1;
+  error.position = offset > text.size() || text.empty()
+                       ? 0
+                       : static_cast<int>(sql::count_characters(sql::truncate_utf8(text, offset)) +
+                                          first_position);
 }
 
 void RequestRunner::restart_timeout() {
@@ -349,8 +352,9 @@ std::optional<SqlError> RequestRunner::find_refusal() const {
 }
 
 const std::vector<sql::Statement>& RequestRunner::get_script() {
-  if (script_.empty()) script_ = environment_.sql.parse_script(session_.get_query_text());
-  return script_;
+  std::vector<sql::Statement>& script = session_.parsed_script.statements;
+  if (script.empty()) script = environment_.sql.parse_script(session_.get_query_text());
+  return script;
 }
 
 std::string_view RequestRunner::get_unread_input() const {

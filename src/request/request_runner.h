@@ -145,7 +145,6 @@ class RequestRunner {
   TransactionBlock block_;
   StatementBinder binder_;
   Timer statement_timer_;
-  std::vector<sql::Statement> script_;  // The parsed Query, or empty.
   // The running command: its size, its first type, and its text if it is Query or Parse.
   std::size_t command_size_ = 0;
   std::optional<postgres::FrontendType> command_type_;

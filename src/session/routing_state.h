@@ -45,6 +45,16 @@ struct StatementCompletion {
   std::optional<std::uint64_t> row_count;
 };
 
+// The statements of a Query that the session has; see request/script_window.h.
+struct ScriptWindow {
+  std::optional<PairIndex> pair;  // It has the later ones, if there are any.
+  std::uint64_t first_index = 0;
+  std::uint64_t end_index = 0;
+  std::uint64_t character_offset = 0;
+
+  friend bool operator==(const ScriptWindow&, const ScriptWindow&) = default;
+};
+
 struct RoutingState {
   std::vector<RemoteBranch> branches;  // Empty unless this is the connection's active session.
   // Assigned when the transaction reaches its second pair.

@@ -132,6 +132,7 @@ void Session::drop_primary_state() {
   idle_hook.unlink();
   transaction_portals.clear();
 
+  parsed_script = {};
   latest_statement.reset();
   latest_text.clear();
   attempt.discard_attempt();

@@ -80,6 +80,13 @@ struct SessionEnvironment {
   std::vector<std::string> spare_buffers;
 };
 
+// The statements of Session::get_query_text(), or none until they are needed.
+struct ParsedScript {
+  std::vector<sql::Statement> statements;
+  std::size_t counted_size = 0;  // That many bytes of the text are `character_count` characters.
+  std::size_t character_count = 0;
+};
+
 // The mirrored state of a session, and what this node derives from it.
 struct Session : SessionState {
   Session(MemoryBudget& memory_budget, SessionId session_id)
@@ -127,6 +134,10 @@ struct Session : SessionState {
   }
   // Precondition: a simple Query is running.
   [[nodiscard]] std::string_view get_query_text() const;
+  void forget_query_text() {
+    query_text.reset();
+    parsed_script = {};
+  }
   [[nodiscard]] const ParsedSettings& get_settings() const { return settings->get_parsed_values(); }
 
   const SessionId id;
@@ -168,6 +179,8 @@ struct Session : SessionState {
   bool is_queued_request_refused = false;
   bool has_direct_request = false;     // The latest one is answered on a worker connection.
   bool may_have_notifications = true;  // See engine/listener_set.h.
+  ParsedScript parsed_script;
+  std::set<std::string> prepared_channels;  // That its last prepared branch has notified.
   bool is_known_listener = false;
   bool has_ended = false;              // The write thread will remove the session.
   Duration request_age{};              // Of the latest request, when it arrived at this node.

@@ -153,6 +153,11 @@ struct QueryProgress {
   std::uint64_t message_offset = 0;   // Of the Query in the request.
   std::uint64_t statement_index = 0;  // Of the first unfinished statement.
   std::uint64_t statement_count = 0;
+  std::optional<ScriptWindow> window;
+
+  [[nodiscard]] std::uint64_t get_index_in_text() const {
+    return statement_index - (window ? window->first_index : 0);
+  }
 
   friend bool operator==(const QueryProgress&, const QueryProgress&) = default;
 };
@@ -263,7 +268,7 @@ struct SessionState {
   Mirrored<std::string> call_results;  // The ResultsInput for RoutingState::awaited_calls.
 
   Mirrored<std::string> request;     // The payload of the request in progress.
-  Mirrored<std::string> query_text;  // Of a simple Query whose COPY spans requests.
+  Mirrored<std::string> query_text;  // Of a simple Query that outlasts its request.
   Mirrored<RequestProgress> progress;
   Mirrored<std::optional<CopyInState>> copy_in;
   Mirrored<std::string> copy_loader_state;

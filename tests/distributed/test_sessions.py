@@ -197,3 +197,24 @@ def test_cycle_through_a_queue_fails_nobody(database):
         assert read.result(timeout=10) == ["Ada"]
         reader.execute("COMMIT")
         write.result(timeout=10)
+
+
+def test_long_query_string_visits_every_pair(database):
+    statements = [
+        f"UPDATE seats SET owner = 'é{index}' WHERE service_id = {1 + index % 60} AND seat = 1"
+        + ("; COMMIT; BEGIN" if index % 500 == 499 else "")
+        for index in range(1200)
+    ]
+    with database.open_connection() as connection:
+        for failing_index in (130, 299):
+            script = ";".join(
+                [*statements[:failing_index], "SELECT typo", *statements[failing_index:300]]
+            )
+            with pytest.raises(errors.UndefinedColumn) as failure:
+                connection.execute(script)
+            assert failure.value.diag.statement_position == str(script.index("typo") + 1)
+            assert query_value(connection, "SELECT count(owner) FROM seats") == 0
+        connection.execute(";".join(["BEGIN", *statements, "COMMIT"]))
+        assert fetch_owners(connection, range(1, 61)) == [
+            f"é{index}" for index in range(1140, 1200)
+        ]
