@@ -60,7 +60,11 @@ ApplicationConnection::ApplicationConnection(ConnectionSet& owner,
       precedes_drain_(owner.get_drain_scope() == DrainScope::kNone) {
   socket_->set_priority(priority);
   socket_->set_handlers({
-      .on_data = [this](std::string_view bytes) { process_events(bytes); },
+      .on_data =
+          [this](std::string_view bytes) {
+            grouping_.update_group(*socket_);
+            process_events(bytes);
+          },
       .on_closed =
           [this](CloseReason) {
             socket_.reset();

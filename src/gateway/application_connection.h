@@ -11,6 +11,7 @@
 #include "common/event_loop.h"
 #include "common/sql_error.h"
 #include "gateway/buffer_budget.h"
+#include "gateway/reply_grouping.h"
 #include "io/input_buffer.h"
 #include "io/tcp_socket.h"
 
@@ -103,6 +104,7 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
 
   ConnectionSet& owner_;
   std::unique_ptr<TcpSocket> socket_;
+  ReplyGrouping grouping_{*socket_};
   InputBuffer input_;
   std::unique_ptr<Timer> timeout_timer_;
   std::unique_ptr<BufferAccount> account_;  // Only while the buffers are large.

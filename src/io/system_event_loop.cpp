@@ -313,6 +313,10 @@ void SystemEventLoop::flush_descriptors() {
   // Output that a handler queues during the flush waits for the next one.
   decltype(unflushed_descriptors_) descriptors;
   descriptors.swap(unflushed_descriptors_);
+  const auto precedes = [](const PolledDescriptor& left, const PolledDescriptor& right) {
+    return left.flush_group_ < right.flush_group_;
+  };
+  if (!std::is_sorted(descriptors.begin(), descriptors.end(), precedes)) descriptors.sort(precedes);
   while (!descriptors.empty()) {
     PolledDescriptor& descriptor = descriptors.front();
     descriptors.pop_front();

@@ -56,6 +56,9 @@ class PolledDescriptor : public boost::intrusive::list_base_hook<
   void attach_to_loop(SystemEventLoop& loop);
   // Calls flush_output once, at the end of the current phase of the loop iteration.
   void request_flush();
+  // Descriptors are flushed in the order of their groups, and then of their requests. The default
+  // is 0.
+  void set_flush_group(std::uint32_t group) { flush_group_ = group; }
 
   // Both may destroy the object.
   virtual void handle_events(std::uint32_t events) = 0;
@@ -78,6 +81,7 @@ class PolledDescriptor : public boost::intrusive::list_base_hook<
   SystemEventLoop* loop_;
   FileDescriptor descriptor_;
   std::uint32_t polled_events_ = 0;
+  std::uint32_t flush_group_ = 0;
   PollPriority priority_ = PollPriority::kNormal;
   bool is_in_poll_set_ = false;
 };

@@ -85,6 +85,7 @@ class TcpSocket final : private PolledDescriptor {
   void resume_reading();
 
   using PolledDescriptor::get_descriptor;
+  using PolledDescriptor::set_flush_group;
   using PolledDescriptor::set_priority;
   // `memory` is prefetched before the handlers run.
   void set_owner_memory(std::span<const std::byte> memory) { owner_memory_ = memory; }
