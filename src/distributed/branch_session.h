@@ -45,6 +45,8 @@ class BranchObserver {
                                    std::string_view payload) = 0;
   // The branch has changed without a reply for the observer.
   virtual void handle_branch_change() {}
+  // Like SessionObserver::handle_notification_hint().
+  virtual void handle_branch_hint() {}
   // Repeats while the branch is open on a pair that has left the database.
   virtual void handle_pair_removal(BranchSession& /*branch*/) {}
 };
@@ -113,6 +115,9 @@ class BranchSession final : public LoginHook, private SessionObserver {
 
   void handle_open_reply(const OpenReply& reply) override;
   void handle_reply(ReplyStatus status, std::string_view payload) override;
+  void handle_notification_hint() override {
+    if (pair_ == kFirstPair) observer_->handle_branch_hint();
+  }
   void send_first_request();
   void open_session();
   void report_end(std::string payload);

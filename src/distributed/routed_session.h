@@ -90,6 +90,7 @@ class RoutedSession final : private BranchObserver {
   void handle_branch_reply(BranchSession& branch, ReplyStatus status,
                            std::string_view payload) override;
   void handle_branch_change() override;
+  void handle_branch_hint() override { observer_.handle_notification_hint(); }
   void handle_pair_removal(BranchSession& branch) override;
   void dispatch_branch_reply(BranchSession& branch, ReplyStatus status, std::string_view payload);
   void record_change() { change_ = std::max(change_, Change::kProgress); }

@@ -265,6 +265,7 @@ void BranchCoordinator::finish_branches(Decision decision) {
     session_.has_unsent_notification = true;
   }
   routing = {.branches = std::move(kept_branches),
+             .is_called = routing.is_called,
              .is_voting = routing.is_voting,
              .is_profile_changed = routing.is_profile_changed};
 }

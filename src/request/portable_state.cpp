@@ -279,7 +279,9 @@ bool has_session_state(const Session& session) {
   const auto is_held = [&](const auto& entry) {
     return session.portals.find(entry.first)->is_held;
   };
-  return !session.advisory_lock_counts.get_slots().empty() ||
+  const bool is_listening = session.distribution->get_own_pair() == kFirstPair &&
+                            !session.settings->assigned.channels.empty();
+  return is_listening || !session.advisory_lock_counts.get_slots().empty() ||
          std::ranges::any_of(session.portal_positions.get_slots(), is_held);
 }
 

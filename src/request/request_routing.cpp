@@ -29,7 +29,7 @@ std::uint64_t run_follow_up_operations(SessionEnvironment& environment, Session&
     auto result = decode_value<sql::OperationResult>(answer);
     row_count += result.row_count;
     map_version = std::max(map_version, result.map_version);
-    std::ranges::move(result.returned_batches, std::back_inserter(operations));
+    std::ranges::move(result.returned_operations, std::back_inserter(operations));
   }
   if (!session.routing->continuation.empty())
     operations.push_back(decode_value<sql::RemoteOperation>(session.routing->continuation));
@@ -57,6 +57,7 @@ void RequestRunner::run_routed_step() {
   sql::DistributionContext& distribution = *session_.distribution;
   distribution.start_step(/*is_redirected=*/routing.redirect_count > 0, routing.map_version);
   was_locking_ = session_.transaction->concurrency_mode == sql::ConcurrencyMode::kTwoPhaseLocking;
+  distribution.is_committing = session_.progress->phase == Phase::kCommit;
   distribution.needs_global_snapshot = needs_global_snapshot(session_);
   distribution.has_global_snapshot = session_.transaction->has_global_snapshot;
   if (routing.timestamp_floor != WallTime{})
@@ -67,6 +68,12 @@ void RequestRunner::run_routed_step() {
   } else if (routing.awaited_calls != AwaitedCalls::kNone) {
     return finish_calls();
   }
+  // The gateway polls for notifications with a Sync.
+  if (!session_.settings->assigned.channels.empty() && distribution.is_origin() &&
+      session_.transaction->block_state == BlockState::kIdle &&
+      session_.progress->phase == Phase::kNextCommand && starts_with_sync(*session_.request) &&
+      !session_.progress->is_ready_for_query_due)
+    distribution.require_pair(kFirstPair);
   run_step();
   if (command_type_ == kRoutingInputType || routing.awaited_calls == AwaitedCalls::kVotes) return;
   forget_step_route();
@@ -101,6 +108,7 @@ void RequestRunner::run_routing_input(std::string_view body) {
   session_.known_context_hash = 0;  // The gateway has only passed the context on.
   is_active_session_ = std::holds_alternative<ContinueWork>(work);
   progress.is_ready_for_query_due = session_.transaction->block_state != BlockState::kIdle;
+  if (!is_active_session_) session_.routing.edit().is_called = true;
   // Only the active session ends the other branches.
   if (!is_active_session_ && !session_.routing->branches.empty()) {
     session_.routing.edit().branches.clear();
@@ -259,6 +267,10 @@ bool RequestRunner::needs_gateway() const {
 
 void RequestRunner::finish_routed_reply(ReplyStatus status) {
   session_.has_unsent_notification = false;
+  if (status == ReplyStatus::kComplete && session_.routing->is_called) {
+    session_.routing.edit().is_called = false;
+    is_active_session_ = false;
+  }
   if (status == ReplyStatus::kComplete && session_.routing->is_voting) {
     session_.routing.edit().is_voting = false;
     append_work_answer(session_, get_versions(session_).get_last_timestamp());

@@ -70,8 +70,9 @@ struct RoutingState {
   std::string continuation;         // See DistributionContext::set_continuation().
   SnapshotStage snapshot_stage{};
   std::uint8_t failed_snapshot_count = 0;
-  WallTime timestamp_floor;         // The commit gets a later timestamp.
-  bool is_voting = false;           // The reply ends with the timestamp of the commit.
+  WallTime timestamp_floor;  // The commit gets a later timestamp.
+  bool is_called = false;    // The request is a BranchCall, whose output no application gets.
+  bool is_voting = false;    // The reply ends with the timestamp of the commit.
   bool is_profile_changed = false;  // The gateway has an older SessionProfile.
 };
 

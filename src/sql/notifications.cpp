@@ -47,7 +47,6 @@ std::unique_ptr<RowGenerator> list_channels(Arguments /*arguments*/, const CallC
 
 void send_notification(std::string_view channel, std::string_view payload,
                        ExecutionContext& context) {
-  if (context.distribution != nullptr) throw_not_distributable("NOTIFY");
   if (channel.empty())
     throw_sql_error(sqlstate::kInvalidParameterValue, "channel name cannot be empty");
   if (channel.size() > kMaxNameSize)
@@ -55,13 +54,25 @@ void send_notification(std::string_view channel, std::string_view payload,
   if (payload.size() > kMaxPayloadSize)
     throw_sql_error(sqlstate::kInvalidParameterValue, "payload string too long");
   DataAccess& access = context.access;
+  if (DistributionContext* distribution = context.distribution) {
+    if (context.is_read_only) throw_not_distributable("NOTIFY in a read-only transaction");
+    if (distribution->get_own_pair() != kFirstPair) {
+      access.abandon_write_list();
+      return distribution->add_operation(
+          kFirstPair, ForwardedNotification{std::string(channel), std::string(payload)});
+    }
+  }
   const std::string entry = encode_value(
       Notification{std::string(channel), std::string(payload), access.get_session_id()});
   access.run_on_write_thread([&] { store_pending_notification(entry, access); });
 }
 
 void start_listening(std::string_view channel, ExecutionContext& context) {
-  if (context.distribution != nullptr) throw_not_distributable("LISTEN");
+  if (context.distribution != nullptr) {
+    context.distribution->require_pair(kFirstPair);
+    // A session without a lock would be rolled back if the transaction continued elsewhere.
+    context.distribution->lock_pair_list(context);
+  }
   context.session.add_channel(channel, get_last_batch_number(context.access));
 }
 

@@ -26,6 +26,7 @@ enum class StatementKind : std::uint8_t {
 struct BoundPlan;
 class PlanCache;
 class StatementCache;
+struct StatementCall;
 struct StatementData;
 
 // One parsed statement. Immutable for its users, and cheap to copy. Only the SqlProcessor that
@@ -165,6 +166,12 @@ class SqlProcessor {
                                       std::span<const TypeId> parameter_types,
                                       std::span<const Value> parameters, const PauseOptions& pause,
                                       ExecutionContext& context, RowSink& sink);
+
+  // These two are in distribution/table_creation.cpp. The first returns the query of CREATE TABLE
+  // AS.
+  static Statement make_source_statement(const Statement& creation);
+  ExecutionResult create_copied_table_as(const StatementCall& call, ExecutionContext& context,
+                                         absl::FunctionRef<ExecutionResult()> create_empty_table);
 
   // For a distributed database; see route_statement(). Replaces `bound` if the query is split.
   void route_plan(const Statement& statement, std::span<const TypeId> parameter_types,

@@ -178,12 +178,10 @@ def test_unsupported_statements_are_refused(database):
         "CREATE TABLE t (a int, b int, FOREIGN KEY (a, b) REFERENCES seats)": "from copied table",
         "ALTER TABLE seats ALTER service_id TYPE text": "changing the shard key",
         "ALTER TABLE seats ALTER service_id TYPE int USING -service_id": "changing the shard key",
-        "SELECT pg_create_restore_point('sale')": "pg_create_restore_point",
         "SELECT FROM seats, stations WHERE service_id = 1 FOR SHARE": "rows of a copied table",
         "SELECT txid_current()": "txid_current",
         "SELECT (SELECT count(*) FROM pg_locks)": "pg_locks",
         "SELECT last_value FROM pg_sequences": "last_value",
-        "CREATE TABLE t AS SELECT random()": "CREATE TABLE AS",
         "INSERT INTO stations VALUES ('A'); ALTER TABLE stations ADD id serial": "volatile values",
         "BEGIN; PREPARE TRANSACTION 'sale'": "PREPARE TRANSACTION",
     }

@@ -138,6 +138,9 @@ void create_table(CatalogEditor& editor, const ast::CreateTable& statement) {
     if (!column.generation) continue;
     add_generation(editor, table, table.get_column(column.name).number, *column.generation);
   }
+  if (!parents.empty() && parents[0]->shard_column != 0)
+    table.shard_column =
+        table.get_column(parents[0]->get_column(parents[0]->shard_column).name).number;
   set_partition_keys(editor, table, statement);
   add_constraints(editor, table, statement.constraints);
   for (const ast::LikeClause& clause : statement.like_clauses)
@@ -158,7 +161,12 @@ std::optional<std::uint64_t> create_table_as(CatalogEditor& editor,
                                 : StoredQuery();
   std::optional<std::uint64_t> row_count;
   const ScopedAssignment populate(table.is_being_populated, statement.is_materialized_view);
-  if (statement.has_data) row_count = insert_query_rows(editor, table, statement.query);
+  if (statement.has_data) {
+    // See distribution/table_creation.cpp.
+    row_count = editor.get_context().distribution != nullptr
+                    ? 0
+                    : insert_query_rows(editor, table, statement.query);
+  }
   table.view_query = query;
   table.is_unpopulated = statement.is_materialized_view && !statement.has_data;
   return row_count;

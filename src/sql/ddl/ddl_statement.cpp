@@ -25,6 +25,7 @@
 #include "sql/ddl/subscription_ddl.h"
 #include "sql/ddl/trigger_ddl.h"
 #include "sql/ddl/truncate.h"
+#include "sql/distribution/distributed_tables.h"
 #include "sql/migration/catalog_migration.h"
 #include "sql/parser/parser.h"
 #include "sql/resolved/tree_encoding.h"
@@ -65,6 +66,7 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
           [](const ast::AlterTable& alter) { return kAlterTags[to_integer(alter.kind)]; },
           [](const ast::ChangeHierarchy& change) { return kAlterTags[to_integer(change.kind)]; },
           [](const ast::Rename& rename) { return kAlterTags[to_integer(rename.kind)]; },
+          [](const ast::ShardKeyLabel&) { return "SECURITY LABEL"; },
           [](const ast::Comment&) { return "COMMENT"; },
           [](const ast::CreateRole&) { return "CREATE ROLE"; },
           [](const ast::AlterRole&) { return "ALTER ROLE"; },
@@ -249,6 +251,7 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
       [&](const ast::RefreshView& node) { refresh_view(editor, node); },
       [&](const ast::Reindex& node) { rebuild_indexes(editor, node); },
       [&](const ast::Rename& node) { rename_object(editor, node); },
+      [&](const ast::ShardKeyLabel& node) { label_shard_key(editor, node); },
       [&](const ast::Comment& node) { set_comment(editor, node); },
       [&](const ast::CreateRole& node) { create_role(editor, node); },
       [&](const ast::AlterRole& node) { alter_role(editor, node); },

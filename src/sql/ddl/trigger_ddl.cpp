@@ -221,7 +221,9 @@ void copy_row_triggers(CatalogEditor& editor, const TableDefinition& parent,
 }
 
 void create_trigger(CatalogEditor& editor, const ast::CreateTrigger& statement) {
-  if (editor.get_context().distribution != nullptr) throw_not_distributable("CREATE TRIGGER");
+  if (editor.get_context().distribution != nullptr &&
+      (statement.events & to_integer(TriggerEvent::kTruncate)) != 0)
+    throw_not_distributable("a TRUNCATE trigger");  // Each pair would fire it.
   TableDefinition& table = *edit_relation(editor, statement.table, LockMode::kShareRowExclusive);
   RowWriter& writer = editor.get_access().get_writer();
   TriggerDefinition trigger{.id = writer.allocate_id(),

@@ -10,6 +10,7 @@
 #include "sql/distribution/restore_points.h"
 #include "sql/distribution/row_forwarding.h"
 #include "sql/distribution/shard_move.h"
+#include "sql/notifications.h"
 #include "sql/types/storage_encoding.h"
 
 namespace holdfast::sql {
@@ -36,9 +37,6 @@ std::optional<Kind> classify_utility(const ast::Statement& syntax) {
   if (std::holds_alternative<ast::SetConstraints>(syntax.node)) return Kind::kWrite;
   const auto* ddl = std::get_if<ast::DdlStatement>(&syntax.node);
   if (ddl == nullptr) return std::nullopt;
-  if (std::holds_alternative<ast::CreateTableAs>(*ddl)) {
-    throw_not_distributable("CREATE TABLE AS", "Use CREATE TABLE and INSERT.");
-  }
   return std::holds_alternative<ast::LockTable>(*ddl) ? Kind::kRead : Kind::kDdl;
 }
 
@@ -96,6 +94,8 @@ ExecutionResult repeat_nested_utility(const StatementData& statement, ExecutionC
                                       absl::FunctionRef<ExecutionResult()> run_locally) {
   const std::optional<Kind> kind = classify_utility(statement.shape->syntax);
   if (!kind) return run_locally();
+  if (find_table_creation(statement.shape->syntax) != nullptr)
+    throw_not_distributable("CREATE TABLE AS in a routine", "Use CREATE TABLE and INSERT.");
   if (!context.distribution->is_origin() || context.distribution->is_in_ddl()) {
     throw_not_distributable("DDL in a routine that a statement of every pair calls");
   }
@@ -114,14 +114,19 @@ std::span<const std::string_view> route_statement(const StatementCall& call, Bou
   const StatementRoute& route = plan.get_route();
   check_route(route, context);
   if (!distribution.is_origin()) return {};
+  const bool can_split = plan.get_plan().can_pause || route.is_plain_insert;
+  const auto gather_rows = [&] {
+    return distribution.require_rows(make_repetition(call, Kind::kRead, context), context);
+  };
+  if (distribution.gathers_keyed_queries && can_split && route.first_table &&
+      !distribution.is_only_pair(context))
+    return gather_rows();
   if (auto shards =
           require_key_owner(route, plan.get_plan(), call.parameters, bound.literals, context)) {
     bound.shards = std::move(*shards);
     return {};
   }
-  if (plan.get_plan().can_pause) {
-    return distribution.require_rows(make_repetition(call, Kind::kRead, context), context);
-  }
+  if (can_split) return gather_rows();
   if (!route.is_partitionable_write) throw_missing_key(route);
   distribution.require_pair(kFirstPair);  // Two such statements then queue there.
   distribution.add_operation(make_repetition(call, Kind::kWrite, context), context);
@@ -139,8 +144,13 @@ ExecutionResult SqlProcessor::execute_distributed(const Statement& statement,
   };
   const std::optional<Kind> kind = classify_utility(statement.data_->shape->syntax);
   if (kind && distribution.is_origin()) {
-    return run_and_repeat(make_repetition({statement, parameter_types, parameters}, *kind, context),
-                          context, execute);
+    const StatementCall call{statement, parameter_types, parameters};
+    const auto run_on_all_pairs = [&] {
+      return run_and_repeat(make_repetition(call, *kind, context), context, execute);
+    };
+    return find_table_creation(statement.data_->shape->syntax) != nullptr
+               ? create_copied_table_as(call, context, run_on_all_pairs)
+               : run_on_all_pairs();
   }
 
   ExecutionResult result;
@@ -167,6 +177,9 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
   const auto repeat_statement = [&](const RepeatedStatement& repetition) {
     Statement statement = parse_script(repetition.text).at(0);
     if (repetition.is_inner) statement = statement.get_inner_statement();
+    if (repetition.kind == Kind::kRead &&
+        find_table_creation(statement.data_->shape->syntax) != nullptr)
+      statement = make_source_statement(statement);
     std::vector<Value> parameters;
     for (std::string_view bytes = repetition.parameters; !bytes.empty();) {
       read_stored_value(bytes, parameters.emplace_back());
@@ -206,6 +219,9 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
       [&](const ClockRead& read) {
         result.clock_time = access.run_on_write_thread([&] { return read_clock(read, context); });
       },
+      [&](const ForwardedNotification& message) {
+        send_notification(message.channel, message.payload, context);
+      },
       [&](const SequenceRead& read) {
         result.sequence = {read.sequence_id, read_sequence_position(read.sequence_id, context)};
       },
@@ -218,6 +234,9 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
     std::visit(dispatch_operation, operation);
     access.advance_command();
   }
+  if (context.distribution->is_origin()) return result;
+  for (auto& [pair, notification] : context.distribution->take_operations())
+    result.returned_operations.push_back(std::move(notification));
   return result;
 }
 

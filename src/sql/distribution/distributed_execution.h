@@ -12,6 +12,11 @@ struct StatementCall {
   std::span<const Value> parameters;
 };
 
+// Returns null for any other statement.
+inline const ast::CreateTableAs* find_table_creation(const ast::Statement& syntax) {
+  return std::get_if<ast::CreateTableAs>(std::get_if<ast::DdlStatement>(&syntax.node));
+}
+
 // Precedes each execution of `bound` in a distributed database. Returns if this pair can run it,
 // and leaves the other pairs' writes, if any, in the DistributionContext. Otherwise throws a
 // routing signal or 0A000. The result is empty unless the query must be split, and then has the

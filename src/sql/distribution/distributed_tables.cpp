@@ -6,6 +6,7 @@
 
 #include "distributed/message_signer.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/partitions.h"
 #include "sql/distribution/map_changes.h"
 #include "sql/distribution/query_splitter.h"
 #include "sql/executor/table_scanner.h"
@@ -29,6 +30,15 @@ TablePtr get_stored_table(std::int64_t oid, CatalogReader& catalog) {
 
 void check_foreign_key(const TableDefinition& table, const ForeignKeyDefinition& key,
                        const TableDefinition& referenced_table) {
+  // The other pairs would see a row that changes its partition as deleted.
+  if (referenced_table.shard_column == 0 && table.shard_column != 0 &&
+      referenced_table.is_partitioned()) {
+    throw_not_distributable(
+        fmt::format(
+            R"(foreign key "{}" from a distributed table to the copied, partitioned table "{}")",
+            key.name, referenced_table.name),
+        "Distribute both tables, and then add the foreign key.");
+  }
   if (referenced_table.shard_column == 0) return;
   if (table.shard_column == 0) {
     throw_not_distributable(
@@ -45,6 +55,42 @@ void check_foreign_key(const TableDefinition& table, const ForeignKeyDefinition&
   throw_not_distributable(
       fmt::format(R"(foreign key "{}", which does not match the shard keys of "{}" and "{}",)",
                   key.name, table.name, referenced_table.name));
+}
+
+std::optional<std::string> find_key_name(const TableDefinition& table) {
+  return table.shard_column != 0 ? std::optional(table.get_column(table.shard_column).name)
+                                 : std::nullopt;
+}
+
+void delete_foreign_rows(CatalogEditor& editor, const TableDefinition& table, const ShardMap& map) {
+  ExecutionContext& context = editor.get_context();
+  StatementRuntime runtime(context);
+  TableWriter writer(
+      bind_write_plan(std::make_shared<TableDefinition>(table), editor.open_binding_context()),
+      runtime, nullptr);
+  for (TableScanner scanner(table, context.access, ReadMode::kLatest); scanner.read_next();) {
+    const Value& key = scanner.get_row()[get_column_index(table.shard_column)];
+    if (map.get_owner(hash_shard_key(key)) != context.distribution->get_own_pair())
+      writer.delete_row(scanner.get_key(), scanner.get_row());
+  }
+}
+
+// Includes the partitions of `root`.
+void distribute_table(CatalogEditor& editor, const TableDefinition& root,
+                      ColumnNumber shard_column) {
+  if (root.shard_column != 0) {
+    throw_sql_error(sqlstate::kInvalidTableDefinition,
+                    fmt::format("table \"{}\" is already distributed", root.name));
+  }
+  const ShardMap map = lock_shard_map(editor.get_context(), LockMode::kAccessShare);
+  CatalogReader& catalog = editor.open_reader();
+  std::vector<TableDefinition*> tables;
+  for (const TablePtr& member : list_hierarchy(catalog.find_table(root.id), catalog)) {
+    TableDefinition& table = *tables.emplace_back(&editor.edit_table(member->id));
+    table.shard_column = table.get_column(root.get_column(shard_column).name).number;
+  }
+  editor.check_edited_tables();
+  for (const TableDefinition* table : tables) delete_foreign_rows(editor, *table, map);
 }
 
 Value create_distributed_table(std::int64_t oid, std::string_view column_name,
@@ -73,8 +119,7 @@ Value create_distributed_table(std::int64_t oid, std::string_view column_name,
 
 std::optional<std::string> find_shard_key_name(std::int64_t oid, const CallContext& call) {
   const TablePtr table = CatalogReader(*call.execution).find_table(static_cast<ObjectId>(oid));
-  if (!table || table->shard_column == 0) return std::nullopt;
-  return table->get_column(table->shard_column).name;
+  return table ? find_key_name(*table) : std::nullopt;
 }
 
 [[noreturn]] void throw_cannot_join(std::string detail) {
@@ -179,8 +224,13 @@ void check_shard_key(const TableDefinition& table) {
 
 void check_distribution_rules(const TableDefinition& table, CatalogReader& catalog) {
   if (table.is_materialized_view()) throw_not_distributable("a materialized view");
-  if (table.is_partitioned() || !table.parent_ids.empty())
-    throw_not_distributable("partitioning or inheritance");
+  for (const ObjectId parent_id : table.parent_ids) {
+    if (!table.is_partition) throw_not_distributable("inheritance");
+    const TablePtr parent = catalog.find_table(parent_id);
+    if (find_key_name(*parent) == find_key_name(table)) continue;
+    throw_not_distributable(fmt::format(
+        R"(partition "{}", whose shard key differs from that of "{}",)", table.name, parent->name));
+  }
   if (table.shard_column != 0) check_shard_key(table);
   for (const ForeignKeyDefinition& key : table.foreign_keys) {
     check_foreign_key(table, key, *catalog.find_table(key.referenced_table_id));
@@ -193,27 +243,17 @@ void check_distribution_rules(const TableDefinition& table, CatalogReader& catal
 }
 
 void run_operation(const TableDistribution& distribution, ExecutionContext& context) {
-  const ShardMap map = lock_shard_map(context, LockMode::kAccessShare);
   CatalogEditor editor(context);
-  TableDefinition& table = editor.edit_table(distribution.table_id);
-  if (table.shard_column != 0) {
-    throw_sql_error(sqlstate::kInvalidTableDefinition,
-                    fmt::format("table \"{}\" is already distributed", table.name));
-  }
-  table.shard_column = distribution.shard_column;
-  editor.check_edited_tables();
-
-  StatementRuntime runtime(context);
-  TableWriter writer(
-      bind_write_plan(std::make_shared<TableDefinition>(table), editor.open_binding_context()),
-      runtime, nullptr);
-  for (TableScanner scanner(table, context.access, ReadMode::kLatest); scanner.read_next();) {
-    const Value& key = scanner.get_row()[get_column_index(table.shard_column)];
-    if (map.get_owner(hash_shard_key(key)) != context.distribution->get_own_pair()) {
-      writer.delete_row(scanner.get_key(), scanner.get_row());
-    }
-  }
+  distribute_table(editor, editor.edit_table(distribution.table_id), distribution.shard_column);
   context.access.advance_command();
+}
+
+void label_shard_key(CatalogEditor& editor, const ast::ShardKeyLabel& statement) {
+  get_distribution(editor.get_context());
+  TableDefinition& table = editor.edit_table(statement.table, LockMode::kAccessExclusive);
+  const ColumnNumber number = table.get_column(statement.column_name).number;
+  // A partition may have the key from its parent.
+  if (table.shard_column != number) distribute_table(editor, table, number);
 }
 
 FunctionTable make_distribution_functions() {

@@ -16,6 +16,8 @@ void check_distribution_rules(const TableDefinition& table, CatalogReader& catal
 
 // Turns this pair's copy of a table into its share of the rows. For the write thread.
 void run_operation(const TableDistribution& distribution, ExecutionContext& context);
+// The same as DDL, which a dump can contain.
+void label_shard_key(CatalogEditor& editor, const ast::ShardKeyLabel& statement);
 
 // create_distributed_table, holdfast_shard_key, holdfast_join_database and those of map_changes.h.
 FunctionTable make_distribution_functions();

@@ -66,7 +66,6 @@ void DistributionContext::start_step(bool is_redirected, std::uint64_t min_map_v
   has_step_map_ = is_changing_map = false;
   may_change_map = true;
   pair_list_map_.reset();
-  last_locked_shard_.reset();
   continuation_.clear();
   operations_.clear();
   first_open_index_ = row_change_size_ = 0;
@@ -104,18 +103,16 @@ const ShardMap& DistributionContext::get_step_map(const ExecutionContext& contex
 
 const ShardMap& DistributionContext::lock_shard(ShardNumber shard,
                                                 const ExecutionContext& context) {
-  if (is_locking(context) && last_locked_shard_ != shard) {
+  if (is_locking(context)) {
     may_change_map = false;
     context.access.get_locks().lock_key(kShardLockSpace, make_shard_lock_key(shard),
                                         LockMode::kAccessShare);
-    last_locked_shard_ = shard;
   }
   return *read_map(context);
 }
 
 void DistributionContext::lock_own_shards(std::span<const ShardNumber> shards,
                                           const ExecutionContext& context) {
-  last_locked_shard_.reset();  // The request may have been in a write list that was refused.
   if (!is_locking(context)) return;
   if (shards.empty()) require_active_pair(*read_map(context));
   for (const ShardNumber shard : shards) require_owner(shard, lock_shard(shard, context));
@@ -139,6 +136,12 @@ bool DistributionContext::is_only_pair(const ExecutionContext& context) {
   return !has_second_pair(get_step_map(context)) && !lock_pair_list(context);
 }
 
+void DistributionContext::check_can_send() const {
+  if (is_committing)
+    throw_not_distributable(
+        "a deferred trigger or a cursor WITH HOLD that needs another pair at COMMIT");
+}
+
 void DistributionContext::require_active_pair(const ShardMap& map) {
   if (is_origin() && !map.has_state(own_pair_, PairState::kActive))
     require_destination({.pair = kFirstPair, .map_version = map.version});
@@ -153,7 +156,8 @@ void DistributionContext::require_destination(const Destination& destination) {
   if (destination.pair == own_pair_) return;
   destination_ = destination;
   throw_sql_error(is_origin() ? sqlstate::kWrongPair : sqlstate::kFeatureNotSupported,
-                  "statement must run on another pair of the database");
+                  "a routine or trigger needs another pair of the database, to which its statement "
+                  "cannot move");
 }
 
 void DistributionContext::require_locks() {
@@ -164,6 +168,7 @@ std::span<const std::string_view> DistributionContext::require_rows(
     RemoteOperation query, const ExecutionContext& context) {
   if (gathered_results_) return *gathered_results_;
   lock_pair_list(context);
+  check_can_send();
   operations_ = {{std::nullopt, std::move(query)}};
   throw_sql_error(sqlstate::kRowsRequired, "statement needs the rows of other pairs");
 }
@@ -173,11 +178,13 @@ void DistributionContext::add_operation(RemoteOperation operation,
   // Earlier operations may be for a pair that is joining.
   if (!is_origin() || (!lock_pair_list(context) && operations_.empty())) return;
   may_change_map = false;
+  check_can_send();
   operations_.push_back({std::nullopt, std::move(operation)});
   end_row_batches();
 }
 
 void DistributionContext::add_operation(PairIndex pair, RemoteOperation operation) {
+  check_can_send();
   operations_.push_back({pair, std::move(operation)});
   end_row_batches();
 }
@@ -185,6 +192,7 @@ void DistributionContext::add_operation(PairIndex pair, RemoteOperation operatio
 // The changes of one statement to different tables need no order.
 void DistributionContext::add_row_change(std::optional<PairIndex> pair, const RowChange& change) {
   may_change_map = false;
+  check_can_send();
   const std::span open_batches = std::span(operations_).subspan(first_open_index_);
   const auto batch = std::ranges::find(open_batches, pair, &AddressedOperation::pair);
   AddressedOperation& target =

@@ -126,8 +126,10 @@ class DistributionContext final : public IdSource {
 
   bool needs_global_snapshot = false;  // Both describe the transaction.
   bool has_global_snapshot = false;
-  bool may_change_map = false;   // The step has used no shard and no other pair.
-  bool is_changing_map = false;  // The step may then route nothing else.
+  bool may_change_map = false;         // The step has used no shard and no other pair.
+  bool gathers_keyed_queries = false;  // Because the step must stay on this pair.
+  bool is_committing = false;          // The step can then send no operation.
+  bool is_changing_map = false;        // The step may then route nothing else.
   // The number of open exception blocks. They cannot catch the errors of other pairs.
   int subtransaction_depth = 0;
   // Set while DDL runs. The origin records its choices, and a participant repeats them.
@@ -135,6 +137,7 @@ class DistributionContext final : public IdSource {
 
  private:
   void require_destination(const Destination& destination);
+  void check_can_send() const;
   void require_active_pair(const ShardMap& map);
   template <typename Choice>
   Choice record_or_repeat(std::vector<Choice>& choices, Choice own_choice);
@@ -148,7 +151,6 @@ class DistributionContext final : public IdSource {
   ShardMapPtr step_map_;  // It is kept between steps, because its reference count is shared.
   bool has_step_map_ = false;
   ShardMapPtr pair_list_map_;
-  std::optional<ShardNumber> last_locked_shard_;
   std::string continuation_;
   std::vector<AddressedOperation> operations_;
   std::size_t first_open_index_ = 0;  // The operations from here on are RowBatches that may grow.

@@ -18,7 +18,7 @@ struct QueryPart {
 };
 
 // Replaces the statement's query with `part`. Equal catalogs give equal parts. Precondition: the
-// statement writes no rows, and has no literal parameters.
+// statement is a query or a plain INSERT, and has no literal parameters.
 void select_query_part(BinderState& binder, QueryPart& part);
 
 std::vector<const Function*> list_merge_functions();

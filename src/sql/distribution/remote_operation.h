@@ -67,6 +67,12 @@ struct SequenceAssignment {
   SequencePosition position{};
 };
 
+// For the first pair, which has all listeners.
+struct ForwardedNotification {
+  std::string channel;
+  std::string payload;
+};
+
 struct SequenceRead {
   ObjectId sequence_id{};
 };
@@ -133,16 +139,16 @@ struct SequenceAdvance {
 
 using RemoteOperation =
     std::variant<RowBatch, RepeatedStatement, TableDistribution, SequenceAssignment, SequenceRead,
-                 ClockRead, ClockAdvance, MapReplacement, ShardReservation, MovedRows,
-                 ShardTransfer, PairListLock, CopiedEntries, PairCopy, SequenceAdvance>;
+                 ForwardedNotification, ClockRead, ClockAdvance, MapReplacement, ShardReservation,
+                 MovedRows, ShardTransfer, PairListLock, CopiedEntries, PairCopy, SequenceAdvance>;
 
 struct OperationResult {
   std::uint64_t row_count = 0;  // What a RepeatedStatement adds to the count of its command tag.
   std::vector<std::string> fragment_rows;      // See SplitPlan::run_fragments().
   std::optional<SequenceAssignment> sequence;  // Answers a SequenceRead.
   std::optional<WallTime> clock_time;          // Answers a ClockRead.
-  // The new rows of shards that have left the pair by `map_version`. The origin routes them again.
-  std::vector<RowBatch> returned_batches;
+  // The origin routes these: notifications, and new rows of shards that have left by `map_version`.
+  std::vector<RemoteOperation> returned_operations;
   std::uint64_t map_version = 0;
 };
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "common/scoped_assignment.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/catalog/standard_functions.h"
@@ -18,6 +20,7 @@ ShardNumber find_row_shard(const TableDefinition& table, std::span<const Value> 
 // Returns the map that decides where the step writes the rows of `shard`.
 const ShardMap& lock_shard_if_owned(ShardNumber shard, const ExecutionContext& context) {
   DistributionContext& distribution = *context.distribution;
+  if (!distribution.is_origin()) return distribution.lock_shard(shard, context);
   const ShardMap& map = distribution.get_step_map(context);
   return map.get_owner(shard) == distribution.get_own_pair()
              ? distribution.lock_shard(shard, context)
@@ -51,12 +54,13 @@ void apply_copied_change(const RowChange& change, Row& new_row, TableWriter& wri
 bool route_insertion(const TableDefinition& table, std::span<const Value> row,
                      const RowChange& change, ExecutionContext& context) {
   DistributionContext& distribution = *context.distribution;
-  if (table.shard_column != 0 && !distribution.is_in_ddl() && distribution.is_origin()) {
+  if (table.shard_column != 0 && !distribution.is_in_ddl()) {
     const ShardNumber shard = find_row_shard(table, row);
     const ShardMap& map = lock_shard_if_owned(shard, context);
     const PairIndex owner = map.get_owner(shard);
     if (owner == distribution.get_own_pair()) return true;
-    if (distribution.subtransaction_depth > 0) distribution.require_owner(shard, map);
+    if (distribution.subtransaction_depth > 0 || !distribution.is_origin())
+      distribution.require_owner(shard, map);
     context.access.abandon_write_list();
     distribution.add_row_change(owner, change);
     return false;
@@ -124,6 +128,19 @@ Row decode_new_row(const RowChange& change, const TableWriter& writer) {
   return row;
 }
 
+void check_origin_has_fired_triggers(const WritePlan& plan, TriggerEvent event) {
+  const auto has_event = [&](const BoundTrigger& trigger) {
+    return trigger.definition->has_event(event);
+  };
+  if (plan.table->shard_column == 0 || event == TriggerEvent::kInsert ||
+      std::ranges::none_of(plan.triggers, has_event))
+    return;
+  throw_not_distributable(
+      fmt::format("a foreign key action of a copied table that fires a trigger of table \"{}\"",
+                  plan.table->name),
+      "Change the referencing rows first.");
+}
+
 void apply_row_batch(const RowBatch& batch, ExecutionContext& context, OperationResult& result) {
   DistributionContext& distribution = *context.distribution;
   const ScopedAssignment applying(context.is_applying_rows, true);
@@ -151,7 +168,8 @@ void apply_row_batch(const RowBatch& batch, ExecutionContext& context, Operation
     }
   }
   distribution.end_row_batches();
-  if (!returned_batch.changes.empty()) result.returned_batches.push_back(std::move(returned_batch));
+  if (!returned_batch.changes.empty())
+    result.returned_operations.emplace_back(std::move(returned_batch));
   foreign_keys.finish_statement();
 }
 

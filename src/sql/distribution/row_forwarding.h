@@ -45,6 +45,9 @@ class TableWriters {
 // The values are NULL for a deletion.
 Row decode_new_row(const RowChange& change, const TableWriter& writer);
 
+// For a write within apply_row_batch(). Throws 0A000 if only this pair could fire its triggers.
+void check_origin_has_fired_triggers(const WritePlan& plan, TriggerEvent event);
+
 // A participant returns the rows of other pairs' shards in `result`, and the origin forwards them.
 void apply_row_batch(const RowBatch& batch, ExecutionContext& context, OperationResult& result);
 

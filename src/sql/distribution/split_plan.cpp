@@ -4,29 +4,14 @@
 #include "sql/types/storage_encoding.h"
 
 namespace holdfast::sql {
-namespace {
 
-class EncodingSink final : public RowSink {
- public:
-  explicit EncodingSink(ExecutionContext& context) : runtime_(context) {}
-
-  void start_result(const std::shared_ptr<const StatementDescription>& /*description*/) override {}
-  bool write_row(std::span<const Value> row) override {
-    const std::size_t earlier_size = rows_.size();
-    for (const Value& value : row) append_stored_value(rows_, value);
-    runtime_.charge_memory(rows_.size() - earlier_size);
-    check_transfer_size(runtime_.get_charged_size());
-    return true;
-  }
-
-  std::string take_rows() { return std::exchange(rows_, {}); }
-
- private:
-  StatementRuntime runtime_;
-  std::string rows_;
-};
-
-}  // namespace
+bool EncodingSink::write_row(std::span<const Value> row) {
+  const std::size_t earlier_size = rows_.size();
+  for (const Value& value : row) append_stored_value(rows_, value);
+  runtime_.charge_memory(rows_.size() - earlier_size);
+  check_transfer_size(runtime_.get_charged_size());
+  return true;
+}
 
 std::vector<std::string> SplitPlan::run_fragments(std::span<const Value> parameters,
                                                   ExecutionContext& context) const {

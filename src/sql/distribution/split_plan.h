@@ -8,6 +8,20 @@
 
 namespace holdfast::sql {
 
+// Collects rows in types/storage_encoding.h, up to kMaxTransferSize.
+class EncodingSink final : public RowSink {
+ public:
+  explicit EncodingSink(ExecutionContext& context) : runtime_(context) {}
+
+  void start_result(const std::shared_ptr<const StatementDescription>& /*description*/) override {}
+  bool write_row(std::span<const Value> row) override;
+  std::string take_rows() { return std::exchange(rows_, {}); }
+
+ private:
+  StatementRuntime runtime_;
+  std::string rows_;
+};
+
 // The plans of the parts of one query; see query_splitter.h.
 struct SplitPlan {
   std::string text;  // They hold its literals as constants.

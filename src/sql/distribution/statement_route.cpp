@@ -36,17 +36,26 @@ ExpressionPtr find_inserted_key(const BoundQuery& query, const InsertNode& inser
   return key && !key->is_array ? key->value : nullptr;
 }
 
+bool has_writing_cte(const BoundStatement& statement) {
+  return std::ranges::any_of(statement.ctes,
+                             [](const BoundCtePtr& cte) { return cte->query->has_write(); });
+}
+
 // Returns whether every row that decides about a written row has the key of that row.
 bool is_partitionable_write(BoundStatement& statement, DataAccess& access) {
   const BoundQuery& query = *statement.query;
   const auto* update = std::get_if<UpdateNode>(&query.write);
   const auto* deletion = std::get_if<DeleteNode>(&query.write);
-  const auto has_write = [](const BoundCtePtr& cte) { return cte->query->has_write(); };
   if ((update == nullptr && deletion == nullptr) || !query.outputs.empty() || query.is_volatile ||
-      find_written_table(query)->shard_column == 0 ||
-      std::ranges::any_of(statement.ctes, has_write)) {
+      find_written_table(query)->shard_column == 0 || has_writing_cte(statement)) {
     return false;
   }
+  // Each pair would fire a statement trigger.
+  const auto is_statement_trigger = [&](const TriggerDefinition& trigger) {
+    return !trigger.is_row_level &&
+           trigger.has_event(update != nullptr ? TriggerEvent::kUpdate : TriggerEvent::kDelete);
+  };
+  if (std::ranges::any_of(find_written_table(query)->triggers, is_statement_trigger)) return false;
   bool has_only_own_keys = true;
   const auto visit_table = [&](const TableRelation& relation, const KeyFacts& facts) {
     has_only_own_keys &= has_key_of_row(relation, facts);
@@ -113,6 +122,8 @@ StatementRoute analyze_route(BoundStatement& statement, DataAccess& access) {
   };
   KeyFactWalker(statement, access, {visit_table, visit_query}).walk_statement();
   route.locks_copied_rows &= has_locking_clause;  // A write locks every copy.
+  route.is_plain_insert =
+      std::holds_alternative<InsertNode>(statement.query->write) && !has_writing_cte(statement);
   route.is_partitionable_write = is_partitionable_write(statement, access);
   return route;
 }

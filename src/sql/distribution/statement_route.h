@@ -29,6 +29,7 @@ struct StatementRoute {
   bool writes_copied_table = false;
   bool locks_copied_rows = false;
   bool is_volatile = false;
+  bool is_plain_insert = false;  // It has no other write, so it can be split like a query.
   // An UPDATE or DELETE that each pair can run for its own rows.
   bool is_partitionable_write = false;
 };

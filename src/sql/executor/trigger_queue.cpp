@@ -3,6 +3,7 @@
 #include "common/encoding.h"
 #include "common/scoped_assignment.h"
 #include "sql/binder/expression_analysis.h"
+#include "sql/distribution/row_forwarding.h"
 #include "sql/resolved/row_types.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/type_modifier.h"
@@ -122,7 +123,11 @@ void TriggerQueue::start_statement(const WritePlanPtr& plan, TriggerEvent event,
 }
 
 TriggerQueue::Target* TriggerQueue::open_target(const WritePlanPtr& plan, TriggerEvent event) {
-  if (plan->triggers.empty() || runtime_.get_context().is_applying_rows) return nullptr;
+  if (plan->triggers.empty()) return nullptr;
+  if (runtime_.get_context().is_applying_rows) {
+    check_origin_has_fired_triggers(*plan, event);
+    return nullptr;
+  }
   for (const std::unique_ptr<Target>& target : targets_) {
     if (target->plan->table->id == plan->table->id && target->event == event && !target->is_closed)
       return target.get();

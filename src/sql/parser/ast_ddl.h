@@ -333,6 +333,15 @@ struct Comment {
   std::string constraint_name;  // For COMMENT ON CONSTRAINT.
 };
 
+// SECURITY LABEL FOR holdfast ON COLUMN ... IS 'shard key'.
+struct ShardKeyLabel {
+  static constexpr const char* kProvider = "holdfast";
+  static constexpr const char* kText = "shard key";
+
+  RelationName table;
+  std::string column_name;
+};
+
 struct LockTable {
   std::vector<RelationName> tables;
   LockMode mode;
@@ -361,14 +370,14 @@ struct ChangeExtensions {
 
 // The statements that ddl/ddl_statement.h runs.
 using DdlStatement =
-    std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSequence, AlterSequence,
-                 Drop, Truncate, AlterTable, Rename, Comment, LockTable, Vacuum, ChangeExtensions,
-                 CreateRoutine, AlterRoutine, DropRoutine, CreateTrigger, DefinePolicy,
-                 ChangeTableRule, EnableTableRules, CreateRole, AlterRole, DropRole, Grant,
-                 GrantRole, CreateSchema, DropSchema, CommentOnSchema, CreateEnum, AddEnumLabel,
-                 RenameEnumLabel, ChangeCast, AlterType, DropType, CommentOnType, SetSchemaOwner,
-                 SetSessionDefault, AlterDefaultPrivileges, ChangeHierarchy, RefreshView,
-                 ChangePublication, ChangeSubscription, Reindex>;
+    std::variant<CreateTable, CreateTableAs, ShardKeyLabel, CreateIndex, CreateView, CreateSequence,
+                 AlterSequence, Drop, Truncate, AlterTable, Rename, Comment, LockTable, Vacuum,
+                 ChangeExtensions, CreateRoutine, AlterRoutine, DropRoutine, CreateTrigger,
+                 DefinePolicy, ChangeTableRule, EnableTableRules, CreateRole, AlterRole, DropRole,
+                 Grant, GrantRole, CreateSchema, DropSchema, CommentOnSchema, CreateEnum,
+                 AddEnumLabel, RenameEnumLabel, ChangeCast, AlterType, DropType, CommentOnType,
+                 SetSchemaOwner, SetSessionDefault, AlterDefaultPrivileges, ChangeHierarchy,
+                 RefreshView, ChangePublication, ChangeSubscription, Reindex>;
 
 }  // namespace ast
 }  // namespace holdfast::sql

@@ -29,8 +29,6 @@ VirtualTableSources get_empty_sources() {
       {2753, "pg_opfamily", nullptr,
        "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid"},
 
-      {12008, "pg_seclabels", nullptr,
-       "objoid:oid classoid:oid objsubid:int4 provider:text label:text"},
       {3592, "pg_shseclabel", nullptr, "objoid:oid classoid:oid provider:text label:text"},
       {3381, "pg_statistic_ext", nullptr,
        "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxstattarget:int4 "

@@ -100,6 +100,7 @@ inline constexpr std::uint32_t kFirstSystemViewOid = 12000;
 VirtualTableSources get_activity_sources();
 VirtualTableSources get_database_sources();
 VirtualTableSources get_dependency_sources();
+VirtualTableSources get_label_sources();
 VirtualTableSources get_empty_sources();
 VirtualTableSources get_index_sources();
 VirtualTableSources get_partition_sources();

@@ -54,6 +54,7 @@ const VirtualCatalog& get_virtual_catalog() {
              get_activity_sources(),
              get_database_sources(),
              get_dependency_sources(),
+             get_label_sources(),
              get_empty_sources(),
              get_index_sources(),
              get_partition_sources(),

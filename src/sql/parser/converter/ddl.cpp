@@ -117,6 +117,15 @@ std::optional<ast::DdlStatement> Converter::convert_ddl(const Node& node) {
       return convert_rename(cast_node<RenameStmt>(&node));
     case T_CommentStmt:
       return convert_comment(cast_node<CommentStmt>(&node));
+    case T_SecLabelStmt: {
+      const auto& statement = cast_node<SecLabelStmt>(&node);
+      if (statement.objtype != OBJECT_COLUMN ||
+          copy_string(statement.provider) != ast::ShardKeyLabel::kProvider ||
+          copy_string(statement.label) != ast::ShardKeyLabel::kText)
+        throw_unsupported("SECURITY LABEL, except for a shard key,");
+      auto [table, column_name] = make_qualified_column(get_strings(statement.object));
+      return ast::ShardKeyLabel{std::move(table), std::move(column_name)};
+    }
     case T_LockStmt: {
       // PostgreSQL numbers the same modes from 1.
       const auto& statement = cast_node<LockStmt>(&node);
