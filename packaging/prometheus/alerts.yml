@@ -167,6 +167,27 @@ groups:
           summary: "Replica {{ $labels.pair }} does not keep up with its source"
           description: "A promotion would lose commits. `holdfast status` shows what each node waits for."
 
+      - alert: HoldfastReplicationSlotLag
+        expr: max by (pair) (holdfast_slot_wal_bytes / (holdfast_slot_wal_limit_bytes > 0)) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "A replication slot of pair {{ $labels.pair }} uses {{ $value | humanizePercentage }} of max_slot_wal_keep_size"
+          description: "At the limit, its subscriber must copy the tables again. Find it in pg_replication_slots."
+
+      - alert: HoldfastLostReplicationSlot
+        expr: max by (pair) (holdfast_lost_slots) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Pair {{ $labels.pair }} has a lost replication slot"
+          description: "Its subscriber gets no changes. Drop the slot, and copy the tables again."
+
+      - alert: HoldfastSubscriptionErrors
+        expr: sum by (pair) (increase(holdfast_subscription_errors_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A subscription of pair {{ $labels.pair }} has failed"
+          description: "See last_error in pg_stat_subscription_stats."
+
       - alert: HoldfastArchiveLag
         expr: max by (pair) (holdfast_archive_lag_seconds) > 60
         labels: {severity: warning}

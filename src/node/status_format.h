@@ -6,6 +6,7 @@
 
 #include "failover/replica_status.h"
 #include "node/node.h"
+#include "txn/slot_table.h"
 
 namespace holdfast {
 
@@ -15,6 +16,8 @@ struct NodeMeasurements {
   std::uint64_t prepared_transaction_count = 0;
   Duration oldest_prepared_age{};
   std::uint64_t in_doubt_transaction_count = 0;
+  SlotStatistics slots;
+  std::uint64_t subscription_error_count = 0;
   std::uint64_t resident_memory_size = 0;
   std::map<std::string, double> busy_seconds_by_thread;
 };

@@ -21,6 +21,7 @@ void WorkerContext::report_error(const SqlError& error,
   const std::string text = error.detail.empty() ? summary : summary + ". " + error.detail;
   auto locked_status = status->synchronize();
   ++(*locked_status.*count);
+  ++total_error_count;
   if (std::exchange(locked_status->last_error, text) != text)
     spdlog::warn("subscription \"{}\": {}", subscription.name, summary);
 }

@@ -22,6 +22,7 @@ struct WorkerContext {
   LocalLogin login;
   std::shared_ptr<SharedStatus> status;
   const std::atomic<bool>& is_cancelled;
+  std::atomic<std::uint64_t>& total_error_count;
 };
 
 }  // namespace holdfast::subscriber

@@ -152,8 +152,9 @@ class WorkerHost final : public sql::SubscriptionHost {
       const auto text = host_.decrypt_connection(subscription.encrypted_connection);
       const LocalLogin login{loop_, client_, options_.user, options_.password,
                              make_parameters(subscription)};
-      WorkerContext context{subscription, text.value_or(""), login,
-                            host_.statuses_.at(subscription.id), worker.is_cancelled};
+      WorkerContext context{
+          subscription,        text.value_or(""),   login, host_.statuses_.at(subscription.id),
+          worker.is_cancelled, options_.error_count};
       context.login.parameters[sql::kSubscriptionRoleParameter] =
           subscription.runs_as_administrator
               ? fmt::format("{} {}", to_integer(sql::kInitialRoleId), options_.user)

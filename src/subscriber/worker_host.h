@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 
@@ -16,6 +17,7 @@ struct HostOptions {
   std::filesystem::path tls_directory;
   std::string user;  // The initial role.
   SecretRing password;
+  std::atomic<std::uint64_t>& error_count;  // Of all workers. It must outlive the host.
 };
 
 // The result starts no thread before it has a subscription.

@@ -218,6 +218,18 @@ std::vector<SlotManager::SlotStatus> SlotManager::list_slots() {
   return statuses;
 }
 
+SlotStatistics SlotManager::get_statistics() const {
+  const SlotTable& table = versions_.get_slot_table();
+  const std::optional<Lsn> retained_lsn = table.find_retained_lsn();
+  SlotStatistics statistics{
+      .retained_wal_size = retained_lsn ? get_wal().get_size_after(*retained_lsn) : 0,
+      .max_wal_size = resources_.max_wal_size};
+  for (const auto& [name, slot] : table.get_slots()) {
+    if (slot.state == SlotState::kLost) ++statistics.lost_count;
+  }
+  return statistics;
+}
+
 void SlotManager::throw_lost_slot(std::string_view name) {
   throw SqlException(
       {.sqlstate = sqlstate::kObjectNotInPrerequisiteState,

@@ -92,6 +92,7 @@ class SlotManager {
 
   [[nodiscard]] ReplicationSlot get_slot(std::string_view name) const;
   [[nodiscard]] std::vector<SlotStatus> list_slots();
+  [[nodiscard]] SlotStatistics get_statistics() const;
   [[nodiscard]] WriteAheadLog& get_wal() const { return resources_.wal; }
   [[nodiscard]] HistoryId get_history_id() const { return resources_.history_id; }
   [[noreturn]] static void throw_lost_slot(std::string_view name);

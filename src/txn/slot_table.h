@@ -32,6 +32,12 @@ struct ReplicationSlot {
   bool operator==(const ReplicationSlot&) const = default;
 };
 
+struct SlotStatistics {
+  std::uint64_t retained_wal_size = 0;
+  std::uint64_t max_wal_size = 0;
+  std::uint64_t lost_count = 0;
+};
+
 std::string encode_slot(const ReplicationSlot& slot);
 
 // The replication slots of a pair. They ignore transactions, and are in every WAL and checkpoint.

@@ -25,3 +25,12 @@ def test_java_method(java_command, booking_uri, name):
 
 def test_transaction_survives_takeover(java_command, booking_uri, takeover):
     takeover.run_program([*java_command, booking_uri, "runTakeoverTransaction"])
+
+
+def test_replication_stream_survives_takeover(java_class_path, cluster):
+    path = SOURCE_PATH.with_name("ReplicationTests.java")
+    command = ["java", "-cp", java_class_path, path, cluster.uri]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"ready\n"
+        cluster.kill_node("primary")
+    assert process.returncode == 0

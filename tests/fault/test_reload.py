@@ -2,36 +2,26 @@
 
 import json
 import shutil
-import signal
 import time
 from contextlib import ExitStack
 
 import psycopg
 import pytest
 from distributed_database import Database, make_cluster_options, sell_seat
-from holdfast_tools.cluster import Node, run_holdfast, wait_until
-from node_tools import expect_log_text, kill_and_restart, list_all_nodes
+from holdfast_tools.cluster import run_holdfast, wait_until
+from node_tools import (
+    RELOAD_MESSAGE,
+    ROTATION_STEPS,
+    expect_log_text,
+    kill_and_restart,
+    list_processes,
+    reload_processes,
+)
 from recorded_workload import run_recorded_workload
 from recovery_tools import run_command
 
 NEW_SECRET = "0123456789abcdef-new"
-ROTATION_STEPS = "{old}\n{new}\n", "{new}\n{old}\n", "{new}\n"
-RELOAD_MESSAGE = "reloaded the secrets"
 DAY_S = 24 * 3600
-
-
-def list_processes(cluster):
-    gateways = cluster.fetch_status()["gateways"]
-    return list_all_nodes(cluster) + [
-        Node(item["name"], "", item["pid"], "", "", "") for item in gateways
-    ]
-
-
-def reload_processes(cluster, processes, expected_text=RELOAD_MESSAGE):
-    with ExitStack() as stack:
-        for process in processes:
-            stack.enter_context(expect_log_text(cluster, process, expected_text))
-            process.send_signal(signal.SIGHUP)
 
 
 def test_secrets_are_rotated_under_load(cluster):

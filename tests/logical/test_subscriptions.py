@@ -6,7 +6,7 @@ import psycopg
 import pytest
 from change_stream import get_sqlstate, run_lines
 from holdfast_tools.cluster import wait_until
-from node_tools import kill_and_restart
+from node_tools import ROTATION_STEPS, kill_and_restart, list_processes, reload_processes
 from postgres_tools import query_column, query_value, start_call
 from recovery_tools import run_command
 from replicated_workload import (
@@ -103,7 +103,7 @@ def test_every_kind_of_change_is_applied(link, options):
     assert query_value(link.subscriber, LAST_ERROR) == ""
 
 
-def test_conflict_stops_the_stream_until_it_is_skipped(link):
+def test_conflict_stops_the_stream_until_it_is_skipped(cluster, link):
     link.execute_on_both(CREATE_SALES)
     link.subscribe_to_all("WITH (disable_on_error)")
     link.subscriber.execute("ALTER SUBSCRIPTION feed DISABLE; INSERT INTO sales VALUES (2)")
@@ -113,6 +113,8 @@ def test_conflict_stops_the_stream_until_it_is_skipped(link):
     wait_until(lambda: query_value(link.subscriber, "SELECT NOT subenabled FROM pg_subscription"))
     list_ids = "SELECT id FROM sales ORDER BY id"
     assert query_column(link.subscriber, list_ids) == [1, 2, 11]
+    statuses = [node.fetch_status()["engine"] for node in cluster.fetch_pair().nodes]
+    assert any(status["subscription_error_count"] > 0 for status in statuses)
     position = re.search(r"finished at (\S+): duplicate", query_value(link.subscriber, LAST_ERROR))
     link.subscriber.execute(f"ALTER SUBSCRIPTION feed SKIP (lsn = '{position[1]}')")
     link.subscriber.execute("ALTER SUBSCRIPTION feed ENABLE")
@@ -179,6 +181,33 @@ def test_restored_pair_does_not_use_the_slot(cluster, link, create_cluster, tmp_
     restored.execute("ALTER SUBSCRIPTION feed ENABLE")
     wait_until(lambda: "has discarded the changes" in query_value(restored, LAST_ERROR))
     assert query_value(link.subscriber, LAST_ERROR) == ""
+
+
+def test_subscription_follows_rotated_secrets(create_cluster, postgres_uri):
+    cluster = create_cluster(has_tls=True)
+    link = Link(postgres_uri, cluster)
+    link.execute_on_both(CREATE_SALES)
+    link.subscribe_to_all()
+    paths = [cluster.directory / "secrets" / name for name in ("cluster_secret", "password")]
+    old_secrets = [path.read_text().strip() for path in paths]
+    for sale_id, content in enumerate(ROTATION_STEPS):
+        for path, old_secret in zip(paths, old_secrets):
+            path.write_text(content.format(old=old_secret, new="0123456789abcdef-new"))
+        reload_processes(cluster, list_processes(cluster))
+        kill_and_restart(cluster, "primary")
+        link.publisher.execute(f"INSERT INTO sales VALUES ({sale_id})")
+        link.check_tables("sales")
+
+
+def test_change_of_site_ends_slots_and_subscriptions(cluster, link, create_cluster):
+    link.execute_on_both(CREATE_SALES)
+    link.subscribe_to_all()
+    link.subscriber.execute("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
+    replica = create_cluster(spares=0, arguments=[f"--replica-of={cluster.directory}"])
+    run_command(replica, "site", "switchover")
+    connection = replica.open_connection()
+    assert query_column(connection, "SELECT wal_status FROM pg_replication_slots") == ["lost"]
+    assert query_column(connection, "SELECT subenabled FROM pg_subscription") == [False]
 
 
 def test_only_an_administrator_subscribes_and_the_owner_applies(cluster, link):

@@ -4,11 +4,11 @@ import os
 import signal
 import subprocess
 from collections import Counter
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, Node, wait_until
 from postgres_tools import CORE_COUNT
 
 IS_FULL_SUITE = os.environ.get("HOLDFAST_FULL_FAULT_SUITE") == "1"
@@ -16,6 +16,8 @@ FULL_SUITE_ONLY = pytest.mark.skipif(not IS_FULL_SUITE, reason="needs HOLDFAST_F
 # The largest cases of the full suite need 8 cores for their full size.
 FULL_SUITE_SCALE = min(CORE_COUNT, 8) / 8
 ROLES = ["primary", "standby", "spare"]
+ROTATION_STEPS = "{old}\n{new}\n", "{new}\n{old}\n", "{new}\n"
+RELOAD_MESSAGE = "reloaded the secrets"
 
 
 def make_case(*values, is_default):
@@ -89,6 +91,20 @@ def kill_nodes(cluster, nodes):
         for node in nodes:
             node.send_signal(signal_number)
     wait_until(lambda: all(fetch_role(cluster, node) == "down" for node in nodes))
+
+
+def list_processes(cluster):
+    gateways = cluster.fetch_status()["gateways"]
+    return list_all_nodes(cluster) + [
+        Node(item["name"], "", item["pid"], "", "", "") for item in gateways
+    ]
+
+
+def reload_processes(cluster, processes, expected_text=RELOAD_MESSAGE):
+    with ExitStack() as stack:
+        for process in processes:
+            stack.enter_context(expect_log_text(cluster, process, expected_text))
+            process.send_signal(signal.SIGHUP)
 
 
 def kill_and_restart(cluster, role):

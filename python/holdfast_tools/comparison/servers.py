@@ -139,6 +139,7 @@ class ServerOptions:
     buffer_pool_mb: int = 2048
     has_tls: bool = False
     has_direct_io: bool = False  # In PostgreSQL. Holdfast always has it.
+    postgres_settings: Sequence[str] = ()
 
 
 @dataclass(frozen=True)
@@ -193,7 +194,7 @@ def run_servers(
         program, data_directory = WORKLOAD_DIRECTORY / "postgres-pair", directory / "postgres"
         environment = os.environ | {"PG_BIN": str(binary_directory)}
         cpu_list = ",".join(map(str, cpus))
-        settings = [*POSTGRES_SETTINGS, f"shared_buffers={buffer_pool}"]
+        settings = [*POSTGRES_SETTINGS, *options.postgres_settings, f"shared_buffers={buffer_pool}"]
         settings += ["debug_io_direct=data"] if options.has_direct_io else []
         stack.callback(lambda: subprocess.run([program, "stop", data_directory], env=environment))
         subprocess.run(

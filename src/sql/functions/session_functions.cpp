@@ -234,6 +234,8 @@ void add_information_functions(FunctionBuilder& builder) {
   builder.add_function("pg_backend_pid", {}, kInt4, get_process_id, kStable);
   // Only a primary executes statements.
   builder.add_function("pg_is_in_recovery", {}, kBool, [] { return false; }, kVolatile);
+  for (const char* name : {"pg_last_wal_receive_lsn", "pg_last_wal_replay_lsn"})
+    builder.add_function(name, {}, kPgLsn, [] { return Value(); }, kVolatile);
   builder.add_function("pg_client_encoding", {}, kName, [] { return "UTF8"; }, kStable);
   builder.add_function("pg_encoding_to_char", {kInt4}, kName, [](std::int64_t encoding) {
     return encoding == kUtf8EncodingId ? "UTF8" : "";

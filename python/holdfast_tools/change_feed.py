@@ -1,0 +1,181 @@
+"""Measures logical replication of the booking workload, in Holdfast and in PostgreSQL."""
+
+import argparse
+import os
+import re
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import IO
+
+import psycopg
+
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
+from holdfast_tools.comparison.servers import Server, ServerOptions, run_servers
+from holdfast_tools.workload import PEAK_STATEMENTS_PER_SECOND, WORKLOAD_DIRECTORY, load_workload
+
+PROBE_INTERVAL_S = 0.01
+PROBE_PATTERN = re.compile(rb"probe (\d{20})")
+PROBE_SIZE = 26
+TIMEOUT_S = 600
+TABLES = "services, seat_legs, bookings, tickets"
+SUMMARY_QUERY = "SELECT count(*), sum(booking_id) FROM tickets"
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="bench/change-feed",
+        description=__doc__,
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    add = parser.add_argument
+    add("direction", choices=["out", "in"], help="whether each system publishes or subscribes")
+    add("--rate", type=int, default=PEAK_STATEMENTS_PER_SECOND, help="statements/s; 0 saturates")
+    add("--services", type=int, default=100, help="each has 8,000 rows")
+    add("--seconds", type=int, default=10, help="duration of one run")
+    add("--rounds", type=int, default=3, help="alternating runs")
+    add("--server-cores", type=int, default=16, help="the clients use any core")
+    add("--postgres", type=Path, default=os.environ.get("PG_BIN"), help="its bin directory")
+    arguments = parser.parse_args()
+    if arguments.postgres is None:
+        parser.error("pass --postgres or set PG_BIN")
+    return arguments
+
+
+def run_bookings(server: Server, arguments: argparse.Namespace, label: str) -> None:
+    command = [str(HOLDFAST_PROGRAM), "bench", f"--uri={server.uri}", "--sessions=128"]
+    command += [f"--duration={arguments.seconds}s", "--isolation=read-committed"]
+    command += [f"--seed={time.time_ns() % 1_000_000}"]
+    command += [f"--rate={arguments.rate}"] if arguments.rate else []
+    report = subprocess.run(command, check=True, capture_output=True, text=True).stdout
+    lines = re.findall(r"^.*(?:statements/s|p99|all of the above|aborts).*", report, re.M)
+    print(f"{server.name}, {label}:", *lines, sep="\n  ", flush=True)
+
+
+def make_receiver_command(server: Server, slot_name: str) -> list[str]:
+    command = [str(server.binary_directory / "pg_recvlogical"), f"--dbname={server.uri}"]
+    command += [f"--slot={slot_name}", "--start", "--no-loop", "--file=-", "--fsync-interval=1"]
+    return [*command, "--option=proto_version=1", "--option=publication_names=feed"]
+
+
+def write_probes(server: Server, stop_event: threading.Event) -> int:
+    """Return the number of probes. Each has the time before its transaction began."""
+    probe_count = 0
+    with psycopg.connect(server.uri, autocommit=True) as connection:
+        while not stop_event.wait(PROBE_INTERVAL_S):
+            connection.execute(f"INSERT INTO probes VALUES ('probe {time.time_ns():020}')")
+            probe_count += 1
+    return probe_count
+
+
+def read_probes(stream: IO[bytes], lags_ms: list[float]) -> None:
+    tail = b""
+    while chunk := os.read(stream.fileno(), 1 << 20):
+        chunk = tail + chunk
+        lags_ms += [(time.time_ns() - int(text)) / 1e6 for text in PROBE_PATTERN.findall(chunk)]
+        tail = chunk[1 - PROBE_SIZE :]
+
+
+@contextmanager
+def measure_lag(server: Server) -> Iterator[None]:
+    lags_ms: list[float] = []
+    stop_event = threading.Event()
+    command = make_receiver_command(server, "live")
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE
+    ) as receiver, ThreadPoolExecutor() as pool:
+        assert receiver.stdout is not None
+        pool.submit(read_probes, receiver.stdout, lags_ms)
+        writer = pool.submit(write_probes, server, stop_event)
+        try:
+            yield
+            stop_event.set()
+            wait_until(lambda: writer.result() == len(lags_ms), TIMEOUT_S)
+        finally:
+            stop_event.set()
+            receiver.send_signal(signal.SIGINT)
+    lags_ms.sort()
+    p50, p99 = (lags_ms[len(lags_ms) * percent // 100] for percent in (50, 99))
+    print(f"  lag: p50 {p50:.1f} ms, p99 {p99:.1f} ms, max {lags_ms[-1]:.1f} ms")
+
+
+def measure_publisher(server: Server, arguments: argparse.Namespace) -> None:
+    run_bookings(server, arguments, "without a publication")
+    server.run_statements(
+        "CREATE PUBLICATION feed FOR ALL TABLES",
+        "SELECT pg_create_logical_replication_slot('live', 'pgoutput')",
+        "SELECT pg_create_logical_replication_slot('late', 'pgoutput')",
+    )
+    with measure_lag(server):
+        run_bookings(server, arguments, "with a subscriber")
+    end_position = server.fetch_value("SELECT pg_current_wal_lsn()")
+    start_time = time.perf_counter()
+    command = [*make_receiver_command(server, "late"), f"--endpos={end_position}"]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    print(f"  a late subscriber reads that run in {time.perf_counter() - start_time:.2f} s")
+    slots = "pg_replication_slots WHERE slot_type = 'logical'"
+    wait_until(lambda: server.fetch_value(f"SELECT NOT bool_or(active) FROM {slots}"))
+    server.run_statements(
+        f"SELECT pg_drop_replication_slot(slot_name) FROM {slots}", "DROP PUBLICATION feed"
+    )
+
+
+def measure_subscribers(
+    source: Server, targets: dict[str, Server], arguments: argparse.Namespace
+) -> None:
+    def time_catching_up(target: Server, statement: str, label: str) -> None:
+        expected_summary = source.run_statements(SUMMARY_QUERY).answer
+        last_ticket = "SELECT max(booking_id) FROM tickets"
+        expected_id = source.fetch_value(last_ticket)
+        ready_query = f"{last_ticket} WHERE 'r' = ALL (SELECT srsubstate FROM pg_subscription_rel)"
+        start_time = time.perf_counter()
+        target.run_statements(statement)
+        wait_until(lambda: target.fetch_value(ready_query) == expected_id, TIMEOUT_S)
+        print(f"{target.name} {label} in {time.perf_counter() - start_time:.2f} s", flush=True)
+        wait_until(lambda: target.run_statements(SUMMARY_QUERY).answer == expected_summary)
+
+    source.run_statements(f"CREATE PUBLICATION feed FOR TABLE {TABLES}")
+    for name, target in targets.items():
+        target.run_statements((WORKLOAD_DIRECTORY / "schema.sql").read_text())
+        source.run_statements(f"SELECT pg_create_logical_replication_slot('{name}', 'pgoutput')")
+        creation = f"CREATE SUBSCRIPTION {name} CONNECTION '{source.uri}' PUBLICATION feed"
+        time_catching_up(target, f"{creation} WITH (create_slot = false)", "copies the tables")
+        target.run_statements(f"ALTER SUBSCRIPTION {name} DISABLE")
+    for _ in range(arguments.rounds):
+        run_bookings(source, arguments, "as the publisher")
+        for name, target in targets.items():
+            time_catching_up(target, f"ALTER SUBSCRIPTION {name} ENABLE", "applies that run")
+            target.run_statements(f"ALTER SUBSCRIPTION {name} DISABLE")
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    cpus = sorted(os.sched_getaffinity(0))[-arguments.server_cores :]
+    options = ServerOptions(
+        postgres_settings=("wal_level=logical", "wal_retrieve_retry_interval=50")
+    )
+    with run_servers(arguments.postgres, cpus, options) as servers:
+        postgres = servers.postgres
+        load_workload(postgres.uri, arguments.services)
+        if arguments.direction == "in":
+            postgres.run_statements("CREATE DATABASE copy")
+            uri = postgres.uri.replace("/postgres?", "/copy?")
+            copy = Server(postgres.name, uri, postgres.binary_directory)
+            measure_subscribers(postgres, {"pair": servers.holdfast, "copy": copy}, arguments)
+            return 0
+        load_workload(servers.holdfast.uri, arguments.services)
+        for server in [servers.holdfast, postgres] * arguments.rounds:
+            server.run_statements("CREATE TABLE IF NOT EXISTS probes (label text)")
+            measure_publisher(server, arguments)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
