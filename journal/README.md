@@ -8,6 +8,8 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [What to mirror, and how](mirroring.md)
 - [Commit protocol](commit-protocol.md)
 - [Transactions across pairs](distributed-databases.md)
+- [Moving shards](moving-shards.md)
+- [The keys of a distributed connection](login-keys.md)
 - [Where a reply waits for the standby](reply-release.md)
 - [Mirroring read replies, or regenerating them](reply-regeneration.md)
 - [Continuing a query](open-queries.md)

@@ -42,3 +42,18 @@ The rounds differ by 1%, 18% and 6%, so the last target is neither met nor misse
   the branch counted as a local transaction, and its deadlock lasted for ever. `JourneysSurviveTakeovers` found it.
 - **A collector of waits fails for all pairs alike.** A primary that did not have the directory yet turned to the second pair for 10 s,
   alone, and so hid its cycles. It now returns after 100 ms, and waits longer only after further failures.
+
+## Many pairs, and applications' schemas
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| Heartbeats to unused pairs | None beyond the first 128: the gateway disconnects | Slower ones: a second timeout on both sides, and still 3,000 sockets a thread |
+| A cancel at another gateway | The key names the owner, and the first pair relays | Gateway to gateway: they have no addresses for each other |
+| A restore point | Its label holds one timestamp that all pairs have agreed on | An LSN on each pair: consistent only while all pause their commits |
+| A backup of all pairs | Each waits after its checkpoint, and all end at one timestamp | Choosing the time first: a checkpoint cannot be undone |
+| Pairs that disagree on the collector of waits | Waits over 1 s go to the first three pairs | To all: quadratic |
+| A long query string | Its first pair keeps it, and a redirect carries 16 statements | The gateway keeps it: its crash journal would copy the text at each step |
+| Shard keys in a dump | A security label, which `pg_dump` can omit | A storage parameter: PostgreSQL would refuse the whole `CREATE TABLE` |
+| Notifications | All go to the first pair | A listener on every pair: no common order |
+
+In the simulator, a journey makes the same four requests with 16, 100 and 1,000 pairs, and none to another pair.

@@ -65,3 +65,14 @@ Idle sessions cost nothing measurable: a node used the same with none. A wake-up
 this machine, and a node has 190 to 230 a second: its tick, the watchdog's, and its peers' heartbeats.
 Halving the stream heartbeats should save about a fifth, but shortens the margin against false
 takeovers from 225 to 200 ms, so it was not tried. The total is thus unchanged.
+
+## One key for each entry
+
+With 1,000 pairs, the one value could not even be swapped: the request held it twice, and etcd refused it as too large. Every reader also fetched all of it after each change.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| What orders the changes? | One small head that every transaction swaps | A comparison for each key: placement reads all nodes, and a transaction has at most 128 operations |
+| A larger change, or the released value | The head carries the remainder, and any writer completes it | A migration lock: its holder may die |
+| Is a copy current? | A digest of the entries in the head | Revisions: an emptied etcd reuses them, which delayed a registration for up to a minute |
+| The watch | Only wakes the gateway, which then reads the changed keys | Applying its events: a second path that must survive compaction and restores |

@@ -115,12 +115,17 @@ def measure_cpu_time(cluster: Cluster) -> float:
     return sum(int(field[13]) + int(field[14]) for field in fields) / os.sysconf("SC_CLK_TCK")
 
 
+def share_cores(cluster: Cluster, arguments: Arguments) -> None:
+    """By default, each process sizes its threads as if it had the machine to itself."""
+    for path in cluster.directory.glob("config/gateway*.toml"):
+        path.write_text(path.read_text() + 'polling = "off"\n')
+    cluster.restart_with_node_options(polling="off", workers=arguments.workers)
+
+
 def compare_cpu_time(create_cluster: ClusterFactory, arguments: Arguments) -> bool:
     distributed, separate = create_cluster("distributed"), create_cluster("separate")
     for cluster in (distributed, separate):
-        for path in cluster.directory.glob("config/gateway*.toml"):
-            path.write_text(path.read_text() + 'polling = "off"\n')
-        cluster.restart_with_node_options(polling="off")
+        share_cores(cluster, arguments)
     load_workload(distributed.uri, arguments.services * arguments.pairs, is_distributed=True)
     for uri in separate.uris:
         load_workload(uri, arguments.services, is_distributed=False)
@@ -177,6 +182,7 @@ def compare_with_postgres(create_cluster: ClusterFactory, arguments: Arguments) 
     os.sched_setaffinity(0, arguments.load_cores[:server_core_count])
     del arguments.load_cores[:server_core_count]
     cluster = create_cluster("distributed")
+    share_cores(cluster, arguments)
     load_workload(cluster.uri, arguments.services * arguments.pairs, is_distributed=True)
     with ExitStack() as stack:
         uris = [start_postgres_shard(stack, arguments, index) for index in range(arguments.pairs)]
@@ -322,6 +328,8 @@ def parse_arguments() -> Arguments:
     parser.add_argument("--think-time", default="0s")
     parser.add_argument("--duration", type=int, default=10, help="seconds")
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--workers", type=int, default=0, help="of a node, for cost and postgres")
+    parser.add_argument("--spares", type=int, default=1)
     parser.add_argument("--gateways", type=int, default=1)
     parser.add_argument("--buffer-pool", default="256MB")
     parser.add_argument("--port", type=int, default=18000)
@@ -338,6 +346,7 @@ def run_measurement(directory: Path, arguments: Arguments) -> bool:
         def create_cluster(name: str) -> Cluster:
             flags = [
                 f"--pairs={arguments.pairs}",
+                f"--spares={arguments.spares}",
                 f"--gateways={arguments.gateways}",
                 f"--buffer-pool={arguments.buffer_pool}",
             ]

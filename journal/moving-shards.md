@@ -1,0 +1,28 @@
+# Moving shards
+
+## Problem
+
+A key's pair was `shard * pair_count / 16384`, and sequences were divided by the same count, so a database could not grow. No index is ordered by shard,
+and no lock said which transactions use one. [The module](../src/distributed/README.md#changes-of-the-shard-map) has the resulting rules.
+
+## Options
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| How do rows move? | One transaction deletes them, inserts them and changes the map. Takeovers, snapshots and restores then need no new rule | Copy in the background, then switch: a shorter pause for a large shard, but every scan must filter rows that its pair does not own |
+| Which transactions does it await? | Each locking statement takes a shared lock on its shard, within its write list | Only the row locks: free, but the lock on an absent key stays behind |
+| Who fails in a deadlock? | The move, which its command repeats | The latest transaction: a booking |
+| How are the rows found? | A scan before the lock, which skips over other keys, and a change feed under it | A shard prefix in every key: changes the stored format |
+| How does a gateway learn? | Each redirect names a range of shards | The map in etcd: a restore could give a shard two owners |
+| A row reaches the former owner | It returns to the origin, which routes it again | Restarting the statement: its `RETURNING` rows are already sent |
+| Sequences of a new pair | Half of one pair's residue class | A new common stride: `nextval` ignores transactions, so no instant suits all pairs |
+
+The rejected options were not built. Nor was carrying open transactions to the new pair, so a move delays its shards for as long as their oldest open booking lasts.
+
+## Wrong guesses
+
+- **A forwarded row can keep its key.** Each pair numbers the rows of a table without a primary key, so the receiver must number it again.
+- **A function runs once.** The first run of a change was a speculative write list, whose abandonment made the second run look like a second change.
+- **A new pair has its catalog once any pair has committed the copy.** Its own branch may still be prepared, and a table lock does not wait for raw catalog entries.
+  Seed 4 of `move-faults` got 40001. Work for such a pair now waits for the map.
+- **A snapshot knows its pairs.** One can be added between the listing and the pause. The attempt now repeats.
