@@ -18,7 +18,7 @@ SHAPES = {
     "make_skip_scan": lambda plan: "= each value" in plan,
     "make_unused_join": lambda plan: "Join" not in plan,
     "make_grouping": lambda plan: "Gather" in plan,
-    "make_partition_scan": lambda plan: "Append" in plan,
+    "make_partition_scan": lambda plan: "Append" in plan.partition("Gather")[2],
     "make_computation": lambda plan: "Aggregate" in plan,
     "make_alternatives": lambda plan: " OR " in plan,
     "make_first_groups": lambda plan: "GroupAggregate" in plan,

@@ -141,14 +141,6 @@ Value Evaluator::evaluate_operation(const Expression& expression) {
   HOLDFAST_UNREACHABLE();
 }
 
-inline Value Evaluator::compute_result(const Expression& call, Arguments arguments) {
-  // One row can have any number of calls, and only a comparison is sure to be fast.
-  if (call.function->comparison_kind == ComparisonKind::kNone) runtime_.check_interrupts();
-  Value result = call_scalar_function(*call.function, arguments, make_call_context(call));
-  runtime_.charge_value(result);
-  return result;
-}
-
 Value Evaluator::evaluate_call(const Expression& expression) {
   const std::size_t argument_count = expression.arguments.size();
   if (argument_count == 2) {

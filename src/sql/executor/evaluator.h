@@ -101,6 +101,14 @@ class Evaluator {
   }
   // Evaluates the arguments of a kCall. Returns false if a strict function must not be called.
   bool evaluate_arguments(const Expression& call, std::span<Value> arguments);
+  // Calls the function of a kCall. Precondition: it is not strict, or no argument is NULL.
+  Value compute_result(const Expression& call, Arguments arguments) {
+    // One row can have any number of calls, and only a comparison is sure to be fast.
+    if (call.function->comparison_kind == ComparisonKind::kNone) runtime_.check_interrupts();
+    Value result = call_scalar_function(*call.function, arguments, make_call_context(call));
+    runtime_.charge_value(result);
+    return result;
+  }
 
   // Drops all values of the finished execution. May suspend.
   void clear_values();
@@ -118,7 +126,6 @@ class Evaluator {
   Value evaluate_operation(const Expression& expression);
   Value evaluate_call(const Expression& expression);
   Value call_function(const Expression& expression, std::span<Value> arguments);
-  Value compute_result(const Expression& call, Arguments arguments);
   Value evaluate_connective(const Expression& expression, bool decisive_value);
   Value evaluate_case(const Expression& expression);
   Value evaluate_extremum(const Expression& expression, int sign);

@@ -1,3 +1,4 @@
+#include "sql/executor/batch_join.h"
 #include "sql/executor/external_sorter.h"
 #include "sql/executor/join_partitions.h"
 #include "sql/executor/join_table.h"
@@ -117,6 +118,23 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     return read_table_row() || (partitions_ && read_later_partition());
   }
 
+  BatchSourcePtr try_open_batches(const SlotSet& slots) override {
+    constexpr std::size_t kMaxRowSize = 4096;  // Each row of a batch may have a copy.
+    if (!can_join_in_batches(node_)) return nullptr;
+    if (!is_built_) build_table();
+    if (partitions_) {
+      if (outer_.read_next()) partition_outer_rows();
+      return nullptr;
+    }
+    const bool needs_one_match =
+        table_.get_row_count() == table_.get_keys().get_key_count() ||
+        (!node_.condition && (node_.kind == JoinKind::kSemi || node_.kind == JoinKind::kAnti));
+    if (needs_one_match && table_.get_max_row_size() <= kMaxRowSize)
+      return open_join_source(node_, outer_, table_, slots, evaluator_);
+    start_reading_ahead();
+    return nullptr;
+  }
+
   void finish_execution() override {
     if (partitions_) partitions_->clear();
     partitions_.reset();
@@ -165,8 +183,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
         partition_outer_rows();
         return false;
       }
-      if (node_.reads_ahead && table_.get_keys().get_key_count() >= RowBatch::kMinKeyCount)
-        batch_ = std::make_unique<ProbeBatch>(RowBatch(slots_, node_.outer_slots));
+      start_reading_ahead();
     }
     start_matches();
     return true;
@@ -198,6 +215,11 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     std::size_t next_index = 0;
     bool is_last = false;
   };
+
+  void start_reading_ahead() {
+    if (node_.reads_ahead && table_.get_keys().get_key_count() >= RowBatch::kMinKeyCount)
+      batch_ = std::make_unique<ProbeBatch>(RowBatch(slots_, node_.outer_slots));
+  }
 
   void fill_batch(ProbeBatch& batch) {
     batch.next_index = 0;

@@ -28,6 +28,7 @@ std::optional<KeyedRow> JoinTable::read_row(RowStore::Position& position) const 
 
 void JoinTable::link_row(std::string_view stored_row) {
   row_size_ += sizeof(Row) + stored_row.size();
+  max_row_size_ = std::max(max_row_size_, stored_row.size());
   KeyNumber key_number = 0;
   std::memcpy(&key_number, stored_row.data(), sizeof(key_number));
   stored_row.remove_prefix(sizeof(key_number));
@@ -49,7 +50,7 @@ JoinTable::Row& JoinTable::get_row(RowId id) {
 }
 
 void JoinTable::clear() {
-  row_size_ = 0;
+  row_size_ = max_row_size_ = 0;
   keys_.clear();
   first_rows_.clear();
   other_rows_.clear();

@@ -43,6 +43,7 @@ class JoinTable {
   [[nodiscard]] std::optional<KeyedRow> read_row(RowStore::Position& position) const;
   [[nodiscard]] const KeyTable& get_keys() const { return keys_; }
   [[nodiscard]] std::size_t get_size_bytes() const { return keys_.get_size_bytes() + row_size_; }
+  [[nodiscard]] std::size_t get_max_row_size() const { return max_row_size_; }
   [[nodiscard]] Row* find_first_row(HashedKey key) {
     const std::optional<std::size_t> index = keys_.find_key(key);
     return index ? &first_rows_[*index] : nullptr;
@@ -72,6 +73,7 @@ class JoinTable {
   ChunkedVector<Row> first_rows_;
   ChunkedVector<Row> other_rows_;
   std::size_t row_size_ = 0;  // Of all rows.
+  std::size_t max_row_size_ = 0;
 };
 
 }  // namespace holdfast::sql

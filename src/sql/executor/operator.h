@@ -4,12 +4,15 @@
 
 #include <memory>
 
+#include "sql/binder/expression_analysis.h"
 #include "sql/executor/operator_state.h"
 #include "sql/planner/plan.h"
 
 namespace holdfast::sql {
 
 class PlanExecutor;
+class BatchSource;
+using BatchSourcePtr = std::unique_ptr<BatchSource>;
 
 // An iterator that leaves each row in the executor's slots. It is built once and then serves many
 // executions. Every function may suspend. After an exception, only start_rows() or
@@ -24,6 +27,9 @@ class Operator {
   virtual bool read_next() = 0;
   // Like read_next(), but the slots need not receive the row.
   virtual bool skip_row() { return read_next(); }
+  // May follow start_rows(), if all rows will be read without a pause and have no side effects.
+  // Unless the result is null, it replaces read_next(). See batch_source.h.
+  virtual BatchSourcePtr try_open_batches(const SlotSet& slots);
   // Releases the operator's own scanners and buffers at the end of an execution.
   virtual void finish_execution() {}
   // Returns whether the current row is known to be the last one.

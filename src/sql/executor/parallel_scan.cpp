@@ -44,8 +44,8 @@ StatementPlanPtr make_helper_plan(const GatherNode& node, const StatementPlan& s
 }  // namespace
 
 ParallelScan::ParallelScan(const GatherNode& node, PlanExecutor& executor,
-                           std::vector<KeyRange> part_ranges)
-    : part_ranges_(std::move(part_ranges)),
+                           std::vector<ScanPart> parts)
+    : parts_(std::move(parts)),
       slots_(node.slots),
       plan_(make_helper_plan(node, executor.get_plan())),
       parameters_(executor.get_parameters().begin(), executor.get_parameters().end()),
@@ -54,7 +54,7 @@ ParallelScan::ParallelScan(const GatherNode& node, PlanExecutor& executor,
       work_size_(executor.get_runtime().get_spill_policy().get_work_size(
           executor.get_runtime().get_context())),
       statement_context_(executor.get_runtime().get_context()),
-      exchange_(part_ranges_.size()) {}
+      exchange_(parts_.size()) {}
 
 void ParallelScan::run_parts(DataAccess& access) {
   AbsentSession session;
@@ -91,7 +91,7 @@ void ParallelScan::run_part(PlanExecutor& executor, std::size_t part_index) {
   runtime.get_spill_policy().set_work_size(work_size_);
   runtime.get_spill_policy().set_enabled(runtime.get_access().get_temporary_space().create_file !=
                                          nullptr);
-  Operator& root = executor.start_part(part_ranges_[part_index]);
+  Operator& root = executor.start_part(parts_[part_index]);
   std::string rows;
   while (root.read_next()) {
     rows.push_back('\0');  // A row without slots needs a size.

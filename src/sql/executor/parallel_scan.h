@@ -5,19 +5,17 @@
 #include <vector>
 
 #include "sql/executor/part_exchange.h"
-#include "sql/planner/plan.h"
+#include "sql/executor/plan_executor.h"
 #include "sql/types/format_settings.h"
 
 namespace holdfast::sql {
-
-class PlanExecutor;
 
 // What the helpers of one GatherNode share. It has copies of all that they need of the statement,
 // so the statement can end without waiting for them.
 class ParallelScan {
  public:
-  // `part_ranges` is in scan order.
-  ParallelScan(const GatherNode& node, PlanExecutor& executor, std::vector<KeyRange> part_ranges);
+  // `parts` is in scan order.
+  ParallelScan(const GatherNode& node, PlanExecutor& executor, std::vector<ScanPart> parts);
 
   // The body of each helper.
   void run_parts(DataAccess& access);
@@ -28,7 +26,7 @@ class ParallelScan {
  private:
   void run_part(PlanExecutor& executor, std::size_t part_index);
 
-  const std::vector<KeyRange> part_ranges_;
+  const std::vector<ScanPart> parts_;
   const std::vector<Slot> slots_;
   const StatementPlanPtr plan_;  // Its root is the node's input.
   const std::vector<Value> parameters_;

@@ -96,9 +96,17 @@ PlanExecutor::StepResult PlanExecutor::run_step(ExecutionContext& context, RowSi
   return result;
 }
 
-Operator& PlanExecutor::start_part(const KeyRange& range) {
-  divided_scan_ = &find_divided_scan(*plan_->root.plan);
-  part_range_ = &range;
+std::optional<std::size_t> PlanExecutor::find_part_input(const AppendNode& node) const {
+  if (!is_helper()) return std::nullopt;
+  for (const auto& [append, input_index] : divided_scans_[part_->scan_index].append_inputs) {
+    if (append == &node) return input_index;
+  }
+  return std::nullopt;
+}
+
+Operator& PlanExecutor::start_part(const ScanPart& part) {
+  if (!is_helper()) divided_scans_ = list_divided_scans(*plan_->root.plan);
+  part_ = &part;
   result_.start_rows();
   return result_.get_root();
 }

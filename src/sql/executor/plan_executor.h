@@ -13,6 +13,7 @@
 #include "sql/executor/result_reader.h"
 #include "sql/executor/subquery_runner.h"
 #include "sql/executor/unlocked_reads.h"
+#include "sql/planner/parallel_plans.h"
 
 namespace holdfast::sql {
 
@@ -25,6 +26,12 @@ struct StepOptions {
   // locks and has passed the memory limits, so this one takes no lock and checks no limit.
   bool is_repetition = false;
   std::uint64_t max_row_count = UINT64_MAX;  // A query that writes no rows ends after as many.
+};
+
+// What a helper reads at a time.
+struct ScanPart {
+  std::size_t scan_index = 0;  // In list_divided_scans().
+  KeyRange range;
 };
 
 // The operators, slots and buffers that run one plan. It runs one execution at a time, and can be
@@ -50,9 +57,9 @@ class PlanExecutor final : private SubqueryEvaluator {
   // only the step that continues from that state, and otherwise any step.
   [[nodiscard]] bool has_retained_state() const { return has_retained_state_; }
 
-  // For a helper, whose plan is the input of a GatherNode. Starts the root, with the divided scan
-  // restricted to `range`, which must outlive the iteration.
-  Operator& start_part(const KeyRange& range);
+  // For a helper, whose plan is the input of a GatherNode. Starts the root for the rows of `part`,
+  // which must outlive the iteration.
+  Operator& start_part(const ScanPart& part);
 
   // The rest serves operators.
 
@@ -69,9 +76,12 @@ class PlanExecutor final : private SubqueryEvaluator {
   [[nodiscard]] UnlockedReadSet& get_unlocked_reads() { return unlocked_reads_; }
   [[nodiscard]] CteBuffer& get_cte(std::uint32_t index) { return ctes_[index]; }
   [[nodiscard]] RowStore& get_work_table(std::uint32_t index) { return work_tables_[index]; }
-  // These two return null except in a helper.
-  [[nodiscard]] const ScanNode* get_divided_scan() const { return divided_scan_; }
-  [[nodiscard]] const KeyRange* get_part_range() const { return part_range_; }
+  [[nodiscard]] bool is_helper() const { return part_ != nullptr; }
+  // These two return nothing unless a helper's current part restricts `node`.
+  [[nodiscard]] const KeyRange* find_part_range(const ScanNode& node) const {
+    return is_helper() && divided_scans_[part_->scan_index].node == &node ? &part_->range : nullptr;
+  }
+  [[nodiscard]] std::optional<std::size_t> find_part_input(const AppendNode& node) const;
   [[nodiscard]] bool can_pause() const { return can_pause_; }
   // Calls Operator::exclude_row() of every operator.
   void exclude_row(Slot key_slot) {
@@ -104,8 +114,8 @@ class PlanExecutor final : private SubqueryEvaluator {
   std::vector<Operator*> saved_operators_;
   LockCollector* lock_collector_ = nullptr;
   ResultReader result_;
-  const ScanNode* divided_scan_ = nullptr;
-  const KeyRange* part_range_ = nullptr;
+  std::vector<DividedScan> divided_scans_;
+  const ScanPart* part_ = nullptr;
   bool can_pause_ = false;
   bool has_retained_state_ = false;
   OperatorState::History pause_history_;

@@ -28,6 +28,12 @@ class RowFilter {
   // Returns false if a comparison rejects the row. Otherwise all columns are loaded.
   [[gnu::always_inline]] bool load_row(std::string_view key, std::string_view value,
                                        KnownKeyPrefix prefix = {}) const {
+    if (!test_comparisons(key, value, prefix)) return false;
+    if (remaining_decoder_.has_targets()) remaining_decoder_.decode_row(key, value, slots_, prefix);
+    return true;
+  }
+  [[gnu::always_inline]] bool test_comparisons(std::string_view key, std::string_view value,
+                                               KnownKeyPrefix prefix) const {
     for (const Comparison& comparison : comparisons_) {
       const std::string_view bytes = comparison.encoded_operand.empty()
                                          ? std::string_view()
@@ -40,10 +46,12 @@ class RowFilter {
         return false;
       }
     }
-    if (remaining_decoder_.has_targets()) remaining_decoder_.decode_row(key, value, slots_, prefix);
     return true;
   }
 
+  [[nodiscard]] std::span<const Expression* const> get_other_conditions() const {
+    return other_conditions_;
+  }
   // Tests the other conjuncts on the loaded row. May suspend.
   bool test_loaded_row() const {
     for (const Expression* condition : other_conditions_) {

@@ -4,6 +4,7 @@
 
 #include "common/short_copy.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/executor/batch_source.h"
 #include "sql/executor/key_range_iterator.h"
 #include "sql/executor/lock_collector.h"
 #include "sql/executor/plan_executor.h"
@@ -127,6 +128,16 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     }
   }
 
+  BatchSourcePtr try_open_batches(const SlotSet& slots) override {
+    if (is_secondary_ || node_.is_unique_lookup || node_.is_limited || node_.later_lock ||
+        node_.target.key_slot || unlocked_reads_ != nullptr ||
+        (node_.filter && !can_evaluate_in_batches(node_.filter)))
+      return nullptr;
+    return open_table_source(
+        node_.target, [this] { return find_batched_entry(); }, filter_.get_other_conditions(),
+        slots, evaluator_);
+  }
+
   // A snapshot that has an index entry also has its row.
   bool skip_row() override {
     if (scanner_ && read_mode_ == ReadMode::kSnapshot && !node_.filter && !node_.lock) {
@@ -178,21 +189,39 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         current_key_ = entry->key;
         if (is_secondary_ ? accept_index_entry(*entry) : accept_table_entry(*entry)) return true;
       }
-      // Not earlier, because only now do the slots hold the rows that the key conditions read.
-      if (is_paused_) start_scan();
-      while (!ranges_.advance_range()) {
-        if (is_skip_scan(node_) && advance_first_value()) continue;
-        if (skips_locked_rows()) runtime_.get_access().get_locks().finish_candidates();
-        return false;
-      }
-      key_prefix_ = {static_cast<std::uint32_t>(node_.equalities.size()),
-                     static_cast<std::uint32_t>(ranges_.get_prefix().size())};
+      if (!advance_range()) return false;
       if (!node_.is_unique_lookup) {
         open_range();
       } else if (look_up_key()) {
         return true;
       }
     }
+  }
+
+  bool advance_range() {
+    // Not earlier, because only now do the slots hold the rows that the key conditions read.
+    if (is_paused_) start_scan();
+    while (!ranges_.advance_range()) {
+      if (is_skip_scan(node_) && advance_first_value()) continue;
+      if (skips_locked_rows()) runtime_.get_access().get_locks().finish_candidates();
+      return false;
+    }
+    key_prefix_ = {static_cast<std::uint32_t>(node_.equalities.size()),
+                   static_cast<std::uint32_t>(ranges_.get_prefix().size())};
+    return true;
+  }
+
+  const Entry* find_batched_entry() {
+    while (scanner_ || advance_range()) {
+      if (!scanner_) open_range();
+      const Entry* entry = scanner_->read_next(
+          [this](std::string_view key, std::string_view value) __attribute__((always_inline)) {
+            return filter_.test_comparisons(key, value, key_prefix_);
+          });
+      if (entry != nullptr) return entry;
+      scanner_.reset();
+    }
+    return nullptr;
   }
 
   // Precondition: `scanner_` reads the table's own tree.
@@ -306,8 +335,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   }
 
   void open_range() {
-    KeyRange range =
-        &node_ == executor_.get_divided_scan() ? *executor_.get_part_range() : ranges_.make_range();
+    const KeyRange* part_range = executor_.find_part_range(node_);
+    KeyRange range = part_range != nullptr ? *part_range : ranges_.make_range();
     if (can_start_snapshot_phase() && !node_.is_limited) {
       DataAccess& access = runtime_.get_access();
       snapshot_reads_->count_locked_rows(estimate_range_count(access, tree_id_, range),

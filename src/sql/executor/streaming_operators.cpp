@@ -1,5 +1,6 @@
 // The operators that hold no more than their current row.
 
+#include "sql/executor/batch_source.h"
 #include "sql/executor/plan_executor.h"
 
 namespace holdfast::sql {
@@ -42,6 +43,11 @@ class FilterOperator final : public NodeOperator<FilterNode> {
     input_.serialize_state(state);
   }
 
+  BatchSourcePtr try_open_batches(const SlotSet& slots) override {
+    if (node_.is_one_time) return is_enabled_ ? input_.try_open_batches(slots) : nullptr;
+    return try_open_filter_source(input_, node_.condition, slots, evaluator_);
+  }
+
   bool read_next() override {
     while (is_enabled_ && input_.read_next()) {
       if (node_.is_one_time || evaluator_.test_condition(node_.condition)) return true;
@@ -63,6 +69,10 @@ class ProjectOperator final : public NodeOperator<ProjectNode> {
   void start_rows() override { input_.start_rows(); }
   [[nodiscard]] bool is_finished() const override { return input_.is_finished(); }
   void serialize_state(OperatorState& state) override { input_.serialize_state(state); }
+
+  BatchSourcePtr try_open_batches(const SlotSet& slots) override {
+    return try_open_projection_source(input_, node_.assignments, slots, evaluator_);
+  }
 
   bool read_next() override {
     if (!input_.read_next()) return false;
@@ -137,12 +147,25 @@ class AppendOperator final : public NodeOperator<AppendNode> {
   }
 
   void start_rows() override {
-    input_index_ = 0;
+    const std::optional<std::size_t> part_input_index = executor_.find_part_input(node_);
+    input_index_ = part_input_index.value_or(0);
+    end_index_ = part_input_index ? input_index_ + 1 : inputs_.size();
     is_input_started_ = false;
   }
 
+  BatchSourcePtr try_open_batches(const SlotSet& slots) override {
+    if (input_index_ + 1 != end_index_) return nullptr;
+    std::vector<SlotAssignment> assignments;
+    assignments.reserve(node_.slots.size());
+    for (std::size_t index = 0; index < node_.slots.size(); ++index)
+      assignments.push_back({node_.slots[index], node_.inputs[input_index_].outputs[index]});
+    is_input_started_ = true;
+    inputs_[input_index_]->start_rows();
+    return try_open_projection_source(*inputs_[input_index_], assignments, slots, evaluator_);
+  }
+
   bool read_next() override {
-    for (; input_index_ < inputs_.size(); ++input_index_, is_input_started_ = false) {
+    for (; input_index_ < end_index_; ++input_index_, is_input_started_ = false) {
       Operator& input = *inputs_[input_index_];
       if (!std::exchange(is_input_started_, true)) input.start_rows();
       if (input.read_next()) {
@@ -161,6 +184,7 @@ class AppendOperator final : public NodeOperator<AppendNode> {
  private:
   std::vector<Operator*> inputs_;
   std::size_t input_index_ = 0;
+  std::size_t end_index_ = node_.inputs.size();
   bool is_input_started_ = false;
 };
 

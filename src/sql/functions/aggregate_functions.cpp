@@ -92,6 +92,16 @@ Value combine_bits(const Value& state, const Value& input, TypeId) {
   return Value::from_integer(Operation()(state.get_integer(), input.get_integer()));
 }
 
+template <typename Operation>
+class BitAccumulator final : public FoldAccumulator<combine_bits<Operation>> {
+ public:
+  [[nodiscard]] bool can_merge() const override { return true; }
+  void merge_rows(const Accumulator& later, const CallContext& context) override {
+    if (const Value bits = later.get_result(context); !bits.is_null())
+      this->add_row({&bits, 1}, context);
+  }
+};
+
 // `type` is interval, float4 or float8.
 Value add_values(const Value& left, const Value& right, TypeId type) {
   if (type == kInterval) {
@@ -241,8 +251,14 @@ class FloatVarianceAccumulator final : public Accumulator {
 };
 
 template <bool kIsSample, bool kIsDeviation>
-class NumericVarianceAccumulator final : public Accumulator {
+class NumericVarianceAccumulator final
+    : public MergeableAccumulator<NumericVarianceAccumulator<kIsSample, kIsDeviation>> {
  public:
+  void merge_state(const NumericVarianceAccumulator& later, const CallContext&) {
+    row_count_ += later.row_count_;
+    sum_ = add_numerics(sum_, later.sum_);
+    sum_of_squares_ = add_numerics(sum_of_squares_, later.sum_of_squares_);
+  }
   void add_row(Arguments arguments, const CallContext& context) override {
     const Value input = context.argument_types[0] == kNumeric
                             ? arguments[0]
@@ -328,8 +344,8 @@ class ArrayAccumulator final : public Accumulator {
 }  // namespace
 
 void add_aggregate_functions(FunctionBuilder& builder) {
-  using AndAccumulator = FoldAccumulator<combine_bits<std::bit_and<>>>;
-  using OrAccumulator = FoldAccumulator<combine_bits<std::bit_or<>>>;
+  using AndAccumulator = BitAccumulator<std::bit_and<>>;
+  using OrAccumulator = BitAccumulator<std::bit_or<>>;
 
   builder.add_aggregate<CountAccumulator>("count", {}, kInt8);
   builder.add_aggregate<CountAccumulator>("count", {kAny}, kInt8);
@@ -339,7 +355,7 @@ void add_aggregate_functions(FunctionBuilder& builder) {
     builder.add_aggregate<IntegerSumAccumulator<true>>("avg", {type}, kNumeric);
     builder.add_aggregate<AndAccumulator>("bit_and", {type}, type);
     builder.add_aggregate<OrAccumulator>("bit_or", {type}, type);
-    builder.add_aggregate<FoldAccumulator<combine_bits<std::bit_xor<>>>>("bit_xor", {type}, type);
+    builder.add_aggregate<BitAccumulator<std::bit_xor<>>>("bit_xor", {type}, type);
   }
   builder.add_aggregate<NumericSumAccumulator<false>>("sum", {kNumeric}, kNumeric);
   builder.add_aggregate<NumericSumAccumulator<true>>("avg", {kNumeric}, kNumeric);

@@ -13,7 +13,8 @@ using std::int64_t;
 // Adds the operators whose result has the type `kType`, which T represents.
 template <typename T, TypeId kType>
 void add_integer_operators(FunctionBuilder& builder, std::initializer_list<TypeId> narrower_types) {
-  const auto add_binary = [&](std::string_view name, Implementation implementation) {
+  const auto add_binary = [&](std::string_view name, auto lambda) {
+    const Implementation implementation = vectorize_operator(lambda);
     builder.add_operator(name, {kType, kType}, kType, implementation);
     for (const TypeId type : narrower_types) {
       builder.add_operator(name, {kType, type}, kType, implementation);
@@ -63,7 +64,8 @@ void add_integer_operators(FunctionBuilder& builder, std::initializer_list<TypeI
 bool has_infinity(double left, double right) { return std::isinf(left) || std::isinf(right); }
 
 void add_float_operators(FunctionBuilder& builder) {
-  const auto add_binary = [&](std::string_view name, Implementation implementation) {
+  const auto add_binary = [&](std::string_view name, auto lambda) {
+    const Implementation implementation = vectorize_operator(lambda);
     for (const TypeId left_type : {kFloat4, kFloat8}) {
       for (const TypeId right_type : {kFloat4, kFloat8}) {
         builder.add_operator(name, {left_type, right_type},
@@ -96,9 +98,18 @@ void add_float_operators(FunctionBuilder& builder) {
 
 void add_numeric_operators(FunctionBuilder& builder) {
   const FunctionBuilder::Types operands = {kNumeric, kNumeric};
-  builder.add_operator("+", operands, kNumeric, call_adapted<add_numerics>);
-  builder.add_operator("-", operands, kNumeric, call_adapted<subtract_numerics>);
-  builder.add_operator("*", operands, kNumeric, call_adapted<multiply_numerics>);
+  builder.add_operator("+", operands, kNumeric,
+                       vectorize_operator([](const Value& left, const Value& right) {
+                         return add_numerics(left, right);
+                       }));
+  builder.add_operator("-", operands, kNumeric,
+                       vectorize_operator([](const Value& left, const Value& right) {
+                         return subtract_numerics(left, right);
+                       }));
+  builder.add_operator("*", operands, kNumeric,
+                       vectorize_operator([](const Value& left, const Value& right) {
+                         return multiply_numerics(left, right);
+                       }));
   builder.add_operator("/", operands, kNumeric, call_adapted<divide_numerics>);
   builder.add_operator("%", operands, kNumeric, call_adapted<get_numeric_remainder>);
   builder.add_function("mod", operands, kNumeric, call_adapted<get_numeric_remainder>);

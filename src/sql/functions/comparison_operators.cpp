@@ -2,6 +2,7 @@
 
 #include "sql/functions/builtin_functions.h"
 #include "sql/types/comparison.h"
+#include "sql/types/numeric.h"
 
 namespace holdfast::sql {
 namespace {
@@ -10,16 +11,14 @@ using enum TypeId;
 
 template <typename Predicate>
 void add_comparison(FunctionBuilder& builder, std::string_view name, ComparisonKind kind) {
-  const auto compare_integers = [](std::int64_t left, std::int64_t right) {
-    return Predicate()(left, right);
-  };
-  const auto compare_strings = [](std::string_view left, std::string_view right) {
-    return Predicate()(left, right);
-  };
-  const auto compare_others = [](const Value& left, const Value& right,
-                                 const CallContext& context) {
-    return Predicate()(compare_values_by_family(context.argument_types[0], left, right), 0);
-  };
+  const Implementation compare_integers = vectorize_operator(
+      [](std::int64_t left, std::int64_t right) { return Predicate()(left, right); });
+  const Implementation compare_strings = vectorize_operator(
+      [](std::string_view left, std::string_view right) { return Predicate()(left, right); });
+  const Implementation compare_others =
+      vectorize_operator([](const Value& left, const Value& right, const CallContext& context) {
+        return Predicate()(compare_values_by_family(context.argument_types[0], left, right), 0);
+      });
   // Adds the operator for every pair of `types`.
   const auto add_pairs = [&](std::initializer_list<TypeId> types, Implementation implementation) {
     for (const TypeId left_type : types) {
@@ -34,6 +33,9 @@ void add_comparison(FunctionBuilder& builder, std::string_view name, ComparisonK
   };
   add_pairs({kInt2, kInt4, kInt8}, compare_integers);
   add_pairs({kText, kName}, compare_strings);
+  add_pairs({kNumeric}, vectorize_operator([](const Value& left, const Value& right) {
+              return Predicate()(compare_numerics(left, right), 0);
+            }));
   add_pairs({kFloat4, kFloat8}, compare_others);
   for (const TypeId type : {kBool, kOid, kDate, kTime, kTimestamp, kTimestampTz, kXid8}) {
     add_pairs({type}, compare_integers);
@@ -41,8 +43,8 @@ void add_comparison(FunctionBuilder& builder, std::string_view name, ComparisonK
   for (const TypeId type : {kChar, kBytea, kUuid, kPgLsn, kAnyEnum, kInet, kMacAddress, kRowId,
                             kBit, kVarbit, kTimeTz, kTsVector, kTsQuery, kRegconfig})
     add_pairs({type}, compare_strings);
-  for (const TypeId type : {kNumeric, kBpchar, kInterval, kJsonb, kRecord, kAnyArray, kAnyRange,
-                            kAnyMultirange, kCitext}) {
+  for (const TypeId type :
+       {kBpchar, kInterval, kJsonb, kRecord, kAnyArray, kAnyRange, kAnyMultirange, kCitext}) {
     add_pairs({type}, compare_others);
   }
 }

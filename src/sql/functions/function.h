@@ -67,6 +67,24 @@ class RowGenerator {
 };
 
 using ScalarFunction = Value (*)(Arguments arguments, const CallContext& context);
+
+// The values of one expression for the rows of a batch.
+struct ValueColumn {
+  const Value* values = nullptr;
+  std::size_t index_mask = SIZE_MAX;  // 0 if all rows share one value.
+
+  const Value& operator[](std::size_t row_index) const { return values[row_index & index_mask]; }
+};
+using RowIndexes = std::span<const std::uint16_t>;  // Ascending.
+
+// Calls a strict binary function for each of `rows`, which index the columns and `results`.
+using BatchFunction = void (*)(ValueColumn left, ValueColumn right, RowIndexes rows, Value* results,
+                               const CallContext& context);
+// Adds each of `rows` whose argument is not NULL to its element of `accumulators`. Returns the
+// growth of their heap sizes, modulo 2^64.
+using BatchAggregate = std::size_t (*)(ValueColumn argument, RowIndexes rows,
+                                       Accumulator* const* accumulators,
+                                       const CallContext& context);
 using AccumulatorFactory = std::unique_ptr<Accumulator> (*)();
 using RowGeneratorFactory = std::unique_ptr<RowGenerator> (*)(Arguments arguments,
                                                               const CallContext& context);
@@ -120,6 +138,8 @@ struct Function {
   bool has_shared_key_encoding = false;
   // Replaces this function for arguments with COLLATE "C". Null if the locale does not matter.
   std::shared_ptr<const Function> ascii_variant;
+  BatchFunction evaluate_batch = nullptr;     // Optional. Equivalent to `evaluate`.
+  BatchAggregate accumulate_batch = nullptr;  // Valid if it is strict and has at most one argument.
   FunctionId id{};  // Assigned by FunctionRegistry or make_internal_function().
 
   [[nodiscard]] bool is_aggregate() const { return create_accumulator != nullptr; }

@@ -30,8 +30,10 @@ Function& FunctionBuilder::add_variadic_function(std::string_view name, Types pa
 Function& FunctionBuilder::add_operator(std::string_view name, Types parameter_types,
                                         TypeId result_type, Implementation implementation,
                                         Volatility volatility) {
-  return table_.operators.emplace_back(
+  Function& function = table_.operators.emplace_back(
       Function{name, std::move(parameter_types), result_type, implementation.evaluate, volatility});
+  function.evaluate_batch = implementation.evaluate_batch;
+  return function;
 }
 
 Function& FunctionBuilder::add_generator(std::string_view name, Types parameter_types,

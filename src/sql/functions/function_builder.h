@@ -66,6 +66,30 @@ template <typename Result, typename... Parameters>
   }(std::index_sequence_for<Parameters...>());
 }
 
+template <typename Result, typename Left, typename Right, typename... Context>
+[[gnu::always_inline]] inline Value call_with_operands(Result (*function)(Left, Right, Context...),
+                                                       const Value& left, const Value& right,
+                                                       const CallContext& context) {
+  return convert_result(function(get_argument<std::remove_cvref_t<Left>>({&left, 1}, 0, context),
+                                 get_argument<std::remove_cvref_t<Right>>({&right, 1}, 0, context),
+                                 static_cast<Context>(context)...));
+}
+
+template <typename State>
+std::size_t accumulate_batch(ValueColumn argument, RowIndexes rows,
+                             Accumulator* const* accumulators, const CallContext& context) {
+  std::size_t growth = 0;
+  for (const std::size_t row : rows) {
+    if (argument[row].is_null()) continue;
+    if (argument[row].get_heap_size() > 0) context.check_interrupts();
+    auto& state = static_cast<State&>(*accumulators[row]);
+    growth -= state.State::get_heap_size();
+    state.State::add_row({&argument[row], 1}, context);
+    growth += state.State::get_heap_size();
+  }
+  return growth;
+}
+
 }  // namespace builder_detail
 
 // The ScalarFunction that calls the named function `kFunction`.
@@ -96,7 +120,26 @@ struct Implementation {
   }
 
   ScalarFunction evaluate;
+  BatchFunction evaluate_batch = nullptr;
 };
+
+// Returns the Implementation of a cheap binary operator, with a loop into which that is inlined.
+template <typename Lambda>
+Implementation vectorize_operator(Lambda lambda) {
+  Implementation implementation(lambda);
+  implementation.evaluate_batch = [](ValueColumn left, ValueColumn right, RowIndexes rows,
+                                     Value* results, const CallContext& context) {
+    for (const std::size_t row : rows) {
+      if (left[row].is_null() || right[row].is_null()) {
+        results[row].assign_null();
+        continue;
+      }
+      if (left[row].get_heap_size() + right[row].get_heap_size() > 0) context.check_interrupts();
+      results[row] = builder_detail::call_with_operands(+Lambda(), left[row], right[row], context);
+    }
+  };
+  return implementation;
+}
 
 // Builds a FunctionTable. Each returned reference is valid until the next call.
 class FunctionBuilder {
@@ -131,6 +174,7 @@ class FunctionBuilder {
     function.create_accumulator = []() -> std::unique_ptr<Accumulator> {
       return std::make_unique<State>();
     };
+    function.accumulate_batch = builder_detail::accumulate_batch<State>;
     return function;
   }
 

@@ -15,7 +15,7 @@ namespace holdfast::sql {
 
 // Returns `call()`, which runs code of `function`.
 template <typename Call>
-auto run_function_code(const Function& function, const Call& call) {
+[[gnu::always_inline]] inline auto run_function_code(const Function& function, const Call& call) {
   try {
     return call();
   } catch (const std::exception& exception) {

@@ -90,9 +90,22 @@ class PlanInspector {
     return can_helper_evaluate(node.limit) && can_helper_evaluate(node.offset) &&
            node.volatile_outputs.empty() && test_plan(node.input);
   }
+  bool test_node(const AppendNode& node) {
+    return std::ranges::all_of(node.inputs, [this](const RowSource& input) {
+      return can_helper_evaluate_all(input.outputs) && test_plan(input.plan);
+    });
+  }
+  bool test_node(const GenerateNode& node) {
+    return can_helper_evaluate_all(node.calls, &GeneratorCall::call) &&
+           (node.input == nullptr || test_plan(node.input));
+  }
+  static bool test_node(const ValuesNode& node) {
+    return std::ranges::all_of(
+        node.rows, [](const ExpressionList& row) { return can_helper_evaluate_all(row); });
+  }
   bool test_node(const GatherNode& node) { return test_plan(node.input); }
 
-  std::vector<const ScanNode*> scans_;  // The divided one is first.
+  std::vector<const ScanNode*> scans_;
 };
 
 // Returns the input whose rows `node` processes one by one and independently, or null.
@@ -107,26 +120,42 @@ auto* find_streamed_input(Node& node) {
   return Result{};
 }
 
-// Returns the scan whose range can be divided so that `plan` runs once for each part, or null.
-const PlanNode* find_divisible_scan(const PlanNode& plan) {
+bool has_one_range(const ScanNode& scan) {
+  return !scan.is_unique_lookup &&
+         std::ranges::all_of(scan.equalities, [](const KeyEquality& equality) {
+           return equality.kind == KeyEquality::Kind::kValue ||
+                  equality.kind == KeyEquality::Kind::kIsNull;
+         });
+}
+
+// Appends the scans whose ranges can be divided so that `plan` runs once for each part. Returns
+// false if some rows of `plan` have no such scan. `scan` describes the nodes above `plan`.
+bool try_append_divided_scans(const PlanNode& plan, DividedScan scan,
+                              std::vector<DividedScan>& scans) {
+  check_stack_depth();
   const PlanNode* node = &plan;
   while (const PlanPtr* input = find_streamed_input(*node)) {
     if (const auto* join = std::get_if<HashJoinNode>(&node->operation);
         join != nullptr &&
         (marks_inner_rows(join->kind) || join->inner->estimated_rows > kMaxCopiedRowCount ||
          join->inner->estimated_cost > join->outer->estimated_cost))
-      return nullptr;
+      return false;
     node = input->get();
   }
-  const auto* scan = std::get_if<ScanNode>(&node->operation);
-  const auto has_one_value = [](const KeyEquality& equality) {
-    return equality.kind == KeyEquality::Kind::kValue ||
-           equality.kind == KeyEquality::Kind::kIsNull;
-  };
-  return scan != nullptr && !scan->is_unique_lookup &&
-                 std::ranges::all_of(scan->equalities, has_one_value)
-             ? node
-             : nullptr;
+  if (const auto* filter = std::get_if<FilterNode>(&node->operation)) {
+    scan.one_time_conditions.push_back(filter->condition);
+    return try_append_divided_scans(*filter->input, std::move(scan), scans);
+  }
+  if (const auto* append = std::get_if<AppendNode>(&node->operation)) {
+    if (append->has_fallback || !append->merge_keys.empty()) return false;
+    for (std::size_t& index = scan.append_inputs.emplace_back(append, 0).second;
+         index < append->inputs.size(); ++index) {
+      if (!try_append_divided_scans(*append->inputs[index].plan, scan, scans)) return false;
+    }
+    return true;
+  }
+  scan.node = std::get_if<ScanNode>(&node->operation);
+  return scan.node != nullptr && has_one_range(*scans.emplace_back(std::move(scan)).node);
 }
 
 template <typename Operation>
@@ -141,17 +170,28 @@ PlanPtr make_tables_reusable(const PlanPtr& plan) {
   PlanNode node = *plan;
   if (auto* join = std::get_if<HashJoinNode>(&node.operation)) join->is_inner_reusable = true;
   if (PlanPtr* input = find_streamed_input(node)) *input = make_tables_reusable(*input);
+  if (auto* filter = std::get_if<FilterNode>(&node.operation);
+      filter != nullptr && filter->is_one_time)
+    filter->input = make_tables_reusable(filter->input);
+  if (auto* append = std::get_if<AppendNode>(&node.operation)) {
+    for (RowSource& input : append->inputs) input.plan = make_tables_reusable(input.plan);
+  }
   return std::make_shared<const PlanNode>(std::move(node));
 }
 
-// Returns the trees that `scans` read besides the range of the first one, if they read those whole.
-std::optional<std::vector<TreeId>> list_other_trees(const std::vector<const ScanNode*>& scans) {
+// Returns the trees that `scans` read besides the divided ranges, if they read those whole.
+std::optional<std::vector<TreeId>> list_other_trees(const std::vector<const ScanNode*>& scans,
+                                                    const std::vector<DividedScan>& divided_scans) {
   std::vector<TreeId> tree_ids;
+  auto divided_scan = divided_scans.begin();
   for (const ScanNode* scan : scans) {
     if (scan->hidden_rows != HiddenRows::kNone ||
         (is_secondary_scan(*scan) && !scan->is_index_only))
       return std::nullopt;
-    if (scan == scans.front()) continue;
+    if (divided_scan != divided_scans.end() && scan == divided_scan->node) {
+      ++divided_scan;
+      continue;
+    }
     if (has_key_conditions(*scan)) return std::nullopt;
     tree_ids.push_back(get_scanned_tree(*scan));
   }
@@ -160,40 +200,48 @@ std::optional<std::vector<TreeId>> list_other_trees(const std::vector<const Scan
 
 std::optional<GatherNode> try_make_gather(const PlanPtr& input, const std::vector<Slot>& slots) {
   if (input->estimated_cost < 2 * kMinPartCost) return std::nullopt;
-  const PlanNode* scan = find_divisible_scan(*input);
+  std::vector<DividedScan> scans;
   PlanInspector inspector;
-  if (scan == nullptr || !inspector.test_plan(input)) return std::nullopt;
-  const double entry_count = std::get<ScanNode>(scan->operation).estimated_entry_count;
+  if (!try_append_divided_scans(*input, {}, scans) || !inspector.test_plan(input))
+    return std::nullopt;
+  double entry_count = 0;
+  for (const DividedScan& scan : scans) entry_count += scan.node->estimated_entry_count;
   const auto part_size = static_cast<std::uint32_t>(
       std::clamp(kMinPartCost * entry_count / input->estimated_cost, 1.0, kMinPartCost));
   return GatherNode{.input = make_tables_reusable(input),
                     .slots = slots,
                     .min_part_size = part_size,
                     .preferred_part_size = 2 * part_size,
-                    .other_tree_ids = list_other_trees(inspector.get_scans())};
+                    .other_tree_ids = list_other_trees(inspector.get_scans(), scans)};
 }
 
-// Returns the slots that `plan` and its streamed inputs assign.
-std::vector<Slot> list_streamed_slots(const PlanNode& plan) {
-  std::vector<Slot> slots;
-  const auto add_slots =
-      Overloaded{[&](const ScanNode& node) {
-                   for (const ColumnSlot& column : node.target.columns)
-                     slots.push_back(column.slot);
-                   if (node.target.key_slot) slots.push_back(*node.target.key_slot);
-                 },
-                 [&](const ProjectNode& node) {
-                   for (const SlotAssignment& assignment : node.assignments)
-                     slots.push_back(assignment.slot);
-                 },
-                 [&](const auto& node) {
-                   if constexpr (requires { node.inner_slots; })
-                     slots.insert(slots.end(), node.inner_slots.begin(), node.inner_slots.end());
-                 }};
-  for (const PlanNode* node = &plan;; node = find_streamed_input(*node)->get()) {
-    std::visit(add_slots, node->operation);
-    if (find_streamed_input(*node) == nullptr) return slots;
-  }
+// Adds the slots that `plan` and its streamed inputs assign.
+void collect_streamed_slots(const PlanNode& plan, SlotSet& slots) {
+  check_stack_depth();
+  std::visit(Overloaded{[&](const ScanNode& node) {
+                          for (const ColumnSlot& column : node.target.columns)
+                            slots.insert(column.slot);
+                          if (node.target.key_slot) slots.insert(*node.target.key_slot);
+                        },
+                        [&](const ProjectNode& node) {
+                          for (const SlotAssignment& assignment : node.assignments)
+                            slots.insert(assignment.slot);
+                        },
+                        [&](const FilterNode& node) {
+                          if (node.is_one_time) collect_streamed_slots(*node.input, slots);
+                        },
+                        [&](const AppendNode& node) {
+                          if (!node.slots.empty())
+                            return slots.insert(node.slots.begin(), node.slots.end());
+                          for (const RowSource& input : node.inputs)
+                            collect_streamed_slots(*input.plan, slots);
+                        },
+                        [&](const auto& node) {
+                          if constexpr (requires { node.inner_slots; })
+                            slots.insert(node.inner_slots.begin(), node.inner_slots.end());
+                        }},
+             plan.operation);
+  if (const PlanPtr* input = find_streamed_input(plan)) collect_streamed_slots(**input, slots);
 }
 
 // Copying a row between threads costs about as much as scanning it.
@@ -256,7 +304,9 @@ void parallelize_input(PlanPtr& input, const std::vector<Slot>& slots) {
   }
   PlanNode node = *input;
   if (PlanPtr* streamed_input = find_streamed_input(node)) {
-    parallelize_input(*streamed_input, list_streamed_slots(**streamed_input));
+    SlotSet streamed_slots;
+    collect_streamed_slots(**streamed_input, streamed_slots);
+    parallelize_input(*streamed_input, {streamed_slots.begin(), streamed_slots.end()});
     input = std::make_shared<const PlanNode>(std::move(node));
   }
 }
@@ -315,13 +365,14 @@ void parallelize_search(PlanPtr& root, const std::vector<Slot>& slots) {
         *root, SortNode{.input = make_node_like(*root, std::move(*gather)), .kept_slots = slots});
 }
 
-const ScanNode& find_divided_scan(const PlanNode& plan) {
+std::vector<DividedScan> list_divided_scans(const PlanNode& plan) {
   const PlanNode* node = &plan;
   if (const auto* sort = std::get_if<SortNode>(&node->operation)) node = sort->input.get();
   if (const auto* aggregate = std::get_if<AggregateNode>(&node->operation))
     node = aggregate->input.get();
-  while (const PlanPtr* input = find_streamed_input(*node)) node = input->get();
-  return std::get<ScanNode>(node->operation);
+  std::vector<DividedScan> scans;
+  HOLDFAST_CHECK(try_append_divided_scans(*node, {}, scans));
+  return scans;
 }
 
 }  // namespace holdfast::sql

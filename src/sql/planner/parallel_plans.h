@@ -22,7 +22,14 @@ void parallelize_aggregate(AggregateNode& node, double group_count);
 // For the root of a query that returns few of the rows that it reads.
 void parallelize_search(PlanPtr& root, const std::vector<Slot>& slots);
 
-// `plan` is the input of a GatherNode.
-const ScanNode& find_divided_scan(const PlanNode& plan);
+// A scan that drives the input of a GatherNode.
+struct DividedScan {
+  const ScanNode* node = nullptr;
+  std::vector<std::pair<const AppendNode*, std::size_t>> append_inputs;  // They lead to `node`.
+  ExpressionList one_time_conditions;                                    // Of the nodes above it.
+};
+
+// `plan` is the input of a GatherNode. The result is in the order of the rows.
+std::vector<DividedScan> list_divided_scans(const PlanNode& plan);
 
 }  // namespace holdfast::sql

@@ -194,8 +194,9 @@ struct HashJoinNode {
   // `inner` filters a CTE that locks rows or is volatile. A probe reads a row of it only after the
   // matches that are already buffered, so the effects are those of a nested loop.
   bool is_lazy = false;
-  bool keeps_order = false;  // Also after a spill, which then needs a sort.
-  bool reads_ahead = false;  // All rows are read without a pause, and have no side effects.
+  bool keeps_order = false;          // Also after a spill, which then needs a sort.
+  bool reads_ahead = false;          // All rows are read without a pause, and have no side effects.
+  bool has_many_outer_rows = false;  // By the estimate. The table may be built before the first.
 };
 
 enum class AggregatePhase : std::uint8_t {
@@ -217,7 +218,7 @@ struct AggregateNode {
   bool is_input_grouped = false;
   std::vector<Slot> input_slots;  // Those that `dependent_values` and `calls` read.
   AggregatePhase phase = AggregatePhase::kComplete;
-  bool reads_ahead = false;  // Neither the input nor a call has a side effect.
+  bool reads_batches = false;  // The input is large, and neither it nor a call has a side effect.
 };
 
 struct SortKey {

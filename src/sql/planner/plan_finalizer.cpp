@@ -284,18 +284,25 @@ class Finalizer {
            !has_outer_reads(start);
   }
 
+  [[nodiscard]] bool is_worth_batches(const PlanNode& input) const {
+    constexpr double kMinRowCount = 1000;
+    return state_.statistics != nullptr && input.estimated_rows >= kMinRowCount;
+  }
+
   [[gnu::noinline]] void optimize_node(PlanNode& node, Position start) const {
     if (const auto* distinct = std::get_if<DistinctNode>(&node.operation);
         distinct != nullptr && distinct->may_aggregate)
       node.operation = make_equivalent_aggregate(*distinct);
     if (auto* aggregate = std::get_if<AggregateNode>(&node.operation)) {
-      aggregate->reads_ahead = !has_effects_;
+      aggregate->reads_batches =
+          !has_effects_ && !has_lock_rows_node_ && is_worth_batches(*aggregate->input);
       if (drains_input(node, is_drained_) && can_parallelize(start))
         parallelize_aggregate(*aggregate, node.estimated_rows);
     } else if (auto* sort = std::get_if<SortNode>(&node.operation)) {
       if (can_parallelize(start)) parallelize_sort(*sort);
     } else if (auto* join = std::get_if<HashJoinNode>(&node.operation)) {
       if (join->is_lazy || join->unbuffered_probe_count > 0) return;
+      join->has_many_outer_rows = is_worth_batches(*join->outer);
       join->reads_ahead = is_drained_ && !has_effects_ && !has_lock_rows_node_;
       if (!can_parallelize(start)) return;
       SlotSet slots(join->inner_slots.begin(), join->inner_slots.end());

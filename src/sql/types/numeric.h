@@ -62,11 +62,69 @@ std::int64_t convert_numeric_to_integer(const Value& value, TypeId type);
 double convert_numeric_to_float(const Value& value, TypeId type = TypeId::kFloat8);
 Value convert_float_to_numeric(double number, TypeId type = TypeId::kFloat8);
 
-int compare_numerics(const Value& left, const Value& right);
+namespace numeric_detail {
+
+int compare_general(const Value& left, const Value& right);
+Value add_general(const Value& left, const Value& right);
+Value subtract_general(const Value& left, const Value& right);
+Value multiply_general(const Value& left, const Value& right);
+
+inline bool are_small(const Value& left, const Value& right) {
+  return left.get_kind() == Value::Kind::kSmallNumeric && right.get_kind() == left.get_kind();
+}
+
+// Gives `first` and `second` the two values at their larger scale, if both fit.
+[[gnu::always_inline]] inline bool try_align_scales(const Value& left, const Value& right,
+                                                    SmallNumeric& first, SmallNumeric& second) {
+  if (!are_small(left, right)) return false;
+  first = left.get_small_numeric();
+  second = right.get_small_numeric();
+  const auto try_raise_scale = [](SmallNumeric& number, std::int32_t scale) {
+    for (; number.scale < scale; ++number.scale) {
+      if (__builtin_mul_overflow(number.coefficient, 10, &number.coefficient)) return false;
+    }
+    return true;
+  };
+  return try_raise_scale(first, second.scale) && try_raise_scale(second, first.scale);
+}
+
+}  // namespace numeric_detail
+
+inline int compare_numerics(const Value& left, const Value& right) {
+  SmallNumeric first;
+  SmallNumeric second;
+  if (!numeric_detail::try_align_scales(left, right, first, second))
+    return numeric_detail::compare_general(left, right);
+  return static_cast<int>(first.coefficient > second.coefficient) -
+         static_cast<int>(first.coefficient < second.coefficient);
+}
+inline Value add_numerics(const Value& left, const Value& right) {
+  SmallNumeric first;
+  SmallNumeric second;
+  if (!numeric_detail::try_align_scales(left, right, first, second) ||
+      __builtin_add_overflow(first.coefficient, second.coefficient, &first.coefficient))
+    return numeric_detail::add_general(left, right);
+  return Value::from_small_numeric(first);
+}
+inline Value subtract_numerics(const Value& left, const Value& right) {
+  SmallNumeric first;
+  SmallNumeric second;
+  if (!numeric_detail::try_align_scales(left, right, first, second) ||
+      __builtin_sub_overflow(first.coefficient, second.coefficient, &first.coefficient))
+    return numeric_detail::subtract_general(left, right);
+  return Value::from_small_numeric(first);
+}
+inline Value multiply_numerics(const Value& left, const Value& right) {
+  if (!numeric_detail::are_small(left, right)) return numeric_detail::multiply_general(left, right);
+  SmallNumeric product = left.get_small_numeric();
+  product.scale += right.get_small_numeric().scale;
+  if (product.scale > SmallNumeric::kMaxScale ||
+      __builtin_mul_overflow(product.coefficient, right.get_small_numeric().coefficient,
+                             &product.coefficient))
+    return numeric_detail::multiply_general(left, right);
+  return Value::from_small_numeric(product);
+}
 Value negate_numeric(const Value& value);
-Value add_numerics(const Value& left, const Value& right);
-Value subtract_numerics(const Value& left, const Value& right);
-Value multiply_numerics(const Value& left, const Value& right);
 Value divide_numerics(const Value& dividend, const Value& divisor);
 Value divide_numerics_to_scale(const Value& dividend, const Value& divisor, int scale,
                                RoundingMode mode);

@@ -131,7 +131,7 @@ BigInteger rescale_coefficient(const BigDecimal& number, int scale, RoundingMode
   return divide_rounded(number.coefficient, get_big_power_of_ten(number.scale - scale), mode);
 }
 
-int compare_numerics(const Value& left, const Value& right) {
+int numeric_detail::compare_general(const Value& left, const Value& right) {
   if (!are_finite(left, right)) {
     return static_cast<int>(classify_numeric(left)) - static_cast<int>(classify_numeric(right));
   }
@@ -153,26 +153,17 @@ int compare_numerics(const Value& left, const Value& right) {
 
 Value negate_numeric(const Value& value) { return subtract_numerics(make_numeric(0), value); }
 
-Value add_numerics(const Value& left, const Value& right) {
-  // The values of a column usually have one scale, so this is the loop of sum() and avg().
-  if (left.get_kind() == Value::Kind::kSmallNumeric && right.get_kind() == left.get_kind()) {
-    SmallNumeric sum = left.get_small_numeric();
-    const SmallNumeric addend = right.get_small_numeric();
-    if (sum.scale == addend.scale &&
-        !__builtin_add_overflow(sum.coefficient, addend.coefficient, &sum.coefficient)) {
-      return Value::from_small_numeric(sum);
-    }
-  }
+Value numeric_detail::add_general(const Value& left, const Value& right) {
   if (!are_finite(left, right)) return combine_special(left, right, std::plus());
   return combine_at_common_scale(left, right, std::plus());
 }
 
-Value subtract_numerics(const Value& left, const Value& right) {
+Value numeric_detail::subtract_general(const Value& left, const Value& right) {
   if (!are_finite(left, right)) return combine_special(left, right, std::minus());
   return combine_at_common_scale(left, right, std::minus());
 }
 
-Value multiply_numerics(const Value& left, const Value& right) {
+Value numeric_detail::multiply_general(const Value& left, const Value& right) {
   if (!are_finite(left, right)) return combine_special(left, right, std::multiplies());
   const int left_scale = get_numeric_scale(left);
   const int right_scale = get_numeric_scale(right);

@@ -26,7 +26,6 @@ constexpr std::uint8_t kLongStringTag = kNullTag + 2;  // Size.
 constexpr std::uint8_t kIntervalTag = kNullTag + 3;    // Microseconds, days, months.
 constexpr std::uint8_t kListTag = kNullTag + 4;  // Type count, types, a record's names, count.
 constexpr std::uint8_t kZeroBasedArrayTag = kNullTag + 5;  // As for kListTag.
-constexpr std::uint8_t kSmallNumericTag = kNullTag + 8;    // Plus the scale. Coefficient.
 
 void append_tag(std::string& output, std::size_t tag) { output.push_back(static_cast<char>(tag)); }
 
@@ -40,13 +39,6 @@ void append_integer(std::string& output, std::int64_t number) {
   const std::size_t size = std::bit_width(magnitude) / 8 + 1;
   append_tag(output, kIntegerTag + size - 1);
   output.append(reinterpret_cast<const char*>(&number), size);
-}
-
-[[gnu::always_inline]] inline std::int64_t read_integer(std::string_view& input) {
-  const auto tag = static_cast<std::uint8_t>(input.front());
-  const std::string_view bytes = input.substr(1, tag < kShortStringTag ? 0 : get_payload_size(tag));
-  input.remove_prefix(bytes.size() + 1);
-  return bytes.empty() ? tag : decode_integer(bytes);
 }
 
 std::string_view read_long_string(std::string_view& input) {
@@ -81,8 +73,7 @@ Value read_other_value(std::string_view& input) {
     case kZeroBasedArrayTag:
       return read_list(input, tag == kZeroBasedArrayTag);
     default:
-      HOLDFAST_CHECK(tag >= kSmallNumericTag && tag <= kSmallNumericTag + SmallNumeric::kMaxScale);
-      return Value::from_small_numeric({read_integer(input), tag - kSmallNumericTag});
+      HOLDFAST_UNREACHABLE();
   }
 }
 

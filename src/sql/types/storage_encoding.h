@@ -20,6 +20,8 @@ namespace storage_detail {
 inline constexpr std::uint8_t kShortStringTag = 0x80;  // Plus the size, from 0 to 63.
 inline constexpr std::uint8_t kIntegerTag = 0xC0;      // Plus the little-endian byte count minus 1.
 inline constexpr std::uint8_t kNullTag = 0xC8;
+// Plus the scale. The coefficient follows as a stored integer.
+inline constexpr std::uint8_t kSmallNumericTag = kNullTag + 8;
 
 void append_general_value(std::string& output, const Value& value);
 // These two return the rest of `input`.
@@ -31,13 +33,26 @@ inline std::size_t get_payload_size(std::uint8_t tag) {
   return tag < kIntegerTag ? tag - kShortStringTag : tag - kIntegerTag + 1;
 }
 
-inline std::int64_t decode_integer(std::string_view bytes) {
-  std::int64_t number =
-      static_cast<std::int8_t>(bytes.back());  // NOLINT(bugprone-signed-char-misuse)
-  for (std::size_t index = bytes.size() - 1; index-- > 0;) {
-    number = number << 8 | static_cast<std::uint8_t>(bytes[index]);
+inline bool is_small_numeric_tag(std::uint8_t tag) {
+  return tag >= kSmallNumericTag && tag <= kSmallNumericTag + SmallNumeric::kMaxScale;
+}
+
+// Removes a stored integer from the front of `input`.
+[[gnu::always_inline]] inline std::int64_t read_integer(std::string_view& input) {
+  const auto tag = static_cast<std::uint8_t>(input.front());
+  input.remove_prefix(1);
+  if (tag < kShortStringTag) return tag;
+  const std::size_t size = tag - kIntegerTag + 1;
+  std::uint64_t bits = 0;
+  if (input.size() >= sizeof(bits)) {
+    std::memcpy(&bits, input.data(), sizeof(bits));
+  } else {
+    for (std::size_t index = size; index-- > 0;)
+      bits = bits << 8 | static_cast<std::uint8_t>(input[index]);
   }
-  return number;
+  input.remove_prefix(size);
+  const std::size_t shift = 64 - 8 * size;
+  return static_cast<std::int64_t>(bits << shift) >> shift;
 }
 
 }  // namespace storage_detail
@@ -57,14 +72,16 @@ inline void append_stored_value(std::string& output, const Value& value) {
   if (tag < storage_detail::kShortStringTag) {
     input.remove_prefix(1);
     value.assign_integer(tag);
-  } else if (tag < storage_detail::kNullTag) {
+  } else if (tag < storage_detail::kIntegerTag) {
     const std::string_view payload(input.data() + 1, storage_detail::get_payload_size(tag));
     input.remove_prefix(payload.size() + 1);
-    if (tag < storage_detail::kIntegerTag) {
-      value.assign_string(payload);
-    } else {
-      value.assign_integer(storage_detail::decode_integer(payload));
-    }
+    value.assign_string(payload);
+  } else if (tag < storage_detail::kNullTag) {
+    value.assign_integer(storage_detail::read_integer(input));
+  } else if (storage_detail::is_small_numeric_tag(tag)) {
+    input.remove_prefix(1);
+    value = Value::from_small_numeric(
+        {storage_detail::read_integer(input), tag - storage_detail::kSmallNumericTag});
   } else if (tag == storage_detail::kNullTag) {
     input.remove_prefix(1);
     value.assign_null();
@@ -80,6 +97,8 @@ inline Value read_stored_value(std::string_view& input) {
 }
 
 [[gnu::always_inline]] inline void skip_stored_value(std::string_view& input) {
+  if (storage_detail::is_small_numeric_tag(static_cast<std::uint8_t>(input.front())))
+    input.remove_prefix(1);
   const auto tag = static_cast<std::uint8_t>(input.front());
   if (tag < storage_detail::kShortStringTag || tag == storage_detail::kNullTag) {
     input.remove_prefix(1);

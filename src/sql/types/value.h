@@ -92,11 +92,19 @@ class Value {
   static Value from_bool(bool value) { return from_integer(value ? 1 : 0); }
   static Value from_integer(std::int64_t value) {
     Value result;
-    result.set_integer(value);
+    result.set_words<Kind::kInteger>(value);
     return result;
   }
-  static Value from_float(double value) { return {Kind::kFloat, value}; }
-  static Value from_small_numeric(SmallNumeric value) { return {Kind::kSmallNumeric, value}; }
+  static Value from_float(double value) {
+    Value result;
+    result.set_words<Kind::kFloat>(std::bit_cast<std::int64_t>(value));
+    return result;
+  }
+  static Value from_small_numeric(SmallNumeric value) {
+    Value result;
+    result.set_words<Kind::kSmallNumeric>(value.coefficient, value.scale);
+    return result;
+  }
   static Value from_interval(Interval value) { return {Kind::kInterval, value}; }
   static Value from_string(std::string_view bytes) {
     if (bytes.size() > kInlineCapacity) return from_long_string(bytes);
@@ -149,6 +157,12 @@ class Value {
   [[nodiscard]] bool is_copy_of(const Value& other) const {
     return std::memcmp(&data_, &other.data_, sizeof(data_)) == 0;
   }
+  // Agrees with is_copy_of(). The high bits are the best mixed.
+  [[nodiscard]] std::uint64_t hash_representation(std::uint64_t seed) const {
+    const auto words = std::bit_cast<std::array<std::uint64_t, 3>>(data_);
+    return (std::rotl(seed, 27) + words[0] + std::rotl(words[1], 19) + words[2]) *
+           0x9E3779B97F4A7C15;
+  }
   // Returns whether another Value has the same payload. Precondition: get_heap_size() > 0.
   [[nodiscard]] bool is_shared() const;
 
@@ -160,7 +174,7 @@ class Value {
   // Equivalent to assigning from_integer or from_string, without a temporary.
   [[gnu::always_inline]] void assign_integer(std::int64_t value) {
     release_payload();
-    set_integer(value);
+    set_words<Kind::kInteger>(value);
   }
   // Precondition: `bytes` does not point into this value.
   [[gnu::always_inline]] void assign_string(std::string_view bytes) {
@@ -204,16 +218,18 @@ class Value {
   [[nodiscard]] bool is_on_heap() const { return data_.kind >= Kind::kHeapString; }
   // Writes 16 and 8 bytes, as a copy reads them. Narrower stores would not be forwarded to those
   // loads, which then stall.
-  void set_integer(std::int64_t value) {
+  template <Kind kKind>
+  void set_words(std::int64_t first, std::int64_t second = 0) {
     using WordPair = std::int64_t __attribute__((vector_size(16)));
-    const WordPair head = {value, 0};
+    const WordPair head = {first, second};
     constexpr auto kTail = std::bit_cast<std::array<std::int64_t, 3>>(
-        Data{.bytes = {}, .inline_size = 0, .kind = Kind::kInteger})[2];
+        Data{.bytes = {}, .inline_size = 0, .kind = kKind})[2];
     auto* bytes = reinterpret_cast<char*>(&data_);
     std::memcpy(bytes, &head, sizeof(head));
     std::memcpy(bytes + sizeof(head), &kTail, sizeof(kTail));
   }
   [[gnu::always_inline]] void set_inline_string(std::string_view bytes) {
+    data_ = {};  // For is_copy_of().
     copy_short_bytes(bytes, data_.bytes.data());
     data_.inline_size = static_cast<std::uint8_t>(bytes.size());
     data_.kind = Kind::kInlineString;
