@@ -163,7 +163,7 @@ def start_postgres_shard(stack: ExitStack, arguments: Arguments, index: int) -> 
         check=True,
         stdout=subprocess.DEVNULL,
     )
-    stack.callback(subprocess.run, [script, "stop", directory / "pair"], check=True)
+    stack.callback(subprocess.check_call, [script, "stop", directory / "pair"])
     uri = f"postgresql://postgres@127.0.0.1:{port}/postgres"
     load_workload(uri, arguments.services * arguments.pairs, is_distributed=False)
     with psycopg.connect(uri, autocommit=True) as connection:
