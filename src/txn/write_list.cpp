@@ -45,7 +45,6 @@ void WriteList::start_next_part() {
              .strong_table_release_count = header_.strong_table_release_count};
   if (command_number_ < applied_write_ids_.size())
     header_.continued_write_id = applied_write_ids_[command_number_];
-  applied_write_ids_.clear();
   earlier_command_count_ += command_number_;
   next_command_number_ -= std::exchange(command_number_, 0);
   clear_operations();
@@ -53,6 +52,7 @@ void WriteList::start_next_part() {
 
 void WriteList::clear_operations() {
   operations_.clear();
+  applied_write_ids_.clear();
   bytes_.clear();
   buckets_ = {};
   predecessors_.clear();

@@ -258,6 +258,18 @@ TEST_F(LongListTest, ReleasesTheRowsThatOnlyTheFirstRunLocked) {
   EXPECT_EQ(first_session.wait_for_result(), "C:UPDATE 1000|Z:T");
 }
 
+TEST_F(LongListTest, ReusesTheListOfAPartThatADuplicateRefused) {
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(first_session.run_query("INSERT INTO legs SELECT generate_series(5000, 2000, -1)"),
+              "E:23505|Z:E");
+    run_commands(first_session, "ROLLBACK AND CHAIN");
+    EXPECT_EQ(first_session.run_query("INSERT INTO legs SELECT generate_series(2100, 0, -1)"),
+              "E:23505|Z:E");
+    run_commands(first_session, "ROLLBACK AND CHAIN");
+  }
+  EXPECT_EQ(first_session.run_query("SELECT count(*) FROM legs"), "T:count|D:2000|C:SELECT 1|Z:T");
+}
+
 TEST_F(LongListTest, LeavesNoGapInASequenceIfAbandoned) {
   run_commands(first_session,
                "UPDATE legs SET fare = CASE WHEN id < 1990 THEN 1 ELSE length(set_config('a.b', "
