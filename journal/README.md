@@ -66,6 +66,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Session workers around one write thread](session-workers.md)
 - [What the write thread paid for talking to other threads](write-thread-hand-offs.md)
 - [Connections to workers, and who polls](worker-connections.md)
+- [The CPU time of a short statement](statement-cost.md)
 - [Leaf latches, or optimistic reads](leaf-latches.md)
 - [A statement as the unit of execution and restart](commands.md)
 - [How a statement waits](suspending-statements.md)

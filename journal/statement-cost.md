@@ -1,0 +1,97 @@
+# The CPU time of a short statement
+
+## Problem
+
+[Worker connections](worker-connections.md) and [write lists](write-lists.md) moved work between threads, and removed none. A statement of the booking mix
+cost the servers 50 to 60 µs, against an estimated floor of 19. An earlier loss of about 11% had never been isolated.
+
+## Method
+
+Costs are µs of CPU time for a statement, and rates are thousand statements/s. Builds had no profile guidance. No run had an error or a wrong answer.
+
+- *Paired* runs put two clusters, without polling, on the same cores of a busy machine at the same time. Both then suffer the same noise, and two
+  copies of one program differ by about 2%. Such cores are never idle, so these runs say nothing about wake-ups or balance.
+- *Quiet* runs had a 32-core virtual machine to themselves, for 2 or 3 s each. Its host had other tenants, and one setting varied by up to 30%.
+
+## Where the time goes
+
+| quiet, 8 cores, 512 sessions, no polling, 104,000 statements/s | cost | of which |
+|---|---|---|
+| Workers | 23.2 | Executor 37%, kernel 13%, session encoding 6%, plan lookup with its assumptions 6%, binding 4% |
+| Gateways | 17.3 | About 80% kernel, most of it the application's socket |
+| Write thread, with the disk threads | 5.2, 1.1 | Write lists 40%, kernel 26%, sealing frames 7% |
+| Standby; spare | 6.5; 3.6 | |
+
+The shares are from busy machines. No function of a worker has over 5%. Its hottest instructions are loads, and a load from an unused page takes 450 ns here,
+half of it for the address translation. Huge pages in the guest do not avoid that.
+
+## Prefetches that did nothing
+
+Fields of the session still missed the cache, although a prefetcher loads each session two requests ahead. There were two causes.
+
+1. The prefetcher had one queue, but the [scheduler](task-classes.md) lets requests of open transactions overtake the others. So it loaded sessions that were not next.
+2. The processor drops prefetches once about 20 are outstanding. A session has 58 cache lines, and the slots of ten leaves have 210.
+
+| ns to issue, and then to read all lines in a dependent chain | no prefetch | prefetches | plain loads |
+|---|---|---|---|
+| 16 lines | 31; 1,232 | 236; 71 | 474; 68 |
+| 32 lines | 40; 2,008 | 262; 516 | 499; 107 |
+| 64 lines | 78; 4,990 | 269; 1,682 | 618; 193 |
+
+## Changes
+
+| paired, 512 Unix sessions: workers' cost | before | after | result |
+|---|---|---|---|
+| The allocator trims its thread caches after 8 MiB instead of 64 KiB, and caches larger blocks | 21.2, 22.5 | 20.8, 21.6 | The first part is kept, with 4 MiB |
+| That; a prefetch queue for each class; the requests of one poll are looked up together | 23.8, 22.6 | 23.0, 20.7 | Kept |
+| A session is prefetched in parts during the previous request; loads for a batch of leaves; a prefetch in the range estimate | 22.6, 23.2 | 21.9, 23.1 | Kept, but within the noise. Searching leaves fell from 1.7 to under 1.5. |
+| The program's code on huge pages, by a preloaded library | 24.6, 23.6, 25.0 | 25.2, 23.9, 25.6 | Not built |
+| Reno instead of BBR, likewise; the gateways' cost over TCP | 20.9, 21.8 | 20.7, 21.2 | Not built |
+
+The later program of the second and third row also had unrelated changes. Signing a commit notice took 0.17 µs of the write thread, mostly to create
+an HMAC context, which is now reused; the paired runs do not resolve that.
+
+Computing the mask of a session's changed parts still takes 0.4 µs, so its 28 flags still miss the cache. The likely cause is that nothing
+prefetches a session whose request resumes after a write list.
+
+### Waking the application
+
+With pgbench and one-row reads, a third of a gateway's time was the interrupt that wakes the application's core: 7 of 24 µs. A client thread handles one reply and
+sleeps before its next one is written. The gateway now orders the writes of one loop iteration by their reader. On loopback it knows that from
+the core that processed the request (`SO_INCOMING_CPU`), and on a Unix socket from the process id.
+
+| quiet, pgbench with 12 threads | unordered | ordered |
+|---|---|---|
+| 2 cores, 256 clients: gateway's cost divided by the primary's | 0.92, 0.89, 0.90 | 0.79, 0.84, 0.84 |
+| The same: rate | 26.3, 26.4, 27.3 | 26.0, 28.9, 21.0 |
+| 8 cores, 384 clients, beside three idle clusters: rate | 59.1, 60.1, 60.7 | 59.6, 64.2, 49.9 |
+
+So it saves about 2 µs where one gateway thread has large batches, and no gain in the rate is proven. In both slow runs, every thread's cost was higher.
+
+## The number of workers
+
+| quiet | workers | rate |
+|---|---|---|
+| 8 cores for all servers, pgbench, beside three idle clusters | 3 | 59.6, 64.2, 49.9 |
+| | 4 | 56.4, 48.2, 56.6 |
+| | 4, no polling | 52.7, 52.0, 49.4 |
+| 32 cores, 2,048 Unix sessions | 8, on another machine | 283, 247 |
+| | 12 | 289, 331, 281 |
+| | 12, with 6 gateway threads instead of 10 | 289, 292, 325 |
+| | That, without polling | 272, 268, 293 |
+| | 16, with 8 gateway threads | 301, 258, 285 |
+
+A node on [its own 8 cores](separate-machines.md#with-worker-connections) needed 6.
+
+## What limits each target
+
+- **2,048 sessions on 32 cores.** With 12 workers, the write thread is 97 to 100% busy at 3.0 to 3.5 µs, and the followers' at 2.5 to 2.9 are next. 400,000 needs 2.5 on all three.
+  No single step is over 0.3 µs; locks together are 0.7. The next design is a thread for locks, on the followers too.
+- **8 cores.** Threads that block used only 4.7 to 6.2 of the cores, while on average about two waited for one. Fixing threads to cores gained nothing, and halved the rate
+  with 32 clients. Shorter scheduler slices were tried only on a busy machine, without a result.
+- **2 cores.** Paired with release 13ff551, the servers' total was 58.2, 63.7, 54.4 against 59.2, 55.7, 49.6. The primary's cost is about the same. The gateway
+  needs 1 to 3 more, with its [connection journal](gateway-supervisor.md), and the threads beside the event loops 2 more, with the [heartbeats](heartbeats.md).
+- **TLS.** With 4,000 connections, OpenSSL takes 7 of a gateway's 31 µs. Trivial accessors such as `EVP_CIPHER_CTX_get_iv_length` take up to 0.5 µs,
+  so most of it is cache misses in each connection's objects. Those are opaque, and cannot be prefetched. It needs a library with a smaller connection state.
+- **Few clients.** A read passes between threads eight times, and twice in PostgreSQL. With one client, a statement of the mix took 256 µs and 7.5 TCP segments; with 32 clients, 4.3
+  segments; with 512, 2.4, of which 2 are the application's.
