@@ -120,7 +120,7 @@ def measure_publisher(server: Server, arguments: argparse.Namespace) -> None:
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     print(f"  a late subscriber reads that run in {time.perf_counter() - start_time:.2f} s")
     slots = "pg_replication_slots WHERE slot_type = 'logical'"
-    wait_until(lambda: server.fetch_value(f"SELECT NOT bool_or(active) FROM {slots}"))
+    wait_until(lambda: bool(server.fetch_value(f"SELECT NOT bool_or(active) FROM {slots}")))
     server.run_statements(
         f"SELECT pg_drop_replication_slot(slot_name) FROM {slots}", "DROP PUBLICATION feed"
     )
@@ -136,9 +136,9 @@ def measure_subscribers(
         ready_query = f"{last_ticket} WHERE 'r' = ALL (SELECT srsubstate FROM pg_subscription_rel)"
         start_time = time.perf_counter()
         target.run_statements(statement)
-        wait_until(lambda: target.fetch_value(ready_query) == expected_id, TIMEOUT_S)
+        wait_until(lambda: bool(target.fetch_value(ready_query) == expected_id), TIMEOUT_S)
         print(f"{target.name} {label} in {time.perf_counter() - start_time:.2f} s", flush=True)
-        wait_until(lambda: target.run_statements(SUMMARY_QUERY).answer == expected_summary)
+        wait_until(lambda: bool(target.run_statements(SUMMARY_QUERY).answer == expected_summary))
 
     source.run_statements(f"CREATE PUBLICATION feed FOR TABLE {TABLES}")
     for name, target in targets.items():

@@ -180,6 +180,10 @@ def test_unsupported_statements_are_refused(database):
         "ALTER TABLE seats ALTER service_id TYPE int USING -service_id": "changing the shard key",
         "SELECT FROM seats, stations WHERE service_id = 1 FOR SHARE": "rows of a copied table",
         "SELECT txid_current()": "txid_current",
+        "CREATE PUBLICATION feed FOR ALL TABLES": "PUBLICATION",
+        "CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p WITH (connect = false)": "SUBSCRIPTION",
+        "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')": "replication slot",
+        "SELECT pg_export_snapshot()": "pg_export_snapshot",
         "SELECT (SELECT count(*) FROM pg_locks)": "pg_locks",
         "SELECT last_value FROM pg_sequences": "last_value",
         "INSERT INTO stations VALUES ('A'); ALTER TABLE stations ADD id serial": "volatile values",
@@ -189,6 +193,8 @@ def test_unsupported_statements_are_refused(database):
         for statement, message in messages_by_statement.items():
             with pytest.raises(errors.FeatureNotSupported, match=message):
                 connection.execute(statement)
+    with pytest.raises(psycopg.OperationalError, match="replication connection"):
+        database.open_connection(replication="database")
     assert sum(database.query_each_pair("SELECT count(*) FROM seats")) == SEAT_COUNT
 
 
