@@ -82,6 +82,8 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Statistics without ANALYZE](planner-statistics.md)
 - [Spilling, and cursors that have spilled](spilling.md)
 - [Parallel scans and batches](parallel-scans.md)
+- [Column batches](column-batches.md)
+- [Cliffs that new workloads showed](fresh-workloads.md)
 - [Statement and plan caches](plan-cache.md)
 - [Value representation](value-representation.md)
 - [The catalog is entries of an ordinary tree](catalog-as-rows.md)
