@@ -18,11 +18,13 @@ from networked_cluster import GATEWAYS, run_networked_cluster
 from holdfast_tools.benchmark_cluster import run_benchmark, start_cluster
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, find_serving_process, wait_until
 from holdfast_tools.peak_faults import (
+    ETCD_FAULT_KINDS,
     FAULT_KINDS,
     FaultInjector,
     FaultRecord,
     Timeline,
     describe_fault,
+    inject_etcd_fault,
     measure_disk_bandwidth,
     measure_link_bandwidth,
 )
@@ -50,6 +52,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--duration-s", type=int, default=60, help="length of the measurement")
     add("--warmup-s", type=int, help="by default two lifetimes of a booking")
     add("--fault", choices=FAULT_KINDS, nargs="+", default=[], help="evenly spaced, in this order")
+    add("--etcd", choices=ETCD_FAULT_KINDS, help="its state during the load; needs --fault cut")
     add("--spares", type=int, choices=[0, 1], default=1, help="nodes besides the two members")
     add("--primary-alone", action="store_true", help="kill the followers after loading")
     add("--archive", action="store_true", help="archive to a directory, and time a restore")
@@ -75,6 +78,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--fault join empties the spare, and so needs --spares 1")
     if arguments.primary_alone and (arguments.booking_end == "commit" or arguments.fault):
         parser.error("--primary-alone needs --booking-end rollback, and excludes --fault")
+    if arguments.etcd and "cut" not in arguments.fault:
+        parser.error("--etcd needs --fault cut")
     if arguments.archive and "cut" in arguments.fault:
         parser.error("--archive excludes --fault cut")
     if not 1 <= arguments.rate_fraction * PEAK_STATEMENTS_PER_SECOND <= 100_000_000:
@@ -274,6 +279,8 @@ def run_peak(arguments: argparse.Namespace, cluster: Cluster) -> bool:
     if "join" in arguments.fault:
         bandwidth_limit = min(measure_disk_bandwidth(cluster.directory), measure_link_bandwidth())
 
+    if arguments.etcd:
+        inject_etcd_fault(cluster, arguments.etcd)
     run = PeakRun(arguments, cluster)
     if arguments.primary_alone:
         kill_followers(cluster)

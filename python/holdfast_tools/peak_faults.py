@@ -17,9 +17,12 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any, cast
 
+from networked_cluster import ETCD_MEMBERS, PAIR_NAME
+
 from holdfast_tools.cluster import Cluster, Node, wait_until
 
 FAULT_KINDS = ["kill", "pause", "cut", "join"]
+ETCD_FAULT_KINDS = ["stopped", "empty", "restored"]
 # Without a spare, commits wait for the node's return, and are refused after 5 s.
 OUTAGE_S_BY_SPARE_COUNT = {0: 0.5, 1: 2.0}
 WAITER_COUNT = 8
@@ -83,6 +86,24 @@ def measure_link_bandwidth() -> float:
         while receiver.recv_into(buffer):
             pass
     return (BANDWIDTH_PROBE_MIB << 20) / (time.monotonic() - start_time)
+
+
+def inject_etcd_fault(cluster: Any, kind: str) -> None:
+    """`cluster` is a NetworkedCluster. A restored etcd has missed a change of roles."""
+    paths = [cluster.directory / "data" / name for name in ETCD_MEMBERS]
+    if kind == "restored":
+        with cluster.pause_processes(*ETCD_MEMBERS):
+            for path in paths:
+                shutil.copytree(path, path.with_suffix(".snapshot"))
+        cluster.run_admin_command("switchover", f"--pair={PAIR_NAME}").check_returncode()
+    cluster.kill_processes(*ETCD_MEMBERS)
+    for path in paths:
+        shutil.rmtree(path)
+        if kind == "restored":
+            path.with_suffix(".snapshot").rename(path)
+        elif kind == "stopped":
+            cluster.process_names.remove(path.name)
+    cluster.start_processes()
 
 
 @contextmanager

@@ -178,9 +178,9 @@ def run_sites(arguments: argparse.Namespace, directory: Path) -> bool:
             )
             check = ["psql", "-XAtq", "--set=ON_ERROR_STOP=1", "--file=check.sql", replica.uri]
             rows = subprocess.check_output(check, cwd=WORKLOAD_DIRECTORY, text=True).splitlines()
-        violations = [row for row in rows if not row.endswith("|0")]
-        print(f"check.sql: {len(violations)} of {len(rows)} invariants violated", *violations)
-        return not violations
+    violations = [row for row in rows if not row.endswith("|0")]
+    print(f"check.sql: {len(violations)} of {len(rows)} invariants violated", *violations)
+    return not violations
 
 
 if __name__ == "__main__":
