@@ -7,13 +7,13 @@
 namespace holdfast {
 
 void HandshakeQueue::queue_step(const std::shared_ptr<Step>& step) {
-  (step->is_new_peer ? new_peer_steps_ : steps_).push_back(step);
+  (step->is_new_client ? new_client_steps_ : steps_).push_back(step);
   if (!is_running_) start_next_step();
 }
 
 void HandshakeQueue::start_next_step() {
   std::shared_ptr<Step> step;
-  for (auto* queue : {&steps_, &new_peer_steps_}) {
+  for (auto* queue : {&steps_, &new_client_steps_}) {
     for (; !step && !queue->empty(); queue->pop_front()) step = queue->front().lock();
   }
   is_running_ = step != nullptr;

@@ -19,8 +19,9 @@ class HandshakeQueue {
     std::shared_ptr<TlsStream> stream;
     std::string ciphertext;
     std::function<void()> on_computed;  // Runs on the loop.
-    // The first step of an accepted connection waits for all other steps.
-    bool is_new_peer = false;
+    // The first step of a client's connection waits for all other steps. That of another node does
+    // not, because a takeover or a relay may need it while hundreds of clients connect.
+    bool is_new_client = false;
   };
 
   explicit HandshakeQueue(EventLoop& loop) : loop_(loop) {}
@@ -34,7 +35,7 @@ class HandshakeQueue {
 
   EventLoop& loop_;
   std::deque<std::weak_ptr<Step>> steps_;
-  std::deque<std::weak_ptr<Step>> new_peer_steps_;
+  std::deque<std::weak_ptr<Step>> new_client_steps_;
   bool is_running_ = false;
 };
 

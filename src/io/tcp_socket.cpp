@@ -167,9 +167,9 @@ std::string_view TcpSocket::decrypt_input(std::string_view ciphertext) {
 
 void TcpSocket::start_handshake_step(std::string_view ciphertext) {
   detach_from_loop();
-  handshake_step_ = std::make_shared<HandshakeQueue::Step>(
-      HandshakeQueue::Step{tls_, std::string(ciphertext), [this] { finish_handshake_step(); },
-                           tls_->awaits_client_hello()});
+  handshake_step_ = std::make_shared<HandshakeQueue::Step>(HandshakeQueue::Step{
+      tls_, std::string(ciphertext), [this] { finish_handshake_step(); },
+      tls_->awaits_client_hello() && tls_->get_purpose() != TlsPurpose::kAcceptPeers});
   get_loop().get_handshakes().queue_step(handshake_step_);
 }
 

@@ -65,6 +65,7 @@ class TlsContext {
                                            const std::string& server_ip);
 
   [[nodiscard]] bool is_server() const { return purpose_ >= TlsPurpose::kAcceptClients; }
+  [[nodiscard]] TlsPurpose get_purpose() const { return purpose_; }
   [[nodiscard]] std::optional<CertificateRole> get_own_role() const;
   // The caller owns the result, which keeps its credentials through a reload.
   [[nodiscard]] SSL* create_connection() const;

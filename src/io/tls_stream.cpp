@@ -30,6 +30,7 @@ TlsStream::TlsStream(const TlsContext& context,
                      std::uint64_t bytes_per_key)
     : send_ciphertext_(std::move(send_ciphertext)),
       connection_(context.create_connection(), SSL_free),
+      purpose_(context.get_purpose()),
       bytes_per_key_(bytes_per_key) {
   BIO* bio = BIO_new(get_bio_method());
   HOLDFAST_CHECK(connection_ != nullptr && bio != nullptr);

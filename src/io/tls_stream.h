@@ -36,6 +36,7 @@ class TlsStream {
   // Returns whether the handshake selected a protocol with ALPN.
   [[nodiscard]] bool has_application_protocol() const;
   [[nodiscard]] bool awaits_client_hello() const;
+  [[nodiscard]] TlsPurpose get_purpose() const { return purpose_; }
 
   // Advances the handshake, and returns the plaintext of all records that are now complete. The
   // result is valid until the thread's next call on any stream.
@@ -72,6 +73,7 @@ class TlsStream {
 
   std::function<void(std::string_view)> send_ciphertext_;
   std::unique_ptr<SSL, void (*)(SSL*)> connection_;
+  TlsPurpose purpose_;
   std::uint64_t bytes_per_key_;
   std::uint64_t bytes_with_current_key_ = 0;
   State state_ = State::kHandshake;
