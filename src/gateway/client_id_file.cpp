@@ -5,16 +5,37 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
+#include <chrono>
+#include <csignal>
+#include <thread>
+
 namespace holdfast {
 namespace {
 
 // A gateway may start beside draining ones with the same options.
 constexpr int kFileCount = 4;
 
+constexpr std::chrono::seconds kMaxExitWaitTime{1};
+
+// The first entry of a file has no pair, and the process id of the supervisor as its client id.
 struct ClientEntry {
   PairId pair_id;
   ClientId client_id;
 };
+
+// A serving process keeps the lock until it has exited, which is later than its supervisor.
+bool try_lock_file(int descriptor) {
+  const auto deadline = std::chrono::steady_clock::now() + kMaxExitWaitTime;
+  while (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
+    ClientEntry entry{};
+    const bool has_lost_supervisor =
+        pread(descriptor, &entry, sizeof(entry), 0) == sizeof(entry) && entry.pair_id == PairId{} &&
+        kill(static_cast<pid_t>(entry.client_id), 0) != 0 && errno == ESRCH;
+    if (!has_lost_supervisor || std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -27,7 +48,7 @@ ClientIdFile::ClientIdFile(const std::filesystem::path& path_prefix, SharedGatew
     FileDescriptor file(open(path.c_str(),
                              O_RDWR | O_APPEND | O_CLOEXEC | (descriptor_ < 0 ? O_CREAT : 0),
                              S_IRUSR | S_IWUSR));
-    if (flock(file.get_value(), LOCK_EX | LOCK_NB) != 0) continue;
+    if (!try_lock_file(file.get_value())) continue;
     for (ClientEntry entry{}; read(file.get_value(), &entry, sizeof(entry)) == sizeof(entry);)
       ended_clients_.emplace(entry.pair_id, entry.client_id);
     if (descriptor_ >= 0) continue;
@@ -36,6 +57,7 @@ ClientIdFile::ClientIdFile(const std::filesystem::path& path_prefix, SharedGatew
   }
   if (descriptor_ >= 0 && ftruncate(descriptor_, 0) != 0)
     spdlog::debug("cannot empty the file of client ids: error {}", errno);
+  add_client({}, static_cast<ClientId>(getppid()));
 }
 
 void ClientIdFile::add_client(PairId pair_id, ClientId client_id) const {
