@@ -10,6 +10,8 @@ namespace {
 
 // The period of ClientOptions::min_worker_request_rate, and the delay after a failed connection.
 constexpr Duration kRatePeriod = std::chrono::seconds(1);
+// A new primary needs its cores for the backlog of the takeover, rather than for handshakes.
+constexpr Duration kReconnectDelay = std::chrono::milliseconds(250);
 // Beyond this backlog, requests use the main connection, which can send them in fragments.
 constexpr std::size_t kMaxUnsentSize = std::size_t{256} << 10;
 constexpr std::uint32_t kMaxWorkerCount = 4096;
@@ -54,9 +56,10 @@ std::optional<WorkerRouter::WorkerIndex> WorkerRouter::try_send_request(
 void WorkerRouter::finish_request(WorkerIndex index) { --workers_[index]->unanswered_count; }
 
 void WorkerRouter::close_connections() {
-  assignment_.reset();
   workers_.clear();
   workers_.push_back(std::make_unique<Worker>());
+  if (std::exchange(assignment_, std::nullopt))
+    workers_.front()->period_start_time = loop_.get_time() + kReconnectDelay;
 }
 
 std::size_t WorkerRouter::count_ready_connections() const {

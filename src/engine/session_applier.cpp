@@ -211,8 +211,12 @@ void apply_session_content(Session& session, const SessionContent& content, Time
   };
   const auto previous_transaction = get_transaction();
   session.apply_changes(content.state, statement_pool, dictionary);
-  if (get_transaction() != previous_transaction || needs_measurement(session, content.state.size()))
+  if (get_transaction() != previous_transaction ||
+      needs_measurement(session, content.state.size())) {
     session.update_measurements();
+    // A new primary would otherwise parse the settings of every session at once.
+    std::ignore = session.get_settings();
+  }
   session.last_record_time = receive_time;
   session.request_start_time = receive_time - content.elapsed_time;
 }

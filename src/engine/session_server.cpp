@@ -15,6 +15,9 @@ namespace {
 
 // For each worker. A restart maps two stacks, so this many take a quarter of a saturated thread.
 constexpr std::size_t kWaiterCountPerRound = 2;
+// A request adopts its own session, so the others leave most of the time to the takeover's backlog.
+constexpr std::size_t kAdoptionCountPerPause = 512;
+constexpr Duration kAdoptionPauseTime = std::chrono::milliseconds(1);
 
 // Returns whether the session's commit step has nothing left to read, to write or to wait for.
 bool is_commit_finished(const Session& session, const TransactionManager& transactions) {
@@ -72,7 +75,10 @@ void SessionServer::inherit_locks() {
   transactions_.attempts.set_snapshot_pins([&](auto snapshot) {
     return std::optional(transactions_.versions.restore_snapshot(snapshot));
   });
-  for (const Session* session : sessions_.list_sessions()) {
+  const auto is_committing = [](const Session& session) {
+    return session.progress->phase == Phase::kCommit;
+  };
+  for (const Session* session : sessions_.select_sessions(is_committing)) {
     if (transactions_.locks.get_state().find_session(session->id) != nullptr &&
         transactions_.attempts.find_attempt(session->id) == nullptr &&
         is_commit_finished(*session, transactions_)) {
@@ -208,9 +214,10 @@ void SessionServer::resume_sessions() {
   std::vector<std::pair<Ticket, SessionId>> waiters;
   // Each worker fills one element.
   std::vector<absl::btree_set<ClientId>> client_ids(workers_.get_workers().size());
-  for (SessionId session_id{}; Session* session = sessions_.find_next(session_id);
-       scheduler_.yield_if_due()) {
-    session_id = session->id;
+  std::size_t session_count = 0;
+  for (SessionId session_id{}; const auto next_id = sessions_.find_next_id(session_id);) {
+    session_id = *next_id;
+    Session* session = sessions_.find_by_id(session_id);
     const Waiter* waiter = transactions_.locks.get_state().find_waiter(session_id);
     if (waiter != nullptr) waiters.emplace_back(waiter->ticket, session_id);
     workers_.post_to_owner(session_id,
@@ -221,6 +228,10 @@ void SessionServer::resume_sessions() {
                              worker.adopt_session(*session);
                              if (!is_waiter) worker.resume_request(*session);
                            });
+    if (++session_count % kAdoptionCountPerPause == 0) {
+      workers_.wait_for_workers();
+      scheduler_.sleep_for(kAdoptionPauseTime);
+    }
   }
   workers_.wait_for_workers();
   purge_blocker_.reset();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <memory>
 #include <utility>
@@ -51,6 +52,10 @@ class SessionTable {
     return sessions_.find_next_id(get_slot_number(session_id) + 1);
   }
   [[nodiscard]] std::vector<Session*> list_sessions() const;
+  // A takeover waits for this, so it prefetches what `is_selected` should test first: the session's
+  // progress and its reply.
+  [[nodiscard]] std::vector<Session*> select_sessions(
+      absl::FunctionRef<bool(const Session&)> is_selected) const;
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.get_size(); }
 
   [[nodiscard]] const std::vector<std::size_t>& get_counts_by_worker() const {
