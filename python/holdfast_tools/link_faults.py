@@ -94,7 +94,7 @@ def run_faults(arguments: argparse.Namespace, directory: Path) -> bool:
             )
             cluster.network.heal_links()
             commit_count += sum(map(len, runs))
-            print(f"{link} {kind}: {1000 * max(map(max, runs)):.0f} ms", flush=True)
+            print(f"{link} {kind}: {1000 * max(max(run) for run in runs):.0f} ms", flush=True)
             if link.startswith("gateway"):
                 time.sleep(4)  # Until the gateway has left its relay.
         row_count = connections[0].execute("SELECT count(*) FROM sales").fetchone()[0]

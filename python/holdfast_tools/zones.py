@@ -79,7 +79,7 @@ class ZonedFleet:
                 machine.start_gateway(["--threads=2"])
 
     def create_pairs(self) -> None:
-        node_count = len(ZONES) * self.arguments.pairs
+        node_count: int = len(ZONES) * self.arguments.pairs
         wait_until(
             lambda: len(json.loads(self.run_command("pool", "list", "--json"))) == node_count, 120
         )

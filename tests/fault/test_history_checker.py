@@ -54,6 +54,12 @@ def make_statement(kind, duration_s, sqlstate=None):
     return History(statements=[Statement("", kind, 0, duration_s, sqlstate)])
 
 
+def make_lock_wait(lock_name=LIST_A, send_time=-1, release_time=2.1):
+    """The arguments describe another transaction, beside a lock wait of 5 s for LIST_A."""
+    other = Statement("", LOCKING, send_time, send_time, None, lock_name, release_time)
+    return History(statements=[other, Statement("", LOCKING, 0, 5, None, LIST_A, 6)])
+
+
 def make_write_skew(first_key, second_key, first_read):
     return make_history(
         {first_key: (1,), second_key: (2,)},
@@ -160,6 +166,9 @@ CASES = {
         ]
     },
     "stall": ("time bound", make_statement(LOCKING, 2.9), make_statement(LOCKING, 3.1)),
+    "late grant": ("time bound", make_lock_wait(), make_lock_wait(release_time=1.9)),
+    "wait for another lock": ("time bound", make_lock_wait(), make_lock_wait(lock_name=LIST_B)),
+    "wait for a later request": ("time bound", make_lock_wait(), make_lock_wait(send_time=1)),
     "error": (
         "unexpected error",
         make_statement(LOCKING, 0, "40P01"),

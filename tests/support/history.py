@@ -31,6 +31,10 @@ class Statement:
     send_time: float
     receive_time: float
     sqlstate: str | None = None
+    lock_name: object = None  # Equal for the LOCKING statements that can block each other.
+    # When the client sent the statement that ended this one's transaction. If this one ended it,
+    # when it was answered.
+    release_time: float | None = None
 
     @property
     def duration_s(self):

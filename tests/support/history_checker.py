@@ -206,10 +206,29 @@ def get_time_bound_s(kind, allowances):
     return COMMIT_TIMEOUT_S + REFUSAL_DELIVERY_S if kind == StatementKind.COMMIT else None
 
 
+def measure_delay_s(history, statement):
+    """Return the duration without the wait for transactions that requested the same lock earlier.
+
+    That wait spans many statements of their clients, each of which has a bound of its own.
+    """
+    release_times = [
+        other.release_time
+        for other in history.statements
+        if other.release_time is not None
+        and other.lock_name == statement.lock_name
+        and other.send_time < statement.send_time < other.release_time < statement.receive_time
+    ]
+    return statement.receive_time - max(release_times, default=statement.send_time)
+
+
 def find_time_bound_violations(history, allowances):
     for statement in history.statements:
         bound_s = get_time_bound_s(statement.kind, allowances)
-        if bound_s is not None and statement.duration_s > bound_s:
+        if (
+            bound_s is not None
+            and statement.duration_s > bound_s
+            and measure_delay_s(history, statement) > bound_s
+        ):
             yield f"time bound: {statement} took {statement.duration_s:.3f} s, over {bound_s} s"
         if statement.sqlstate == REFUSAL_SQLSTATE and statement.duration_s < COMMIT_TIMEOUT_S:
             yield f"early refusal: {statement} waited only {statement.duration_s:.3f} s"

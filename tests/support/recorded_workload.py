@@ -81,8 +81,9 @@ class RecordedSession:
     def __init__(self, workload):
         self.workload = workload
         self.connection = workload.open_connection()
+        self.locking_statements = []  # Of the open transaction.
 
-    def run_statement(self, kind, text, parameters=None):
+    def run_statement(self, kind, text, parameters=None, lock_name=None):
         """Return the rows. A psycopg.Error is recorded and raised."""
         send_time, sqlstate = time.monotonic(), None
         try:
@@ -92,8 +93,19 @@ class RecordedSession:
             sqlstate = get_sqlstate(error)
             raise
         finally:
-            statement = Statement(text, kind, send_time, time.monotonic(), sqlstate)
+            statement = Statement(text, kind, send_time, time.monotonic(), sqlstate, lock_name)
             self.workload.history.statements.append(statement)
+            self.record_release(statement)
+
+    def record_release(self, statement):
+        is_locking = statement.lock_name is not None
+        if is_locking:
+            self.locking_statements.append(statement)
+        if self.connection.info.transaction_status != TransactionStatus.INTRANS:
+            while self.locking_statements:
+                self.locking_statements.pop().release_time = (
+                    statement.receive_time if is_locking else statement.send_time
+                )
 
     @contextmanager
     def record_transaction(self):
@@ -174,10 +186,11 @@ class Client:
         key = self.choose_key()
         self.workload.last_element = element = next(self.workload.elements)
         transaction.operations.append(Write(key, element))
-        return StatementKind.LOCKING, WRITE_STATEMENTS[key[0]], [key[1], element]
+        return StatementKind.LOCKING, WRITE_STATEMENTS[key[0]], [key[1], element], key
 
     def read_key(self, transaction, key, kind):
-        rows = self.get_session().run_statement(kind, READ_STATEMENTS[key[0]], [key[1]])
+        lock_name = key if kind == StatementKind.LOCKING else None
+        rows = self.get_session().run_statement(kind, READ_STATEMENTS[key[0]], [key[1]], lock_name)
         transaction.operations.append(Read(key, tuple(element for (element,) in rows)))
 
     def run_read_write_transaction(self):
@@ -212,6 +225,7 @@ class Client:
                    ORDER BY seat LIMIT 1 FOR UPDATE"""
                 + self.random.choice(["", " SKIP LOCKED"]),
                 [self.workload.last_sold_seat - 10],
+                "seats",
             )
             self.sleep_think_time()
             for (transaction.sold_seat,) in rows:
@@ -248,7 +262,9 @@ class Client:
 
         def wait_for_grant():
             with suppress(psycopg.Error):
-                [(rank,)] = waiter.run_statement(StatementKind.LOCKING, INCREMENT_GRANT_COUNT)
+                [(rank,)] = waiter.run_statement(
+                    StatementKind.LOCKING, INCREMENT_GRANT_COUNT, None, "queue"
+                )
                 return rank
 
         waiter_pid = waiter.connection.info.backend_pid
@@ -268,7 +284,7 @@ class Client:
             cleanup.callback(lambda: [grant.result() for grant in grants])
             cleanup.callback(holder.roll_back_open_transaction)
             holder.run_statement(StatementKind.NONBLOCKING, "BEGIN")
-            holder.run_statement(StatementKind.LOCKING, INCREMENT_GRANT_COUNT)
+            holder.run_statement(StatementKind.LOCKING, INCREMENT_GRANT_COUNT, None, "queue")
             for waiter in waiters:
                 self.start_waiter(waiter, observer, grants)
         self.workload.history.lock_queues.append(LockQueue([grant.result() for grant in grants]))
