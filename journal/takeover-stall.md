@@ -125,3 +125,23 @@ the cut. The takeover itself took 15 to 41 ms, so the rest is the new primary's 
 | Gateways resent their lock waiters first, being the oldest requests | Reading | Requests older than 750 ms go last. |
 
 The gain of each is unmeasured, because the machine was saturated.
+
+### A timeline
+
+`perf record` around a pause, at 60% of the peak with TLS and a load average of 35, split a stall of 240 ms: 81 ms to detect it, 24 ms for the takeover, and the rest for the backlog.
+In 250 ms, the new primary's workers used 334 ms of CPU time.
+
+| Cause | CPU time, ms | Change |
+|---|---|---|
+| Every session's settings were parsed, for its idle timeout | About 55 | Followers parse them. |
+| All 40,000 sessions were adopted at once, ahead of the resent requests | About 16 on workers, and 16 on the write thread | 512 in each millisecond |
+| TLS handshakes of worker connections | About 35, on the primary alone | They start 250 ms later. |
+| Three visits of every cold session before the first reply | 2.5 for the one that was sampled | Prefetching |
+
+The gain of each is unmeasured. A connection from the spare to the standby is still opened only during the takeover.
+
+## Lock waits in the fault tests
+
+Four runs of two fault tests exceeded 3 s on overloaded machines, and I first looked for a waiter that a takeover restarts late. All seven violations were lock waits, four of them without any
+takeover, and no other statement was late. The workload's holder keeps its lock for over ten round trips. The checker now counts a waiter's delay from when the last
+earlier transaction asked to end.
