@@ -249,8 +249,8 @@ def test_failed_probe_leaves_no_call_on_the_connection_of_a_waiter(cluster):
     client.sessions.append(create_failing_session(workload, psycopg.OperationalError()))
     for waiter in map(client.get_session, range(2, 2 + WAITER_COUNT)):
         # Keeps the waiter's call in progress after the holder's rollback.
-        waiter.run_statement = lambda kind, text, run=waiter.run_statement: run(
-            kind, f"{text} + length(pg_sleep(0.3)::text)"
+        waiter.run_statement = lambda kind, text, *arguments, run=waiter.run_statement: run(
+            kind, f"{text} + length(pg_sleep(0.3)::text)", *arguments
         )
     with pytest.raises(psycopg.OperationalError):
         client.queue_waiters()
