@@ -83,7 +83,8 @@ TEST_F(OldSnapshotTest, RetainsNothingForSerializableStatementsThatWaitForALock)
     EXPECT_EQ(second.run_query(statement), "(waiting)");
     const std::size_t initial_size = get_used_size();
     write_undo(kMemoryLimit / 8);
-    EXPECT_LT(get_used_size(), initial_size + kMemoryLimit / 32);
+    pair.loop.run_for(std::chrono::milliseconds(20));  // Idle workers delay the purge by 1 ms.
+    EXPECT_LT(get_used_size(), initial_size + kMemoryLimit / 256);
     first.run_query("ROLLBACK");
     EXPECT_TRUE(second.wait_for_result().ends_with("Z:T"));
     second.run_query("ROLLBACK");
