@@ -1,5 +1,7 @@
 #include "txn/list_recording.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <limits>
 
 namespace holdfast {
@@ -61,6 +63,17 @@ void ListRecording::apply_part() {
   if (!list_->validates_snapshot_reads()) start_validation();
 }
 
+std::unique_ptr<DataAccess> ListRecording::open_latest_snapshot() {
+  if (!catalog_version_ || catalog_version_ != access_.get_reader().get_stable_catalog_version())
+    throw WriteListAbandoned{};
+  list_->start_snapshot();
+  // A new DataAccess would abandon the list.
+  handle_.set_write_list(nullptr, nullptr);
+  const absl::Cleanup resume_recording = [this] { handle_.set_write_list(list_.get(), this); };
+  return std::make_unique<DataAccess>(
+      handle_, AccessOptions{.write_id_limit = access_.get_reader().get_write_id_limit()});
+}
+
 WriteId ListRecording::resolve_write_id(WriteId write_id) const {
   if (write_id < WriteList::kFirstWriteId) return write_id;
   const std::uint64_t index = to_integer(write_id) - to_integer(WriteList::kFirstWriteId);
@@ -86,11 +99,17 @@ void ListRecording::roll_back_parts() {
   });
 }
 
+// apply_part() does not know the readers of open_latest_snapshot().
+WriteId SnapshotReader::resolve_write_id_limit(const TransactionHandle& handle) {
+  resolver_.set_write_id_limit(handle.get_recording().resolve_write_id(get_write_id_limit()));
+  return get_write_id_limit();
+}
+
 std::optional<Entry> SnapshotReader::read_for_list(TransactionHandle& handle, TreeId tree_id,
                                                    std::string_view key, ReadMode mode) {
   handle.get_recording().apply_list_if_full();
   const WriteList& list = *handle.find_write_list();
-  const WriteId limit = resolver_.get_write_id_limit();
+  const WriteId limit = resolve_write_id_limit(handle);
   if (const WriteList::Operation* write = list.find_write(
           tree_id, key, mode == ReadMode::kCurrent ? list.get_next_write_id() : limit)) {
     task_.check_interrupts();
@@ -126,6 +145,7 @@ void Scanner::fill_buffer_for_list(TransactionHandle& handle) {
           tree_id_, make_lock_target(range_),
           mode_ == ReadMode::kCurrent ? list.get_next_write_id() : reader_.get_write_id_limit()))
     handle.get_recording().apply_part();
+  reader_.resolve_write_id_limit(handle);
   if (!needs_validation_) return fill_buffer();
   KeyRange keys = range_;
   fill_buffer();

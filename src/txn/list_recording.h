@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -34,6 +35,8 @@ class ListRecording {
       apply_part();
   }
   [[nodiscard]] bool has_applied_part() const { return part_count_ > 0; }
+  // See DataAccess. The result records its reads in this list.
+  [[nodiscard]] std::unique_ptr<DataAccess> open_latest_snapshot();
   // Returns the id that the write thread has given to the command `write_id` of the list, or else
   // `write_id` itself.
   [[nodiscard]] WriteId resolve_write_id(WriteId write_id) const;
@@ -56,6 +59,8 @@ class ListRecording {
   std::optional<Snapshot> read_snapshot_;
   WriteId write_id_limit_;
   WriteId first_write_id_;
+  std::optional<std::uint64_t> catalog_version_ =
+      handle_.get_link().get_view().stable_catalog_version;
   std::optional<SavepointNumber> first_released_number_;
   std::size_t part_count_ = 0;
   std::size_t short_part_count_ = 0;

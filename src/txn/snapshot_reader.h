@@ -110,6 +110,7 @@ class SnapshotReader {
                            ReadMode mode, EntryBuffer& buffer) const;
 
   // For a worker that records a write list. Defined in list_recording.cpp.
+  WriteId resolve_write_id_limit(const TransactionHandle& handle);
   std::optional<Entry> read_for_list(TransactionHandle& handle, TreeId tree_id,
                                      std::string_view key, ReadMode mode);
   static void record_read(TransactionHandle& handle, TreeId tree_id, const LockTarget& target,

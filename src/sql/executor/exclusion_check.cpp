@@ -66,6 +66,8 @@ ExclusionSearch::ExclusionSearch(const IndexDefinition& index, std::string_view 
 }
 
 std::optional<std::string> ExclusionSearch::find_conflict(ConflictUse use) {
+  // No other transaction can have come between the first search and the insertion.
+  if (!skipped_key_.empty() && !index_.is_deferrable && access_.is_atomic()) return std::nullopt;
   while (true) {
     const std::uint64_t wait_count = access_.get_locks().get_lock_wait_count();
     std::optional<std::string> conflict = find_conflicting_key([&](const std::string& key) {
@@ -92,7 +94,7 @@ std::optional<std::string> ExclusionSearch::find_conflicting_key(KeyTest is_acce
   int length_class = kFirstLengthClass;
   KeyRange range =
       positions ? make_overlap_range(prefix, length_class, *positions) : KeyRange{prefix};
-  StoredKeyCursor cursor(access_, index_.tree_id);
+  StoredKeyCursor cursor(access_, index_.tree_id, prefix);
   for (auto key = cursor.seek_key(range.begin); key && key->starts_with(prefix);) {
     if (range.end && *key >= *range.end) {
       // The classes between this one and that of `key` have no entry.

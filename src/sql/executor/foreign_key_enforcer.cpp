@@ -203,8 +203,9 @@ void ForeignKeyEnforcer::record_removed_key(const BoundForeignKey& foreign_key,
   const ForeignKeyDefinition& definition = *foreign_key.definition;
   const bool is_update = !new_row.empty();
   if (is_update && are_columns_identical(definition.referenced_columns, old_row, new_row)) return;
-  // The search for referencing rows needs the write thread, so nothing more is done in vain.
-  runtime_.get_access().abandon_write_list();
+  // has_changed_since_snapshot() would abandon the list only after all rows were written.
+  if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTransactionSnapshot)
+    runtime_.get_access().abandon_write_list();
   ForeignKeyCheck check{
       .table_id = foreign_key.referencing_table->id,
       .constraint_id = definition.id,

@@ -28,6 +28,13 @@ KeyPrefix encode_key_prefix(const IndexDefinition& index, std::span<const Column
   return prefix;
 }
 
+// A statement can outlast DROP INDEX CONCURRENTLY, which refuses a write list.
+bool is_dropped(const DataAccess& snapshot, TreeId tree_id) {
+  if (snapshot.find_write_list() != nullptr) return false;
+  snapshot.assert_write_thread();
+  return snapshot.get_manager().versions.get_table().find_drop_sequence(tree_id).has_value();
+}
+
 // One entry of the unique index that a foreign key references.
 class ReferencedEntry {
  public:
@@ -111,8 +118,7 @@ ReferencingRowScanner::ReferencingRowScanner(const TableDefinition& table, const
     if (!index.predicate.is_empty() || !index.is_ordered() ||
         prefix.column_count <= best_prefix.column_count)
       continue;
-    snapshot_->assert_write_thread();
-    if (snapshot_->get_manager().versions.get_table().find_drop_sequence(index.tree_id)) continue;
+    if (is_dropped(*snapshot_, index.tree_id)) continue;
     best_prefix = std::move(prefix);
     secondary_index_ = index.is_primary ? nullptr : &index;
   }

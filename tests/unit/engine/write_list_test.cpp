@@ -19,12 +19,15 @@ class WriteListTest : public ::testing::Test {
     first_session.send_query("SELECT pg_advisory_unlock_all()");
     delayed_worker_index = first_session.wait_for_result(50ms) == "(waiting)" ? 0 : 1;
     if (delayed_worker_index == 0) first_session.wait_for_result();
-    run_commands(second_session,
-                 "CREATE TABLE seats (id int PRIMARY KEY, fare int, code int UNIQUE);"
-                 "CREATE TABLE tickets (id serial PRIMARY KEY, seat_id int REFERENCES seats);"
-                 "CREATE SEQUENCE numbers; SELECT nextval('numbers');"
-                 "INSERT INTO seats VALUES (1, 10, 1), (2, 20, 2), (4, 0, 4);"
-                 "INSERT INTO tickets (seat_id) VALUES (1)");
+    run_commands(
+        second_session,
+        "CREATE TABLE seats (id int PRIMARY KEY, fare int, code int UNIQUE);"
+        "CREATE TABLE tickets (id serial PRIMARY KEY, seat_id int REFERENCES seats);"
+        "CREATE TABLE holds (legs int4range, EXCLUDE USING gist (legs WITH &&),"
+        "  seat_id int REFERENCES seats ON DELETE CASCADE); INSERT INTO holds VALUES ('[0,1)');"
+        "CREATE SEQUENCE numbers; SELECT nextval('numbers');"
+        "INSERT INTO seats VALUES (1, 10, 1), (2, 20, 2), (4, 0, 4);"
+        "INSERT INTO tickets (seat_id) VALUES (1)");
     pair.loop.run_for(1s);
   }
 
@@ -116,6 +119,16 @@ const Race kRaces[] = {
      "BEGIN; DELETE FROM seats WHERE id = 2", "C:INSERT 0 2|Z:T"},
     {"DeletedReferencedRow", "READ COMMITTED", "INSERT INTO tickets (seat_id) VALUES (2)",
      "DELETE FROM seats WHERE id = 2", "E:23503|Z:E"},
+    {"NewReferencingRow", "READ COMMITTED", "DELETE FROM seats WHERE id = 2",
+     "INSERT INTO tickets (seat_id) VALUES (2)", "E:23503|Z:E"},
+    {"NewCascadedRow", "READ COMMITTED",
+     "DELETE FROM seats WHERE id = 2; SELECT count(*) FROM holds",
+     "INSERT INTO holds VALUES ('[1,4)', 2)", "C:DELETE 1|T:count|D:1|C:SELECT 1|Z:T"},
+    {"OverlappingRange", "READ COMMITTED", "INSERT INTO holds VALUES ('[3,5)')",
+     "INSERT INTO holds VALUES ('[1,40)')", "E:23P01|Z:E"},
+    {"OpenOverlappingRange", "READ COMMITTED",
+     "INSERT INTO holds VALUES ('[3,5)') ON CONFLICT DO NOTHING",
+     "BEGIN; INSERT INTO holds VALUES ('[1,4)')", "C:INSERT 0 0|Z:T"},
     {"ErrorOfAnOutdatedRow", "SERIALIZABLE", "SELECT 100 / fare AS share FROM seats WHERE id = 4",
      "UPDATE seats SET fare = 50 WHERE id = 4", "T:share|D:2|C:SELECT 1|Z:T"},
     {"CatalogChangeWithoutAStrongLock", "READ COMMITTED", "INSERT INTO seats VALUES (5)",
