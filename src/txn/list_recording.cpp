@@ -36,6 +36,7 @@ void ListRecording::release_claims() {
 }
 
 void ListRecording::apply_part() {
+  if (!allows_parts_) throw WriteListAbandoned{};
   // A round trip for every few rows takes longer than a second run on the write thread.
   constexpr std::size_t kFreeShortPartCount = 32;
   if (!list_->is_full(16) && ++short_part_count_ > kFreeShortPartCount + part_count_ / 2)

@@ -34,6 +34,8 @@ class ListRecording {
     if (list_->is_full(divisor)) [[unlikely]]
       apply_part();
   }
+  // Makes apply_part() abandon the list.
+  void forbid_parts() { allows_parts_ = false; }
   [[nodiscard]] bool has_applied_part() const { return part_count_ > 0; }
   // See DataAccess. The result records its reads in this list.
   [[nodiscard]] std::unique_ptr<DataAccess> open_latest_snapshot();
@@ -62,6 +64,7 @@ class ListRecording {
   std::optional<std::uint64_t> catalog_version_ =
       handle_.get_link().get_view().stable_catalog_version;
   std::optional<SavepointNumber> first_released_number_;
+  bool allows_parts_ = true;
   std::size_t part_count_ = 0;
   std::size_t short_part_count_ = 0;
   std::vector<WriteId> applied_write_ids_;  // By command number.

@@ -12,6 +12,7 @@
 #include "sql/executor/row_locking.h"
 #include "sql/executor/scan_prefetcher.h"
 #include "sql/executor/snapshot_reads.h"
+#include "txn/list_recording.h"
 #include "txn/tree_statistics.h"
 
 namespace holdfast::sql {
@@ -420,15 +421,22 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     open_scanner(std::move(segment));
   }
 
+  [[nodiscard]] bool locks_indexed_rows() const {
+    return is_secondary_ && range_lock_ && range_lock_->wait_action == WaitAction::kWait &&
+           (!node_.is_index_only || node_.lock);
+  }
   // A write list never waits.
   [[nodiscard]] bool may_wait_for_indexed_rows() const {
-    return is_secondary_ && range_lock_ && range_lock_->wait_action == WaitAction::kWait &&
-           (!node_.is_index_only || node_.lock) && runtime_.get_access().is_on_write_thread();
+    return locks_indexed_rows() && runtime_.get_access().is_on_write_thread();
   }
 
   // Precedes the lock on index entries. With that lock, a wait for one of their rows would deadlock
   // as soon as the row's holder changed its entry.
   void lock_contended_rows(const KeyRange& entries) {
+    // A second run would keep the lock that a part has got.
+    if (DataAccess& access = runtime_.get_access();
+        locks_indexed_rows() && access.find_write_list() != nullptr)
+      access.find_worker_handle()->get_recording().forbid_parts();
     if (!may_wait_for_indexed_rows()) return;
     lock_contended_indexed_rows(table_, *node_.index, entries, node_.direction, range_lock_->mode,
                                 runtime_.get_access());
