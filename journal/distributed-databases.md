@@ -21,15 +21,19 @@ The rejected options were not built.
 
 ## Measurements
 
-From `bench/journeys`, built with `-O2`, on a 32-core machine with a load average of 80 to 100 from other work.
+From `bench/journeys`, built without a profile, on one otherwise idle 32-core machine. Lists are alternating rounds.
 
 | measurement | target | result |
 |---|---|---|
-| Median `COMMIT` of one client on 1, 2 and 4 pairs | 2 pairs: at most 3x | 3.14, 7.31 and 7.00 ms; 2.50, 6.58 and 6.57 ms |
-| Deadlock over 2 to 8 pairs, with reports every 20 ms (now 10) | One victim in 200 ms | One victim each time; medians of 57 to 85 ms, at most 96 ms |
-| CPU µs for each of 20,000 statements a second on 4 pairs, in three alternating rounds without polling | At most 15% more | Separate databases: 171, 161, 188. Distributed: 174, 189, 200. With 20% journeys: 184, 201, 198 |
+| Median `COMMIT` of one client on 1, 2 and 4 pairs | 2 pairs: at most 3x | 0.79, 2.17 and 2.77 ms |
+| Deadlock over 2 to 8 pairs | One victim in 200 ms | One victim each time; at most 46 ms |
+| CPU µs a statement on 4 pairs with 2 workers, at 60,000 a second | At most 15% more | Separate databases: 170, 162, 168. Distributed: 177, 169, 174 |
+| The same at saturation | | Separate: 74.9, 70.1, 69.6. Distributed: 82.6, 77.9, 78.6 |
+| Thousand statements/s of 4 pairs without workers or spares on 8 cores, with 20% journeys | 2x PostgreSQL 18 | 66, 68, 67. PostgreSQL serializable, with aborts: 34, 45, 42. Read committed: 49, 50, 50. **Missed** |
+| The same with only journeys | | 57, 56, 55. PostgreSQL: 32, 33, 31 and 38, 39, 36 |
+| 64 pairs, 40,000 sessions, 20% journeys, every primary killed | None half sold; stall of 3 s | No error, and exactly the acknowledged bookings. But 192 nodes on one machine served only 42,000 of the 60,000 statements/s, also before the kill, so the stall is unmeasured: p99.9 was 4.5 s |
 
-The rounds differ by 1%, 18% and 6%, so the last target is neither met nor missed with confidence. Nothing has run on separate machines.
+In that last run, one search took 20 s. A search takes locks only after it has met a prepared row, and then waits for every open booking of its coach. It now retries with a new snapshot first; the run was not repeated.
 
 ## Wrong guesses
 

@@ -26,3 +26,14 @@ The rejected options were not built. Nor was carrying open transactions to the n
 - **A new pair has its catalog once any pair has committed the copy.** Its own branch may still be prepared, and a table lock does not wait for raw catalog entries.
   Seed 4 of `move-faults` got 40001. Work for such a pair now waits for the map.
 - **A snapshot knows its pairs.** One can be added between the listing and the pause. The attempt now repeats.
+- **A query of all pairs locks their list.** A sole query listed them while it still had a snapshot, and only then changed to locks. In 2 of 300 seeds, a pair was activated and
+  got shards in between, and the query lacked their rows. It now changes to locks first.
+
+## Measurements
+
+`bench/journeys drain` on 4 pairs and 32 cores moves 4,096 shards with about 880,000 rows beside 20% journeys. Neither run had an error or an abort.
+
+| load | longest stall of a statement |
+|---|---|
+| 20,000 statements/s without think time | 138 ms |
+| 10,000 statements/s, 250 open bookings of 0.3 or 0.6 s; the drain took 14 s | 670 ms |

@@ -13,6 +13,9 @@ namespace {
 constexpr std::uint8_t kMaxRedirectCount = 3;
 // The delays between that many attempts add up to more than a takeover may take.
 constexpr std::uint8_t kMaxSnapshotAttemptCount = 7;
+// For a sole query that meets a prepared branch. The delay doubles, and the total is about 0.5 s.
+constexpr int kMaxSnapshotRetryCount = 10;
+constexpr Duration kFirstSnapshotRetryDelay = std::chrono::microseconds(500);
 
 VersionStore& get_versions(const Session& session) {
   return session.handle->get_link().get_manager().versions;
@@ -55,6 +58,9 @@ bool has_pair_without_snapshot(SessionEnvironment& environment, Session& session
 void RequestRunner::run_routed_step() {
   const RoutingState& routing = *session_.routing;
   sql::DistributionContext& distribution = *session_.distribution;
+  if (distribution.snapshot_retry_count > 0)
+    environment_.scheduler.sleep_for(kFirstSnapshotRetryDelay *
+                                     (1 << (distribution.snapshot_retry_count - 1)));
   distribution.start_step(/*is_redirected=*/routing.redirect_count > 0, routing.map_version);
   was_locking_ = session_.transaction->concurrency_mode == sql::ConcurrencyMode::kTwoPhaseLocking;
   distribution.is_committing = session_.progress->phase == Phase::kCommit;
@@ -83,6 +89,7 @@ void RequestRunner::run_routed_step() {
 }
 
 void RequestRunner::forget_step_route() {
+  session_.distribution->snapshot_retry_count = 0;
   if (session_.routing->redirect_count > 0) session_.routing.edit().redirect_count = 0;
   if (session_.routing->map_version > 0) session_.routing.edit().map_version = 0;
   if (session_.routing->awaited_calls == AwaitedCalls::kNone) return;
@@ -229,8 +236,12 @@ void RequestRunner::handle_routed_error(SqlError error) {
     transaction.snapshot_sequence.reset();
     session_.snapshot_pin.reset();
     transaction.concurrency_mode.reset();
-    if (was_locking_ || error.sqlstate == sqlstate::kLocksRequired ||
-        error.sqlstate == sqlstate::kRowsRequired) {
+    // With locks, the query would also wait for transactions that stay open for seconds.
+    const bool retries_snapshot =
+        session_.distribution->has_met_prepared_version &&
+        session_.distribution->snapshot_retry_count++ < kMaxSnapshotRetryCount;
+    if (was_locking_ || (error.sqlstate == sqlstate::kLocksRequired && !retries_snapshot)) {
+      session_.distribution->snapshot_retry_count = 0;
       transaction.concurrency_mode = sql::ConcurrencyMode::kTwoPhaseLocking;
     }
   }

@@ -48,6 +48,7 @@ bool reads_local_snapshot(const ExecutionContext& context) {
 // The snapshot lacks a commit that another pair may already have acknowledged.
 void check_snapshot(const ExecutionContext& context) {
   if (reads_local_snapshot(context) && context.access.has_hidden_prepared_version()) {
+    context.distribution->has_met_prepared_version = true;
     DistributionContext::require_locks();
   }
 }

@@ -63,7 +63,7 @@ void DistributionContext::start_step(bool is_redirected, std::uint64_t min_map_v
   if (role_ == Role::kParticipant) role_ = Role::kOrigin;
   is_redirected_ = is_redirected;
   min_map_version_ = min_map_version;
-  has_step_map_ = is_changing_map = false;
+  has_step_map_ = is_changing_map = has_met_prepared_version = false;
   may_change_map = true;
   pair_list_map_.reset();
   continuation_.clear();
@@ -167,6 +167,7 @@ void DistributionContext::require_locks() {
 std::span<const std::string_view> DistributionContext::require_rows(
     RemoteOperation query, const ExecutionContext& context) {
   if (gathered_results_) return *gathered_results_;
+  if (!is_locking(context) && !has_global_snapshot) require_locks();
   lock_pair_list(context);
   check_can_send();
   operations_ = {{std::nullopt, std::move(query)}};

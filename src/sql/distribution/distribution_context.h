@@ -128,8 +128,11 @@ class DistributionContext final : public IdSource {
   bool has_global_snapshot = false;
   bool may_change_map = false;         // The step has used no shard and no other pair.
   bool gathers_keyed_queries = false;  // Because the step must stay on this pair.
-  bool is_committing = false;          // The step can then send no operation.
-  bool is_changing_map = false;        // The step may then route nothing else.
+  bool has_met_prepared_version =
+      false;                     // That caused the kLocksRequired, so a later snapshot may do.
+  int snapshot_retry_count = 0;  // Of the unfinished step.
+  bool is_committing = false;    // The step can then send no operation.
+  bool is_changing_map = false;  // The step may then route nothing else.
   // The number of open exception blocks. They cannot catch the errors of other pairs.
   int subtransaction_depth = 0;
   // Set while DDL runs. The origin records its choices, and a participant repeats them.
