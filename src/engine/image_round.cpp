@@ -1,5 +1,5 @@
 #include "engine/image_round.h"
-#include "engine/catalog_migrator.h"
+#include "engine/catalog_maintenance.h"
 
 #include <algorithm>
 #include <memory>
@@ -36,7 +36,7 @@ void ImageRound::run_round() {
   // complete.
   resources_.transactions.versions.get_prepared_transactions().visit_prepared(
       [this](const PreparedTransaction& transaction) { append_lock_image(transaction.holder_id); });
-  append_lock_image(kMigrationSessionId);
+  append_lock_image(kMaintenanceSessionId);
   resources_.transactions.versions.append_undo_images(resources_.pause_round);
   resources_.writer.append_record(RecordClass::kSession, SessionRecord(RoundEndRecord{}));
 }

@@ -11,6 +11,7 @@
 #include "request/two_phase_commands.h"
 #include "session/setting_definitions.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/ddl/temporary_objects.h"
 #include "sql/notifications.h"
 
 namespace holdfast {
@@ -160,8 +161,9 @@ class CommandVisitor {
       binder_.discard_literal_analyses();
       return {"DISCARD PLANS"};
     }
-    if (command.target == Target::kTemporary) return {"DISCARD TEMP"};
     if (command.target == Target::kAll) reject_in_block("DISCARD ALL");
+    if (command.target != Target::kSequences) drop_temporary_objects(command);
+    if (command.target == Target::kTemporary) return {"DISCARD TEMP"};
     // Only the first pair can release the session's advisory locks.
     if (const auto& branches = session_.routing->branches; command.target == Target::kAll &&
                                                            !branches.empty() &&
@@ -208,6 +210,17 @@ class CommandVisitor {
     scope.apply_settings();
     return {command_tag};
   }
+  void drop_temporary_objects(const sql::DiscardCommand& command) {
+    const std::string& schema = session_.settings->assigned.temporary_schema.name;
+    if (schema.empty()) return;
+    run_in_scope({}, [&](sql::ExecutionContext& context) {
+      const std::vector<TreeId> cursor_object_ids = context.session.list_cursor_objects();
+      if (command.target == sql::DiscardCommand::Target::kTemporary)
+        context.cursor_object_ids = cursor_object_ids;
+      context.access.run_on_write_thread([&] { sql::drop_temporary_schema(schema, context); });
+    });
+  }
+
   [[nodiscard]] bool is_implicit() const {
     return session_.transaction->block_state == BlockState::kImplicit;
   }

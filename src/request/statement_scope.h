@@ -109,6 +109,11 @@ class StatementScope final : private sql::SessionServices {
   void add_channel(std::string_view channel, std::int64_t batch_number) override;
   void remove_channel(std::string_view channel) override;
   std::vector<std::string> list_channels() const override;
+  std::string get_query_text() const override;
+  const sql::TemporarySchema& get_temporary_schema() const override {
+    return get_present_settings().assigned.temporary_schema;
+  }
+  void add_temporary_name(std::string_view name) override;
 
   // session_roles.cpp.
   void copy_roles(sql::ExecutionContext& context) const override;

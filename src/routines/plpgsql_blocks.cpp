@@ -21,7 +21,8 @@ void PlpgsqlParser::parse_body() try {
   tokens_.accept_word(";");
   if (!tokens_.is_at_end()) tokens_.throw_syntax_error();
   statement_name_ = {};
-  if (routine_.returns_set || routine_.result_type == kVoid || routine_.has_output_parameter()) {
+  if (routine_.returns_set || routine_.result_type == kVoid ||
+      routine_.result_type == kEventTrigger || routine_.has_output_parameter()) {
     emit_instruction(Return{});
     return;
   }
@@ -62,6 +63,8 @@ void PlpgsqlParser::declare_implicit_variables() {
     declare_variable({"tg_table_schema", kName});
     declare_variable({"tg_nargs", kInt4});
     declare_variable({"tg_argv", kTextArray});
+  } else if (routine_.result_type == kEventTrigger) {
+    for (const char* name : {"tg_event", "tg_tag"}) declare_variable({name, kText});
   } else {
     declare_variable({"$0", ParameterType{}});
   }

@@ -149,6 +149,7 @@ void PlpgsqlParser::parse_return() {
   if (routine_.result_type == sql::TypeId::kVoid) valueless_routine = "function returning void";
   if (routine_.returns_set && !result.is_next) valueless_routine = "function returning set";
   if (is_procedure) valueless_routine = "a procedure";
+  if (routine_.result_type == sql::TypeId::kEventTrigger) valueless_routine = "an event trigger";
   if (valueless_routine.empty()) {
     result.value = parse_expression({";"});
   } else if (tokens_.peek_word() != ";") {

@@ -231,7 +231,10 @@ enum class TriggerVariable : std::uint8_t {
   kTableName,
   kSchemaName,
   kArgumentCount,
-  kArguments
+  kArguments,
+  // An event trigger has only these.
+  kEvent = 0,
+  kCommandTag,
 };
 
 struct Program {

@@ -8,9 +8,12 @@
 #include "sql/binder/domain_lowering.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/event_triggers.h"
 #include "sql/catalog/routines.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/executor/evaluator.h"
+#include "sql/functions/routine_calls.h"
+#include "sql/resolved/deparser.h"
 #include "sql/resolved/row_types.h"
 #include "sql/types/value_errors.h"
 
@@ -44,7 +47,7 @@ class SettingScope {
 };
 
 // Looks up the types of the variables with the role and the search path of the body.
-CompiledPtr compile_as_callee(const sql::RoutinePtr& definition, const CallSignature& signature,
+CompiledPtr compile_as_callee(sql::RoutinePtr definition, const CallSignature& signature,
                               ExecutionContext& caller) {
   ExecutionContext context = caller.make_nested_context();
   const auto setting = std::ranges::find(definition->settings, "search_path",
@@ -59,7 +62,17 @@ CompiledPtr compile_as_callee(const sql::RoutinePtr& definition, const CallSigna
     context.role_id = definer->id;
     context.user_name = definer->name;
   }
+  // A stored body runs as its text, with the present names, qualified.
+  ExecutionContext naming_context = context.make_nested_context();
+  naming_context.search_path = {};
+  sql::CatalogReader names(naming_context, ReadMode::kLatest);
+  if (definition->body_form != sql::BodyForm::kString) {
+    const auto printed = std::make_shared<sql::RoutineDefinition>(*definition);
+    printed->body = sql::format_body_statements(*definition, {names, naming_context});
+    definition = printed;
+  }
   CompiledPtr routine = compile_routine(definition, signature, catalog, context);
+  routine->read_set.merge_entries(names.get_read_set());
   routine->definer = std::move(definer);
   routine->caller_role_id = caller.role_id;
   routine->caller_search_path = caller.session.get_search_path();
@@ -120,6 +133,10 @@ Value RoutineRuntime::call_routine(sql::ObjectId routine_id, sql::Arguments argu
 Value RoutineRuntime::call_trigger(const sql::TriggerCall& call, ExecutionContext& context) {
   using enum TriggerVariable;
   const sql::TriggerDefinition& trigger = call.trigger;
+  if (to_integer(trigger.routine_id) >= sql::kFirstBuiltinId) {
+    const ScopedAssignment enter_trigger(context.trigger, &call);
+    return sql::call_any_routine(trigger.routine_id, {}, {.execution = &context});
+  }
   const CompiledPtr routine =
       get_compiled_routine(trigger.routine_id, {.trigger_table_id = call.table.id}, context);
   const SettingScope settings(*routine->definition, context.session);
@@ -141,6 +158,17 @@ Value RoutineRuntime::call_trigger(const sql::TriggerCall& call, ExecutionContex
     interpreter.set_variable(kArguments,
                              Value::from_array(std::move(arguments), /*is_zero_based=*/true));
   return interpreter.run_program();
+}
+
+void RoutineRuntime::call_event_trigger(sql::ObjectId routine_id, ExecutionContext& context) {
+  const CompiledPtr routine = get_compiled_routine(routine_id, {}, context);
+  const SettingScope settings(*routine->definition, context.session);
+  Interpreter interpreter(*this, routine, context);
+  interpreter.set_variable(TriggerVariable::kEvent,
+                           Value::from_string(context.event_trigger->event));
+  interpreter.set_variable(TriggerVariable::kCommandTag,
+                           Value::from_string(context.event_trigger->command_tag));
+  interpreter.run_program();
 }
 
 void RoutineRuntime::run_block(std::string_view body, ExecutionContext& context) {

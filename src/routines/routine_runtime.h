@@ -16,6 +16,7 @@ class RoutineRuntime final : public sql::RoutineRunner {
   Value call_routine(sql::ObjectId routine_id, sql::Arguments arguments,
                      std::span<const TypeId> argument_types, ExecutionContext& context) override;
   Value call_trigger(const sql::TriggerCall& call, ExecutionContext& context) override;
+  void call_event_trigger(sql::ObjectId routine_id, ExecutionContext& context) override;
   void run_block(std::string_view body, ExecutionContext& context) override;
   Value resume_call(std::string_view suspended_call, ExecutionContext& context) override;
   void check_body(const sql::RoutineDefinition& routine, ExecutionContext& context) override;

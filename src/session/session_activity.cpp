@@ -94,6 +94,8 @@ std::string_view get_statement_text(const Session& session) {
   return truncate_statement(find_full_text(session));
 }
 
+std::string_view get_full_statement_text(const Session& session) { return find_full_text(session); }
+
 void set_latest_text(Session& session, std::string_view text) {
   session.latest_text = truncate_statement(text);
   session.latest_statement.reset();

@@ -12,6 +12,8 @@ namespace holdfast {
 [[nodiscard]] std::string_view get_statement_text(const Session& session);
 
 // Makes a copy of that part of `text` the session's latest statement.
+// Like get_statement_text(), without its limit.
+std::string_view get_full_statement_text(const Session& session);
 void set_latest_text(Session& session, std::string_view text);
 
 // Never suspends.

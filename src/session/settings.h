@@ -30,6 +30,7 @@ struct AssignedSettings {
   SettingMap local_values;  // SET LOCAL; they hide session values until the transaction ends.
   // LISTEN. Each channel receives the batches of notifications after this number.
   std::map<std::string, std::int64_t, std::less<>> channels;
+  sql::TemporarySchema temporary_schema;
 };
 
 // A session's format settings. A new primary may lack the time zone that an earlier one accepted.

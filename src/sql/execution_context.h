@@ -15,6 +15,7 @@
 #include "common/sql_error.h"
 #include "sql/privilege.h"
 #include "sql/session_command.h"
+#include "sql/temporary_schema.h"
 #include "sql/trigger_kinds.h"
 #include "sql/types/ascii.h"
 #include "txn/data_access.h"
@@ -112,6 +113,18 @@ class SessionServices {
   [[nodiscard]] virtual std::vector<PreparedStatementInfo> list_prepared_statements() const {
     return {};
   }
+
+  [[nodiscard]] virtual const TemporarySchema& get_temporary_schema() const {
+    static const TemporarySchema kNoSchema;
+    return kNoSchema;
+  }
+  // Precedes the creation of a temporary object.
+  virtual void add_temporary_name(std::string_view /*name*/) {
+    throw_unsupported("a temporary object outside a session");
+  }
+
+  // For current_query().
+  [[nodiscard]] virtual std::string get_query_text() const { return {}; }
 
   // For currval and lastval.
   [[nodiscard]] virtual std::optional<std::int64_t> get_sequence_value(
@@ -224,6 +237,7 @@ class RunningRoutine;
 class VariableSource;
 struct StatementPlan;
 struct TriggerCall;
+struct EventTriggerCall;
 struct FormatSettings;  // Defined in sql/types: the time zone and other output settings.
 
 // Values of kCatalogTree by key. Nothing stands for a key that was absent.
@@ -274,7 +288,9 @@ struct ExecutionContext {
   const ExecutionContext* caller = nullptr;
   const RunningRoutine* call = nullptr;
   const TriggerCall* trigger = nullptr;  // Set if that routine is a trigger function.
-  VariableSource* variables = nullptr;   // Set while a statement of a routine is resolved.
+  const EventTriggerCall* event_trigger =
+      nullptr;                          // Also set in the routines that its function calls.
+  VariableSource* variables = nullptr;  // Set while a statement of a routine is resolved.
   bool can_end_transaction = false;  // The statement is a CALL or a DO outside a transaction block.
 
   [[nodiscard]] RoutineRunner& get_routines() const {

@@ -13,6 +13,10 @@ namespace holdfast::sql {
 using RoleId = TreeId;
 // The user of the node's options. It is an administrator, and has no catalog entry.
 inline constexpr RoleId kInitialRoleId{10};
+// Its members see the statements of all sessions. It has a catalog entry only once it has a
+// privilege.
+inline constexpr RoleId kMonitorRoleId{3373};
+inline constexpr std::string_view kMonitorRoleName = "pg_monitor";
 
 // A union of the constants below. Their values are part of the data format.
 using PrivilegeSet = std::uint32_t;

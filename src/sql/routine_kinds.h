@@ -12,7 +12,10 @@ enum class RoutineKind : std::uint8_t {
   kFunction = 'f',
   kProcedure = 'p',
   kAggregate = 'a',
-  kWindow = 'w'
+  kWindow = 'w',
+  // These two are stored like routines, but pg_proc does not list them.
+  kOperator = 'o',
+  kCast = 'c',
 };
 
 enum class ParameterMode : std::uint8_t {
@@ -25,11 +28,19 @@ enum class ParameterMode : std::uint8_t {
 
 enum class ParallelSafety : std::uint8_t { kUnsafe = 'u', kRestricted = 'r', kSafe = 's' };
 
+enum class BodyForm : std::uint8_t { kString = 0, kBeginAtomic = 1, kReturn = 2 };
 // The values are the OIDs in pg_language.
 enum class RoutineLanguage : std::uint16_t { kInternal = 12, kSql = 14, kPlpgsql = 13000 };
 
 constexpr std::string_view get_kind_name(RoutineKind kind) {
+  if (kind == RoutineKind::kOperator) return "operator";
+  if (kind == RoutineKind::kCast) return "cast";
   return kind == RoutineKind::kProcedure ? "procedure" : "function";
+}
+
+constexpr std::string_view get_catalog_name(RoutineKind kind) {
+  if (kind == RoutineKind::kOperator) return "pg_operator";
+  return kind == RoutineKind::kCast ? "pg_cast" : "pg_proc";
 }
 
 constexpr bool is_input_mode(ParameterMode mode) {

@@ -62,6 +62,8 @@ class RoutineRunner {
                              std::span<const TypeId> argument_types, ExecutionContext& context) = 0;
   // Returns a record or NULL. The record may have any fields.
   virtual Value call_trigger(const TriggerCall& call, ExecutionContext& context) = 0;
+  // Precondition: context.event_trigger is set.
+  virtual void call_event_trigger(TreeId routine_id, ExecutionContext& context) = 0;
   virtual void run_block(std::string_view body, ExecutionContext& context) = 0;
   virtual Value resume_call(std::string_view suspended_call, ExecutionContext& context) = 0;
   // Throws the errors that CREATE FUNCTION reports about a body.

@@ -57,7 +57,6 @@ def test_copy_waits_for_a_lock_on_a_partition(cluster):
     assert connection.execute("SELECT id FROM late_tickets").fetchall() == [(150,)]
 
 
-@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
 def test_cast_to_a_row_type_checks_domains(cluster):
     with pytest.raises(CheckViolation):
         cluster.open_connection().execute(f"{SCHEMA}; SELECT '(1,0,)'::tickets")

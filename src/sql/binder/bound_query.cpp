@@ -111,7 +111,9 @@ void visit_expressions(AggregateCall& call, const ExpressionVisitor& visitor) {
 void visit_expressions(WindowCall& call, const ExpressionVisitor& visitor) {
   visit_list(call.arguments, visitor);
   for (ExpressionPtr* expression :
-       {&call.aggregate, &call.filter, &call.frame_start.offset, &call.frame_end.offset}) {
+       {&call.aggregate, &call.filter, &call.frame_start.offset, &call.frame_end.offset,
+        &call.frame_start.key.expression, &call.frame_start.limit, &call.frame_end.key.expression,
+        &call.frame_end.limit}) {
     visit_optional(*expression, visitor);
   }
 }

@@ -9,6 +9,7 @@
 #include "sql/binder/compared_operands.h"
 #include "sql/binder/domain_lowering.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/binder/grouping_sets.h"
 #include "sql/binder/hierarchy_lowering.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/large_values.h"
@@ -155,6 +156,7 @@ FunctionTable make_binder_functions() {
   FunctionTable table{.internal_functions = {&get_exact_float_cast(), &get_field_selector(),
                                              &get_refusal_function(),
                                              &get_domain_check_function()}};
+  table.functions.push_back(make_grouping_function());
   std::ranges::copy(list_hierarchy_functions(), std::back_inserter(table.internal_functions));
   for (const SessionZoneVariant& variant : get_session_zone_variants()) {
     table.internal_functions.push_back(&variant.function);

@@ -11,7 +11,9 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/expression_lowering.h"
 #include "sql/binder/function_lowering.h"
+#include "sql/binder/range_frames.h"
 #include "sql/binder/volatile_calls.h"
+#include "sql/catalog/routines.h"
 
 namespace holdfast::sql {
 namespace {
@@ -37,6 +39,7 @@ bool are_frame_bounds_equal(const WindowFrameBound& left, const WindowFrameBound
 
 bool are_window_calls_equal(const WindowCall& left, const WindowCall& right) {
   return left.kind == right.kind && left.is_rows_frame == right.is_rows_frame &&
+         left.is_groups_frame == right.is_groups_frame && left.exclusion == right.exclusion &&
          std::ranges::equal(left.arguments, right.arguments, are_expressions_equal) &&
          are_optional_expressions_equal(left.aggregate, right.aggregate) &&
          are_optional_expressions_equal(left.filter, right.filter) &&
@@ -122,10 +125,15 @@ Slot add_window_call(Scope& scope, std::string_view function_name, WindowCall ca
                      const resolved::Window& window, ast::Location location) {
   BoundQuery& query = *scope.query;
   const auto lower_bound = [&](const resolved::FrameBound& bound) {
-    return WindowFrameBound{static_cast<WindowFrameBound::Kind>(bound.kind),
+    WindowFrameBound result{static_cast<WindowFrameBound::Kind>(bound.kind),
                             lower_expression(scope, bound.offset)};
+    if (!result.offset || window.is_rows_frame || window.is_groups_frame) return result;
+    return bind_range_bound(scope.state, std::move(result),
+                            lower_order(scope, window.order_by).at(0));
   };
   call.is_rows_frame = window.is_rows_frame;
+  call.is_groups_frame = window.is_groups_frame;
+  call.exclusion = window.exclusion;
   call.frame_start = lower_bound(window.frame_start);
   call.frame_end = lower_bound(window.frame_end);
   std::vector<WindowCall>& calls =
@@ -204,18 +212,30 @@ ExpressionPtr lower_call(Scope& scope, const ResolvedExpression& expression) {
 ExpressionPtr lower_call(Scope& scope, const ResolvedExpression& expression,
                          const resolved::AggregateCall& node) {
   const Function& function = get_function(node.function_id);
-  AggregateCall aggregate{.call = build_call(scope.state, function, expression.type.id,
-                                             lower_expressions(scope, expression.arguments)),
-                          .filter = lower_expression(scope, node.filter),
-                          .is_distinct = node.is_distinct,
-                          .order_by = lower_order(scope, node.order_by)};
+  const RoutinePtr routine =
+      node.routine_id != kNoObject
+          ? get_called_routine({node.routine_id}, scope.state.context.catalog)
+          : nullptr;
+  const ExpressionList inputs = lower_expressions(scope, expression.arguments);
+  AggregateCall aggregate{
+      .call = routine ? build_accumulation(scope.state, *routine, inputs)
+                      : build_call(scope.state, function, expression.type.id, inputs),
+      .filter = lower_expression(scope, node.filter),
+      .is_distinct = node.is_distinct,
+      .order_by = lower_order(scope, node.order_by)};
   if (aggregate.is_distinct) prepare_distinct_aggregate(aggregate, expression.location);
+  if (routine && aggregate.is_distinct) {
+    for (const ExpressionPtr& input : inputs) aggregate.order_by.push_back({input});
+  }
+  const ExpressionPtr call = aggregate.call;
   const Slot slot = node.window == nullptr
                         ? add_aggregate(scope, std::move(aggregate))
                         : add_window_call(scope, function.name,
                                           {.aggregate = aggregate.call, .filter = aggregate.filter},
                                           *node.window, expression.location);
-  return make_slot(slot, expression.type.id);
+  const ExpressionPtr result = make_slot(slot, call->type_id);
+  return routine ? build_final_value(scope.state, *routine, *call, result, expression.type.id)
+                 : result;
 }
 
 ExpressionPtr lower_call(Scope& scope, const ResolvedExpression& expression,

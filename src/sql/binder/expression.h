@@ -12,6 +12,7 @@
 
 #include "sql/functions/function.h"
 #include "sql/functions/window_functions.h"
+#include "sql/parser/ast_expression.h"
 #include "sql/types/value.h"
 
 namespace holdfast::sql {
@@ -138,9 +139,13 @@ struct WindowFrameBound {
     kUnboundedFollowing,
   };
   Kind kind = Kind::kCurrentRow;
-  // An int8 for kPreceding and kFollowing, which only a ROWS frame has. It is evaluated once. NULL
+  // An int8 for kPreceding and kFollowing. It is evaluated once. NULL
   // is 22004 and a negative value is 22013.
   ExpressionPtr offset;
+  // In a RANGE frame, `offset` only reports those errors. The bound is then where `key` reaches the
+  // value that `limit` has in the current row.
+  SortExpression key;
+  ExpressionPtr limit;
 };
 
 struct WindowCall {
@@ -152,6 +157,8 @@ struct WindowCall {
   bool is_rows_frame = false;  // Otherwise RANGE, where kCurrentRow includes the row's peers.
   WindowFrameBound frame_start;
   WindowFrameBound frame_end;
+  bool is_groups_frame = false;  // Like RANGE, but an offset counts groups of peers.
+  ast::FrameExclusion exclusion = ast::FrameExclusion::kNone;
   Slot result_slot = 0;
 };
 

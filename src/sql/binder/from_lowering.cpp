@@ -158,7 +158,7 @@ class SourceLowering {
   }
 
   RelationPtr operator()(const resolved::FunctionTable& source) {
-    if (is_set_returning_call(*source.calls[0]) ||
+    if (source.calls.size() > 1 || is_set_returning_call(*source.calls[0]) ||
         (!source.expansions.empty() && !source.expansions[0].fields.empty())) {
       return lower_set_returning_calls(source);
     }

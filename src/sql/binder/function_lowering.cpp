@@ -21,6 +21,27 @@ ExpressionPtr make_call(const Function& function, TypeId type, ExpressionList ar
   return make_expression(std::move(call));
 }
 
+ExpressionPtr make_routine_id(ObjectId id) {
+  return make_constant(Value::from_integer(to_integer(id)), TypeId::kRegproc);
+}
+
+void record_routine_call(BinderState& state, const Function& caller) {
+  if (caller.volatility != Volatility::kVolatile) return;
+  ++state.volatile_call_count;
+  state.statement.changes_settings = true;
+}
+
+ExpressionPtr build_text_conversion(BinderState& state, const ExpressionPtr& value, TypeId type) {
+  // Unlike a cast to text, concat uses the output function of every type.
+  const Slot slot = state.statement.allocate_slot();
+  const ExpressionPtr input = make_slot_like(slot, *value);
+  return make_let(
+      slot, value,
+      make_expression(ExpressionKind::kCase, type,
+                      {make_is_null(input), make_constant({}, type),
+                       build_cast(state, build_function_call(state, "concat", {input}), {type})}));
+}
+
 // See takes_result_fields().
 void append_result_fields(const ValueType& type, CatalogReader& catalog,
                           ExpressionList& arguments) {
@@ -53,17 +74,25 @@ ExpressionPtr build_resolved_call(BinderState& state, const ResolvedExpression& 
                                   ExpressionList inputs) {
   CatalogReader& catalog = state.context.catalog;
   const auto* node = call.find_node<resolved::RoutineCall>();
-  const Function& function =
-      node != nullptr ? get_routine_caller(get_called_routine(*node, catalog)->volatility)
-                      : get_callee(call);
-  if (node != nullptr) {
-    inputs.insert(inputs.begin(), make_constant(Value::from_integer(to_integer(node->routine_id)),
-                                                TypeId::kRegproc));
-    if (function.volatility == Volatility::kVolatile) {
-      ++state.volatile_call_count;
-      state.statement.changes_settings = true;
-    }
+  RoutinePtr routine = node != nullptr ? get_called_routine(*node, catalog) : nullptr;
+  if (routine && node->syntax != resolved::CallSyntax::kFunction) {
+    if (routine->function_id == kNoObject)
+      return build_text_conversion(state, inputs[0], call.type.id);
+    routine = get_called_routine({routine->function_id}, catalog);
+    if (routine->language == RoutineLanguage::kInternal)
+      return build_call(state, get_function(FunctionId{to_integer(routine->id)}), call.type.id,
+                        std::move(inputs));
+  }
+  const Function& function = routine ? get_routine_caller(routine->volatility) : get_callee(call);
+  if (routine) {
+    inputs.insert(inputs.begin(), make_routine_id(routine->id));
+    record_routine_call(state, function);
+  } else if (call.find_node<resolved::Call>()->syntax == resolved::CallSyntax::kVariadic) {
+    inputs.insert(inputs.begin(), make_routine_id(ObjectId{to_integer(function.id)}));
+    return make_call(get_variadic_caller(function.volatility), call.type.id, std::move(inputs));
   } else if (takes_result_fields(function)) {
+    if (call.arguments.size() == 2 && call.arguments[0]->type.domain_id != kNoObject)
+      throw_unsupported("populating a domain from JSON");
     append_result_fields(call.type, catalog, inputs);
   } else {
     return build_call(state, function, call.type.id, std::move(inputs));
@@ -71,6 +100,41 @@ ExpressionPtr build_resolved_call(BinderState& state, const ResolvedExpression& 
   if (!is_set_returning_call(call)) return make_call(function, call.type.id, std::move(inputs));
   return make_call(get_element_generator(), call.type.id,
                    {make_call(function, TypeId::kAnyArray, std::move(inputs))});
+}
+
+ExpressionPtr build_accumulation(BinderState& state, const RoutineDefinition& aggregate,
+                                 ExpressionList inputs) {
+  const RoutinePtr transition = get_called_routine({aggregate.function_id}, state.context.catalog);
+  std::vector<TypeId> input_types;
+  std::ranges::transform(inputs, std::back_inserter(input_types), &Expression::type_id);
+  const ExpressionPtr initial_text = make_constant(
+      aggregate.initial_state ? Value::from_string(*aggregate.initial_state) : Value(),
+      TypeId::kText);
+  inputs.insert(inputs.begin(),
+                {make_routine_id(transition->id), make_boolean(transition->is_strict),
+                 build_cast(state, initial_text,
+                            {instantiate_type(aggregate.state_type, aggregate, input_types)})});
+  const Function& caller = get_aggregate_caller(transition->volatility);
+  record_routine_call(state, caller);
+  return make_call(caller, TypeId::kRecord, std::move(inputs));
+}
+
+ExpressionPtr build_final_value(BinderState& state, const RoutineDefinition& aggregate,
+                                const Expression& accumulation, const ExpressionPtr& accumulated,
+                                TypeId result_type) {
+  const ExpressionPtr& initial_state = accumulation.arguments[2];
+  ExpressionPtr last_state =
+      make_expression(ExpressionKind::kCase, initial_state->type_id,
+                      {make_is_null(accumulated), initial_state,
+                       build_field_selection(accumulated, 0, initial_state->type_id)});
+  if (aggregate.final_function_id == kNoObject) return last_state;
+  const RoutinePtr function =
+      get_called_routine({aggregate.final_function_id}, state.context.catalog);
+  if (function->language == RoutineLanguage::kInternal)
+    return build_call(state, get_function(FunctionId{to_integer(function->id)}), result_type,
+                      {last_state});
+  return build_resolved_call(state, {resolved::RoutineCall{function->id}, {result_type}},
+                             {last_state});
 }
 
 ExpressionPtr make_single_row_generator(const ExpressionPtr& value) {

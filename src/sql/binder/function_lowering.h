@@ -16,4 +16,12 @@ ExpressionPtr build_resolved_call(BinderState& state, const ResolvedExpression& 
 // Returns a GeneratorCall::call whose only row is `value`.
 ExpressionPtr make_single_row_generator(const ExpressionPtr& value);
 
+// An aggregate of CREATE AGGREGATE has two parts. The first accumulates `inputs`, and the second
+// computes a value of `result_type` from the result of the first, which `accumulated` reads.
+ExpressionPtr build_accumulation(BinderState& state, const RoutineDefinition& aggregate,
+                                 ExpressionList inputs);
+ExpressionPtr build_final_value(BinderState& state, const RoutineDefinition& aggregate,
+                                const Expression& accumulation, const ExpressionPtr& accumulated,
+                                TypeId result_type);
+
 }  // namespace holdfast::sql

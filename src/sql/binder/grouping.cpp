@@ -92,15 +92,19 @@ void add_group_key(BoundStatement& statement, BoundQuery& query, const Expressio
   query.group_keys.push_back({allocate_group_slot(statement, *key), key});
 }
 
-void apply_grouping(BinderState& state, BoundQuery& query) {
+void apply_grouping(BinderState& state, const ResolvedQuery& source, BoundQuery& query) {
   BoundStatement& statement = state.statement;
   prepare_group_inputs(query);
   const SlotSet input_slots = get_assigned_slots(*query.from);
   SlotSet determined_slots;
-  collect_determined_slots(*query.from, query, determined_slots);
+  if (source.grouping_sets.empty()) collect_determined_slots(*query.from, query, determined_slots);
 
   const ExpressionRewriter replace_input = [&](const ExpressionPtr& node) -> ExpressionPtr {
-    if (!node->has_slot && !node->is_volatile()) return node;
+    // A grouping set can also replace a constant key with NULL.
+    if (!node->has_slot && !node->is_volatile() &&
+        (source.grouping_sets.empty() ||
+         std::ranges::count(query.group_keys, node, &SlotAssignment::value) == 0))
+      return node;
     state.check_interrupts();
     if (const SlotAssignment* key = find_group_key(query, node)) {
       return make_slot_like(key->slot, *node);

@@ -11,6 +11,7 @@
 #include "sql/binder/expression_lowering.h"
 #include "sql/binder/from_lowering.h"
 #include "sql/binder/grouping.h"
+#include "sql/binder/grouping_sets.h"
 #include "sql/binder/query_lowering.h"
 #include "sql/binder/volatile_calls.h"
 
@@ -42,11 +43,13 @@ void lower_limit(Scope& scope) {
   scope.query->limit = lower_expression(scope, scope.source->limit);
 }
 
-void lower_group_by(Scope& scope) {
+ExpressionList lower_group_by(Scope& scope) {
+  ExpressionList keys;
   for (const ResolvedPtr& key : scope.source->group_by) {
-    add_group_key(scope.state.statement, *scope.query, lower_key(scope, key));
+    add_group_key(scope.state.statement, *scope.query, keys.emplace_back(lower_key(scope, key)));
     check_key_count(scope, scope.query->group_keys.size());
   }
+  return keys;
 }
 
 void lower_distinct(Scope& scope) {
@@ -163,7 +166,7 @@ void lower_select(Scope& scope) {
   lower_conjuncts(scope, source.where, query.conditions);
   lower_conjuncts(scope, source.having, query.having);
   lower_order_by(scope);
-  lower_group_by(scope);
+  const ExpressionList group_keys = lower_group_by(scope);
   if (!source.distinct_on.empty()) {
     lower_distinct_on(scope);
   } else if (source.is_distinct) {
@@ -175,11 +178,12 @@ void lower_select(Scope& scope) {
   for (const resolved::WindowPtr& window : source.windows) {
     query.windows.push_back(lower_window_keys(scope, *window));
   }
-  query.is_aggregated =
-      !query.group_keys.empty() || !query.aggregates.empty() || source.having != nullptr;
+  query.is_aggregated = !query.group_keys.empty() || !query.aggregates.empty() ||
+                        source.having != nullptr || !source.grouping_sets.empty();
   if (query.is_aggregated) {
     match_grouped_generators(query);
-    apply_grouping(scope.state, query);
+    apply_grouping(scope.state, source, query);
+    apply_grouping_sets(scope.state, source, group_keys, query);
   }
   std::erase_if(query.windows, [](const BoundWindow& window) { return window.calls.empty(); });
 }

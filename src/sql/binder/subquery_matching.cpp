@@ -66,7 +66,7 @@ class StructureWriter {
     add_order(window.order_by);
     for (const WindowCall& call : window.calls) {
       add_numbers(call.kind, call.arguments.size(), call.filter != nullptr, call.is_rows_frame,
-                  call.frame_start.kind, call.frame_end.kind);
+                  call.frame_start.kind, call.frame_end.kind, call.is_groups_frame, call.exclusion);
       add_slot(call.result_slot);
     }
   }

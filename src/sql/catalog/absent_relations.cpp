@@ -7,7 +7,6 @@ namespace holdfast::sql {
 
 bool is_absent_system_relation(std::string_view name) {
   static constexpr auto kNames = std::to_array<std::string_view>({
-      "pg_aggregate",
       "pg_aios",
       "pg_available_extension_versions",
       "pg_available_extensions",

@@ -16,6 +16,12 @@ namespace {
                            : "permission denied for a dropped relation");
 }
 
+bool is_own_temporary_relation(const ExecutionContext& context, ObjectId relation_id) {
+  if (context.session.get_temporary_schema().name.empty()) return false;
+  const auto relation = CatalogReader(context.access, ReadMode::kLatest).find_relation(relation_id);
+  return relation && relation->schema == context.session.get_temporary_schema().name;
+}
+
 PrivilegeSet find_privileges(const PrivilegesByPart& privileges, ObjectPart part) {
   const auto entry = privileges.find(part);
   return entry == privileges.end() ? 0 : entry->second;
@@ -200,7 +206,8 @@ bool has_any_privilege(const ExecutionContext& context, ObjectId relation_id,
                        PrivilegeSet privileges) {
   return context.role_id == kInitialRoleId ||
          (context.authorizer.get_authorization(context)->get_privileges(relation_id) &
-          privileges) != 0;
+          privileges) != 0 ||
+         is_own_temporary_relation(context, relation_id);
 }
 
 void check_any_privilege(const ExecutionContext& context, ObjectId relation_id,
@@ -215,7 +222,9 @@ void check_all_privileges(const ExecutionContext& context, const RequiredPrivile
   if (context.role_id == kInitialRoleId || privileges.empty()) return;
   const auto authorization = context.authorizer.get_authorization(context);
   for (const auto& [relation_id, required_privileges] : privileges) {
-    if ((required_privileges & ~authorization->get_privileges(relation_id)) == 0) continue;
+    if ((required_privileges & ~authorization->get_privileges(relation_id)) == 0 ||
+        is_own_temporary_relation(context, relation_id))
+      continue;
     if ((required_privileges & ~authorization->get_privileges_on_any_column(relation_id)) != 0 ||
         !can_use_columns(*authorization, relation_id, used_columns, context.access)) {
       throw_permission_denied(context, relation_id);

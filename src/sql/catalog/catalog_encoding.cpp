@@ -5,6 +5,7 @@
 #include "common/numbered_fields.h"
 #include "common/sql_error.h"
 #include "sql/catalog/dependency_entries.h"
+#include "sql/catalog/event_triggers.h"
 #include "sql/catalog/logged_changes.h"
 #include "sql/catalog/publications.h"
 #include "sql/catalog/role_defaults.h"
@@ -39,10 +40,9 @@ constexpr std::tuple kNumberedFields<StoredQuery>{
 
 template <>
 constexpr std::tuple kNumberedFields<SchemaDefinition>{
-    Field{1, &SchemaDefinition::id},
-    Field{2, &SchemaDefinition::name},
-    Field{3, &SchemaDefinition::comment},
-    Field{4, &SchemaDefinition::is_usage_revoked},
+    Field{1, &SchemaDefinition::id},         Field{2, &SchemaDefinition::name},
+    Field{3, &SchemaDefinition::comment},    Field{4, &SchemaDefinition::is_usage_revoked},
+    Field{5, &SchemaDefinition::is_dropped},
 };
 
 template <>
@@ -226,6 +226,7 @@ constexpr std::tuple kNumberedFields<TableDefinition>{
     Field{43, &TableDefinition::partition_strategy},
     Field{44, &TableDefinition::partition_keys},
     Field{45, &TableDefinition::is_unpopulated},
+    Field{46, &TableDefinition::commit_action},
     Field{60, &TableDefinition::publications},
     Field{61, &TableDefinition::replica_identity},
     Field{62, &TableDefinition::replica_identity_index_id},
@@ -302,6 +303,21 @@ constexpr std::tuple kNumberedFields<RoutineDefinition>{
     Field{18, &RoutineDefinition::is_executable_by_public},
     Field{19, &RoutineDefinition::comment},
     Field{20, &RoutineDefinition::result_domain_id},
+    Field{21, &RoutineDefinition::stored_body},
+    Field{22, &RoutineDefinition::body_form},
+    Field{23, &RoutineDefinition::function_id},
+    Field{24, &RoutineDefinition::cast_context},
+    Field{25, &RoutineDefinition::final_function_id},
+    Field{26, &RoutineDefinition::state_type},
+    Field{27, &RoutineDefinition::initial_state},
+};
+
+template <>
+constexpr std::tuple kNumberedFields<EventTriggerDefinition>{
+    Field{1, &EventTriggerDefinition::id},         Field{2, &EventTriggerDefinition::name},
+    Field{3, &EventTriggerDefinition::event},      Field{4, &EventTriggerDefinition::command_tags},
+    Field{5, &EventTriggerDefinition::routine_id}, Field{6, &EventTriggerDefinition::state},
+    Field{7, &EventTriggerDefinition::comment},
 };
 
 template <>
@@ -476,6 +492,8 @@ template std::string encode_catalog_entry(const EnumDefinition&);
 template EnumDefinition decode_catalog_entry(std::string_view);
 template std::string encode_catalog_entry(const RoutineDefinition&);
 template RoutineDefinition decode_catalog_entry(std::string_view);
+template std::string encode_catalog_entry(const EventTriggerDefinition&);
+template EventTriggerDefinition decode_catalog_entry(std::string_view);
 template std::string encode_catalog_entry(const std::vector<ObjectId>&);
 template std::vector<ObjectId> decode_catalog_entry(std::string_view);
 template std::string encode_catalog_entry(const RoleDefinition&);

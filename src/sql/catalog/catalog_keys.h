@@ -26,6 +26,7 @@ enum class CatalogKeyKind : char {
   kEnum = 'e',               // Id: EnumDefinition.
   kRoutineName = 'U',        // Qualified name: the ids of its overloads.
   kRoutine = 'u',            // Id: RoutineDefinition.
+  kEventTrigger = 'E',       // Name: EventTriggerDefinition (event_triggers.h).
   kRole = 'r',               // Name: RoleDefinition.
   kSessionDefaults = 'g',    // SessionDefaults (role_defaults.h).
   kDefaultPrivileges = 'p',  // DefaultPrivileges (role_defaults.h).

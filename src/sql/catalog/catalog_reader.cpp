@@ -78,8 +78,9 @@ const std::optional<std::string>& CatalogReader::read_value(std::string key) {
 }
 
 std::optional<SchemaDefinition> CatalogReader::find_schema(std::string_view name) {
-  if (auto schema = decode_entry<SchemaDefinition>(read_value(make_schema_key(name))))
-    return schema;
+  if (auto schema =
+          decode_entry<SchemaDefinition>(read_value(make_schema_key(resolve_schema_alias(name)))))
+    return schema->is_dropped ? std::nullopt : schema;
   const SchemaDefinition* schema = find_builtin_schema(name);
   return schema == nullptr ? std::nullopt : std::optional(*schema);
 }
@@ -90,11 +91,14 @@ std::vector<SchemaDefinition> CatalogReader::list_schemas() {
     if (std::ranges::count(schemas, schema.id, &SchemaDefinition::id) == 0)
       schemas.push_back(schema);
   }
+  std::erase_if(schemas, std::mem_fn(&SchemaDefinition::is_dropped));
   return schemas;
 }
 
 bool CatalogReader::has_schema_usage(const SchemaDefinition& schema) {
   if (context_ == nullptr || is_usable_by_public(schema)) return true;
+  if (is_temporary_schema(schema.name))
+    return schema.name == resolve_schema_alias(kTemporarySchemaAlias);
   read_set_.role_id_ = context_->role_id;
   const auto role = context_->authorizer.find_role(*this, context_->user_name);
   const bool has_usage =
@@ -112,6 +116,8 @@ void CatalogReader::check_schema_usage(std::string_view name) {
   if (name.empty() || name == kCatalogSchema) return;
   const std::optional<SchemaDefinition> schema = find_schema(name);
   if (!schema || has_schema_usage(*schema)) return;
+  if (is_temporary_schema(name))
+    throw_unsupported("access to the temporary objects of another session");
   throw_sql_error(sqlstate::kInsufficientPrivilege,
                   fmt::format("permission denied for schema {}", name));
 }
@@ -129,7 +135,9 @@ const std::vector<std::string>& CatalogReader::get_search_path() {
       read_set_.role_id_ = context_->role_id;
       name = context_->user_name;
     }
-    if (name != kCatalogSchema) {
+    if (name == kTemporarySchemaAlias) {
+      name = resolve_schema_alias(kTemporarySchemaAlias);
+    } else if (name != kCatalogSchema) {
       const std::optional<SchemaDefinition> schema = find_schema(name);
       if (!schema || !has_schema_usage(*schema)) continue;
     }
@@ -144,14 +152,33 @@ std::vector<std::string> CatalogReader::list_searched_schemas() {
   return names;
 }
 
+std::vector<std::string> CatalogReader::list_searched_schemas(std::string_view name) {
+  std::vector<std::string> names = list_searched_schemas();
+  if (context_ == nullptr || std::ranges::any_of(names, is_temporary_schema)) return names;
+  const NameFilter filter = make_name_filter(name);
+  if ((context_->session.get_temporary_schema().object_names & filter) == 0) {
+    read_set_.permanent_names_ |= filter;
+  } else {
+    names.emplace(names.begin(), resolve_schema_alias(kTemporarySchemaAlias));
+  }
+  return names;
+}
+
+std::string_view CatalogReader::resolve_schema_alias(std::string_view name) {
+  if (name != kTemporarySchemaAlias || context_ == nullptr) return name;
+  const std::string& own_name = context_->session.get_temporary_schema().name;
+  if (read_set_.temporary_schema_ != own_name) read_set_.temporary_schema_ = own_name;
+  return own_name.empty() ? name : std::string_view(*read_set_.temporary_schema_);
+}
+
 std::optional<RelationEntry> CatalogReader::find_relation(std::string_view schema,
                                                           std::string_view name) {
   if (!schema.empty()) {
     if (const TablePtr table = find_virtual_table(schema, name)) return make_relation_entry(*table);
     if (schema == kCatalogSchema) return std::nullopt;
-    return decode_entry(read_value(make_name_key(schema, name)));
+    return decode_entry(read_value(make_name_key(resolve_schema_alias(schema), name)));
   }
-  for (const std::string& searched_schema : list_searched_schemas()) {
+  for (const std::string& searched_schema : list_searched_schemas(name)) {
     std::optional<RelationEntry> relation = find_relation(searched_schema, name);
     if (relation && relation->id != excluded_id_) return relation;
   }
@@ -237,10 +264,11 @@ std::vector<RelationEntry> CatalogReader::list_relations() {
 std::optional<EnumDefinition> CatalogReader::find_enum(std::string_view schema,
                                                        std::string_view name) {
   if (!schema.empty()) {
-    const auto id = decode_entry<ObjectId>(read_value(make_type_name_key(schema, name)));
+    const auto id =
+        decode_entry<ObjectId>(read_value(make_type_name_key(resolve_schema_alias(schema), name)));
     return id ? find_enum(*id) : std::nullopt;
   }
-  for (const std::string& searched_schema : get_search_path()) {
+  for (const std::string& searched_schema : list_searched_schemas(name)) {
     if (auto definition = find_enum(searched_schema, name)) return definition;
   }
   return std::nullopt;
@@ -267,7 +295,8 @@ std::vector<RoutinePtr> CatalogReader::find_stored_routines(std::string_view sch
   using IdList = std::vector<ObjectId>;
   std::vector<RoutinePtr> routines;
   for (const ObjectId id :
-       decode_entry<IdList>(read_value(make_routine_name_key(schema, name))).value_or(IdList())) {
+       decode_entry<IdList>(read_value(make_routine_name_key(resolve_schema_alias(schema), name)))
+           .value_or(IdList())) {
     // With ReadMode::kLatest, a DROP may have been published since the name was read.
     if (RoutinePtr routine = find_stored_routine(id)) routines.push_back(std::move(routine));
   }
@@ -284,7 +313,9 @@ std::vector<RoutinePtr> CatalogReader::list_stored_routines() {
 }
 
 std::optional<RoleDefinition> CatalogReader::find_role(std::string_view name) {
-  return decode_entry<RoleDefinition>(read_value(make_role_key(name)));
+  if (auto role = decode_entry<RoleDefinition>(read_value(make_role_key(name)))) return role;
+  if (name != kMonitorRoleName) return std::nullopt;
+  return RoleDefinition{.id = kMonitorRoleId, .name = std::string(name)};
 }
 
 std::vector<RoleDefinition> CatalogReader::list_roles() {

@@ -43,6 +43,7 @@ class CatalogReadSet {
   [[nodiscard]] bool matches_session(const ExecutionContext& context) const {
     return (!search_path_ || *search_path_ == context.search_path) &&
            (!role_id_ || *role_id_ == context.role_id) &&
+           matches_temporary_schema(context.session.get_temporary_schema()) &&
            (!needs_row_security_ || context.session.get_setting("row_security") != "off") &&
            (!literal_settings_ || *literal_settings_ == get_literal_settings(context));
   }
@@ -60,14 +61,21 @@ class CatalogReadSet {
     return {context.get_literal_settings().time_zone, context.get_literal_settings().is_day_first};
   }
 
+  [[nodiscard]] bool matches_temporary_schema(const TemporarySchema& schema) const {
+    return (permanent_names_ & schema.object_names) == 0 &&
+           (!temporary_schema_ || *temporary_schema_ == schema.name);
+  }
+
   CatalogEntries values_by_key_;
   std::map<ObjectId, bool> schema_usages_;
 
   // Each is absent if no lookup depended on it.
   std::optional<std::string> search_path_;
   std::optional<RoleId> role_id_;
+  std::optional<std::string> temporary_schema_;
   std::optional<LiteralSettings> literal_settings_;
   bool needs_row_security_ = false;
+  NameFilter permanent_names_ = 0;  // Their lookups have skipped the temporary schema.
   static constexpr std::uint64_t kNoVersion = ~std::uint64_t{0};
   // Shared by a worker and the write thread.
   mutable std::uint64_t validated_version_ = kNoVersion;
@@ -98,6 +106,10 @@ class CatalogReader {
   const std::vector<std::string>& get_search_path();
   // Like get_search_path, with pg_catalog in front unless the path names it.
   std::vector<std::string> list_searched_schemas();
+  // For the relation or the type `name`, which is also searched in the temporary schema.
+  std::vector<std::string> list_searched_schemas(std::string_view name);
+  // Replaces pg_temp with the name of the session's temporary schema, if it has one.
+  std::string_view resolve_schema_alias(std::string_view name);
   // From now on, only a qualified name finds the relation `id`.
   void exclude_from_search(ObjectId id) { excluded_id_ = id; }
 

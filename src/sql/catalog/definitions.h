@@ -48,6 +48,7 @@ struct SchemaDefinition {
   std::string name;
   std::string comment;
   bool is_usage_revoked = false;  // For public: PUBLIC lacks USAGE.
+  bool is_dropped = false;        // For public, which exists without an entry.
 };
 
 struct InstalledExtension {
@@ -290,7 +291,8 @@ struct TableDefinition {
   std::vector<ChildTable> children;
   PartitionStrategy partition_strategy = PartitionStrategy::kNone;
   std::vector<IndexKey> partition_keys;
-  bool is_unpopulated = false;      // A materialized view WITH NO DATA.
+  bool is_unpopulated = false;  // A materialized view WITH NO DATA.
+  CommitAction commit_action = CommitAction::kNone;
   bool is_being_populated = false;  // A materialized view, which has no `view_query` meanwhile.
 
   [[nodiscard]] bool is_materialized_view() const {

@@ -29,7 +29,9 @@ void add_entries(const TreeDependencies& dependencies, DependencyEntry dependent
   for (const ObjectId id : dependencies.primary_key_table_ids) add_entry(kPrimaryKey, id);
   for (const ObjectId id : dependencies.enum_ids) add_entry(kEnum, id);
   for (const ObjectId id : dependencies.schema_ids) add_entry(kSchema, id);
-  for (const ObjectId id : dependencies.routine_ids) add_entry(kRoutine, id);
+  for (const ObjectId id : dependencies.routine_ids) {
+    if (to_integer(id) < kFirstBuiltinId) add_entry(kRoutine, id);
+  }
 }
 
 }  // namespace
@@ -110,6 +112,10 @@ std::set<DependencyEntry> list_dependencies(const RoutineDefinition& routine) {
     types.add_type(parameter.get_declared_type());
     add_entries(collect_dependencies(parameter.default_expression, kNoObject), dependent, entries);
   }
+  types.add_type(routine.state_type);
+  types.routine_ids = {routine.function_id, routine.final_function_id};
+  for (const StoredQuery& query : routine.stored_body)
+    add_entries(collect_dependencies(query), dependent, entries);
   add_entries(types, dependent, entries);
   return entries;
 }

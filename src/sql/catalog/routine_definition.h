@@ -44,6 +44,17 @@ struct RoutineDefinition {
   // Without it, only a role with a grant in RoleDefinition::privileges may call the routine.
   bool is_executable_by_public = true;
   std::string comment;
+  // BEGIN ATOMIC or RETURN, which replace `body`. Parameter N is input parameter N.
+  std::vector<StoredQuery> stored_body;
+  BodyForm body_form = BodyForm::kString;
+  // The function of an operator or a cast, or the transition function of an aggregate. A cast
+  // without one converts through text.
+  ObjectId function_id = kNoObject;
+  CastContext cast_context = CastContext::kExplicit;
+  // These three are for an aggregate.
+  ObjectId final_function_id = kNoObject;
+  TypeId state_type{};
+  std::optional<std::string> initial_state;
 
   [[nodiscard]] TypeId get_declared_result_type() const {
     return get_declared_type(result_type, result_domain_id);

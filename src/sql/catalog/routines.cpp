@@ -135,6 +135,7 @@ std::vector<RoutinePtr> find_routines(std::string_view schema, std::string_view 
   if (!schema.empty()) return find_schema_routines(schema, name, catalog);
   std::vector<RoutinePtr> routines;
   for (const std::string& searched_schema : catalog.list_searched_schemas()) {
+    if (is_temporary_schema(searched_schema)) continue;
     for (RoutinePtr& routine : find_schema_routines(searched_schema, name, catalog)) {
       if (std::ranges::count(routines, routine->list_input_types(),
                              &RoutineDefinition::list_input_types) == 0)
@@ -152,8 +153,23 @@ std::vector<RoutinePtr> list_all_routines(CatalogReader& catalog) {
   return routines;
 }
 
+std::string make_cast_name(TypeId source_type) {
+  return fmt::format("cast from {}", to_integer(source_type));
+}
+
+std::vector<RoutinePtr> list_declared_casts(TypeId source_type, CatalogReader& catalog) {
+  return catalog.find_stored_routines(kCatalogSchema, make_cast_name(source_type));
+}
+
+RoutinePtr find_declared_cast(TypeId source_type, TypeId target_type, CatalogReader& catalog) {
+  if (source_type == target_type || source_type == TypeId::kUnknown) return nullptr;
+  const std::vector<RoutinePtr> casts = list_declared_casts(source_type, catalog);
+  const auto cast = std::ranges::find(casts, target_type, &RoutineDefinition::result_type);
+  return cast != casts.end() ? *cast : nullptr;
+}
+
 RoutinePtr get_called_routine(const resolved::RoutineCall& call, CatalogReader& catalog) {
-  RoutinePtr routine = catalog.find_stored_routine(call.routine_id);
+  RoutinePtr routine = find_routine(call.routine_id, catalog);
   if (routine && std::ranges::all_of(call.parameter_indexes, [&](std::uint32_t index) {
         return index < routine->parameters.size();
       }))
@@ -241,6 +257,12 @@ std::string format_routine_name(const RoutineDefinition& routine, CatalogReader&
 }
 
 std::string format_routine_signature(const RoutineDefinition& routine, CatalogReader& catalog) {
+  if (routine.kind == RoutineKind::kCast) {
+    return replace_type_references(
+        fmt::format("from {} to {}", format_type_name(routine.parameters[0].type_id),
+                    format_type_name(routine.result_type)),
+        catalog);
+  }
   std::string type_names;
   for (const RoutineParameter& parameter : routine.parameters) {
     if (!is_input_mode(parameter.mode)) continue;

@@ -16,6 +16,13 @@ std::vector<RoutinePtr> find_routines(std::string_view schema, std::string_view 
 // The read set does not cover this.
 std::vector<RoutinePtr> list_all_routines(CatalogReader& catalog);
 
+// A cast is a routine of pg_catalog with this name. Its parameters have the source and target
+// types.
+std::string make_cast_name(TypeId source_type);
+std::vector<RoutinePtr> list_declared_casts(TypeId source_type, CatalogReader& catalog);
+// Returns null unless CREATE CAST has declared one, other than those in EnumDefinition::casts.
+RoutinePtr find_declared_cast(TypeId source_type, TypeId target_type, CatalogReader& catalog);
+
 // Throws 42883 if the routine has been dropped.
 RoutinePtr get_called_routine(const resolved::RoutineCall& call, CatalogReader& catalog);
 // Returns the value of each input parameter: one of the call's `arguments`, or its default.

@@ -225,7 +225,7 @@ std::optional<TypeId> find_type(std::string_view schema, std::string_view name,
   }
   catalog.check_schema_usage(schema);
   for (const std::string& searched_schema :
-       schema.empty() ? catalog.list_searched_schemas() : std::vector{std::string(schema)}) {
+       schema.empty() ? catalog.list_searched_schemas(name) : std::vector{std::string(schema)}) {
     if (installed && installed->schema.name == searched_schema) return builtin_type;
     if (const auto type = find_defined_type(searched_schema, name, catalog)) return type;
     if (!name.starts_with('_')) continue;

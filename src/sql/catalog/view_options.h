@@ -4,6 +4,7 @@
 // acts as if it had security_barrier.
 
 #include "sql/catalog/definitions.h"
+#include "sql/temporary_schema.h"
 #include "sql/types/format_settings.h"
 #include "sql/types/wire_format.h"
 
@@ -19,6 +20,7 @@ inline CheckOption get_check_option(const TableDefinition& view) {
 
 // Returns whether `view` reads its relations with the privileges and policies of its user.
 inline bool is_security_invoker(const TableDefinition& view) {
+  if (is_temporary_schema(view.schema)) return true;  // Any role can create it.
   const auto option = view.storage_parameters.find("security_invoker");
   return option != view.storage_parameters.end() &&
          parse_text_value(TypeId::kBool, option->second, {}).get_bool();

@@ -385,6 +385,7 @@ std::uint64_t load_copy_piece(ast::CopyFrom statement, std::string& state, std::
   const WritePlanPtr plan = open_table(statement, context);
   TableWriter writer(plan, runtime, &foreign_keys);
   TriggerQueue& triggers = foreign_keys.get_triggers();
+  request_commit_action(*plan->table, context.access);
   triggers.start_statement(plan, TriggerEvent::kInsert, {}, /*is_continued=*/!state.empty());
   if (is_last && plan->has_triggers) triggers.load_postponed_events(plan);
   copy_state.schema = writer.get_table().schema;

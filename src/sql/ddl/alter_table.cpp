@@ -105,6 +105,8 @@ void rename_relation(CatalogEditor& editor, const RelationEntry& entry,
 // A table's indexes and sequences move with it.
 void move_relation(CatalogEditor& editor, const RelationEntry& entry, const std::string& schema) {
   if (entry.kind == RelationKind::kIndex) throw_wrong_kind(entry.name, RelationKind::kTable);
+  if (is_temporary_schema(schema) || is_temporary_schema(entry.schema))
+    throw_unsupported("moving an object into or out of a temporary schema");
   std::vector<RelationEntry> entries = {entry};
   if (entry.kind != RelationKind::kSequence) {
     const TableDefinition& table = editor.edit_table(entry.id);

@@ -5,6 +5,7 @@
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/generated_names.h"
 #include "sql/ddl/row_type_uses.h"
+#include "sql/ddl/temporary_objects.h"
 #include "sql/distribution/distributed_tables.h"
 #include "sql/migration/catalog_migration.h"
 
@@ -65,6 +66,7 @@ std::optional<RelationEntry> CatalogEditor::lock_relation(const ast::RelationNam
       throw_sql_error(sqlstate::kInsufficientPrivilege,
                       fmt::format("permission denied: \"{}\" is a system catalog", name.name));
     }
+    if (mode != LockMode::kAccessShare) check_restriction(entry->schema);
     if (required_privileges_) check_any_privilege(context_, entry->table_id, *required_privileges_);
     if (!lock_table(get_access(), entry->table_id, mode, policy)) {
       throw_sql_error(sqlstate::kLockNotAvailable,
@@ -100,6 +102,7 @@ StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
   DataAccess& access = get_access();
   const std::string key = make_definition_key(id);
   store_migrated_catalog(access);
+  record_change(id);
   lock_table(access, id, mode);
   access.get_locks().lock_key(kCatalogTree, key, LockMode::kForUpdate);
   access.get_reader().refresh_snapshot();
@@ -116,6 +119,8 @@ StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
     throw_concurrent_change(fmt::format("the relation with OID {}", to_integer(id)));
   }
   EditedDefinition edited{decode_catalog_entry<StoredDefinition>(value), value};
+  std::visit([this](const auto& definition) { check_restriction(definition.schema); },
+             edited.definition);
   edited.derived_entries = derive_entries(edited.definition);
   return definitions_by_id_.emplace(id, std::move(edited)).first->second.definition;
 }
@@ -134,6 +139,10 @@ TableDefinition& CatalogEditor::edit_table(const ast::RelationName& name, LockMo
   return edit_table(entry->id, mode);
 }
 
+void CatalogEditor::check_restriction(std::string_view schema) const {
+  if (denial_ && !is_temporary_schema(schema)) throw SqlException(*denial_);
+}
+
 ast::RelationName CatalogEditor::qualify_new_name(ast::RelationName name) {
   if (name.schema.empty()) {
     const std::vector<std::string>& path = open_reader().get_search_path();
@@ -141,12 +150,19 @@ ast::RelationName CatalogEditor::qualify_new_name(ast::RelationName name) {
       throw_sql_error(sqlstate::kInvalidSchemaName, "no schema has been selected to create in");
     name.schema = path.front();
   }
-  if (name.schema == kPublicSchema) return name;
+  check_restriction(name.schema);
+  if (is_temporary_schema(name.schema)) {
+    std::string own_schema = open_temporary_schema(*this, name.name);
+    if (name.schema != kTemporarySchemaAlias && name.schema != own_schema)
+      throw_sql_error(sqlstate::kInvalidTableDefinition,
+                      "cannot create relations in temporary schemas of other sessions");
+    name.schema = std::move(own_schema);
+  }
   get_access().get_locks().lock_key(kCatalogTree, make_schema_key(name.schema),
                                     LockMode::kForKeyShare);
   const std::optional<SchemaDefinition> schema = open_reader().find_schema(name.schema);
   if (!schema) throw_undefined_schema(name.schema);
-  if (schema->id < kFirstUserTree) {
+  if (schema->id < kFirstUserTree && name.schema != kPublicSchema) {
     throw_sql_error(sqlstate::kInsufficientPrivilege,
                     fmt::format("permission denied to create \"{}.{}\"", name.schema, name.name));
   }
@@ -189,6 +205,9 @@ SequenceDefinition& CatalogEditor::create_sequence(const ast::RelationName& name
 }
 
 void CatalogEditor::add_name(const RelationEntry& entry) {
+  record_change(entry.id);
+  if (first_named_id_ == kNoObject) first_named_id_ = entry.id;
+  if (is_temporary_schema(entry.schema)) context_.session.add_temporary_name(entry.name);
   const std::string value = encode_catalog_entry(entry);
   if (!get_access().get_writer().insert_entry(kCatalogTree, make_name_key(entry.schema, entry.name),
                                               value)) {
@@ -290,6 +309,8 @@ void CatalogEditor::flush_changes() {
     std::string value = encode_catalog_entry(edited.definition);
     if (value == edited.stored_value) continue;
     CatalogReader catalog(get_access(), ReadMode::kLatest);
+    if (table != nullptr && !context_.session.get_temporary_schema().name.empty())
+      check_persistence(*table, catalog);
     if (table != nullptr && !edited.stored_value.empty()) {
       check_row_type_change(
           std::get<TableDefinition>(decode_catalog_entry<StoredDefinition>(edited.stored_value)),
@@ -303,6 +324,7 @@ void CatalogEditor::flush_changes() {
 }
 
 void CatalogEditor::send_notice(std::string message, SqlState sqlstate) const {
+  if (!sends_notices_) return;
   context_.session.send_notice("NOTICE", {.sqlstate = sqlstate, .message = std::move(message)});
 }
 

@@ -37,6 +37,9 @@ class CatalogEditor {
   void require_any_privilege(std::optional<PrivilegeSet> privileges) {
     required_privileges_ = privileges;
   }
+  // From now on, a change outside the session's temporary schema throws `denial`.
+  void restrict_to_temporary_objects(SqlError denial) { denial_ = std::move(denial); }
+  void disable_notices() { sends_notices_ = false; }
   // Locks the relation that `name` refers to once the lock is granted; for an index, its table.
   // Returns nothing if there is none. Throws 42501 for a virtual table and 55P03 with kNoWait.
   std::optional<RelationEntry> lock_relation(const ast::RelationName& name, LockMode mode,
@@ -66,6 +69,14 @@ class CatalogEditor {
   [[nodiscard]] const std::vector<RelationEntry>& get_created_relations() const {
     return created_relations_;
   }
+  // For event triggers: the first relation or routine that the statement has created or edited, and
+  // the first relation that it has named. Each may be kNoObject.
+  [[nodiscard]] ObjectId get_first_changed_id() const { return first_changed_id_; }
+  [[nodiscard]] ObjectId get_first_named_id() const { return first_named_id_; }
+  void record_change(ObjectId id) {
+    if (first_changed_id_ == kNoObject) first_changed_id_ = id;
+  }
+
   void add_name(const RelationEntry& entry);
   // The caller changes the name in the definition.
   void rename_relation(RelationEntry entry, const ast::RelationName& new_name);
@@ -97,13 +108,18 @@ class CatalogEditor {
   void update_derived_entries(EditedDefinition& edited, CatalogValues entries) const;
   StoredDefinition& edit_definition(ObjectId id, LockMode mode);
   ObjectId register_relation(const ast::RelationName& name, RelationKind kind);
+  void check_restriction(std::string_view schema) const;
 
   ExecutionContext& context_;
   ParameterValues parameters_;
   std::optional<PrivilegeSet> required_privileges_;
+  std::optional<SqlError> denial_;
+  bool sends_notices_ = true;
   std::optional<CatalogReader> reader_;
   std::map<ObjectId, EditedDefinition> definitions_by_id_;
   std::vector<RelationEntry> created_relations_;
+  ObjectId first_changed_id_ = kNoObject;
+  ObjectId first_named_id_ = kNoObject;
 };
 
 }  // namespace holdfast::sql

@@ -14,6 +14,8 @@
 #include "sql/ddl/inheritance.h"
 #include "sql/ddl/partition_ddl.h"
 #include "sql/ddl/table_data.h"
+#include "sql/ddl/temporary_objects.h"
+#include "sql/executor/deferred_checks.h"
 #include "sql/executor/table_writer.h"
 #include "sql/parser/error_location.h"
 #include "sql/parser/parser.h"
@@ -116,6 +118,8 @@ void create_table(CatalogEditor& editor, const ast::CreateTable& statement) {
   TableDefinition& table = editor.create_table(name, statement.kind);
   table.storage_parameters = statement.storage_parameters;
   check_relation_options(table);
+  table.commit_action = statement.commit_action;
+  request_commit_action(table, editor.get_access());
   std::vector<ast::ColumnDeclaration> local_columns = statement.columns;
   for (const ast::LikeClause& clause : statement.like_clauses) {
     const std::vector<ast::ColumnDeclaration> copies = list_like_columns(editor, clause);
@@ -156,6 +160,8 @@ std::optional<std::uint64_t> create_table_as(CatalogEditor& editor,
   const QueryDescription description = describe_locked_query(editor, *statement.query);
   TableDefinition& table = editor.create_table(name, RelationKind::kTable);
   append_query_columns(table, description.columns, statement.column_names);
+  table.commit_action = statement.commit_action;
+  request_commit_action(table, editor.get_access());
   const StoredQuery query = statement.is_materialized_view
                                 ? define_locked_query(editor, *statement.query).query
                                 : StoredQuery();
@@ -211,8 +217,17 @@ void check_relation_options(const TableDefinition& relation) {
 }
 
 void create_view(CatalogEditor& editor, const ast::CreateView& statement) {
-  const ast::RelationName name = editor.qualify_new_name(statement.name);
   ViewQuery definition = define_locked_query(editor, *statement.query);
+  ast::RelationName name = statement.name;
+  if (!is_temporary_schema(name.schema) &&
+      reads_temporary_relation(definition.query, editor.open_reader())) {
+    if (!name.schema.empty())
+      throw_sql_error(sqlstate::kInvalidTableDefinition,
+                      "a view of a temporary relation must be temporary");
+    name.schema = kTemporarySchemaAlias;
+    editor.send_notice(fmt::format("view \"{}\" will be a temporary view", name.name));
+  }
+  name = editor.qualify_new_name(name);
   const std::optional<RelationEntry> old_view =
       statement.is_replace ? editor.lock_relation(name, LockMode::kAccessExclusive) : std::nullopt;
   if (old_view && old_view->kind != RelationKind::kView) {

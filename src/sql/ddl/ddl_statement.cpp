@@ -13,6 +13,7 @@
 #include "sql/ddl/defaults_ddl.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/enum_ddl.h"
+#include "sql/ddl/event_trigger_ddl.h"
 #include "sql/ddl/extension_ddl.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/partition_ddl.h"
@@ -43,6 +44,8 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
   static constexpr std::array kAlterTags = {
       "ALTER TABLE", "ALTER INDEX", "ALTER SEQUENCE", "ALTER VIEW", "", "ALTER MATERIALIZED VIEW",
       "ALTER TYPE",  "ALTER DOMAIN"};
+  static constexpr std::array kEventTriggerTags = {"CREATE EVENT TRIGGER", "ALTER EVENT TRIGGER",
+                                                   "DROP EVENT TRIGGER", "COMMENT"};
   static constexpr std::array kExtensionTags = {"CREATE EXTENSION", "DROP EXTENSION", "COMMENT"};
   return std::visit(
       Overloaded{
@@ -96,6 +99,9 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
             return kExtensionTags[to_integer(change.action)];
           },
           [](const ast::CreateTrigger&) { return "CREATE TRIGGER"; },
+          [](const ast::ChangeEventTrigger& change) {
+            return kEventTriggerTags[to_integer(change.action)];
+          },
           [](const ast::DefinePolicy& node) {
             return node.is_alter ? "ALTER POLICY" : "CREATE POLICY";
           },
@@ -118,14 +124,22 @@ PrivilegeSet get_locking_privileges(LockMode mode) {
   return mode == LockMode::kRowExclusive ? kWritePrivileges | kInsertPrivilege : kWritePrivileges;
 }
 
+template <typename... Nodes>
+bool is_any_of(const ast::DdlStatement& statement) {
+  return (std::holds_alternative<Nodes>(statement) || ...);
+}
+
 // Runs before any lock is taken, so that a refused statement blocks nobody.
 void authorize_statement(CatalogEditor& editor, const ast::DdlStatement& statement) {
   const ExecutionContext& context = editor.get_context();
+  const auto make_denial = [&](std::string detail) {
+    return SqlError{
+        .sqlstate = sqlstate::kInsufficientPrivilege,
+        .message = fmt::format("permission denied to execute {}", get_command_tag(statement)),
+        .detail = std::move(detail)};
+  };
   const auto throw_denied = [&](std::string detail) {
-    throw SqlException(
-        {.sqlstate = sqlstate::kInsufficientPrivilege,
-         .message = fmt::format("permission denied to execute {}", get_command_tag(statement)),
-         .detail = std::move(detail)});
+    throw SqlException(make_denial(std::move(detail)));
   };
   if (const auto* alter = std::get_if<ast::AlterRole>(&statement);
       alter != nullptr && is_own_password_change(*alter, context))
@@ -140,6 +154,7 @@ void authorize_statement(CatalogEditor& editor, const ast::DdlStatement& stateme
   if (std::holds_alternative<ast::CreateRole>(statement) ||
       std::holds_alternative<ast::AlterRole>(statement) ||
       std::holds_alternative<ast::DropRole>(statement) ||
+      std::holds_alternative<ast::ChangeEventTrigger>(statement) ||
       (set_owner != nullptr && set_owner->schema == kPublicSchema)) {
     if (!is_administrator(context)) throw_denied("Only a role with SUPERUSER may do that.");
   } else if (truncate != nullptr && !truncate->is_cascade && !truncate->is_restart_identity) {
@@ -147,7 +162,13 @@ void authorize_statement(CatalogEditor& editor, const ast::DdlStatement& stateme
   } else if (!std::holds_alternative<ast::Vacuum>(statement) &&
              !std::holds_alternative<ast::LockTable>(statement) &&
              !std::holds_alternative<ast::SetSessionDefault>(statement) && !is_owner(context)) {
-    throw_denied("Only the owner of schema public or a role with SUPERUSER may do that.");
+    const std::string detail =
+        "Only the owner of schema public or a role with SUPERUSER may do that.";
+    if (!is_any_of<ast::CreateTable, ast::CreateTableAs, ast::CreateIndex, ast::CreateView,
+                   ast::CreateSequence, ast::AlterSequence, ast::Drop, ast::Truncate,
+                   ast::AlterTable, ast::Rename, ast::Comment>(statement))
+      throw_denied(detail);
+    editor.restrict_to_temporary_objects(make_denial(detail));
   }
 }
 
@@ -273,6 +294,7 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
       [&](const ast::SetSchemaOwner& node) { set_schema_owner(editor, node); },
       [&](const ast::ChangeExtensions& node) { change_extensions(editor, node); },
       [&](const ast::CreateTrigger& node) { create_trigger(editor, node); },
+      [&](const ast::ChangeEventTrigger& node) { change_event_trigger(editor, node); },
       [&](const ast::DefinePolicy& node) { define_policy(editor, node); },
       [&](const ast::ChangeTableRule& node) { change_table_rule(editor, node); },
       [&](const ast::EnableTableRules& node) { enable_table_rules(editor, node); },
@@ -283,10 +305,12 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
       [&](const ast::ChangeSubscription& node) { change_subscription(editor, node); },
       [&](const ast::LockTable& node) { lock_tables(editor, node); },
       [&](const ast::Vacuum& node) { check_vacuum_tables(editor, node); }};
+  fire_event_triggers(editor, statement, {kCommandStartEvent, result.command_tag});
   call_with_type_names(context, [&] { std::visit(run_node, statement); });
   grant_on_created_relations(editor);
   editor.flush_changes();
   if (context.distribution != nullptr) editor.check_edited_tables();
+  fire_event_triggers(editor, statement, {kCommandEndEvent, get_command_tag(statement)});
   return result;
 }
 

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "common/fiber.h"
+#include "sql/catalog/event_triggers.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/partitions.h"
 #include "sql/ddl/columns.h"
@@ -200,6 +201,13 @@ class ObjectDropper {
     const std::string description = describe_routine(editor_, routine);
     store_routine(editor_, &routine, nullptr);
     drop_dependents(routine.id, description);
+    for (const EventTriggerDefinition& trigger :
+         list_event_triggers(editor_.get_access(), ReadMode::kLatest)) {
+      if (trigger.routine_id != routine.id) continue;
+      require_cascade("event trigger " + trigger.name, description);
+      editor_.get_access().get_writer().erase_entry(kCatalogTree,
+                                                    make_event_trigger_key(trigger.name));
+    }
   }
 
   // An object may have been renamed, moved or dropped by the time that its lock is granted.

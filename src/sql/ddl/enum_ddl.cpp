@@ -1,7 +1,9 @@
 #include "sql/ddl/enum_ddl.h"
 #include <fmt/format.h>
+#include "sql/catalog/routines.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/alter_table.h"
+#include "sql/ddl/derived_routines.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/enum_renaming.h"
 #include "sql/ddl/role_ddl.h"
@@ -154,8 +156,10 @@ void change_cast(CatalogEditor& editor, const ast::ChangeCast& statement) {
   const TypeId source = resolve_type_or_domain(statement.source_type, editor.open_reader()).type_id;
   const TypeId target = resolve_type_or_domain(statement.target_type, editor.open_reader()).type_id;
   const auto [string_type, enum_type] = std::minmax(source, target);
-  if (!is_enum_type(enum_type) || (string_type != TypeId::kText && string_type != TypeId::kVarchar))
-    throw_unsupported("a cast that is not between an enum type and text or varchar");
+  if (!is_enum_type(enum_type) ||
+      (string_type != TypeId::kText && string_type != TypeId::kVarchar) || statement.function ||
+      statement.is_binary || find_declared_cast(source, target, editor.open_reader()))
+    return change_cast_routine(editor, statement, source, target);
   const ast::TypeName& name = source == enum_type ? statement.source_type : statement.target_type;
   EnumDefinition definition = lock_altered_enum(editor, {name.schema, name.name});
   const bool has_existed = std::erase_if(definition.casts, [&](const EnumCast& cast) {

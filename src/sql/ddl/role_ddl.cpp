@@ -29,6 +29,8 @@ std::string_view resolve_name(const CatalogEditor& editor, const ast::RoleName& 
 
 // It can never be locked out, and all nodes must agree on it before there is a catalog.
 void reject_initial_role(const RoleDefinition& role) {
+  if (role.id == kMonitorRoleId)
+    throw_formatted_error(sqlstate::kReservedName, "role name \"{}\" is reserved", role.name);
   if (role.id != kInitialRoleId) return;
   throw SqlException(
       {.sqlstate = sqlstate::kReservedName,
@@ -217,7 +219,7 @@ void drop_roles(CatalogEditor& editor, const ast::DropRole& statement) {
 
 void change_memberships(CatalogEditor& editor, const ast::GrantRole& statement) {
   for (const ast::RoleName& name : statement.roles) {
-    if (resolve_name(editor, name).starts_with("pg_"))
+    if (resolve_name(editor, name).starts_with("pg_") && name != kMonitorRoleName)
       throw_unsupported("the predefined role " + *name);
     check_admin_option(editor, get_role(editor, name));  // A refused statement takes no lock.
     lock_roles(editor);
@@ -230,7 +232,10 @@ void change_memberships(CatalogEditor& editor, const ast::GrantRole& statement) 
 }
 
 void set_schema_owner(CatalogEditor& editor, const ast::SetSchemaOwner& statement) {
-  if (statement.schema != kPublicSchema) {
+  // A dump names the role that owned its source.
+  if (statement.schema != kPublicSchema ||
+      (statement.owner == "postgres" &&
+       !editor.get_context().authorizer.find_role(editor.open_reader(), "postgres"))) {
     editor.open_reader().check_schema_exists(statement.schema);
     warn_about_new_owners(editor, {statement.owner});
     return;

@@ -5,9 +5,12 @@
 #include "sql/catalog/routines.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/defaults_ddl.h"
+#include "sql/ddl/derived_routines.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/role_ddl.h"
 #include "sql/ddl/routine_entries.h"
+#include "sql/ddl/stored_bodies.h"
+#include "sql/resolved/deparser.h"
 #include "sql/routine_runner.h"
 #include "sql/types/type_info.h"
 #include "sql/types/value_errors.h"
@@ -105,7 +108,7 @@ ResolvedType resolve_result_type(CatalogEditor& editor, const RoutineDefinition&
     throw_invalid_definition(
         fmt::format("function result type must be {} because of OUT parameters",
                     format_type_name(implied_type)));
-  if (type != TypeId::kTrigger) {
+  if (type != TypeId::kTrigger && type != TypeId::kEventTrigger) {
     check_supported_type(type);
   } else if (routine.language == RoutineLanguage::kSql || routine.returns_set ||
              !routine.parameters.empty()) {
@@ -217,8 +220,6 @@ RoutinePtr find_named_routine(CatalogReader& catalog, const ast::RoutineName& na
   }
   if (name.kind && name.kind != routines[0]->kind)
     throw_formatted_error(sqlstate::kWrongObjectType, "{} is not a {}", name.name.name, kind);
-  if (routines[0]->language == RoutineLanguage::kInternal)
-    throw_unsupported("changing a built-in function");
   return routines[0];
 }
 
@@ -228,6 +229,8 @@ RoutinePtr lock_named_routine(CatalogEditor& editor, const ast::RoutineName& nam
   for (ObjectId locked_id = kNoObject;;) {
     RoutinePtr routine = find_named_routine(editor.open_reader(), name, if_exists);
     if (!routine || routine->id == locked_id) return routine;
+    if (routine->language == RoutineLanguage::kInternal)
+      throw_unsupported("changing a built-in function");
     locked_id = routine->id;
     lock_overloads(editor, *routine);
     lock_routine(editor, locked_id, mode);
@@ -252,9 +255,22 @@ void create_routine(CatalogEditor& editor, const ast::CreateRoutine& statement) 
                             .body = statement.body};
   for (const ast::ParameterDeclaration& parameter : statement.parameters)
     add_parameter(editor, routine, parameter);
-  const ResolvedType result_type = resolve_result_type(editor, routine, statement.result_type);
-  routine.result_type = result_type.type_id;
-  routine.result_domain_id = result_type.domain_id;
+  if (routine.kind == RoutineKind::kAggregate || routine.kind == RoutineKind::kOperator) {
+    resolve_implementation(editor, statement, routine);
+  } else {
+    const ResolvedType result_type = resolve_result_type(editor, routine, statement.result_type);
+    routine.result_type = result_type.type_id;
+    routine.result_domain_id = result_type.domain_id;
+  }
+  if (statement.body_form != BodyForm::kString) {
+    if (std::ranges::any_of(routine.list_input_types(), is_polymorphic_type))
+      throw_invalid_definition(
+          "SQL function with unquoted function body cannot have polymorphic arguments");
+    routine.body_form = statement.body_form;
+    routine.stored_body = define_routine_body(editor, routine, statement.statements);
+    format_body_statements(routine,
+                           {editor.open_reader(), context});  // Throws 0A000 for some clauses.
+  }
   apply_options(context, routine, statement.options);
 
   RoutinePtr old_routine = lock_overloads(editor, routine);
@@ -304,8 +320,14 @@ void drop_routines(CatalogEditor& editor, const ast::DropRoutine& statement) {
 std::vector<ObjectId> list_granted_routines(CatalogEditor& editor, const ast::Grant& statement) {
   std::vector<ObjectId> ids;
   ids.reserve(statement.routines.size());
-  for (const ast::RoutineName& name : statement.routines)
-    ids.push_back(find_named_routine(editor.open_reader(), name, /*if_exists=*/false)->id);
+  for (const ast::RoutineName& name : statement.routines) {
+    const RoutinePtr routine = find_named_routine(editor.open_reader(), name, /*if_exists=*/false);
+    if (routine->language != RoutineLanguage::kInternal) {
+      ids.push_back(routine->id);
+    } else if (statement.is_revoke) {
+      throw_unsupported("revoking EXECUTE on a built-in function");
+    }
+  }
   for (const std::string& schema : statement.container_names) {
     for (const RoutinePtr& routine : editor.open_reader().list_stored_routines()) {
       if (routine->schema == schema &&

@@ -57,6 +57,7 @@ void store_routine(CatalogEditor& editor, const RoutineDefinition* old_routine,
     if (routine == nullptr) writer.erase_entry(kCatalogTree, make_routine_key(old_routine->id));
   }
   if (routine == nullptr) return;
+  editor.record_change(routine->id);
   if (!keeps_name) update_overloads(editor, *routine, Presence::kPresent);
   for (const DependencyEntry& entry : list_dependencies(*routine)) {
     editor.lock_referenced_object(entry);

@@ -61,10 +61,12 @@ void check_row_type_change(const TableDefinition& old_table, const TableDefiniti
     const ColumnNumber number = entry.referenced_column;
     if (number != 0 &&
         (entry.dependent_kind == DependentKind::kTrigger ||
+         entry.dependent_kind == DependentKind::kRoutine ||
          entry.dependent_kind == DependentKind::kPolicy) &&
         old_table.get_column(number).type_id != table.get_column(number).type_id) {
-      throw_sql_error(sqlstate::kFeatureNotSupported,
-                      "cannot alter type of a column used in a trigger or policy definition");
+      throw_sql_error(
+          sqlstate::kFeatureNotSupported,
+          "cannot alter type of a column used in a function, trigger or policy definition");
     }
     const TablePtr user = entry.dependent_kind == DependentKind::kColumn
                               ? catalog.find_table(entry.table_id)

@@ -1,6 +1,7 @@
 #include "sql/ddl/schema_ddl.h"
 #include <fmt/format.h>
 #include <set>
+#include "sql/catalog/virtual_tables.h"
 #include "sql/ddl/defaults_ddl.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/role_ddl.h"
@@ -14,12 +15,12 @@ std::optional<SchemaDefinition> lock_schema(CatalogEditor& editor, std::string_v
   return editor.open_reader().find_schema(name);
 }
 
+}  // namespace
+
 void store_schema(CatalogEditor& editor, const SchemaDefinition& schema) {
   editor.get_access().get_writer().put_entry(kCatalogTree, make_schema_key(schema.name),
                                              encode_catalog_entry(schema));
 }
-
-}  // namespace
 
 void create_schema(CatalogEditor& editor, const ast::CreateSchema& statement) {
   const std::string name = statement.name.value_or(std::string(editor.get_context().user_name));
@@ -33,6 +34,11 @@ void create_schema(CatalogEditor& editor, const ast::CreateSchema& statement) {
     if (!statement.if_not_exists) throw_sql_error(sqlstate::kDuplicateSchema, message);
     editor.send_notice(message + ", skipping", sqlstate::kDuplicateSchema);
     return;
+  }
+  if (name == kPublicSchema) {
+    store_schema(editor,
+                 {.id = find_builtin_schema(name)->id, .name = name, .is_usage_revoked = true});
+    return warn_about_new_owners(editor, statement.new_owners);
   }
   DataAccess& access = editor.get_access();
   const ObjectId id = access.get_writer().allocate_id();
@@ -53,10 +59,16 @@ void drop_schemas(CatalogEditor& editor, const ast::DropSchema& statement) {
       editor.send_notice(fmt::format("schema \"{}\" does not exist, skipping", name));
       continue;
     }
-    if (schema->id < kFirstUserTree) throw_unsupported("dropping schema " + name);
+    if (schema->id < kFirstUserTree && name != kPublicSchema)
+      throw_unsupported("dropping schema " + name);
     drop_schema_contents(editor, *schema, statement.is_cascade);
     drop_schema_defaults(editor, schema->id);
-    editor.get_access().get_writer().erase_entry(kCatalogTree, make_schema_key(name));
+    if (name == kPublicSchema) {
+      store_schema(editor,
+                   {.id = schema->id, .name = name, .is_usage_revoked = true, .is_dropped = true});
+    } else {
+      editor.get_access().get_writer().erase_entry(kCatalogTree, make_schema_key(schema->name));
+    }
   }
 }
 

@@ -95,9 +95,6 @@ ObjectId get_trigger_function(const ast::RelationName& name, CatalogReader& cata
     throw_formatted_error(sqlstate::kInvalidObjectDefinition,
                           "function {} must return type trigger", name.name);
   }
-  if (name.name.starts_with("tsvector_update_trigger") ||
-      name.name == "suppress_redundant_updates_trigger")
-    throw_unsupported("function " + name.name);
   throw_formatted_error(sqlstate::kUndefinedFunction, "function {}() does not exist", name.name);
 }
 

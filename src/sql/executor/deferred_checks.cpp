@@ -14,7 +14,7 @@ namespace {
 
 // A key is the transaction's first write id, an EntryKind, and then the number of a check or the id
 // of a constraint. The mode of SET CONSTRAINTS ALL has the id kNoObject.
-enum class EntryKind : std::uint8_t { kCheck, kMode, kNotification };
+enum class EntryKind : std::uint8_t { kCheck, kMode, kNotification, kCommitAction };
 
 std::string make_prefix(DataAccess& access, EntryKind kind) {
   return encode_value(std::pair(access.get_writer().get_first_write_id(), kind));
@@ -65,11 +65,13 @@ void find_deferrable_constraints(const ast::RelationName& name, bool is_deferred
   };
   const std::vector<TablePtr> tables = catalog.list_tables();
   catalog.check_schema_usage(name.schema);
+  std::vector<std::string> searched_schemas = catalog.get_search_path();
+  searched_schemas.emplace(searched_schemas.begin(), kTemporarySchemaAlias);
   for (const std::string& schema :
-       name.schema.empty() ? catalog.get_search_path() : std::vector{name.schema}) {
+       name.schema.empty() ? searched_schemas : std::vector{name.schema}) {
     if (is_found) break;
     for (const TablePtr& table : tables) {
-      if (table->schema != schema) continue;
+      if (table->schema != catalog.resolve_schema_alias(schema)) continue;
       for (const ForeignKeyDefinition& key : table->foreign_keys) {
         if (visit_constraint(key.name, key.is_deferrable)) constraint_ids.insert(key.id);
       }
@@ -132,6 +134,26 @@ void take_pending_notifications(DataAccess& access,
                   access.get_writer().erase_entry(kDeferredCheckTree, key);
                   consume(entry);
                 });
+}
+
+void request_commit_action(const TableDefinition& table, DataAccess& access) {
+  if (table.commit_action == CommitAction::kNone) return;
+  access.run_on_write_thread([&] {
+    const std::string id = encode_value(table.id);
+    access.get_writer().put_entry(kDeferredCheckTree,
+                                  make_prefix(access, EntryKind::kCommitAction) + id, id);
+  });
+}
+
+std::vector<ObjectId> take_commit_actions(DataAccess& access) {
+  std::vector<ObjectId> table_ids;
+  access.advance_command();
+  visit_entries(access, EntryKind::kCommitAction,
+                [&](const std::string& key, const std::string& id) {
+                  access.get_writer().erase_entry(kDeferredCheckTree, key);
+                  table_ids.push_back(decode_value<ObjectId>(id));
+                });
+  return table_ids;
 }
 
 void take_stored_checks(const std::set<ObjectId>& constraint_ids, DataAccess& access,

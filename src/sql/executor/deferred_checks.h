@@ -53,6 +53,11 @@ void store_pending_notification(std::string_view entry, DataAccess& access);
 void take_pending_notifications(DataAccess& access,
                                 absl::FunctionRef<void(const std::string&)> consume);
 
+// Makes the commit run TableDefinition::commit_action of `table`.
+void request_commit_action(const TableDefinition& table, DataAccess& access);
+// Erases those requests, and returns the ids of their tables.
+std::vector<ObjectId> take_commit_actions(DataAccess& access);
+
 // SET CONSTRAINTS.
 void set_constraint_modes(const ast::SetConstraints& statement, ExecutionContext& context);
 

@@ -6,6 +6,7 @@
 
 #include "sql/distribution/row_forwarding.h"
 #include "sql/executor/constraint_errors.h"
+#include "sql/executor/deferred_checks.h"
 #include "sql/executor/exclusion_check.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/hierarchy_writer.h"
@@ -74,6 +75,7 @@ Value TableWriter::evaluate_default(ColumnNumber column_number) {
 
 void TableWriter::start_statement(TriggerEvent event,
                                   std::span<const ColumnNumber> assigned_columns) {
+  if (event == TriggerEvent::kInsert) request_commit_action(get_table(), runtime_.get_access());
   if (logger_) plan_->logging->check_event(event);
   if (triggers_ != nullptr) triggers_->start_statement(plan_, event, assigned_columns);
 }

@@ -1,9 +1,11 @@
 #include <algorithm>
 #include <functional>
+#include <ranges>
 
 #include "common/check.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/functions/function_failure.h"
+#include "sql/types/comparison.h"
 
 namespace holdfast::sql {
 namespace {
@@ -29,15 +31,18 @@ struct WindowPosition {
 class WindowFunction {
  public:
   // `load_row` puts the partition's row with the given index into the slots. `count_rows` returns
-  // the partition's row count or its argument, whichever is less.
+  // the partition's row count or its argument, whichever is less. `is_first_peer` tests an existing
+  // row.
   WindowFunction(const WindowCall& call, PlanExecutor& executor,
                  std::function<void(std::int64_t)> load_row,
-                 std::function<std::int64_t(std::int64_t)> count_rows)
+                 std::function<std::int64_t(std::int64_t)> count_rows,
+                 std::function<bool(std::int64_t)> is_first_peer)
       : call_(call),
         evaluator_(executor.get_evaluator()),
         runtime_(executor.get_runtime()),
         load_row_(std::move(load_row)),
         count_rows_(std::move(count_rows)),
+        is_first_peer_(std::move(is_first_peer)),
         argument_rows_(runtime_),
         arguments_(call.aggregate ? call.aggregate->arguments.size() : 0) {}
 
@@ -57,7 +62,8 @@ class WindowFunction {
 
   [[nodiscard]] bool reads_peers() const {
     return call_.kind != Kind::kRowNumber && call_.kind != Kind::kLag &&
-           call_.kind != Kind::kLead && (call_.kind != Kind::kAggregate || !call_.is_rows_frame);
+           call_.kind != Kind::kLead &&
+           (call_.kind != Kind::kAggregate || !call_.is_rows_frame || has_exclusion());
   }
 
   void serialize_state(OperatorState& state) {
@@ -73,6 +79,7 @@ class WindowFunction {
   void clear_partition() {
     argument_rows_.clear();
     bucket_count_.reset();
+    group_starts_ = {};
     reset_accumulator();
     for (Value& argument : arguments_) argument = Value();
     trim_scratch_string(row_);
@@ -92,11 +99,48 @@ class WindowFunction {
     return offset.get_integer();
   }
 
+  [[nodiscard]] bool has_exclusion() const { return call_.exclusion != ast::FrameExclusion::kNone; }
+
+  // Returns the index of the first row of the 0-based peer group, or else the row count.
+  std::int64_t find_group_start(std::int64_t group_index) {
+    if (group_index <= 0) return 0;
+    while (std::ssize(group_starts_) < group_index) {
+      std::int64_t row_index = group_starts_.empty() ? 0 : group_starts_.back();
+      if (!has_row(row_index)) return row_index;
+      while (has_row(++row_index) && !is_first_peer_(row_index)) runtime_.check_interrupts();
+      group_starts_.push_back(row_index);
+    }
+    return group_starts_[static_cast<std::size_t>(group_index - 1)];
+  }
+
+  // Returns the rows whose key equals the limit of `bound`.
+  RowRange search_limit(const WindowFrameBound& bound, const WindowPosition& position) {
+    load_row_(position.row_index);
+    const Value limit = evaluator_.evaluate_expression(*bound.limit);
+    if (limit.is_null()) return position.peers;
+    const auto compare_with_limit = [&](std::int64_t row_index) {
+      load_row_(row_index);
+      const Value key = evaluator_.evaluate_expression(*bound.key.expression);
+      if (key.is_null()) return bound.key.is_nulls_first ? -1 : 1;
+      return (bound.key.is_descending ? -1 : 1) * compare_values(bound.limit->type_id, key, limit);
+    };
+    const auto row_indexes = std::views::iota(std::int64_t{0}, count_rows_(position.row_count));
+    const auto rows = std::ranges::equal_range(row_indexes, 0, {}, compare_with_limit);
+    return {*rows.begin(), *rows.end()};
+  }
+
   // Returns the rows that `bound` names. The range may lie outside the partition.
-  [[nodiscard]] RowRange locate_bound(const WindowFrameBound& bound, std::int64_t offset,
-                                      const WindowPosition& position) const {
+  RowRange locate_bound(const WindowFrameBound& bound, std::int64_t offset,
+                        const WindowPosition& position) {
+    if (bound.limit) return search_limit(bound, position);
     const std::int64_t index = position.row_index;
     const std::int64_t distance = std::min(offset, position.row_count);
+    if (call_.is_groups_frame && bound.offset) {
+      const std::int64_t group_index =
+          position.peer_group_number - 1 +
+          (bound.kind == WindowFrameBound::Kind::kPreceding ? -distance : distance);
+      return {find_group_start(group_index), find_group_start(group_index + 1)};
+    }
     switch (bound.kind) {
       case WindowFrameBound::Kind::kUnboundedPreceding:
         return {0, 0};
@@ -112,7 +156,40 @@ class WindowFunction {
     HOLDFAST_UNREACHABLE();
   }
 
-  [[nodiscard]] RowRange locate_frame(const WindowPosition& position) const {
+  // Returns the parts of `frame` that remain after its exclusion. Each may be empty.
+  [[nodiscard]] std::array<RowRange, 3> split_frame(RowRange frame,
+                                                    const WindowPosition& position) const {
+    using enum ast::FrameExclusion;
+    if (!has_exclusion()) return {frame};
+    const auto clip = [&](RowRange part) {
+      return RowRange{std::clamp(part.begin, frame.begin, frame.end),
+                      std::clamp(part.end, frame.begin, frame.end)};
+    };
+    const RowRange row{position.row_index, position.row_index + 1};
+    const RowRange gap = call_.exclusion == kCurrentRow ? row : position.peers;
+    return {clip({0, gap.begin}), clip(call_.exclusion == kTies ? row : RowRange()),
+            clip({gap.end, kUnknownPartitionSize})};
+  }
+
+  // Returns the first argument of the frame's row at `offset`, or NULL.
+  Value read_frame_value(const WindowPosition& position, RowRange frame, std::int64_t offset) {
+    for (const RowRange part : split_frame(frame, position)) {
+      if (offset < part.end - part.begin) return read_value(part.begin + offset, part);
+      offset -= part.end - part.begin;
+    }
+    return {};
+  }
+
+  Value read_last_value(const WindowPosition& position, RowRange frame) {
+    RowRange last_part;
+    for (const RowRange part :
+         split_frame({count_rows_(frame.begin), count_rows_(frame.end)}, position)) {
+      if (part.begin < part.end) last_part = part;
+    }
+    return read_value(last_part.end - 1, last_part);
+  }
+
+  RowRange locate_frame(const WindowPosition& position) {
     const std::int64_t begin = std::clamp<std::int64_t>(
         locate_bound(call_.frame_start, start_offset_, position).begin, 0, position.row_count);
     return {begin, std::clamp(locate_bound(call_.frame_end, end_offset_, position).end, begin,
@@ -131,8 +208,7 @@ class WindowFunction {
            evaluator_.evaluate_arguments(*call_.aggregate, arguments_);
   }
 
-  // Loads the arguments of the aggregate, and returns whether the row counts. Frames only advance,
-  // so no frame has a row that is skipped here.
+  // Loads the arguments of the aggregate, and returns whether the row counts.
   bool load_arguments(std::int64_t row_index) {
     if (call_.frame_start.kind == WindowFrameBound::Kind::kUnboundedPreceding)
       return evaluate_arguments(row_index);
@@ -140,6 +216,7 @@ class WindowFunction {
     while (argument_rows_.get_row_count() < index) argument_rows_.append_row({});
     if (argument_rows_.get_row_count() > index) {
       std::string_view row = argument_rows_.get_row(index);
+      if (row.empty()) return evaluate_arguments(row_index);  // An earlier frame has skipped it.
       if (!read_stored_value(row).get_bool()) return false;
       for (Value& argument : arguments_) read_stored_value(row, argument);
       return true;
@@ -173,7 +250,7 @@ class WindowFunction {
     const RowRange frame = locate_frame(position);
     switch (call_.kind) {
       case Kind::kAggregate:
-        return aggregate_frame({count_rows_(frame.begin), count_rows_(frame.end)});
+        return aggregate_frame({count_rows_(frame.begin), count_rows_(frame.end)}, position);
       case Kind::kRowNumber:
         return Value::from_integer(position.row_index + 1);
       case Kind::kRank:
@@ -191,9 +268,9 @@ class WindowFunction {
       case Kind::kLead:
         return read_shifted_value(position, 1);
       case Kind::kFirstValue:
-        return read_value(frame.begin, frame);
+        return read_frame_value(position, frame, 0);
       case Kind::kLastValue:
-        return read_value(count_rows_(frame.end) - 1, frame);
+        return read_last_value(position, frame);
       case Kind::kNthValue:
         return read_nth_value(position, frame);
     }
@@ -232,7 +309,7 @@ class WindowFunction {
       throw_sql_error(sqlstate::kInvalidArgumentForNthValueFunction,
                       "argument of nth_value must be greater than zero");
     }
-    return read_value(frame.begin + number.get_integer() - 1, frame);
+    return read_frame_value(position, frame, number.get_integer() - 1);
   }
 
   // Stops early if the accumulator cannot remove a row.
@@ -243,8 +320,9 @@ class WindowFunction {
     }
   }
 
-  // Neither bound of a frame ever moves back.
-  Value aggregate_frame(RowRange frame) {
+  Value aggregate_frame(RowRange frame, const WindowPosition& position) {
+    // An offset in months can move a bound back.
+    if (has_exclusion() || frame.end < accumulated_rows_.end) reset_accumulator();
     const Function& function = *call_.aggregate->function;
     if (accumulator_ && frame.begin < accumulated_rows_.end) remove_rows_before(frame.begin);
     if (!accumulator_ || frame.begin != accumulated_rows_.begin) {
@@ -253,12 +331,15 @@ class WindowFunction {
       accumulated_rows_ = {frame.begin, frame.begin};
     }
     const CallContext context = evaluator_.make_call_context(*call_.aggregate);
-    for (; accumulated_rows_.end < frame.end; ++accumulated_rows_.end) {
-      runtime_.check_interrupts();
-      if (!load_arguments(accumulated_rows_.end)) continue;
-      run_function_code(function, [&] { accumulator_->add_row(arguments_, context); });
-      runtime_.release_memory(std::exchange(charged_size_, accumulator_->get_heap_size()));
-      runtime_.charge_memory(charged_size_);
+    for (const RowRange part :
+         split_frame({std::exchange(accumulated_rows_.end, frame.end), frame.end}, position)) {
+      for (std::int64_t row_index = part.begin; row_index < part.end; ++row_index) {
+        runtime_.check_interrupts();
+        if (!load_arguments(row_index)) continue;
+        run_function_code(function, [&] { accumulator_->add_row(arguments_, context); });
+        runtime_.release_memory(std::exchange(charged_size_, accumulator_->get_heap_size()));
+        runtime_.charge_memory(charged_size_);
+      }
     }
     return run_function_code(function, [&] { return accumulator_->get_result(context); });
   }
@@ -273,6 +354,8 @@ class WindowFunction {
   StatementRuntime& runtime_;
   std::function<void(std::int64_t)> load_row_;
   std::function<std::int64_t(std::int64_t)> count_rows_;
+  std::function<bool(std::int64_t)> is_first_peer_;
+  std::vector<std::int64_t> group_starts_;  // A cache. It omits the first group.
   std::optional<Value> bucket_count_;
   std::int64_t start_offset_ = 0;
   std::int64_t end_offset_ = 0;
@@ -295,7 +378,10 @@ class WindowOperator final : public NodeOperator<WindowNode> {
     for (const WindowCall& call : node.calls) {
       functions_.emplace_back(
           call, executor, [this](std::int64_t index) { load_row(index); },
-          [this](std::int64_t max_count) { return count_rows(max_count); });
+          [this](std::int64_t max_count) { return count_rows(max_count); },
+          [this](std::int64_t index) {
+            return RowTag{get_row(index).front()} == RowTag::kFirstPeer;
+          });
     }
     reads_peers_ =
         !node.order_keys.empty() && std::ranges::any_of(functions_, &WindowFunction::reads_peers);

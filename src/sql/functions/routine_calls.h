@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/ids.h"
 #include "sql/functions/function.h"
 
 namespace holdfast::sql {
@@ -9,6 +10,14 @@ namespace holdfast::sql {
 // Its arguments are the id of the routine, then the values of all input parameters. For a
 // set-returning routine it returns an array of the results.
 const Function& get_routine_caller(Volatility volatility);
+// Implements the aggregates of CREATE AGGREGATE. Three values precede their arguments: the id of
+// the transition function, whether that is strict, and the initial state. The result is a record
+// with the last state, or NULL if no row has changed it.
+const Function& get_aggregate_caller(Volatility volatility);
+// Takes the id of a built-in function and its arguments, of which the last is a VARIADIC array.
+const Function& get_variadic_caller(Volatility volatility);
+// Calls the stored or built-in function `routine_id`.
+Value call_any_routine(TreeId routine_id, Arguments arguments, const CallContext& context);
 bool is_routine_caller(const Function& function);
 
 // Generates the elements of its argument, an array of any type. A paused query keeps that argument,

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/routines.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/large_values.h"
+#include "sql/functions/routine_calls.h"
 #include "sql/resolved/row_types.h"
 #include "sql/types/type_info.h"
 #include "sql/types/type_modifier.h"
@@ -21,6 +23,11 @@ Value convert_type(const Value& value, TypeId source_type, TypeId target_type,
                : call_scalar_function(*cast->function, {&value, 1},
                                       {{&source_type, 1}, target_type, &execution});
   }
+  CatalogReader catalog(execution);
+  if (const RoutinePtr cast = find_declared_cast(source_type, target_type, catalog);
+      cast && cast->function_id != kNoObject && cast->cast_context != CastContext::kExplicit)
+    return call_any_routine(cast->function_id, {&value, 1},
+                            {{&source_type, 1}, target_type, &execution});
   std::string text;
   registry.append_output_text(text, source_type, value, execution);
   return convert_type(Value::from_string(text), TypeId::kUnknown, target_type, execution);

@@ -147,6 +147,7 @@ std::string convert_entry_value(CatalogKeyKind kind, std::string_view released_v
     case kDependency:
     case kExtensionSchema:
     case kRoutineName:
+    case kEventTrigger:
     case kRoutine:
     case kMembership:
     case kShardMap:

@@ -23,6 +23,9 @@ enum class RelationKind : std::uint8_t {
   kCompositeType,
   kDomain,  // Its one column, "value", has the base type, the default and the constraints.
 };
+// ON COMMIT of a temporary table. The order is stored.
+enum class CommitAction : std::uint8_t { kNone, kDeleteRows, kDrop };
+
 enum class IdentityKind : std::uint8_t { kNone, kByDefault, kAlways };
 enum class PartitionStrategy : std::uint8_t { kNone, kRange, kList, kHash };
 enum class ReferentialAction : std::uint8_t {
@@ -160,6 +163,7 @@ struct CreateTable {
   PartitionStrategy partition_strategy = PartitionStrategy::kNone;
   std::vector<ExpressionPtr> partition_keys;
   RelationKind kind = RelationKind::kTable;  // Or that of CREATE TYPE AS or CREATE DOMAIN.
+  CommitAction commit_action = CommitAction::kNone;
 };
 
 // Also SELECT INTO.
@@ -170,6 +174,7 @@ struct CreateTableAs {
   QueryPtr query;
   bool has_data = true;
   bool is_materialized_view = false;
+  CommitAction commit_action = CommitAction::kNone;
 };
 
 struct RefreshView {
@@ -372,7 +377,7 @@ struct ChangeExtensions {
 using DdlStatement =
     std::variant<CreateTable, CreateTableAs, ShardKeyLabel, CreateIndex, CreateView, CreateSequence,
                  AlterSequence, Drop, Truncate, AlterTable, Rename, Comment, LockTable, Vacuum,
-                 ChangeExtensions, CreateRoutine, AlterRoutine, DropRoutine, CreateTrigger,
+                 ChangeExtensions, CreateRoutine, AlterRoutine, DropRoutine, ChangeEventTrigger, CreateTrigger,
                  DefinePolicy, ChangeTableRule, EnableTableRules, CreateRole, AlterRole, DropRole,
                  Grant, GrantRole, CreateSchema, DropSchema, CommentOnSchema, CreateEnum,
                  AddEnumLabel, RenameEnumLabel, ChangeCast, AlterType, DropType, CommentOnType,

@@ -63,6 +63,7 @@ struct OperatorCall {
   std::string name;
   ExpressionPtr left;  // Null for a prefix operator.
   ExpressionPtr right;
+  std::string schema;  // Of OPERATOR(schema.name).
 };
 
 // Nested ANDs and nested ORs are flattened.
@@ -131,11 +132,15 @@ struct FrameBound {
   ExpressionPtr offset;  // For kPreceding and kFollowing.
 };
 
+// The order is stored.
+enum class FrameExclusion : std::uint8_t { kNone, kCurrentRow, kGroup, kTies };
+
 struct WindowFrame {
   enum class Unit : std::uint8_t { kRange, kRows, kGroups };
   Unit unit = Unit::kRange;
   FrameBound start{FrameBound::Kind::kUnboundedPreceding};
   FrameBound end{FrameBound::Kind::kCurrentRow};
+  FrameExclusion exclusion = FrameExclusion::kNone;
 };
 
 // References to the WINDOW clause are already resolved.

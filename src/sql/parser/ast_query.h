@@ -44,6 +44,7 @@ struct FunctionTable {
   ExpressionPtr call;
   bool has_ordinality = false;
   std::vector<std::pair<std::string, TypeName>> column_definitions;
+  std::vector<FunctionTable> later_calls;  // Of ROWS FROM.
 };
 
 // CROSS JOIN is kInner without a condition.
@@ -55,6 +56,7 @@ struct Join {
   ExpressionPtr condition;  // May be null.
   std::vector<std::string> using_columns;
   bool is_natural = false;
+  std::string using_alias;
 };
 
 struct FromItem {
@@ -67,6 +69,10 @@ struct SelectItem {
   std::string alias;  // Empty if there is none.
 };
 
+struct GroupingSet {
+  std::vector<std::uint32_t> key_indexes;  // In GROUP BY.
+};
+
 struct Select {
   bool is_distinct = false;  // Also set for DISTINCT ON.
   ExpressionList distinct_on;
@@ -76,6 +82,9 @@ struct Select {
   ExpressionList group_by;
   ExpressionPtr having;               // May be null.
   std::vector<Window> named_windows;  // Each call that uses one has its own copy.
+  std::vector<GroupingSet>
+      grouping_sets;  // Empty for a plain GROUP BY. ROLLUP and CUBE are expanded.
+  bool has_distinct_sets = false;
 };
 
 struct Values {

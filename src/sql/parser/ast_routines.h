@@ -3,6 +3,7 @@
 #include "sql/functions/function.h"
 #include "sql/parser/ast_query.h"
 #include "sql/routine_kinds.h"
+#include "sql/trigger_kinds.h"
 
 // The statements about functions and procedures. See ast.h for the conventions.
 namespace holdfast::sql::ast {
@@ -54,6 +55,26 @@ struct CreateRoutine {
   RoutineLanguage language = RoutineLanguage::kInternal;
   std::string body;
   RoutineOptions options;
+  BodyForm body_form = BodyForm::kString;
+  std::vector<QueryPtr> statements;  // They replace `body`. RETURN is a SELECT.
+  // For an aggregate or an operator. See RoutineDefinition. A name may be empty.
+  RelationName function;
+  RelationName final_function;
+  std::optional<RoutineType> state_type;
+  std::optional<std::string> initial_state;
+};
+
+// CREATE, ALTER or DROP EVENT TRIGGER, or COMMENT on one.
+struct ChangeEventTrigger {
+  enum class Action : std::uint8_t { kCreate, kAlter, kDrop, kComment };
+  Action action;
+  std::string name;
+  std::string event;
+  std::vector<std::string> command_tags;
+  RelationName function;
+  std::optional<TriggerState> state;
+  std::string text;  // The new name or the comment.
+  bool if_exists = false;
 };
 
 // Also COMMENT.

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 #include "sql/parser/ast_roles.h"
+#include "sql/parser/ast_routines.h"
 
 namespace holdfast::sql::ast {
 
@@ -53,6 +54,9 @@ struct ChangeCast {
   bool is_implicit = false;
   bool is_drop = false;
   bool if_exists = false;
+  std::optional<RoutineName> function;
+  bool is_binary = false;  // WITHOUT FUNCTION.
+  bool is_cascade = false;
 };
 
 // RENAME TO, SET SCHEMA or OWNER TO.

@@ -64,6 +64,25 @@ std::string format_policy_condition(const StoredQuery& query, const DeparseConte
   return std::move(printer.text);
 }
 
+std::string format_body_statements(const RoutineDefinition& routine,
+                                   const DeparseContext& context) {
+  TreePrinter printer{.context = context};
+  for (const StoredQuery& query : routine.stored_body) {
+    print_query(printer, *decode_query(query));
+    printer.append_text(";\n");
+  }
+  return std::move(printer.text);
+}
+
+std::optional<std::string> format_stored_body(const RoutineDefinition& routine,
+                                              const DeparseContext& context) {
+  if (routine.body_form == BodyForm::kString) return std::nullopt;
+  if (routine.body_form == BodyForm::kReturn)
+    return "RETURN " +
+           format_tree(decode_query(routine.stored_body[0])->outputs[0].value, {}, context);
+  return "BEGIN ATOMIC\n" + format_body_statements(routine, context) + "END";
+}
+
 std::string format_resolved_query(const StoredQuery& query, const TableDefinition& view,
                                   const DeparseContext& context) {
   if (query.bytes.empty() && query.refusal) return " " + query.refusal->sql_text;

@@ -33,6 +33,12 @@ std::string format_index_expression(const StoredExpression& expression,
 // Prints only the WHERE clause of `query`, which is that of a policy or empty.
 std::string format_policy_condition(const StoredQuery& query, const DeparseContext& context);
 
+// Returns the statements of routine.stored_body, each with a semicolon and a line break.
+std::string format_body_statements(const RoutineDefinition& routine, const DeparseContext& context);
+// Returns the BEGIN ATOMIC or RETURN clause of CREATE FUNCTION, or nothing if the body is a string.
+std::optional<std::string> format_stored_body(const RoutineDefinition& routine,
+                                              const DeparseContext& context);
+
 // Names the outputs after the columns of `view`. The result has no final semicolon.
 std::string format_resolved_query(const StoredQuery& query, const TableDefinition& view,
                                   const DeparseContext& context);

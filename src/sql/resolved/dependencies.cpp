@@ -4,6 +4,7 @@
 #include "sql/catalog/standard_functions.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolved/tree_walk.h"
+#include "sql/resolved/used_columns.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -27,6 +28,10 @@ class DependencyCollector {
         dependencies_.relation_ids.insert(table->id);
       }
     }
+    PrivilegesByPart written_columns;
+    if (query.has_write()) collect_used_columns(query, written_columns);
+    for (const auto& [column, privileges] : written_columns)
+      add_column(column.first, column.second);
     dependencies_.primary_key_table_ids.insert(query.primary_key_table_ids.begin(),
                                                query.primary_key_table_ids.end());
   }
@@ -44,6 +49,9 @@ class DependencyCollector {
         dependencies_.extensions.insert(get_owning_extension(*function));
     } else if (const auto* call = expression.find_node<resolved::RoutineCall>()) {
       dependencies_.routine_ids.insert(call->routine_id);
+    } else if (const auto* aggregate = expression.find_node<resolved::AggregateCall>()) {
+      if (aggregate->routine_id != kNoObject)
+        dependencies_.routine_ids.insert(aggregate->routine_id);
     } else if (const auto* constant = expression.find_node<resolved::Constant>()) {
       add_constant(expression.type.id, constant->value);
     }

@@ -104,6 +104,7 @@ class NodePrinter {
   void operator()(const resolved::RoutineCall& node) {
     CatalogReader& catalog = printer_.context.catalog;
     const RoutinePtr routine = get_called_routine(node, catalog);
+    if (node.syntax != resolved::CallSyntax::kFunction) return print_operator_or_cast(*routine);
     printer_.append_text(format_routine_name(*routine, catalog), "(");
     bool is_named = false;
     for (std::size_t index = 0; index < arguments_.size(); ++index) {
@@ -127,10 +128,14 @@ class NodePrinter {
   }
 
   void operator()(const resolved::AggregateCall& node) {
-    printer_.append_text(format_qualifier(get_function(node.function_id)),
-                         format_identifier(get_function(node.function_id).name),
-                         node.is_distinct ? "(DISTINCT " : "(", arguments_.empty() ? "*" : "");
-    const bool is_ordered_set = is_ordered_set_aggregate(get_function(node.function_id).name);
+    const Function& function = get_function(node.function_id);
+    CatalogReader& catalog = printer_.context.catalog;
+    printer_.append_text(
+        node.routine_id != kNoObject
+            ? format_routine_name(*get_called_routine({node.routine_id}, catalog), catalog)
+            : format_qualifier(function) + format_identifier(function.name),
+        node.is_distinct ? "(DISTINCT " : "(", arguments_.empty() ? "*" : "");
+    const bool is_ordered_set = is_ordered_set_aggregate(function.name);
     if (!is_ordered_set) print_arguments();
     if (is_ordered_set && arguments_.size() > 1) print_expression(printer_, arguments_[0]);
     if (!node.order_by.empty()) {
@@ -318,9 +323,12 @@ class NodePrinter {
     printer_.append_text(".", format_identifier(fields[get_field_index(fields, node.number)].name));
   }
 
-  // Each of these is not stored, or is replaced before it is printed.
-  void operator()(const resolved::Parameter& /*node*/) const { HOLDFAST_UNREACHABLE(); }
-  void operator()(const resolved::ColumnDefault& /*node*/) const { HOLDFAST_UNREACHABLE(); }
+  void operator()(const resolved::Parameter& node) {
+    printer_.append_text("$", std::to_string(node.index + 1));
+  }
+  void operator()(const resolved::ColumnDefault& /*node*/) { printer_.append_text("DEFAULT"); }
+
+  // These two are replaced before they are printed.
   void operator()(const resolved::Output& /*node*/) const { HOLDFAST_UNREACHABLE(); }
   void operator()(const resolved::Operand& /*node*/) const { HOLDFAST_UNREACHABLE(); }
 
@@ -394,9 +402,34 @@ class NodePrinter {
     });
   }
 
+  void print_operator_or_cast(const RoutineDefinition& routine) {
+    const auto print_argument = [&](const ResolvedPtr& argument) {
+      printer_.append_text("(");
+      print_expression(printer_, argument);
+      printer_.append_text(")");
+    };
+    if (routine.kind == RoutineKind::kCast) {
+      print_argument(arguments_[0]);
+      return print_type_label();
+    }
+    printer_.append_text("(");
+    if (arguments_.size() == 2) print_argument(arguments_[0]);
+    printer_.append_text(
+        is_routine_visible(routine, printer_.context.catalog)
+            ? fmt::format(" {} ", routine.name)
+            : fmt::format(" OPERATOR({}.{}) ", format_identifier(routine.schema), routine.name));
+    print_argument(arguments_.back());
+    printer_.append_text(")");
+  }
+
   void print_arguments() {
-    printer_.print_list(arguments_,
-                        [&](const ResolvedPtr& value) { print_expression(printer_, value); });
+    printer_.print_list(arguments_, [&](const ResolvedPtr& value) {
+      const auto* call = expression_.find_node<resolved::Call>();
+      if (&value == &arguments_.back() && call != nullptr &&
+          call->syntax == resolved::CallSyntax::kVariadic)
+        printer_.append_text("VARIADIC ");
+      print_expression(printer_, value);
+    });
   }
 
   // With DISTINCT, PostgreSQL needs each key to equal an argument, whose printed cast is explicit.

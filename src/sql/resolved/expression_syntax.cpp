@@ -72,8 +72,10 @@ ImplicitCasts get_cast_visibility(const Function& function, const ResolvedExpres
 }
 
 bool has_call_syntax(const ResolvedExpression& expression) {
-  return expression.has_node<resolved::KeywordCall, resolved::NullIf, resolved::RoutineCall,
-                             resolved::ConditionalFunction>() ||
+  if (const auto* call = expression.find_node<resolved::RoutineCall>())
+    return call->syntax == resolved::CallSyntax::kFunction;
+  return expression
+             .has_node<resolved::KeywordCall, resolved::NullIf, resolved::ConditionalFunction>() ||
          (expression.has_node<resolved::Call>() &&
           !has_syntax(expression, resolved::CallSyntax::kOperator));
 }

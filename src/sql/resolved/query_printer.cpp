@@ -97,7 +97,11 @@ class QueryPrinter {
       if (values != nullptr && output_names_ == names_.relations[0].column_names &&
           output_names_ == names_.relations[0].original_column_names) {
         printer_.qualifies_columns = true;
-        print_values(*values);
+        print_values(printer_, *values);
+      } else if (query_.has_write()) {
+        print_write(printer_, query_, [this](std::uint32_t index) { print_relation(index); });
+        if (!query_.outputs.empty()) printer_.append_text(" RETURNING");
+        for (std::size_t index = 0; index < query_.outputs.size(); ++index) print_output(index);
       } else {
         print_select();
       }
@@ -177,17 +181,6 @@ class QueryPrinter {
     if (has_result_clause(input)) printer_.append_text(")");
   }
 
-  void print_values(const resolved::Values& values) {
-    printer_.append_text("VALUES ");
-    printer_.print_list(values.rows, [&](const resolved::ValuesRow& row) {
-      printer_.append_text("(");
-      printer_.print_list(
-          row.values, [&](const ResolvedPtr& value) { print_list_element(printer_, value, kHide); },
-          ",");
-      printer_.append_text(")");
-    });
-  }
-
   void print_select() {
     printer_.append_text(query_.is_distinct ? "SELECT DISTINCT" : "SELECT");
     if (!query_.distinct_on.empty()) {
@@ -203,14 +196,31 @@ class QueryPrinter {
       print_relation(index);
     }
     print_condition("  WHERE ", query_.where);
-    if (!query_.group_by.empty()) begin_clause("  GROUP BY ");
-    printer_.print_list(query_.group_by, [&](const ResolvedPtr& key) { print_clause_key(key); });
+    print_group_by();
     print_condition(" HAVING ", query_.having);
     if (!query_.windows.empty()) begin_clause("  WINDOW ");
     printer_.print_list(query_.windows, [&](const resolved::WindowPtr& window) {
       printer_.append_text(format_identifier(window->name), " AS ");
       print_window(printer_, *window);
     });
+  }
+
+  void print_group_by() {
+    if (query_.grouping_sets.empty()) {
+      if (!query_.group_by.empty()) begin_clause("  GROUP BY ");
+      return printer_.print_list(query_.group_by,
+                                 [&](const ResolvedPtr& key) { print_clause_key(key); });
+    }
+    begin_clause(query_.has_distinct_sets ? "  GROUP BY DISTINCT GROUPING SETS ("
+                                          : "  GROUP BY GROUPING SETS (");
+    printer_.print_list(query_.grouping_sets, [&](const ast::GroupingSet& set) {
+      printer_.append_text("(");
+      printer_.print_list(set.key_indexes, [&](std::uint32_t index) {
+        print_clause_key(query_.group_by.at(index));
+      });
+      printer_.append_text(")");
+    });
+    printer_.append_text(")");
   }
 
   void print_output(std::size_t index) {
@@ -337,7 +347,17 @@ class QueryPrinter {
     };
     if (std::ranges::any_of(source.calls, is_lateral)) printer_.append_text("LATERAL ");
     const ResolvedPtr& first_call = source.calls[0];
-    if (source.calls.size() > 1) {
+    if (source.is_rows_from) {
+      printer_.append_text("ROWS FROM(");
+      printer_.print_list(source.calls, [&](const ResolvedPtr& call) {
+        print_expression(printer_, call);
+        const auto index = static_cast<std::uint32_t>(&call - source.calls.data());
+        if (std::ranges::count(source.defined_call_indexes, index) == 0) return;
+        printer_.append_text(" AS ");
+        print_column_definitions(source.expansions[index]);
+      });
+      printer_.append_text(")");
+    } else if (source.calls.size() > 1) {
       printer_.append_text("UNNEST(");
       printer_.print_list(source.calls, [&](const ResolvedPtr& call) {
         print_expression(printer_, call->arguments[0]);
@@ -355,8 +375,12 @@ class QueryPrinter {
     printer_.append_text(source.has_ordinality ? " WITH ORDINALITY " : " ",
                          format_identifier(names.name));
     if (!source.has_column_definitions) return print_identifiers(names.column_names);
+    print_column_definitions(source.expansions[0]);
+  }
+
+  void print_column_definitions(const RowType& row_type) {
     printer_.append_text("(");
-    printer_.print_list(source.expansions[0].fields, [&](const RecordField& field) {
+    printer_.print_list(row_type.fields, [&](const RecordField& field) {
       printer_.append_text(
           format_identifier(field.name), " ",
           format_value_type({field.type_id, field.type_modifier}, printer_.context.catalog));
@@ -395,7 +419,7 @@ class QueryPrinter {
 
   void print_source(const resolved::Values& source, const RelationNames& names) {
     printer_.append_text("(");
-    print_values(source);
+    print_values(printer_, source);
     printer_.append_text(")");
     print_alias(names);
   }
@@ -423,6 +447,17 @@ void print_subquery(TreePrinter& printer, const ResolvedQuery& query) {
   QueryPrinter(printer, query, {.are_names_visible = false}).print_clauses();
 }
 
+void print_values(TreePrinter& printer, const resolved::Values& values) {
+  printer.append_text("VALUES ");
+  printer.print_list(values.rows, [&](const resolved::ValuesRow& row) {
+    printer.append_text("(");
+    printer.print_list(
+        row.values, [&](const ResolvedPtr& value) { print_list_element(printer, value, kHide); },
+        ",");
+    printer.append_text(")");
+  });
+}
+
 void print_sort_keys(TreePrinter& printer, const std::vector<resolved::SortKey>& keys) {
   printer.print_list(keys, [&](const resolved::SortKey& key) {
     print_key(printer, key.value);
@@ -439,13 +474,19 @@ void print_window(TreePrinter& printer, const resolved::Window& window) {
   printer.print_list(window.partition_by, [&](const ResolvedPtr& key) { print_key(printer, key); });
   if (!window.order_by.empty()) begin_part("ORDER BY ");
   print_sort_keys(printer, window.order_by);
-  if (window.is_rows_frame ||
+  static constexpr std::array kExclusions = {"", " EXCLUDE CURRENT ROW", " EXCLUDE GROUP",
+                                             " EXCLUDE TIES"};
+  if (window.is_rows_frame || window.is_groups_frame ||
+      window.exclusion != ast::FrameExclusion::kNone ||
       window.frame_start.kind != ast::FrameBound::Kind::kUnboundedPreceding ||
       window.frame_end.kind != ast::FrameBound::Kind::kCurrentRow) {
-    begin_part(window.is_rows_frame ? "ROWS BETWEEN " : "RANGE BETWEEN ");
+    begin_part(window.is_rows_frame     ? "ROWS BETWEEN "
+               : window.is_groups_frame ? "GROUPS BETWEEN "
+                                        : "RANGE BETWEEN ");
     print_frame_bound(printer, window.frame_start);
     printer.append_text(" AND ");
     print_frame_bound(printer, window.frame_end);
+    printer.append_text(kExclusions.at(to_integer(window.exclusion)));
   }
   printer.append_text(")");
 }

@@ -75,16 +75,18 @@ struct SortKey {
 
 struct FrameBound {
   ast::FrameBound::Kind kind = ast::FrameBound::Kind::kUnboundedPreceding;
-  ResolvedPtr offset;  // An int8 for kPreceding and kFollowing.
+  ResolvedPtr offset;  // For kPreceding and kFollowing. An int8, except in a RANGE frame.
 };
 
 struct Window {
   std::string name;  // Empty unless the WINDOW clause has this definition.
   ResolvedList partition_by;
   std::vector<SortKey> order_by;
-  bool is_rows_frame = false;  // Otherwise RANGE.
+  bool is_rows_frame = false;  // Otherwise RANGE or GROUPS.
   FrameBound frame_start;
   FrameBound frame_end;
+  bool is_groups_frame = false;
+  ast::FrameExclusion exclusion = ast::FrameExclusion::kNone;
 };
 using WindowPtr = std::shared_ptr<const Window>;
 
@@ -96,7 +98,7 @@ struct Constant {
   bool is_literal = false;
 };
 
-// Not stored.
+// Stored only in the body of a routine.
 struct Parameter {
   std::uint32_t index = 0;  // 0 for $1.
 };
@@ -146,7 +148,8 @@ struct SharedOperands {
 enum class CallSyntax : std::uint8_t {
   kFunction = 0,
   kOperator = 1,
-  kSpecial = 2,  // Such as EXTRACT or AT TIME ZONE.
+  kSpecial = 2,   // Such as EXTRACT or AT TIME ZONE.
+  kVariadic = 3,  // The last argument is an array of the remaining arguments.
 };
 
 // A scalar or set-returning function, or an operator. The arguments have the parameters' types.
@@ -166,8 +169,9 @@ struct AggregateCall {
   FunctionId function_id{};
   bool is_distinct = false;
   std::vector<SortKey> order_by;
-  ResolvedPtr filter;  // May be null.
-  WindowPtr window;    // Null without OVER.
+  ResolvedPtr filter;               // May be null.
+  WindowPtr window;                 // Null without OVER.
+  ObjectId routine_id = kNoObject;  // Of CREATE AGGREGATE. It replaces `function_id`.
 };
 
 // Arguments: those of `kind`. Optional ones may be absent.
@@ -251,7 +255,7 @@ struct FieldSelection {
   ColumnNumber number = 0;  // RecordField::number.
 };
 
-// Not stored. DEFAULT for a column of the target of INSERT or UPDATE.
+// DEFAULT for a column of the target of INSERT or UPDATE.
 struct ColumnDefault {
   ColumnNumber number = 0;
 };
@@ -261,7 +265,8 @@ struct RoutineCall {
   ObjectId routine_id = kNoObject;
   bool returns_set = false;
   std::vector<std::uint32_t>
-      parameter_indexes;  // Of each argument, in RoutineDefinition::parameters.
+      parameter_indexes;                      // Of each argument, in RoutineDefinition::parameters.
+  CallSyntax syntax = CallSyntax::kFunction;  // kSpecial for a cast.
 };
 
 // The order of the alternatives is stored. Add new ones at the end.

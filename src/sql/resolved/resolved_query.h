@@ -38,6 +38,8 @@ struct FunctionTable {
   // Parallel to `calls`: the fields of each result that are columns, or none if the result is one.
   // Empty in a tree of an earlier release.
   std::vector<RowType> expansions;
+  bool is_rows_from = false;
+  std::vector<std::uint32_t> defined_call_indexes;  // Those that have a column definition list.
 };
 
 // A column of USING or NATURAL.
@@ -105,7 +107,7 @@ struct LockingClause {
   std::vector<std::uint32_t> relation_indexes;  // Empty: all.
 };
 
-// In the DML nodes, which are not stored, the target table is relation 0.
+// In the DML nodes, the target table is relation 0.
 
 // The value has the column's type and modifier.
 struct ColumnValue {
@@ -178,7 +180,9 @@ struct ResolvedQuery {
   std::vector<resolved::LockingClause> locking_clauses;
   // Set only at the root of a view. See TreeDependencies::primary_key_table_ids.
   std::vector<ObjectId> primary_key_table_ids;
-  resolved::Write write;  // Not stored.
+  resolved::Write write;
+  std::vector<ast::GroupingSet> grouping_sets;  // These two are as in ast::Select.
+  bool has_distinct_sets = false;
 
   [[nodiscard]] bool has_write() const { return write.index() != 0; }
   // Returns the Values or the SetOperation that this query consists of, or nullptr.

@@ -71,15 +71,37 @@ struct StoredForm<ResolvedExpression> {
 };
 
 template <>
-struct StoredForm<resolved::Write> {
-  static bool convert_to_stored(const resolved::Write& write) {
-    HOLDFAST_CHECK(std::holds_alternative<std::monostate>(write));
-    return false;
+struct StoredForm<resolved::Merge> {
+  static bool convert_to_stored(const resolved::Merge& /*merge*/) {
+    throw_unsupported("MERGE in BEGIN ATOMIC");
   }
-  static resolved::Write convert_from_stored(bool /*stored*/) {
-    throw DecodeError("a query modifies data");
+  static resolved::Merge convert_from_stored(bool /*stored*/) {
+    throw DecodeError("a query is a MERGE");
   }
 };
+
+template <>
+inline constexpr std::tuple kNumberedFields<resolved::ColumnValue>{
+    Field{1, &resolved::ColumnValue::number}, Field{2, &resolved::ColumnValue::value}};
+template <>
+inline constexpr std::tuple kNumberedFields<resolved::Assignment>{
+    Field{1, &resolved::Assignment::values}, Field{2, &resolved::Assignment::row}};
+template <>
+inline constexpr std::tuple kNumberedFields<resolved::OnConflict>{
+    Field{1, &resolved::OnConflict::constraint_index_id},
+    Field{2, &resolved::OnConflict::index_keys},
+    Field{3, &resolved::OnConflict::index_predicate},
+    Field{4, &resolved::OnConflict::is_update},
+    Field{5, &resolved::OnConflict::excluded_relation_index},
+    Field{6, &resolved::OnConflict::assignments},
+    Field{7, &resolved::OnConflict::condition}};
+template <>
+inline constexpr std::tuple kNumberedFields<resolved::Insert>{
+    Field{1, &resolved::Insert::values}, Field{2, &resolved::Insert::on_conflict},
+    Field{3, &resolved::Insert::overriding}};
+template <>
+inline constexpr std::tuple kNumberedFields<resolved::Update>{
+    Field{1, &resolved::Update::assignments}};
 
 template <>
 inline constexpr std::tuple kNumberedFields<StoredNode>{
@@ -110,9 +132,14 @@ inline constexpr std::tuple kNumberedFields<resolved::FrameBound>{
     Field{1, &resolved::FrameBound::kind}, Field{2, &resolved::FrameBound::offset}};
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::Window>{
-    Field{1, &resolved::Window::name},        Field{2, &resolved::Window::partition_by},
-    Field{3, &resolved::Window::order_by},    Field{4, &resolved::Window::is_rows_frame},
-    Field{5, &resolved::Window::frame_start}, Field{6, &resolved::Window::frame_end}};
+    Field{1, &resolved::Window::name},
+    Field{2, &resolved::Window::partition_by},
+    Field{3, &resolved::Window::order_by},
+    Field{4, &resolved::Window::is_rows_frame},
+    Field{5, &resolved::Window::frame_start},
+    Field{6, &resolved::Window::frame_end},
+    Field{7, &resolved::Window::is_groups_frame},
+    Field{8, &resolved::Window::exclusion}};
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::Parameter>{
     Field{1, &resolved::Parameter::index}};
@@ -143,8 +170,11 @@ inline constexpr std::tuple kNumberedFields<resolved::KeywordCall>{
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::AggregateCall>{
     Field{1, &resolved::AggregateCall::function_id},
-    Field{2, &resolved::AggregateCall::is_distinct}, Field{3, &resolved::AggregateCall::order_by},
-    Field{4, &resolved::AggregateCall::filter}, Field{5, &resolved::AggregateCall::window}};
+    Field{2, &resolved::AggregateCall::is_distinct},
+    Field{3, &resolved::AggregateCall::order_by},
+    Field{4, &resolved::AggregateCall::filter},
+    Field{5, &resolved::AggregateCall::window},
+    Field{6, &resolved::AggregateCall::routine_id}};
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::WindowCall>{
     Field{1, &resolved::WindowCall::kind}, Field{2, &resolved::WindowCall::window}};
@@ -185,7 +215,7 @@ inline constexpr std::tuple kNumberedFields<resolved::ColumnDefault>{
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::RoutineCall>{
     Field{1, &resolved::RoutineCall::routine_id}, Field{2, &resolved::RoutineCall::returns_set},
-    Field{3, &resolved::RoutineCall::parameter_indexes}};
+    Field{3, &resolved::RoutineCall::parameter_indexes}, Field{4, &resolved::RoutineCall::syntax}};
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::Table>{Field{1, &resolved::Table::id},
                                                              Field{2, &resolved::Table::is_only}};
@@ -197,9 +227,15 @@ inline constexpr std::tuple kNumberedFields<resolved::CteReference>{
     Field{1, &resolved::CteReference::levels_up}, Field{2, &resolved::CteReference::index}};
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::FunctionTable>{
-    Field{1, &resolved::FunctionTable::calls}, Field{2, &resolved::FunctionTable::has_ordinality},
+    Field{1, &resolved::FunctionTable::calls},
+    Field{2, &resolved::FunctionTable::has_ordinality},
     Field{3, &resolved::FunctionTable::has_column_definitions},
-    Field{4, &resolved::FunctionTable::expansions}};
+    Field{4, &resolved::FunctionTable::expansions},
+    Field{5, &resolved::FunctionTable::is_rows_from},
+    Field{6, &resolved::FunctionTable::defined_call_indexes}};
+template <>
+inline constexpr std::tuple kNumberedFields<ast::GroupingSet>{
+    Field{1, &ast::GroupingSet::key_indexes}};
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::MergedColumn>{
     Field{1, &resolved::MergedColumn::name}, Field{2, &resolved::MergedColumn::left},
@@ -254,7 +290,9 @@ inline constexpr std::tuple kNumberedFields<ResolvedQuery>{
     Field{14, &ResolvedQuery::offset},
     Field{15, &ResolvedQuery::locking_clauses},
     Field{16, &ResolvedQuery::primary_key_table_ids},
-    Field{17, &ResolvedQuery::write}};
+    Field{17, &ResolvedQuery::write},
+    Field{18, &ResolvedQuery::grouping_sets},
+    Field{19, &ResolvedQuery::has_distinct_sets}};
 
 }  // namespace holdfast
 

@@ -49,6 +49,7 @@ void print_expression(TreePrinter& printer, const ResolvedPtr& expression,
 // For an element of a list in which `t.*` would stand for several values.
 void print_list_element(TreePrinter& printer, const ResolvedPtr& expression,
                         ImplicitCasts implicit_casts = ImplicitCasts::kShow);
+void print_values(TreePrinter& printer, const resolved::Values& values);
 void print_sort_keys(TreePrinter& printer, const std::vector<resolved::SortKey>& keys);
 // Prints the parenthesized definition.
 void print_window(TreePrinter& printer, const resolved::Window& window);
@@ -56,6 +57,11 @@ void print_window(TreePrinter& printer, const resolved::Window& window);
 // Returns whether the grammar accepts `expression` where it expects a function call.
 bool has_call_syntax(const ResolvedExpression& expression);
 std::string format_value_type(const ValueType& type, CatalogReader& catalog);
+
+// Prints the statement of `query`, between its WITH and RETURNING clauses. `print_relation` prints
+// an element of its relations.
+void print_write(TreePrinter& printer, const ResolvedQuery& query,
+                 absl::FunctionRef<void(std::uint32_t)> print_relation);
 
 // `column_names` replace the names of the leading outputs.
 void print_query(TreePrinter& printer, const ResolvedQuery& query,

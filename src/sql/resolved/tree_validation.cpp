@@ -52,8 +52,8 @@ bool is_node_valid(const ResolvedExpression& expression) {
   const std::size_t count = arguments.size();
   return std::visit(
       Overloaded{
-          [](const resolved::Parameter&) { return false; },
-          [](const resolved::ColumnDefault&) { return false; },
+          [&](const resolved::Parameter&) { return count == 0; },
+          [&](const resolved::ColumnDefault&) { return count == 0; },
           [&](const resolved::Constant&) { return count == 0; },
           [&](const resolved::Output&) { return count == 0; },
           [&](const resolved::Operand&) { return count == 0; },

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/catalog/routines.h"
 #include "sql/catalog/user_types.h"
+#include "sql/functions/routine_calls.h"
 #include "sql/parser/ordered_set_aggregates.h"
 #include "sql/resolved/tree_walk.h"
 #include "sql/resolver/coercion.h"
@@ -40,6 +42,32 @@ std::vector<resolved::SortKey> resolve_order(NameScope& scope,
   return keys;
 }
 
+ResolvedPtr resolve_range_offset(NameScope& scope, const ast::Expression& node,
+                                 const std::vector<resolved::SortKey>& keys) {
+  using enum TypeId;
+  if (keys.size() != 1)
+    throw_sql_error(sqlstate::kWindowingError,
+                    "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
+  const TypeId key_type = keys[0].value->type.id;
+  TypeId offset_type = key_type == kNumeric ? kNumeric : kUnspecified;
+  if (is_integer_type(key_type)) offset_type = kInt8;
+  if (key_type == kFloat4 || key_type == kFloat8) offset_type = kFloat8;
+  if (std::ranges::count(std::array{kDate, kTime, kTimestamp, kTimestampTz, kInterval}, key_type) >
+      0)
+    offset_type = kInterval;
+  const ResolvedPtr offset = resolve_in_clause(scope, node, {"RANGE"});
+  if (compute_properties(*offset).has_local_column)
+    throw_sql_error(sqlstate::kInvalidColumnReference,
+                    "argument of RANGE must not contain variables");
+  if (ResolvedPtr result =
+          offset_type != kUnspecified
+              ? try_coerce(scope.state, offset, {offset_type}, CastContext::kImplicit)
+              : nullptr)
+    return result;
+  throw_unsupported(fmt::format("RANGE with column type {} and offset type {}",
+                                format_type_name(key_type), format_type_name(offset->type.id)));
+}
+
 class CallResolver {
  public:
   CallResolver(NameScope& scope, const ast::FunctionCall& node, ast::Location location)
@@ -53,8 +81,12 @@ class CallResolver {
     }
     if (ResolvedPtr call = try_resolve_range_constructor())
       return check_plain_call(std::move(call));
-    if (ResolvedPtr call = try_resolve_routine_call(scope_, node_, location_))
-      return check_plain_call(std::move(call));
+    if (ResolvedPtr call = try_resolve_routine_call(scope_, node_, location_)) {
+      if (!is_declared_aggregate(*call, state_.context.catalog))
+        return check_plain_call(std::move(call));
+      is_declared_aggregate_ = true;
+      return node_.window ? resolve_window_aggregate() : resolve_aggregate();
+    }
     const auto* window_function =
         std::ranges::find(kWindowFunctions, node_.name, &WindowFunction::name);
     if (window_function != kWindowFunctions.end()) return resolve_window_call(*window_function);
@@ -166,7 +198,10 @@ class CallResolver {
     if (is_ordered_set_aggregate(node_.name) &&
         (node_.order_by.empty() || node_.order_by[0].expression != node_.arguments.back()))
       throw_error(sqlstate::kWrongObjectType, "WITHIN GROUP is required for " + node_.name);
-    const ResolvedPtr call = make_function_call(resolve_expressions(scope_, node_.arguments));
+    // This resolves the arguments of a declared aggregate again, under the rules for an aggregate.
+    const ResolvedPtr call = is_declared_aggregate_
+                                 ? try_resolve_routine_call(scope_, node_, location_)
+                                 : make_function_call(resolve_expressions(scope_, node_.arguments));
     // The key would be evaluated twice.
     if (is_ordered_set_aggregate(node_.name) && compute_properties(*call).is_volatile)
       throw_unsupported("a volatile function in WITHIN GROUP");
@@ -175,8 +210,11 @@ class CallResolver {
           sqlstate::kWrongObjectType,
           fmt::format("{}(*) must be used to call a parameterless aggregate function", node_.name));
     }
-    resolved::AggregateCall aggregate{call->find_node<resolved::Call>()->function_id,
-                                      node_.is_distinct};
+    resolved::AggregateCall aggregate{.is_distinct = node_.is_distinct};
+    if (is_declared_aggregate_)
+      aggregate.routine_id = call->find_node<resolved::RoutineCall>()->routine_id;
+    aggregate.function_id =
+        (is_declared_aggregate_ ? get_aggregate_caller(Volatility::kStable) : get_callee(*call)).id;
     if (node_.filter != nullptr)
       aggregate.filter = resolve_boolean(scope_, *node_.filter, "FILTER");
     aggregate.order_by = resolve_order(scope_, node_.order_by);
@@ -284,6 +322,7 @@ class CallResolver {
   ResolverState& state_;
   const ast::FunctionCall& node_;
   ast::Location location_;
+  bool is_declared_aggregate_ = false;  // By CREATE AGGREGATE.
 };
 
 }  // namespace
@@ -327,11 +366,13 @@ ResolvedPtr resolve_keyword_function(const ResolverState& state, const ast::Keyw
 
 resolved::WindowPtr resolve_window(NameScope& scope, const ast::Window& node) {
   resolved::Window window{.name = node.name,
-                          .is_rows_frame = node.frame.unit == ast::WindowFrame::Unit::kRows};
+                          .is_rows_frame = node.frame.unit == ast::WindowFrame::Unit::kRows,
+                          .is_groups_frame = node.frame.unit == ast::WindowFrame::Unit::kGroups,
+                          .exclusion = node.frame.exclusion};
   const auto resolve_bound = [&](const ast::FrameBound& bound) {
-    if (bound.offset != nullptr && !window.is_rows_frame) {
-      throw_unsupported("an offset in a RANGE or GROUPS window frame");
-    }
+    if (bound.offset != nullptr && node.frame.unit == ast::WindowFrame::Unit::kRange)
+      return resolved::FrameBound{bound.kind,
+                                  resolve_range_offset(scope, *bound.offset, window.order_by)};
     return resolved::FrameBound{bound.kind, resolve_row_count(scope, bound.offset, "ROWS")};
   };
   for (const ast::ExpressionPtr& key : node.partition_by) {

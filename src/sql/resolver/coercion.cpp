@@ -7,9 +7,11 @@
 
 #include <absl/functional/function_ref.h>
 #include "sql/catalog/extensions.h"
+#include "sql/catalog/routines.h"
 #include "sql/resolver/collation_derivation.h"
 #include "sql/resolver/literals.h"
 #include "sql/resolver/record_types.h"
+#include "sql/resolver/routine_resolver.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -22,6 +24,14 @@ ResolvedPtr apply_cast(ResolverState& state, ResolvedPtr expression, ResolvedTyp
     return cast_to_row_type(state, expression, target.type_id, cast);
   // A row is a record already, and keeps its type.
   if (is_row_type(expression->type.id) && target.type_id == TypeId::kRecord) return expression;
+  if (const RoutinePtr routine =
+          find_declared_cast(expression->type.id, target.type_id, state.context.catalog)) {
+    expression =
+        make_resolved(resolved::RoutineCall{.routine_id = routine->id,
+                                            .parameter_indexes = {0},
+                                            .syntax = resolved::CallSyntax::kSpecial},
+                      make_value_type({target.type_id}), {expression}, expression->location);
+  }
   // COLLATE stays outermost, so that it can enclose an untyped literal.
   ResolvedPtr collate = expression->has_node<resolved::Collate>() ? expression : nullptr;
   while (expression->has_node<resolved::Collate>()) expression = expression->arguments[0];
@@ -49,6 +59,8 @@ ResolvedPtr apply_cast(ResolverState& state, ResolvedPtr expression, ResolvedTyp
 
 bool has_declared_cast(const ResolverState& state, TypeId source, TypeId target,
                        CastContext context) {
+  if (const RoutinePtr cast = find_declared_cast(source, target, state.context.catalog))
+    return cast->cast_context <= context;
   const TypeId type = std::max(source, target);
   const auto definition =
       is_enum_type(type) ? state.context.catalog.find_enum(get_definition_id(type)) : std::nullopt;
@@ -64,16 +76,23 @@ ResolvedCall select_overload(
     const ResolverState& state, std::span<const TypeId> types,
     absl::FunctionRef<ResolvedCall(std::span<const TypeId>)> resolve_call) {
   std::vector<TypeId> cast_types(types.begin(), types.end());
-  std::ranges::replace_if(
-      cast_types,
-      [&](TypeId type) {
-        return has_declared_cast(state, type, TypeId::kText, CastContext::kImplicit);
-      },
-      TypeId::kText);
+  for (TypeId& type : cast_types) {
+    if (type == TypeId::kUnknown) continue;
+    const std::vector<RoutinePtr> casts = list_declared_casts(type, state.context.catalog);
+    if (const auto cast =
+            std::ranges::find(casts, CastContext::kImplicit, &RoutineDefinition::cast_context);
+        cast != casts.end()) {
+      type = (*cast)->result_type;
+    } else if (is_enum_type(type) &&
+               has_declared_cast(state, type, TypeId::kText, CastContext::kImplicit)) {
+      type = TypeId::kText;
+    }
+  }
   try {
     if (!std::ranges::equal(types, cast_types)) {
       ResolvedCall call = resolve_call(types);
-      if (call.function->comparison_kind == ComparisonKind::kNone || types[0] == types[1])
+      if (call.function->comparison_kind == ComparisonKind::kNone || types[0] == types[1] ||
+          std::ranges::none_of(types, is_enum_type))
         return call;
     }
   } catch (const SqlException& exception) {
@@ -119,7 +138,8 @@ ResolvedPtr coerce_implicitly(ResolverState& state, const ResolvedPtr& expressio
   const TypeId source = expression->type.id;
   if (source == target) return expression;
   if (source != TypeId::kUnknown &&
-      !state.context.functions.find_cast(source, target, CastContext::kExplicit)) {
+      !state.context.functions.find_cast(source, target, CastContext::kExplicit) &&
+      !has_declared_cast(state, source, target, CastContext::kExplicit)) {
     throw_undefined_cast(source, target, expression->location);
   }
   return apply_cast(state, expression, {target}, {.is_explicit = false});
@@ -206,6 +226,12 @@ ResolvedCall select_function(const ResolverState& state, std::string_view name,
 
 ResolvedCall select_operator(const ResolverState& state, std::string_view name, TypeId left_type,
                              TypeId right_type, ast::Location location) {
+  if (find_declared_operator(state, {.name = std::string(name)},
+                             std::array{left_type, right_type})) {
+    throw_error_at(
+        location, sqlstate::kFeatureNotSupported,
+        fmt::format("the user-defined operator {} is not supported in this construct", name));
+  }
   return call_with_location(location, [&] {
     return select_overload(
         state, std::array{left_type, right_type}, [&](std::span<const TypeId> types) {

@@ -13,6 +13,7 @@
 #include "sql/resolver/literals.h"
 #include "sql/resolver/query_resolver.h"
 #include "sql/resolver/record_types.h"
+#include "sql/resolver/routine_resolver.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -224,6 +225,8 @@ ResolvedPtr resolve_operator(NameScope& scope, const ast::OperatorCall& node,
   ResolverState& state = scope.state;
   if (node.left == nullptr) {
     ResolvedPtr operand = resolve_expression(scope, *node.right);
+    if (ResolvedPtr call = try_call_declared_operator(state, node, {operand}, location))
+      return call;
     const ResolvedCall call = call_with_location(location, [&] {
       return state.context.functions.resolve_prefix_operator(node.name, operand->type.id);
     });
@@ -239,6 +242,8 @@ ResolvedPtr resolve_operator(NameScope& scope, const ast::OperatorCall& node,
   }
   ResolvedPtr left = resolve_expression(scope, *node.left);
   ResolvedPtr right = resolve_expression(scope, *node.right);
+  if (ResolvedPtr call = try_call_declared_operator(state, node, {left, right}, location))
+    return call;
   return make_operator_call(state, node.name, std::move(left), std::move(right), location);
 }
 

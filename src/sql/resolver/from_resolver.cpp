@@ -255,6 +255,14 @@ FromEntries resolve_join(NameScope& scope, const ast::Join& node, const ast::Ali
   std::swap(scope.relations, entries);
   result.relation_index = add_relation(scope, {std::move(join)});
 
+  if (!node.using_alias.empty()) {
+    append_entries(entries, {{.name = node.using_alias,
+                              .relation_index = result.relation_index,
+                              .columns = {result.columns.begin(),
+                                          result.columns.begin() + std::ssize(node.using_columns)},
+                              .is_using_alias = true}});
+  }
+
   // An alias hides the inputs. Otherwise only those with a name remain useful.
   std::erase_if(entries,
                 [&](const FromEntry& entry) { return !alias.name.empty() || entry.name.empty(); });

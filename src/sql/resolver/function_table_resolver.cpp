@@ -22,7 +22,8 @@ ResolvedList resolve_calls(NameScope& scope, const ast::Expression& expression) 
   const auto* node = std::get_if<ast::FunctionCall>(&expression.node);
   std::span<const Function> overloads;
   if (node != nullptr) {
-    if (ResolvedPtr call = try_resolve_routine_call(scope, *node, expression.location))
+    if (ResolvedPtr call = try_resolve_routine_call(scope, *node, expression.location);
+        call && !is_declared_aggregate(*call, scope.state.context.catalog))
       return {call};
     overloads = scope.state.context.functions.find_functions(node->name);
   }
@@ -84,14 +85,26 @@ FromEntry resolve_function_table(NameScope& scope, const ast::FunctionTable& nod
                              static_cast<ColumnNumber>(entry.columns.size() + 1),
                              make_reference_type(type)});
   };
-  resolved::FunctionTable table{resolve_calls(scope, *node.call), node.has_ordinality,
-                                !node.column_definitions.empty()};
-  for (ResolvedPtr& call : table.calls) {
-    call = define_columns(scope.state, call, node);
+  resolved::FunctionTable table{.has_ordinality = node.has_ordinality,
+                                .is_rows_from = !node.later_calls.empty()};
+  std::vector<std::string> call_names;
+  const auto add_calls = [&](const ast::FunctionTable& source) {
+    for (const ResolvedPtr& call : resolve_calls(scope, *source.call)) {
+      if (!source.column_definitions.empty())
+        table.defined_call_indexes.push_back(static_cast<std::uint32_t>(table.calls.size()));
+      table.calls.push_back(define_columns(scope.state, call, source));
+      call_names.push_back(derive_column_name(*source.call));
+    }
+  };
+  add_calls(node);
+  std::ranges::for_each(node.later_calls, add_calls);
+  table.has_column_definitions = !table.is_rows_from && !table.defined_call_indexes.empty();
+  for (const ResolvedPtr& call : table.calls) {
     RowType& expansion = table.expansions.emplace_back();
     if (call->type.row_type == nullptr) {
       std::string name = find_output_name(*call, catalog);
-      if (name.empty()) name = table.calls.size() == 1 ? entry.name : "unnest";
+      if (name.empty())
+        name = table.calls.size() == 1 ? entry.name : call_names[table.expansions.size() - 1];
       add_column(name, {.id = call->type.id, .collation = call->type.collation});
       continue;
     }

@@ -127,6 +127,7 @@ ResolvedPtr resolve_whole_row(NameScope& scope, RelationMatch match, ast::Locati
     }
   }
   ValueType type = make_record_type(std::move(row_type));
+  if (entry->is_using_alias) throw_unsupported("a whole-row reference to the alias of JOIN USING");
   // A sequence has no row type, and the releases had none.
   if (entry->table != nullptr && !scope.state.is_released_text() &&
       scope.state.context.catalog.find_table(entry->table->id)) {

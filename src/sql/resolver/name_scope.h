@@ -39,6 +39,7 @@ struct FromEntry {
   // False for the left input of a RIGHT or FULL join while its right input is resolved.
   bool is_referenceable = true;
   bool is_scalar = false;  // A function with one column, for which `name` also stands.
+  bool is_using_alias = false;
 };
 
 using FromEntries = std::vector<FromEntry>;

@@ -124,6 +124,23 @@ void report_call_targets(const Candidate& candidate, const ast::FunctionCall& no
   variables.set_call_targets(targets);
 }
 
+ResolvedPtr make_variadic_call(ResolverState& state, std::string_view name, ResolvedList arguments,
+                               ast::Location location) {
+  ResolvedPtr array = arguments.back();
+  if (array->type.id == TypeId::kUnknown && name.find("_extract_path") != std::string_view::npos)
+    array = coerce_implicitly(state, array, TypeId::kTextArray);
+  if (!is_array_type(array->type.id))
+    throw_error_at(location, sqlstate::kDatatypeMismatch, "VARIADIC argument must be an array");
+  arguments.back() =
+      make_resolved(resolved::Constant{}, make_value_type({get_element_type(array->type.id)}));
+  ResolvedCall call = select_function(state, name, arguments, location);
+  if (!call.function->is_variadic || call.function->evaluate == nullptr)
+    throw_unsupported("a VARIADIC argument of this built-in function");
+  arguments.back() = array;
+  call.argument_types.back() = get_array_type(call.argument_types.back());
+  return make_call(state, call, resolved::CallSyntax::kVariadic, std::move(arguments), location);
+}
+
 ResolvedPtr make_routine_call(ResolverState& state, Candidate candidate, ResolvedList arguments,
                               ast::Location location) {
   const RoutineDefinition& routine = *candidate.routine;
@@ -138,7 +155,10 @@ ResolvedPtr make_routine_call(ResolverState& state, Candidate candidate, Resolve
     arguments.erase(first + 1, arguments.end());
     indexes.resize(arguments.size());
   }
-  const resolved::RoutineCall node{routine.id, routine.returns_set, std::move(indexes)};
+  const resolved::RoutineCall node{routine.id, routine.returns_set, std::move(indexes),
+                                   routine.kind == RoutineKind::kOperator
+                                       ? resolved::CallSyntax::kOperator
+                                       : resolved::CallSyntax::kFunction};
   const std::vector<TypeId> input_types = get_types(list_routine_inputs(routine, node, arguments));
   const ValueType type =
       routine.result_type == TypeId::kRecord && routine.has_output_parameter()
@@ -149,6 +169,54 @@ ResolvedPtr make_routine_call(ResolverState& state, Candidate candidate, Resolve
 }
 
 }  // namespace
+
+bool is_declared_aggregate(const ResolvedExpression& call, CatalogReader& catalog) {
+  const auto* node = call.find_node<resolved::RoutineCall>();
+  return node != nullptr && get_called_routine(*node, catalog)->kind == RoutineKind::kAggregate;
+}
+
+RoutinePtr find_declared_operator(const ResolverState& state, const ast::RelationName& name,
+                                  std::span<const TypeId> types) {
+  if (state.is_released_text()) return nullptr;
+  std::vector<RoutinePtr> operators = find_routines(name.schema, name.name, state.context.catalog);
+  std::erase_if(operators,
+                [](const RoutinePtr& routine) { return routine->kind != RoutineKind::kOperator; });
+  if (operators.empty()) return nullptr;
+  const FunctionRegistry& registry = state.context.functions;
+  std::vector<Function> overloads;
+  for (const RoutinePtr& routine : operators)
+    overloads.push_back({name.name, routine->list_input_types(), TypeId::kVoid});
+  std::optional<ResolvedCall> builtin;
+  try {
+    builtin = types.size() == 1 ? registry.resolve_prefix_operator(name.name, types[0])
+                                : registry.resolve_operator(name.name, types[0], types[1]);
+  } catch (const SqlException& exception) {
+    // Class 42: no single built-in operator accepts `types`.
+    if (!exception.get_error().sqlstate.code.starts_with("42")) throw;
+  }
+  if (builtin && name.schema.empty()) overloads.push_back(*builtin->function);
+  // An untyped operand first gets the type of the other one.
+  std::vector<TypeId> exact_types(types.begin(), types.end());
+  std::ranges::replace(exact_types, TypeId::kUnknown,
+                       types.front() == TypeId::kUnknown ? types.back() : types.front());
+  if (std::ranges::count(overloads, exact_types, &Function::parameter_types) > 0)
+    types = exact_types;
+  const std::vector<ResolvedCall> calls = select_overloads(registry, overloads, types);
+  const auto index = calls.size() == 1
+                         ? static_cast<std::size_t>(calls[0].function - overloads.data())
+                         : operators.size();
+  return index < operators.size() ? operators[index] : nullptr;
+}
+
+ResolvedPtr try_call_declared_operator(ResolverState& state, const ast::OperatorCall& node,
+                                       const ResolvedList& operands, ast::Location location) {
+  const RoutinePtr routine =
+      find_declared_operator(state, {node.schema, node.name}, get_types(operands));
+  if (!routine) return nullptr;
+  return make_routine_call(
+      state, select_candidate(state, {routine}, {.name = node.name}, operands, location).value(),
+      operands, location);
+}
 
 ResolvedPtr try_resolve_routine_call(NameScope& scope, const ast::FunctionCall& node,
                                      ast::Location location) {
@@ -179,14 +247,17 @@ ResolvedPtr try_resolve_routine_call(NameScope& scope, const ast::FunctionCall& 
       throw_call_error(candidate ? sqlstate::kWrongObjectType : sqlstate::kUndefinedFunction,
                        "does not exist", node, arguments, location);
     if (node.argument_names.empty() && !node.is_variadic) return nullptr;
-    throw_unsupported("a named or VARIADIC argument of this built-in function");
+    if (!node.argument_names.empty())
+      throw_unsupported("a named argument of this built-in function");
+    return make_variadic_call(state, node.name, std::move(arguments), location);
   }
   if ((candidate->routine->kind == RoutineKind::kProcedure) != node.is_procedure) {
     throw_call_error(sqlstate::kWrongObjectType,
                      node.is_procedure ? "is a function" : "is a procedure", node, arguments,
                      location);
   }
-  if (candidate->routine->result_type == TypeId::kTrigger)
+  if (candidate->routine->result_type == TypeId::kTrigger ||
+      candidate->routine->result_type == TypeId::kEventTrigger)
     throw_error_at(location, sqlstate::kFeatureNotSupported,
                    "trigger functions can only be called as triggers");
   if (VariableSource* variables = state.context.execution.variables;

@@ -9,4 +9,15 @@ namespace holdfast::sql {
 ResolvedPtr try_resolve_routine_call(NameScope& scope, const ast::FunctionCall& node,
                                      ast::Location location);
 
+// `call` is a result of that function.
+bool is_declared_aggregate(const ResolvedExpression& call, CatalogReader& catalog);
+
+// Returns the operator of CREATE OPERATOR that suits operands of `types` better than any built-in
+// one, or null.
+RoutinePtr find_declared_operator(const ResolverState& state, const ast::RelationName& name,
+                                  std::span<const TypeId> types);
+// Returns null if there is no such operator.
+ResolvedPtr try_call_declared_operator(ResolverState& state, const ast::OperatorCall& node,
+                                       const ResolvedList& operands, ast::Location location);
+
 }  // namespace holdfast::sql

@@ -161,6 +161,8 @@ void resolve_select(NameScope& scope, const ast::Query& node, const ast::Select&
     query.group_by.push_back(
         resolve_key(scope, *key, {.name = "GROUP BY", .allows_generators = true}));
   }
+  query.grouping_sets = select.grouping_sets;
+  query.has_distinct_sets = select.has_distinct_sets;
   if (select.is_distinct) resolve_distinct(scope, select);
   resolve_limit(scope, node);
   const ScopedAssignment guard(scope.clause,

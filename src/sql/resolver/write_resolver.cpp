@@ -55,12 +55,12 @@ std::vector<RowItem> expand_row(NameScope& scope, const ast::ExpressionList& row
   std::vector<RowItem> items;
   items.reserve(row.size());
   for (const ast::ExpressionPtr& node : row) {
-    const ast::ColumnReference* star = find_star(*node);
-    if (star == nullptr) {
+    auto columns = try_expand_star(scope, *node);
+    if (!columns) {
       items.push_back({node.get()});
       continue;
     }
-    for (resolved::OutputColumn& column : expand_star(scope, *star, node->location)) {
+    for (resolved::OutputColumn& column : *columns) {
       items.push_back({node.get(), std::move(column.value)});
     }
   }

@@ -292,7 +292,10 @@ void generate_pg_stat_activity(VirtualScan& scan) {
   constexpr std::array kStateNames = {"active", "idle", "idle in transaction",
                                       "idle in transaction (aborted)"};
   const ExecutionContext& context = scan.context;
-  const bool shows_all_roles = is_administrator(context);
+  const bool shows_all_roles =
+      is_administrator(context) ||
+      std::ranges::count(context.authorizer.get_authorization(context)->role_ids, kMonitorRoleId) >
+          0;
   context.session.visit_sessions([&](const SessionActivity& activity) {
     const bool is_visible = shows_all_roles || activity.role_id == context.role_id;
     const auto show_if_visible = [&](const Value& value) { return is_visible ? value : Value(); };

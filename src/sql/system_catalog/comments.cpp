@@ -53,7 +53,7 @@ std::vector<ObjectComment> list_comments(CatalogReader& catalog,
   for (const PublicationDefinition& publication : read_publications(catalog))
     comments.push_back({"pg_publication", publication.id, publication.comment});
   for (const RoutinePtr& routine : catalog.list_stored_routines())
-    comments.push_back({"pg_proc", routine->id, routine->comment});
+    comments.push_back({get_catalog_name(routine->kind), routine->id, routine->comment});
   std::erase_if(comments, [](const ObjectComment& comment) { return comment.text.empty(); });
   return comments;
 }

@@ -111,7 +111,9 @@ std::optional<ObjectAddress> find_referenced_address(CatalogReader& catalog,
     case ReferencedKind::kEnum:
       return make_enum_address(entry.referenced_id);
     case ReferencedKind::kRoutine:
-      return ObjectAddress{"pg_proc", entry.referenced_id};
+      if (const RoutinePtr routine = catalog.find_stored_routine(entry.referenced_id))
+        return ObjectAddress{get_catalog_name(routine->kind), routine->id};
+      return std::nullopt;
     case ReferencedKind::kSchema:
       return ObjectAddress{"pg_namespace", entry.referenced_id};
     case ReferencedKind::kRelation:
@@ -154,10 +156,10 @@ void generate_pg_depend(VirtualScan& scan) {
       emit_dependency(scan, make_type_address(type), {"pg_extension", extension->id}, "e");
   }
   for (const RoutinePtr& routine : scan.catalog.list_stored_routines()) {
-    emit_schema_dependency(scan, {"pg_proc", routine->id}, routine->schema);
+    emit_schema_dependency(scan, {get_catalog_name(routine->kind), routine->id}, routine->schema);
     for (const DependencyEntry& entry : list_dependencies(*routine)) {
       if (const auto target = find_referenced_address(scan.catalog, entry))
-        emit_dependency(scan, {"pg_proc", routine->id}, *target, "n");
+        emit_dependency(scan, {get_catalog_name(routine->kind), routine->id}, *target, "n");
     }
   }
   for (const EnumDefinition& type : scan.catalog.list_enums()) {

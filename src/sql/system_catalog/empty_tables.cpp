@@ -10,9 +10,6 @@ VirtualTableSources get_empty_sources() {
       {2602, "pg_amop", nullptr, "oid:oid amopfamily:oid"},
       {2603, "pg_amproc", nullptr, "oid:oid amprocfamily:oid"},
       {2607, "pg_conversion", nullptr, "oid:oid conname:name connamespace:oid conowner:oid"},
-      {3466, "pg_event_trigger", nullptr,
-       "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char "
-       "evttags:_text?"},
       {2328, "pg_foreign_data_wrapper", nullptr,
        "oid:oid fdwname:name fdwowner:oid fdwhandler:oid fdwvalidator:oid fdwacl:_aclitem? "
        "fdwoptions:_text?"},
@@ -23,9 +20,6 @@ VirtualTableSources get_empty_sources() {
       {3394, "pg_init_privs", nullptr,
        "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:_aclitem"},
       {2995, "pg_largeobject_metadata", nullptr, "oid:oid lomowner:oid lomacl:_aclitem?"},
-      {2617, "pg_operator", nullptr,
-       "oid:oid oprname:name oprnamespace:oid oprowner:oid oprkind:char oprleft:oid oprright:oid "
-       "oprcode:regproc"},
       {2753, "pg_opfamily", nullptr,
        "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid"},
 

@@ -227,7 +227,9 @@ void generate_tables(VirtualScan& scan) {
     scan.emit_row({{"table_catalog", scan.context.database_name},
                    {"table_schema", table->schema},
                    {"table_name", table->name},
-                   {"table_type", is_listed_as_view(*table) ? "VIEW" : "BASE TABLE"},
+                   {"table_type", is_listed_as_view(*table)            ? "VIEW"
+                                  : is_temporary_schema(table->schema) ? "LOCAL TEMPORARY"
+                                                                       : "BASE TABLE"},
                    {"is_insertable_into", format_yes_or_no(is_insertable(*table, scan.catalog))},
                    {"is_typed", "NO"}});
   }
@@ -264,6 +266,8 @@ std::vector<TablePtr> list_accessible_tables(VirtualScan& scan, PrivilegeSet pri
   std::erase_if(tables, [](const TablePtr& table) { return table->is_materialized_view(); });
   if (is_owner(scan.context)) return tables;
   std::erase_if(tables, [&](const TablePtr& table) {
+    if (is_temporary_schema(table->schema))
+      return table->schema != scan.context.session.get_temporary_schema().name;
     return (scan.context.authorizer.get_authorization(scan.context)
                 ->get_privileges_on_any_column(table->id) &
             privileges) == 0;

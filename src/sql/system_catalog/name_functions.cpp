@@ -85,6 +85,20 @@ Value list_current_schemas(Arguments arguments, const CallContext& context) {
   return Value::from_array(std::move(names));
 }
 
+Value get_own_temporary_schema(Arguments /*arguments*/, const CallContext& context) {
+  const auto schema = CatalogReader(*context.execution).find_schema(kTemporarySchemaAlias);
+  return Value::from_integer(schema ? to_integer(schema->id) : 0);
+}
+
+Value is_other_temporary_schema(Arguments arguments, const CallContext& context) {
+  CatalogReader catalog(*context.execution);
+  return Value::from_bool(
+      std::ranges::any_of(catalog.list_schemas(), [&](const SchemaDefinition& schema) {
+        return std::cmp_equal(to_integer(schema.id), arguments[0].get_integer()) &&
+               is_temporary_schema(schema.name) && !catalog.has_schema_usage(schema);
+      }));
+}
+
 Value get_current_schema(Arguments arguments, const CallContext& context) {
   const Value names = list_current_schemas(arguments, context);
   return names.get_elements().empty() ? Value() : names.get_elements().front();
@@ -101,6 +115,8 @@ FunctionTable make_name_functions() {
                   {"to_regnamespace", {kText}, kRegnamespace, find_regnamespace, kStable},
                   {"pg_table_is_visible", {kOid}, kBool, is_table_visible, kStable},
                   {"pg_collation_is_visible", {kOid}, kBool, is_collation_visible, kStable},
+                  {"pg_my_temp_schema", {}, kOid, get_own_temporary_schema, kStable},
+                  {"pg_is_other_temp_schema", {kOid}, kBool, is_other_temporary_schema, kStable},
                   {"current_schema", {}, kName, get_current_schema, kStable},
                   {"current_schemas", {kBool}, kNameArray, list_current_schemas, kStable},
               },

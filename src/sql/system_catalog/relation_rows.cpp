@@ -105,7 +105,7 @@ void emit_class(VirtualScan& scan, const RelationEntry& entry, const TableDefini
        {"relfilenode", tree_id},
        {"reltuples", Value::from_float(static_cast<float>(row_count))},
        {"relhasindex", table != nullptr && !table->indexes.empty()},
-       {"relpersistence", "p"},
+       {"relpersistence", is_temporary_schema(entry.schema) ? "t" : "p"},
        {"relkind", get_kind_code(scan, entry, table)},
        {"relispartition", table != nullptr
                               ? table->is_partition

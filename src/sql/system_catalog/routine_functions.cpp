@@ -126,7 +126,6 @@ Value has_function_privilege(Arguments arguments, const CallContext& context) {
 }
 
 // Every body is a string.
-Value get_sql_body(Arguments /*arguments*/, const CallContext& /*context*/) { return {}; }
 
 template <auto kFormat>
 Value describe_routine(Arguments arguments, const CallContext& context) {
@@ -158,7 +157,11 @@ FunctionTable make_routine_functions() {
                kBool,
                has_function_privilege,
                kStable},
-              {"pg_get_function_sqlbody", {kOid}, kText, get_sql_body, kStable},
+              {"pg_get_function_sqlbody",
+               {kOid},
+               kText,
+               describe_routine<format_stored_body>,
+               kStable},
               {"to_regproc", {kText}, kRegproc, find_routine_oid, kStable},
               {"to_regprocedure", {kText}, kRegprocedure, find_routine_oid, kStable},
               {"pg_function_is_visible", {kOid}, kBool, is_function_visible, kStable},

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 
+#include "sql/catalog/event_triggers.h"
 #include "sql/catalog/routines.h"
 #include "sql/system_catalog/acl_text.h"
 #include "sql/system_catalog/routine_text.h"
@@ -97,12 +98,66 @@ void emit_routine(VirtualScan& scan, const RoutineDefinition& routine) {
                  {"proargnames", columns.has_names ? Value::from_array(columns.names) : Value()},
                  {"proargdefaults", make_nullable_text(absl::StrJoin(columns.defaults, ", "))},
                  {"prosrc", routine.body},
+                 {"prosqlbody",
+                  make_nullable_text(
+                      scan.is_column_used("prosqlbody")
+                          ? format_stored_body(routine, {scan.catalog, scan.context}).value_or("")
+                          : "")},
                  {"proacl", make_routine_acl(scan, routine)},
                  {"proconfig", settings.empty() ? Value() : Value::from_array(settings)}});
 }
 
 void generate_pg_proc(VirtualScan& scan) {
-  for (const RoutinePtr& routine : list_all_routines(scan.catalog)) emit_routine(scan, *routine);
+  for (const RoutinePtr& routine : list_all_routines(scan.catalog)) {
+    if (get_catalog_name(routine->kind) == "pg_proc") emit_routine(scan, *routine);
+  }
+}
+
+void generate_pg_aggregate(VirtualScan& scan) {
+  for (const RoutinePtr& routine : scan.catalog.list_stored_routines()) {
+    if (routine->kind != RoutineKind::kAggregate) continue;
+    scan.emit_row(
+        {{"aggfnoid", routine->id},
+         {"aggkind", "n"},
+         {"aggtransfn", routine->function_id},
+         {"aggfinalfn", routine->final_function_id},
+         {"aggfinalmodify", "r"},
+         {"aggmfinalmodify", "r"},
+         {"aggtranstype", routine->state_type},
+         {"agginitval",
+          routine->initial_state ? Value::from_string(*routine->initial_state) : Value()}});
+  }
+}
+
+void generate_pg_operator(VirtualScan& scan) {
+  for (const RoutinePtr& routine : scan.catalog.list_stored_routines()) {
+    if (routine->kind != RoutineKind::kOperator) continue;
+    const std::vector<TypeId> types = routine->list_input_types();
+    scan.emit_row({{"oid", routine->id},
+                   {"oprname", routine->name},
+                   {"oprnamespace", scan.get_schema_id(routine->schema)},
+                   {"oprowner", scan.get_owner().id},
+                   {"oprkind", types.size() == 2 ? "b" : "l"},
+                   {"oprleft", types.size() == 2 ? types[0] : TypeId::kUnspecified},
+                   {"oprright", types.back()},
+                   {"oprresult", routine->result_type},
+                   {"oprcode", routine->function_id}});
+  }
+}
+
+void generate_pg_event_trigger(VirtualScan& scan) {
+  for (const EventTriggerDefinition& trigger : list_event_triggers(
+           scan.context.access, get_catalog_read_mode(scan.context.concurrency_mode))) {
+    std::vector<Value> tags;
+    std::ranges::transform(trigger.command_tags, std::back_inserter(tags), Value::from_string);
+    scan.emit_row({{"oid", trigger.id},
+                   {"evtname", trigger.name},
+                   {"evtevent", trigger.event},
+                   {"evtowner", kInitialRoleId},
+                   {"evtfoid", trigger.routine_id},
+                   {"evtenabled", make_code(trigger.state)},
+                   {"evttags", tags.empty() ? Value() : Value::from_array(tags)}});
+  }
 }
 
 void generate_pg_language(VirtualScan& scan) {
@@ -120,6 +175,19 @@ void generate_pg_language(VirtualScan& scan) {
 
 VirtualTableSources get_routine_sources() {
   static constexpr auto kSources = std::to_array<VirtualTableSource>({
+      {2600, "pg_aggregate", generate_pg_aggregate,
+       "aggfnoid:regproc aggkind:char aggnumdirectargs:int2 aggtransfn:regproc aggfinalfn:regproc "
+       "aggcombinefn:regproc aggserialfn:regproc aggdeserialfn:regproc aggmtransfn:regproc "
+       "aggminvtransfn:regproc aggmfinalfn:regproc aggfinalextra:bool aggmfinalextra:bool "
+       "aggfinalmodify:char aggmfinalmodify:char aggsortop:oid aggtranstype:oid aggtransspace:int4 "
+       "aggmtranstype:oid aggmtransspace:int4 agginitval:text? aggminitval:text?"},
+      {3466, "pg_event_trigger", generate_pg_event_trigger,
+       "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char "
+       "evttags:_text?"},
+      {2617, "pg_operator", generate_pg_operator,
+       "oid:oid oprname:name oprnamespace:oid oprowner:oid oprkind:char oprcanmerge:bool "
+       "oprcanhash:bool oprleft:oid oprright:oid oprresult:oid oprcom:oid oprnegate:oid "
+       "oprcode:regproc oprrest:regproc oprjoin:regproc"},
       {2612, "pg_language", generate_pg_language,
        "oid:oid lanname:name lanowner:oid lanispl:bool lanpltrusted:bool lanplcallfoid:oid "
        "laninline:oid lanvalidator:oid lanacl:_aclitem?"},

@@ -98,11 +98,12 @@ std::string format_routine_definition(const RoutineDefinition& routine,
   std::string delimiter = result ? "$function" : "$procedure";
   while (routine.body.find(delimiter) != std::string::npos) delimiter += 'x';
   return fmt::format(
-      "CREATE OR REPLACE {} {}({})\n{} LANGUAGE {}\n{}AS {}${}{}$\n",
-      result ? "FUNCTION" : "PROCEDURE", format_qualified_name(routine.schema, routine.name),
+      "CREATE OR REPLACE {} {}({})\n{} LANGUAGE {}\n{}{}\n", result ? "FUNCTION" : "PROCEDURE",
+      format_qualified_name(routine.schema, routine.name),
       format_routine_parameters(routine, context), result ? " RETURNS " + *result + "\n" : "",
-      get_language_name(routine.language), format_attributes(routine), delimiter, routine.body,
-      delimiter);
+      get_language_name(routine.language), format_attributes(routine),
+      format_stored_body(routine, context)
+          .value_or(fmt::format("AS {0}${1}{0}$", delimiter, routine.body)));
 }
 
 std::string_view get_language_name(RoutineLanguage language) {

@@ -9,6 +9,7 @@
 #include "sql/notifications.h"
 #include "sql/planner/planner.h"
 #include "sql/replication_slots.h"
+#include "sql/system_catalog/builtin_triggers.h"
 #include "sql/system_catalog/catalog_functions.h"
 #include "sql/system_catalog/input_functions.h"
 #include "sql/system_catalog/name_functions.h"
@@ -24,13 +25,13 @@ namespace holdfast::sql {
 
 const FunctionRegistry& get_function_registry() {
   static const FunctionRegistry kRegistry(
-      {make_binder_functions(), make_catalog_functions(), make_user_type_functions(),
-       make_name_functions(), make_input_functions(), make_partition_functions(),
-       make_role_functions(), make_routine_functions(), make_notification_functions(),
-       make_trigger_functions(), make_size_functions(), make_routine_call_functions(),
-       make_json_record_functions(), make_index_check_functions(), make_distribution_functions(),
-       make_publication_functions(), make_slot_functions(), make_subscription_functions(),
-       make_planner_functions()});
+      {make_binder_functions(),       make_catalog_functions(),     make_user_type_functions(),
+       make_name_functions(),         make_input_functions(),       make_partition_functions(),
+       make_builtin_triggers(),       make_role_functions(),        make_routine_functions(),
+       make_notification_functions(), make_trigger_functions(),     make_size_functions(),
+       make_routine_call_functions(), make_json_record_functions(), make_index_check_functions(),
+       make_distribution_functions(), make_publication_functions(), make_slot_functions(),
+       make_subscription_functions(), make_planner_functions()});
   return kRegistry;
 }
 

@@ -140,6 +140,15 @@ void generate_pg_range(VirtualScan& scan) {
 }
 
 void generate_pg_cast(VirtualScan& scan) {
+  for (const RoutinePtr& cast : scan.catalog.list_stored_routines()) {
+    if (cast->kind != RoutineKind::kCast) continue;
+    scan.emit_row({{"oid", cast->id},
+                   {"castsource", cast->parameters[0].type_id},
+                   {"casttarget", cast->result_type},
+                   {"castfunc", cast->function_id},
+                   {"castcontext", std::array{"i", "a", "e"}.at(to_integer(cast->cast_context))},
+                   {"castmethod", cast->function_id != kNoObject ? "f" : "i"}});
+  }
   for (const EnumDefinition& type : scan.catalog.list_enums()) {
     for (const EnumCast& cast : type.casts) {
       const std::string_view context_code = cast.is_assignment ? "a" : "e";

@@ -82,6 +82,7 @@ enum class TypeId : std::uint32_t {
   kAnyArray = 2277,
   kVoid = 2278,
   kTrigger = 2279,
+  kEventTrigger = 3838,
   kAnyElement = 2283,
   kRecordArray = 2287,
   kAnyNonArray = 2776,

@@ -130,6 +130,7 @@ constexpr auto kTypes = std::to_array<TypeInfo>({
   make_pseudo_info(kAnyArray, "anyarray", "anyarray"),
   make_pseudo_info(kVoid, "void", "void"),
   make_pseudo_info(kTrigger, "trigger", "trigger"),
+  make_pseudo_info(kEventTrigger, "event_trigger", "event_trigger"),
   make_pseudo_info(kCstring, "cstring", "cstring"),
   make_pseudo_info(kAnyElement, "anyelement", "anyelement"),
   make_pseudo_info(kAnyEnum, "anyenum", "anyenum"),

@@ -12,6 +12,8 @@ namespace holdfast::sql::converter {
 // `names` are the parts of a possibly qualified name.
 ast::RelationName make_relation_name(const std::vector<std::string>& names);
 
+CommitAction convert_commit_action(OnCommitAction action, const ast::RelationName& table);
+std::optional<ast::ChangeEventTrigger> convert_event_trigger_statement(const Node& node);
 // Precondition: the kind is not VAR_SET_MULTI.
 SetCommand convert_assignment(const VariableSetStmt& statement);
 
@@ -73,7 +75,6 @@ class Converter {
   void convert_with_clause(const WithClause* clause, ast::Query& query);
   void convert_select(const SelectStmt& statement, ast::Query& query);
   ast::Select convert_select_body(const SelectStmt& statement);
-  void append_group_keys(const List* list, ast::ExpressionList& keys);
   ast::Insert convert_insert(const InsertStmt& statement);
   ast::Merge convert_merge(const MergeStmt& statement);
   ast::OnConflict convert_on_conflict(const OnConflictClause& clause, const RangeVar& table);
@@ -89,6 +90,10 @@ class Converter {
   ast::SortItem convert_index_key(const IndexElem& element);
   [[nodiscard]] ast::RelationName convert_relation_name(const RangeVar& relation) const;
   [[nodiscard]] std::vector<ast::RelationName> convert_relation_names(const List* list) const;
+
+  // grouping_sets.cpp. These append the keys that they find to `keys`.
+  std::vector<ast::GroupingSet> convert_group_items(const List* items, ast::ExpressionList& keys);
+  std::vector<ast::GroupingSet> convert_group_item(const Node& item, ast::ExpressionList& keys);
 
   // tables.cpp
   ast::CreateTable convert_create_table(const CreateStmt& statement);
@@ -130,6 +135,9 @@ class Converter {
   std::optional<StatementNode> convert_routine_statement(const Node& node);
   std::optional<ast::AlterRoutine> convert_alter_routine(const Node& node) const;
   ast::CreateRoutine convert_create_routine(const CreateFunctionStmt& statement);
+  void convert_stored_body(const Node& body, ast::CreateRoutine& routine);
+  void convert_parameters(const List* parameters, ast::CreateRoutine& routine);
+  ast::CreateRoutine convert_aggregate_or_operator(const DefineStmt& statement);
   ast::CallProcedure convert_call(const CallStmt& statement);
   [[nodiscard]] ast::RoutineType convert_routine_type(const TypeName& type) const;
   [[nodiscard]] ast::RoutineName convert_routine_name(const void* node, ObjectType type) const;

@@ -10,6 +10,7 @@
 #include "sql/parser/converter/converter.h"
 #include "sql/parser/converter/storage_options.h"
 #include "sql/parser/sql_text.h"
+#include "sql/temporary_schema.h"
 
 namespace holdfast::sql::converter {
 
@@ -148,15 +149,24 @@ std::optional<ast::DdlStatement> Converter::convert_ddl(const Node& node) {
   }
 }
 
+CommitAction convert_commit_action(OnCommitAction action, const ast::RelationName& table) {
+  if (action != ONCOMMIT_NOOP && !is_temporary_schema(table.schema))
+    throw_sql_error(sqlstate::kInvalidTableDefinition,
+                    "ON COMMIT can only be used on temporary tables");
+  if (action == ONCOMMIT_DROP) return CommitAction::kDrop;
+  return action == ONCOMMIT_DELETE_ROWS ? CommitAction::kDeleteRows : CommitAction::kNone;
+}
+
 ast::CreateTableAs Converter::convert_create_table_as(const IntoClause& target, const Node& query) {
-  reject_feature_if(target.onCommit != ONCOMMIT_NOOP, "ON COMMIT");
+  const ast::RelationName name = convert_new_relation_name(*target.rel);
   convert_storage_parameters(target.options);
   check_tablespace(target.tableSpaceName);
   check_table_access_method(target.accessMethod);
-  return {.name = convert_new_relation_name(*target.rel),
+  return {.name = name,
           .column_names = get_strings(target.colNames),
           .query = convert_query(query),
-          .has_data = !target.skipData};
+          .has_data = !target.skipData,
+          .commit_action = convert_commit_action(target.onCommit, name)};
 }
 
 void Converter::add_index_key(const IndexElem& key, ast::CreateIndex& index) {
@@ -287,8 +297,13 @@ ast::SequenceOptions Converter::convert_sequence_options(const List* list) const
 
 // An UNLOGGED relation is created as an ordinary one, which only adds durability.
 ast::RelationName Converter::convert_new_relation_name(const RangeVar& relation) const {
-  reject_feature_if(relation.relpersistence == 't', "a temporary table, view or sequence");
-  return convert_relation_name(relation);
+  ast::RelationName name = convert_relation_name(relation);
+  if (relation.relpersistence != 't' || is_temporary_schema(name.schema)) return name;
+  if (!name.schema.empty())
+    throw_sql_error(sqlstate::kInvalidTableDefinition,
+                    "cannot create temporary relation in non-temporary schema");
+  name.schema = kTemporarySchemaAlias;
+  return name;
 }
 
 RelationKind Converter::convert_relation_kind(ObjectType type) const {

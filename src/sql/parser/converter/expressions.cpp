@@ -251,9 +251,12 @@ ast::ExpressionPtr Converter::convert_expression(const void* node) {
       return convert_expression(cast_node<NamedArgExpr>(node).arg);
     case T_CurrentOfExpr:
       throw_unsupported("WHERE CURRENT OF");
-    case T_GroupingSet:
-    case T_GroupingFunc:
-      throw_unsupported("GROUPING SETS, ROLLUP or CUBE");
+    case T_GroupingFunc: {
+      const auto& call = cast_node<GroupingFunc>(node);
+      return make_node(
+          ast::FunctionCall{.name = "grouping", .arguments = convert_expressions(call.args)},
+          call.location);
+    }
     case T_XmlExpr:
     case T_XmlSerialize:
       throw_unsupported("XML");
@@ -279,7 +282,8 @@ ast::ExpressionPtr Converter::convert_operator(const A_Expr& expression) {
     case AEXPR_ILIKE:
     case AEXPR_SIMILAR:
       return ast::make_expression(
-          ast::OperatorCall{std::move(name), std::move(left), convert_expression(expression.rexpr)},
+          ast::OperatorCall{std::move(name), std::move(left), convert_expression(expression.rexpr),
+                            make_relation_name(get_strings(expression.name)).schema},
           location);
     case AEXPR_OP_ANY:
     case AEXPR_OP_ALL:
@@ -449,7 +453,6 @@ ast::Window Converter::convert_window(const WindowDef& window,
 
   using Unit = ast::WindowFrame::Unit;
   const int options = window.frameOptions;
-  reject_feature_if((options & FRAMEOPTION_EXCLUSION) != 0, "EXCLUDE in a window frame");
   if ((options & FRAMEOPTION_GROUPS) != 0 && converted.order_by.empty()) {
     throw_error_at(window.location, sqlstate::kWindowingError,
                    "GROUPS mode requires an ORDER BY clause");
@@ -460,6 +463,12 @@ ast::Window Converter::convert_window(const WindowDef& window,
                                                     : Unit::kRange,
       .start = {get_frame_bound_kind(options), convert_expression(window.startOffset)},
       .end = {get_frame_bound_kind(options >> 1), convert_expression(window.endOffset)}};
+  if ((options & FRAMEOPTION_EXCLUDE_CURRENT_ROW) != 0)
+    converted.frame.exclusion = ast::FrameExclusion::kCurrentRow;
+  if ((options & FRAMEOPTION_EXCLUDE_GROUP) != 0)
+    converted.frame.exclusion = ast::FrameExclusion::kGroup;
+  if ((options & FRAMEOPTION_EXCLUDE_TIES) != 0)
+    converted.frame.exclusion = ast::FrameExclusion::kTies;
   return converted;
 }
 

@@ -166,20 +166,12 @@ ast::Select Converter::convert_select_body(const SelectStmt& statement) {
                      .having = convert_expression(statement.havingClause)};
   // A plain DISTINCT is a list of one null pointer.
   std::erase(select.distinct_on, nullptr);
-  append_group_keys(statement.groupClause, select.group_by);
+  select.grouping_sets = convert_group_items(statement.groupClause, select.group_by);
+  select.has_distinct_sets = statement.groupDistinct;
+  if (statement.groupClause == nullptr ||
+      (select.grouping_sets.size() == 1 && !select.group_by.empty()))
+    select.grouping_sets.clear();
   return select;
-}
-
-// GROUP BY (a, b) means GROUP BY a, b, unlike GROUP BY ROW(a, b).
-void Converter::append_group_keys(const List* list, ast::ExpressionList& keys) {
-  for (const Node* key : get_elements(list)) {
-    if (key->type == T_RowExpr && cast_node<RowExpr>(key).row_format == COERCE_IMPLICIT_CAST) {
-      const DepthGuard guard(*this);
-      append_group_keys(cast_node<RowExpr>(key).args, keys);
-    } else {
-      keys.push_back(convert_expression(key));
-    }
-  }
 }
 
 ast::Insert Converter::convert_insert(const InsertStmt& statement) {
@@ -340,15 +332,22 @@ ast::FromItemPtr Converter::convert_from_item(const Node& node) {
     }
     case T_RangeFunction: {
       const auto& range = cast_node<RangeFunction>(&node);
-      reject_feature_if(range.is_rowsfrom, "ROWS FROM");
-
-      const Node* call = get_elements(get_elements(range.functions).front()).front();
-      ast::FunctionTable table{convert_expression(call), range.ordinality};
-      for (const ColumnDef* column : get_elements<ColumnDef>(range.coldeflist)) {
-        reject_feature_if(column->collClause != nullptr, "COLLATE in a column definition list");
-        table.column_definitions.emplace_back(column->colname,
-                                              convert_type_name(*column->typeName));
+      std::vector<ast::FunctionTable> calls;
+      for (const List* function : get_elements<List>(range.functions)) {
+        const std::vector<const Node*> parts = get_elements(function);
+        if (range.coldeflist != nullptr && (parts[1] != nullptr || !calls.empty()))
+          throw_sql_error(sqlstate::kSyntaxError,
+                          "put the column definition list of each function inside ROWS FROM");
+        calls.push_back({convert_expression(parts[0]), range.ordinality});
+        for (const ColumnDef* column : get_elements<ColumnDef>(
+                 parts[1] != nullptr ? &cast_node<List>(parts[1]) : range.coldeflist)) {
+          reject_feature_if(column->collClause != nullptr, "COLLATE in a column definition list");
+          calls.back().column_definitions.emplace_back(column->colname,
+                                                       convert_type_name(*column->typeName));
+        }
       }
+      ast::FunctionTable table = calls.front();
+      table.later_calls.assign(calls.begin() + 1, calls.end());
       *item = {std::move(table), convert_alias(range.alias)};
       break;
     }
@@ -365,7 +364,6 @@ ast::FromItemPtr Converter::convert_from_item(const Node& node) {
 
 ast::Join Converter::convert_join(const JoinExpr& join) {
   using Kind = ast::Join::Kind;
-  reject_feature_if(join.join_using_alias != nullptr, "an alias for JOIN USING");
   return {.kind = join.jointype == JOIN_LEFT    ? Kind::kLeft
                   : join.jointype == JOIN_RIGHT ? Kind::kRight
                   : join.jointype == JOIN_FULL  ? Kind::kFull
@@ -374,7 +372,8 @@ ast::Join Converter::convert_join(const JoinExpr& join) {
           .right = convert_from_item(*join.rarg),
           .condition = convert_expression(join.quals),
           .using_columns = get_strings(join.usingClause),
-          .is_natural = join.isNatural};
+          .is_natural = join.isNatural,
+          .using_alias = convert_alias(join.join_using_alias).name};
 }
 
 // Text is ordered by bytes, so the pattern operator classes equal the default ones.

@@ -10,21 +10,28 @@ namespace holdfast::sql::converter {
 namespace {
 
 bool is_routine_type(ObjectType type) {
-  return type == OBJECT_FUNCTION || type == OBJECT_PROCEDURE || type == OBJECT_ROUTINE;
+  return type == OBJECT_FUNCTION || type == OBJECT_PROCEDURE || type == OBJECT_ROUTINE ||
+         type == OBJECT_AGGREGATE || type == OBJECT_OPERATOR;
 }
 
 std::optional<RoutineKind> get_routine_kind(ObjectType type) {
   if (type == OBJECT_ROUTINE) return std::nullopt;
+  if (type == OBJECT_AGGREGATE) return RoutineKind::kAggregate;
+  if (type == OBJECT_OPERATOR) return RoutineKind::kOperator;
   return type == OBJECT_PROCEDURE ? RoutineKind::kProcedure : RoutineKind::kFunction;
 }
 
 const char* get_alter_tag(ObjectType type) {
   if (type == OBJECT_ROUTINE) return "ALTER ROUTINE";
+  if (type == OBJECT_AGGREGATE) return "ALTER AGGREGATE";
+  if (type == OBJECT_OPERATOR) return "ALTER OPERATOR";
   return type == OBJECT_PROCEDURE ? "ALTER PROCEDURE" : "ALTER FUNCTION";
 }
 
 const char* get_drop_tag(ObjectType type) {
   if (type == OBJECT_ROUTINE) return "DROP ROUTINE";
+  if (type == OBJECT_AGGREGATE) return "DROP AGGREGATE";
+  if (type == OBJECT_OPERATOR) return "DROP OPERATOR";
   return type == OBJECT_PROCEDURE ? "DROP PROCEDURE" : "DROP FUNCTION";
 }
 
@@ -101,7 +108,12 @@ ast::DoBlock convert_do_block(const DoStmt& statement) {
 }  // namespace
 
 std::optional<Converter::StatementNode> Converter::convert_routine_statement(const Node& node) {
+  if (auto change = convert_event_trigger_statement(node))
+    return ast::DdlStatement(std::move(*change));
   switch (node.type) {
+    case T_DefineStmt:
+      if (!is_routine_type(cast_node<DefineStmt>(&node).kind)) return std::nullopt;
+      return ast::DdlStatement(convert_aggregate_or_operator(cast_node<DefineStmt>(&node)));
     case T_DoStmt:
       return convert_do_block(cast_node<DoStmt>(&node));
     case T_CallStmt:
@@ -158,21 +170,13 @@ std::optional<ast::AlterRoutine> Converter::convert_alter_routine(const Node& no
 }
 
 ast::CreateRoutine Converter::convert_create_routine(const CreateFunctionStmt& statement) {
-  reject_feature_if(statement.sql_body != nullptr,
-                    "a function body that is no string (RETURN or BEGIN ATOMIC)");
   ast::CreateRoutine routine{
       .command_tag = statement.is_procedure ? "CREATE PROCEDURE" : "CREATE FUNCTION",
       .name = make_relation_name(get_strings(statement.funcname)),
       .kind = statement.is_procedure ? RoutineKind::kProcedure : RoutineKind::kFunction,
       .is_replace = statement.replace,
       .options = convert_options(statement.options)};
-  for (const FunctionParameter* parameter : get_elements<FunctionParameter>(statement.parameters)) {
-    routine.parameters.push_back(
-        {copy_string(parameter->name), convert_routine_type(*parameter->argType),
-         parameter->mode == FUNC_PARAM_DEFAULT ? ParameterMode::kIn
-                                               : static_cast<ParameterMode>(parameter->mode),
-         convert_expression(parameter->defexpr)});
-  }
+  convert_parameters(statement.parameters, routine);
   if (statement.returnType != nullptr) {
     routine.result_type = convert_routine_type(*statement.returnType);
     routine.returns_set = statement.returnType->setof;
@@ -183,11 +187,89 @@ ast::CreateRoutine Converter::convert_create_routine(const CreateFunctionStmt& s
     if (name == "language") routine.language = parse_language(get_option_text(*option));
     if (name == "as") bodies = get_strings(option->arg);
   }
+  if (statement.sql_body != nullptr) {
+    if (!bodies.empty() || routine.language == RoutineLanguage::kPlpgsql)
+      throw_sql_error(sqlstate::kInvalidFunctionDefinition,
+                      "BEGIN ATOMIC and RETURN need LANGUAGE sql, and exclude AS");
+    convert_stored_body(*statement.sql_body, routine);
+    return routine;
+  }
   if (routine.language == RoutineLanguage::kInternal)
     throw_sql_error(sqlstate::kInvalidFunctionDefinition, "no language specified");
   if (bodies.size() != 1)
     throw_sql_error(sqlstate::kInvalidFunctionDefinition, "a function needs exactly one AS item");
   routine.body = std::move(bodies.front());
+  return routine;
+}
+
+void Converter::convert_parameters(const List* parameters, ast::CreateRoutine& routine) {
+  for (const FunctionParameter* parameter : get_elements<FunctionParameter>(parameters)) {
+    routine.parameters.push_back(
+        {copy_string(parameter->name), convert_routine_type(*parameter->argType),
+         parameter->mode == FUNC_PARAM_DEFAULT ? ParameterMode::kIn
+                                               : static_cast<ParameterMode>(parameter->mode),
+         convert_expression(parameter->defexpr)});
+  }
+}
+
+void Converter::convert_stored_body(const Node& body, ast::CreateRoutine& routine) {
+  routine.language = RoutineLanguage::kSql;
+  routine.body_form = body.type == T_ReturnStmt ? BodyForm::kReturn : BodyForm::kBeginAtomic;
+  if (routine.body_form == BodyForm::kReturn) {
+    const ast::Select select{
+        .items = {{convert_expression(cast_node<ReturnStmt>(&body).returnval)}}};
+    routine.statements.push_back(std::make_shared<const ast::Query>(ast::Query{.body = select}));
+  } else {
+    for (const Node* statement : get_elements(get_elements<List>(&body).front()))
+      routine.statements.push_back(convert_query(*statement));
+  }
+  // These two describe the statement itself.
+  parameter_count_ = 0;
+  has_write_or_lock_ = false;
+}
+
+ast::CreateRoutine Converter::convert_aggregate_or_operator(const DefineStmt& statement) {
+  // They only let PostgreSQL compute the same result faster.
+  constexpr auto kHints = std::to_array<std::string_view>(
+      {"combinefunc", "commutator", "deserialfunc", "finalfunc_modify", "hashes", "join", "merges",
+       "mfinalfunc", "minitcond", "minvfunc", "msfunc", "msspace", "mstype", "negator", "restrict",
+       "serialfunc", "sortop", "sspace"});
+  const bool is_operator = statement.kind == OBJECT_OPERATOR;
+  ast::CreateRoutine routine{.command_tag = is_operator ? "CREATE OPERATOR" : "CREATE AGGREGATE",
+                             .name = make_relation_name(get_strings(statement.defnames)),
+                             .kind = *get_routine_kind(statement.kind),
+                             .is_replace = statement.replace,
+                             .language = RoutineLanguage::kSql};
+  if (const std::vector<const Node*> arguments = get_elements(statement.args); !arguments.empty()) {
+    reject_feature_if(cast_node<Integer>(arguments[1]).ival >= 0, "an ordered-set aggregate");
+    if (arguments[0] != nullptr) convert_parameters(&cast_node<List>(arguments[0]), routine);
+  }
+  for (const DefElem* option : get_elements<DefElem>(statement.definition)) {
+    const std::string name = option->defname;
+    const auto get_name = [&] {
+      if (option->arg != nullptr && option->arg->type == T_TypeName)
+        return convert_type_name(cast_node<TypeName>(option->arg));
+      return ast::TypeName{get_option_text(*option)};
+    };
+    if (name == "function" || name == "procedure" || name == "sfunc") {
+      routine.function = {get_name().schema, get_name().name};
+    } else if (name == "finalfunc") {
+      routine.final_function = {get_name().schema, get_name().name};
+    } else if (name == "leftarg" || name == "rightarg" || name == "basetype") {
+      routine.parameters.insert(
+          name == "leftarg" ? routine.parameters.begin() : routine.parameters.end(),
+          {.type = {get_name()}});
+    } else if (name == "stype") {
+      routine.state_type = {get_name()};
+    } else if (name == "initcond") {
+      routine.initial_state = get_option_text(*option);
+    } else if (name == "parallel") {
+      routine.options.parallel_safety = parse_parallel_safety(get_name().name);
+    } else {
+      reject_feature_if(std::ranges::count(kHints, name) == 0,
+                        "the option " + name + " of " + routine.command_tag);
+    }
+  }
   return routine;
 }
 
@@ -215,8 +297,10 @@ ast::RoutineName Converter::convert_routine_name(const void* node, ObjectType ty
   ast::RoutineName name{.name = make_relation_name(get_strings(object.objname)),
                         .kind = get_routine_kind(type)};
   if (!object.args_unspecified) name.input_types.emplace();
-  for (const TypeName* argument : get_elements<TypeName>(object.objargs))
-    name.input_types->push_back(convert_routine_type(*argument));
+  for (const TypeName* argument : get_elements<TypeName>(object.objargs)) {
+    // The left operand of a prefix operator is NONE.
+    if (argument != nullptr) name.input_types->push_back(convert_routine_type(*argument));
+  }
   return name;
 }
 

@@ -131,10 +131,13 @@ std::optional<ast::DdlStatement> Converter::convert_type_statement(const Node& n
     }
     case T_CreateCastStmt: {
       const auto& statement = cast_node<CreateCastStmt>(&node);
-      reject_feature_if(!statement.inout, "CREATE CAST, except WITH INOUT,");
-      return ast::ChangeCast{
+      ast::ChangeCast cast{
           convert_type_name(*statement.sourcetype), convert_type_name(*statement.targettype),
           statement.context != COERCION_EXPLICIT, statement.context == COERCION_IMPLICIT};
+      if (statement.func != nullptr)
+        cast.function = convert_routine_name(statement.func, OBJECT_FUNCTION);
+      cast.is_binary = !statement.inout && !cast.function;
+      return cast;
     }
     case T_CreateRangeStmt:
       return convert_create_range(cast_node<CreateRangeStmt>(&node));
@@ -189,7 +192,8 @@ std::optional<ast::DdlStatement> Converter::convert_type_statement(const Node& n
         return ast::ChangeCast{.source_type = convert_type_name(*types[0]),
                                .target_type = convert_type_name(*types[1]),
                                .is_drop = true,
-                               .if_exists = statement.missing_ok};
+                               .if_exists = statement.missing_ok,
+                               .is_cascade = statement.behavior == DROP_CASCADE};
       }
       if (!is_type_or_domain(statement.removeType)) return std::nullopt;
       ast::DropType drop{.if_exists = statement.missing_ok,

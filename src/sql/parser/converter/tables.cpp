@@ -40,13 +40,13 @@ void make_deferrable(ast::Constraint* constraint, bool is_initially_deferred) {
 
 ast::CreateTable Converter::convert_create_table(const CreateStmt& statement) {
   reject_feature_if(statement.ofTypename != nullptr, "a typed table");
-  reject_feature_if(statement.oncommit != ONCOMMIT_NOOP, "ON COMMIT");
 
   check_tablespace(statement.tablespacename);
   check_table_access_method(statement.accessMethod);
   ast::CreateTable table{.name = convert_new_relation_name(*statement.relation),
                          .if_not_exists = statement.if_not_exists,
                          .storage_parameters = convert_storage_parameters(statement.options)};
+  table.commit_action = convert_commit_action(statement.oncommit, table.name);
   convert_hierarchy_clauses(statement, table);
   for (const Node* element : get_elements(statement.tableElts)) {
     if (element->type == T_TableLikeClause) {
