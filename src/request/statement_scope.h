@@ -51,6 +51,10 @@ class StatementScope final : private sql::SessionServices {
   // Returns a portal for each cursor that a routine has left open. Suspends.
   std::map<std::string, Portal> make_cursor_portals();
 
+  // Throws 0A000 if a change of the settings would outlast the transaction. The step that commits
+  // cannot apply it, because a new primary does not repeat the triggers of a logged commit.
+  void check_only_local_changes() const;
+
   // These two are called after the step's last suspension. The second does both of the others.
   void apply_settings();  // Throws 40001 if a restart has not repeated the release of a lock.
   void finish_step();

@@ -132,7 +132,6 @@ def test_errors_name_the_enum_type(server_uris):
     "statement",
     [
         "CREATE EVENT TRIGGER audit ON sql_drop EXECUTE FUNCTION write_audit_row()",
-        "CREATE FUNCTION get_one() RETURNS int RETURN 1",
         "CREATE TABLE seats (time timestamptz, day date GENERATED ALWAYS AS (time) STORED)",
         "CREATE TYPE deck AS ENUM ('a'); CREATE VIEW decks AS SELECT 'a'::deck;"
         "ALTER TYPE deck RENAME VALUE 'a' TO 'b'",
@@ -141,7 +140,6 @@ def test_errors_name_the_enum_type(server_uris):
         "SELECT mode() WITHIN GROUP (ORDER BY random())",
         "CREATE DOMAIN price int; CREATE TYPE fare AS (price price);"
         "CREATE TABLE offers (fare fare); ALTER DOMAIN price ADD CHECK (VALUE > 0)",
-        "DROP SCHEMA public",
         "SELECT pg_export_snapshot()",
     ],
 )

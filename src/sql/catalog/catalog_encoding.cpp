@@ -337,18 +337,12 @@ constexpr std::tuple kNumberedFields<RoleMembership>{
 
 template <>
 constexpr std::tuple kNumberedFields<RoleDefinition>{
-    Field{1, &RoleDefinition::id},
-    Field{2, &RoleDefinition::name},
-    Field{3, &RoleDefinition::can_log_in},
-    Field{4, &RoleDefinition::is_administrator},
-    Field{5, &RoleDefinition::verifier},
-    Field{6, &RoleDefinition::privileges},
-    Field{7, &RoleDefinition::grants},
-    Field{8, &RoleDefinition::memberships},
-    Field{9, &RoleDefinition::inherits_privileges},
-    Field{10, &RoleDefinition::bypasses_row_security},
-    Field{11, &RoleDefinition::valid_until},
-    Field{50, &RoleDefinition::can_replicate},
+    Field{1, &RoleDefinition::id},           Field{2, &RoleDefinition::name},
+    Field{3, &RoleDefinition::can_log_in},   Field{4, &RoleDefinition::is_administrator},
+    Field{5, &RoleDefinition::verifier},     Field{6, &RoleDefinition::privileges},
+    Field{7, &RoleDefinition::grants},       Field{8, &RoleDefinition::memberships},
+    Field{9, &RoleDefinition::is_noinherit}, Field{10, &RoleDefinition::bypasses_row_security},
+    Field{11, &RoleDefinition::valid_until}, Field{50, &RoleDefinition::can_replicate},
 };
 
 template <>

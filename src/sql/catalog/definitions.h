@@ -413,7 +413,7 @@ struct RoleDefinition {
   PrivilegesByRelation privileges;  // The grants that an earlier release stored. See list_grants().
   std::vector<PrivilegeGrant> grants;
   std::vector<RoleMembership> memberships;  // The roles that have been granted to this one.
-  bool inherits_privileges = true;          // For later memberships.
+  bool is_noinherit = false;                // For later memberships.
   bool bypasses_row_security = false;
   std::optional<std::int64_t> valid_until;  // The timestamptz at which the password expires.
 

@@ -65,7 +65,7 @@ void apply_attributes(RoleDefinition& role, const ast::RoleAttributes& attribute
   role.can_log_in = attributes.can_log_in.value_or(role.can_log_in);
   role.is_administrator = attributes.is_administrator.value_or(role.is_administrator);
   role.can_replicate = attributes.can_replicate.value_or(role.can_replicate);
-  role.inherits_privileges = attributes.inherits_privileges.value_or(role.inherits_privileges);
+  if (attributes.inherits_privileges) role.is_noinherit = !*attributes.inherits_privileges;
   role.bypasses_row_security =
       attributes.bypasses_row_security.value_or(role.bypasses_row_security);
   if (attributes.valid_until)
@@ -99,7 +99,7 @@ void change_membership(CatalogEditor& editor, const ast::GrantRole& statement,
   if (!statement.is_revoke) {
     if (membership == member.memberships.end())
       membership =
-          member.memberships.insert(membership, {role.id, role.name, member.inherits_privileges});
+          member.memberships.insert(membership, {role.id, role.name, !member.is_noinherit});
     membership->has_admin_option |= statement.has_admin_option;
   } else if (membership == member.memberships.end()) {
     editor.get_context().session.send_notice(

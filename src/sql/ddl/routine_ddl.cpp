@@ -285,7 +285,9 @@ void create_routine(CatalogEditor& editor, const ast::CreateRoutine& statement) 
   store_routine(editor, old_routine.get(), &routine);
   if (!old_routine) grant_on_created_routine(editor, routine);
   editor.flush_changes();
-  if (context.session.get_setting("check_function_bodies") != "off")
+  const bool has_body =
+      routine.kind == RoutineKind::kFunction || routine.kind == RoutineKind::kProcedure;
+  if (has_body && context.session.get_setting("check_function_bodies") != "off")
     context.get_routines().check_body(routine, context);
 }
 

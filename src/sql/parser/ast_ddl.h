@@ -377,12 +377,12 @@ struct ChangeExtensions {
 using DdlStatement =
     std::variant<CreateTable, CreateTableAs, ShardKeyLabel, CreateIndex, CreateView, CreateSequence,
                  AlterSequence, Drop, Truncate, AlterTable, Rename, Comment, LockTable, Vacuum,
-                 ChangeExtensions, CreateRoutine, AlterRoutine, DropRoutine, ChangeEventTrigger, CreateTrigger,
-                 DefinePolicy, ChangeTableRule, EnableTableRules, CreateRole, AlterRole, DropRole,
-                 Grant, GrantRole, CreateSchema, DropSchema, CommentOnSchema, CreateEnum,
-                 AddEnumLabel, RenameEnumLabel, ChangeCast, AlterType, DropType, CommentOnType,
-                 SetSchemaOwner, SetSessionDefault, AlterDefaultPrivileges, ChangeHierarchy,
-                 RefreshView, ChangePublication, ChangeSubscription, Reindex>;
+                 ChangeExtensions, CreateRoutine, AlterRoutine, DropRoutine, ChangeEventTrigger,
+                 CreateTrigger, DefinePolicy, ChangeTableRule, EnableTableRules, CreateRole,
+                 AlterRole, DropRole, Grant, GrantRole, CreateSchema, DropSchema, CommentOnSchema,
+                 CreateEnum, AddEnumLabel, RenameEnumLabel, ChangeCast, AlterType, DropType,
+                 CommentOnType, SetSchemaOwner, SetSessionDefault, AlterDefaultPrivileges,
+                 ChangeHierarchy, RefreshView, ChangePublication, ChangeSubscription, Reindex>;
 
 }  // namespace ast
 }  // namespace holdfast::sql

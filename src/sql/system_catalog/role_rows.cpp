@@ -42,7 +42,7 @@ void generate_roles(VirtualScan& scan) {
     scan.emit_row({{"oid", role.id},
                    {"rolname", role.name},
                    {"rolsuper", role.is_administrator},
-                   {"rolinherit", role.inherits_privileges},
+                   {"rolinherit", !role.is_noinherit},
                    {"rolcanlogin", role.can_log_in},
                    {"rolreplication", role.can_replicate},
                    {"rolbypassrls", role.bypasses_row_security},

@@ -4,7 +4,7 @@ INSERT INTO fares VALUES (1, 'a', 3), (2, 'a', NULL), (3, 'b', 5), (4, 'b', 5);
 CREATE FUNCTION keep_first(anyelement, anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE STRICT AS 'SELECT $1';
 CREATE FUNCTION append_digit(text, int) RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN $1 || coalesce($2, 0); END$$;
 CREATE AGGREGATE first_of(anyelement) (SFUNC = keep_first, STYPE = anyelement, PARALLEL = safe);
-CREATE AGGREGATE digits(int) (SFUNC = append_digit, STYPE = text, INITCOND = 'x', FINALFUNC = upper);
+CREATE AGGREGATE digits(int) (SFUNC = append_digit, STYPE = text, INITCOND = 'x', FINALFUNC = reverse);
 CREATE AGGREGATE collect(anycompatiblearray) (SFUNC = array_cat, STYPE = anycompatiblearray, INITCOND = '{}');
 CREATE AGGREGATE invalid(date) (SFUNC = append_digit, STYPE = text);
 SELECT zone, first_of(price ORDER BY id DESC), digits(price ORDER BY id), digits(DISTINCT price), collect(ARRAY[id] ORDER BY id) FILTER (WHERE id > 2) FROM fares GROUP BY 1 ORDER BY 1;

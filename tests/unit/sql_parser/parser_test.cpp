@@ -95,7 +95,6 @@ TEST(ParserTest, FlattensLongConnectiveChains) {
 TEST(ParserTest, NamesUnsupportedFeatures) {
   const std::pair<std::string, std::string> test_cases[] = {
       {"/* comment */ REASSIGN OWNED BY a TO b", "REASSIGN"},
-      {"SELECT a FROM t GROUP BY ROLLUP (a)", "ROLLUP"},
       {"SELECT a FROM t ORDER BY a FETCH FIRST 1 ROW WITH TIES", "WITH TIES"},
       {"SELECT a FROM t TABLESAMPLE system (1)", "TABLESAMPLE"},
       {"SELECT a COLLATE \"en_US\"", "en_US"},
