@@ -240,7 +240,8 @@ void RequestRunner::handle_routed_error(SqlError error) {
     const bool retries_snapshot =
         session_.distribution->has_met_prepared_version &&
         session_.distribution->snapshot_retry_count++ < kMaxSnapshotRetryCount;
-    if (was_locking_ || (error.sqlstate == sqlstate::kLocksRequired && !retries_snapshot)) {
+    if (was_locking_ || error.sqlstate == sqlstate::kRowsRequired ||
+        (error.sqlstate == sqlstate::kLocksRequired && !retries_snapshot)) {
       session_.distribution->snapshot_retry_count = 0;
       transaction.concurrency_mode = sql::ConcurrencyMode::kTwoPhaseLocking;
     }

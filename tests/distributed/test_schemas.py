@@ -156,3 +156,19 @@ def test_dump_restores_the_distribution(database, tmp_path):
         connection.execute("DROP SCHEMA app CASCADE")
     run_psql(uri, "--file", path)
     assert database.query_each_pair(query) == expected_counts and sum(expected_counts) == 120
+
+
+def test_merge_and_set_role_follow_the_key(database):
+    merge = """MERGE INTO seats USING (SELECT 9 AS seat) new
+               ON service_id = %(key)s AND seats.seat = new.seat
+               WHEN MATCHED THEN UPDATE SET owner = current_user
+               WHEN NOT MATCHED THEN INSERT VALUES (%(key)s, new.seat)"""
+    with database.open_connection() as connection, connection.transaction(force_rollback=True):
+        connection.execute(
+            """CREATE ROLE agents; CREATE ROLE ada IN ROLE agents;
+               GRANT USAGE ON SCHEMA app TO agents; GRANT ALL ON seats, app.history TO agents;
+               SET LOCAL ROLE ada"""
+        )
+        for key in database.keys * 2:
+            assert connection.execute(merge, {"key": key}).rowcount == 1
+        assert query_column(connection, "SELECT owner FROM seats WHERE seat = 9") == ["ADA"] * 3

@@ -13,8 +13,9 @@ using namespace std::chrono_literals;
 
 class DistributedDatabaseTest : public ::testing::Test {
  protected:
-  // Runs `function` in a task of `gateway_`.
-  void run_with_pairs(std::size_t pair_count, const std::function<void()>& function) {
+  // Runs `function` in a task of `gateway_`. The last `added_count` pairs are not active yet.
+  void run_with_pairs(std::size_t pair_count, const std::function<void()>& function,
+                      std::size_t added_count = 0) {
     for (std::size_t index = 0; index < pair_count; ++index)
       pairs_.emplace_back(world_, 3, 3, index);
     const Task task = world_.scheduler.start_task([&] {
@@ -24,7 +25,7 @@ class DistributedDatabaseTest : public ::testing::Test {
       while (!std::ranges::all_of(pairs_, &SimulatedPair::is_healthy))
         world_.scheduler.sleep_for(20ms);
       gateway_.emplace(world_, "gateway").run_task([&] {
-        join_pairs(world_, *gateway_, pair_count);
+        join_pairs(world_, *gateway_, pair_count - added_count);
         function();
       });
     });
@@ -146,6 +147,32 @@ TEST_F(DistributedDatabaseTest, DeadlockEndsWhileOnlyOneOfItsPairsReachesTheFirs
     while (!first_result) gateway_->scheduler.sleep_for(10ms);
     EXPECT_EQ(first_result->sqlstate, "");
   });
+}
+
+TEST_F(DistributedDatabaseTest, QueryOfAllPairsMissesNoRowThatMovesToANewPair) {
+  const auto run_test = [&] {
+    DatabaseConnection writer(world_, *gateway_, "writer");
+    DatabaseConnection reader(world_, *gateway_, "reader");
+    DatabaseConnection mover(world_, *gateway_, "mover");
+    const std::vector<std::int64_t> keys = create_counters(writer, 2);
+    mover.run_query("SELECT count(holdfast_add_pair($1))",
+                    {static_cast<std::int64_t>(pairs_[2].get_first_record().pair_id)});
+    reader.run_query(format_increment(keys.at(0)));
+    writer.run_query("BEGIN;" + format_increment(keys.at(1)));
+
+    Scheduler& scheduler = gateway_->scheduler;
+    const Task query = scheduler.start_task(
+        [&] { EXPECT_EQ(reader.run_query("SELECT value FROM counters").rows.size(), 2U); });
+    scheduler.sleep_for(1s);
+    const Task move = scheduler.start_task([&] {
+      EXPECT_EQ(mover.run_query("SELECT count(holdfast_activate_pair(3))").sqlstate, "");
+      EXPECT_EQ(mover.run_query("SELECT count(holdfast_move_shards(0, 8191, 3))").sqlstate, "");
+    });
+    scheduler.sleep_for(1s);
+    writer.run_query("COMMIT");
+    while (query.is_active() || move.is_active()) scheduler.sleep_for(10ms);
+  };
+  run_with_pairs(3, run_test, /*added_count=*/1);
 }
 
 }  // namespace
