@@ -16,6 +16,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Serializable reads through views](hidden-rows.md)
 - [SKIP LOCKED in a sale opening](skip-locked.md)
 - [Write lists](write-lists.md)
+- [Triggers and large statements in write lists](list-parts.md)
 - [Contended rows](contended-rows.md)
 - [Routines, triggers and notifications through a takeover](routines.md)
 - [Reports under SERIALIZABLE](serializable-reports.md)
