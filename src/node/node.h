@@ -19,7 +19,7 @@ inline constexpr const char* kRegisteringActivity = "registering in the fleet di
 inline constexpr std::size_t kMaxWorkerCount = 64;
 
 // Returns 0 if the sessions should share the write thread.
-std::size_t choose_worker_count(std::size_t core_count);
+std::size_t choose_worker_count(std::size_t core_count, const std::string& peer_address);
 std::size_t choose_query_thread_count(std::size_t core_count);
 
 struct NodeOptions {
@@ -49,7 +49,8 @@ struct NodeOptions {
   SecretRing password;
   NodeCredentials credentials;
   PollingMode polling_mode = choose_polling_mode();
-  std::size_t worker_count = choose_worker_count(get_usable_core_count());
+  static constexpr std::size_t kDefaultWorkerCount = kMaxWorkerCount + 1;  // choose_worker_count()
+  std::size_t worker_count = kDefaultWorkerCount;
   std::size_t query_thread_count = choose_query_thread_count(get_usable_core_count());
 };
 
