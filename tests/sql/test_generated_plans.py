@@ -19,6 +19,7 @@ SHAPES = {
     "make_unused_join": lambda plan: "Join" not in plan,
     "make_grouping": lambda plan: "Gather" in plan,
     "make_partition_scan": lambda plan: "Append" in plan.partition("Gather")[2],
+    "make_index_search": lambda plan: "Index Search" in plan.partition("Gather")[2],
     "make_computation": lambda plan: "Aggregate" in plan,
     "make_alternatives": lambda plan: " OR " in plan,
     "make_first_groups": lambda plan: "GroupAggregate" in plan,

@@ -62,8 +62,7 @@ class GatherOperator final : public NodeOperator<GatherNode> {
   bool try_use_snapshot(std::span<const ScanPart> ranges) {
     if (runtime_.get_concurrency_mode() != ConcurrencyMode::kTwoPhaseLocking) return true;
     SnapshotReadSet* reads = runtime_.get_context().snapshot_reads;
-    if (reads == nullptr || !node_.other_tree_ids || !executor_.get_plan().only_reads())
-      return false;
+    if (reads == nullptr || !executor_.get_plan().only_reads()) return false;
     if (reads->is_available() && runtime_.get_context().caller == nullptr)
       reads->start_if_large(executor_.get_plan().root.plan->estimated_cost, executor_.get_plan(),
                             runtime_.get_access());
@@ -88,7 +87,8 @@ class GatherOperator final : public NodeOperator<GatherNode> {
       if (!std::ranges::all_of(scans_[index].one_time_conditions, is_true)) continue;
       KeyRangeIterator iterator(*scans_[index].node, evaluator_);
       iterator.start_ranges(nullptr, /*is_resumed=*/false);
-      if (iterator.advance_range()) ranges.push_back({index, iterator.make_range()});
+      if (iterator.advance_range())
+        ranges.push_back({index, iterator.make_range(), iterator.take_found_row_keys()});
     }
     return ranges;
   } catch (const SqlException& exception) {
@@ -103,7 +103,9 @@ class GatherOperator final : public NodeOperator<GatherNode> {
     double entry_count = 0;
     for (const ScanPart& range : ranges)
       entry_count += entry_counts.emplace_back(
-          estimate_range_count(runtime_.get_access(), get_tree_id(range), range.range));
+          range.row_keys
+              ? static_cast<double>(range.row_keys->size())
+              : estimate_range_count(runtime_.get_access(), get_tree_id(range), range.range));
     // Equally many large parts for each thread, or else as many small ones as pay off.
     const auto threads = static_cast<double>(thread_count);
     const double round_count =
@@ -119,6 +121,16 @@ class GatherOperator final : public NodeOperator<GatherNode> {
 
   void append_parts(const ScanPart& whole, std::size_t part_count,
                     std::vector<ScanPart>& parts) const {
+    if (whole.row_keys && part_count > 1) {
+      const auto find_start = [&](std::size_t index) {
+        return whole.row_keys->begin() +
+               static_cast<std::ptrdiff_t>(whole.row_keys->size() * index / part_count);
+      };
+      for (std::size_t index = 0; index < part_count; ++index)
+        parts.push_back(
+            {whole.scan_index, {}, std::vector(find_start(index), find_start(index + 1))});
+      return;
+    }
     const auto first_index = std::ssize(parts);
     parts.push_back(whole);
     if (part_count < 2) return;
@@ -139,6 +151,10 @@ class GatherOperator final : public NodeOperator<GatherNode> {
     // A join that spills in a helper returns its rows in an order that depends on the parts.
     if (runtime_.get_spill_policy().is_replaying() &&
         (!node_.other_tree_ids || !node_.other_tree_ids->empty()))
+      return false;
+    // Before list_ranges(), in which an index search would take locks.
+    if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking &&
+        !node_.other_tree_ids)
       return false;
     const std::vector<ScanPart> ranges = list_ranges();
     std::vector<ScanPart> parts = divide_ranges(ranges, pool->get_thread_count());

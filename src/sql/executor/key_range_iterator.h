@@ -19,6 +19,15 @@ class KeyRangeIterator {
   // Evaluates the conditions, and moves before the first range. The values that depend on settings
   // are stored in `kept_values`, if that is not null, and with `is_resumed` they are taken from it.
   void start_ranges(std::string* kept_values, bool is_resumed);
+  // Like start_ranges(), with the given result of the scan's search, if it has one.
+  void start_without_search(std::optional<std::vector<std::string>> found_row_keys) {
+    evaluate_conditions();
+    next_found_index_ = 0;
+    found_row_keys_ = std::move(found_row_keys);
+  }
+  std::optional<std::vector<std::string>> take_found_row_keys() {
+    return std::exchange(found_row_keys_, std::nullopt);
+  }
   // For KeyEquality::Kind::kEach, whose ranges start only here. Moves before the first range for
   // the first column of `key`, and returns the encoding of that column.
   const std::string& start_first_value(std::string_view key);

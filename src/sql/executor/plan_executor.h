@@ -32,6 +32,7 @@ struct StepOptions {
 struct ScanPart {
   std::size_t scan_index = 0;  // In list_divided_scans().
   KeyRange range;
+  std::optional<std::vector<std::string>> row_keys;  // From an index search. They replace `range`.
 };
 
 // The operators, slots and buffers that run one plan. It runs one execution at a time, and can be
@@ -78,8 +79,8 @@ class PlanExecutor final : private SubqueryEvaluator {
   [[nodiscard]] RowStore& get_work_table(std::uint32_t index) { return work_tables_[index]; }
   [[nodiscard]] bool is_helper() const { return part_ != nullptr; }
   // These two return nothing unless a helper's current part restricts `node`.
-  [[nodiscard]] const KeyRange* find_part_range(const ScanNode& node) const {
-    return is_helper() && divided_scans_[part_->scan_index].node == &node ? &part_->range : nullptr;
+  [[nodiscard]] const ScanPart* find_part(const ScanNode& node) const {
+    return is_helper() && divided_scans_[part_->scan_index].node == &node ? part_ : nullptr;
   }
   [[nodiscard]] std::optional<std::size_t> find_part_input(const AppendNode& node) const;
   [[nodiscard]] bool can_pause() const { return can_pause_; }

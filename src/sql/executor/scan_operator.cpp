@@ -11,49 +11,13 @@
 #include "sql/executor/row_filter.h"
 #include "sql/executor/row_locking.h"
 #include "sql/executor/scan_prefetcher.h"
+#include "sql/executor/scan_properties.h"
 #include "sql/executor/snapshot_reads.h"
 #include "txn/list_recording.h"
 #include "txn/tree_statistics.h"
 
 namespace holdfast::sql {
 namespace {
-
-// Returns, for each key of an index-only scan, the slot of the column that it restores, if any.
-std::vector<std::optional<Slot>> find_index_key_slots(const ScanNode& node) {
-  std::vector<std::optional<Slot>> slots;
-  if (!is_secondary_scan(node) || !node.is_index_only) return slots;
-  for (const IndexKey& key : node.index->keys) {
-    const auto column =
-        std::ranges::find(node.target.columns, key.column_number, &ColumnSlot::column_number);
-    const bool is_restored =
-        column != node.target.columns.end() && is_key_decoding_exact(key.type_id);
-    slots.push_back(is_restored ? std::optional(column->slot) : std::nullopt);
-  }
-  return slots;
-}
-
-std::vector<ColumnSlot> remove_columns(std::vector<ColumnSlot> columns,
-                                       const std::vector<std::optional<Slot>>& slots) {
-  std::erase_if(columns, [&](const ColumnSlot& column) {
-    return std::ranges::find(slots, std::optional(column.slot)) != slots.end();
-  });
-  return columns;
-}
-
-// Returns the value that `filter` requires of the last column of the scanned primary key, if any.
-const Value* find_last_key_value(const ScanNode& node, const RowFilter& filter) {
-  if (node.index == nullptr || !node.index->is_primary || node.is_unique_lookup) return nullptr;
-  const auto column = std::ranges::find(node.target.columns, node.index->keys.back().column_number,
-                                        &ColumnSlot::column_number);
-  if (column == node.target.columns.end()) return nullptr;
-  return filter.find_required_value(column->slot, node.index->keys.back().type_id);
-}
-
-// Returns whether the scan may pass over a locked row without evaluating its filter.
-bool can_skip_held_keys(const ScanNode& node) {
-  return node.lock && node.lock->wait_action == WaitAction::kSkipLocked &&
-         (!node.filter || (!node.filter->is_volatile() && !node.filter->has_subquery));
-}
 
 // Adjacent keys mostly have one size, and then this avoids the general assignment.
 void copy_key(std::string_view key, std::string& destination) {
@@ -166,7 +130,11 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     remaining_range_.reset();
     segment_entry_count_ = 0;
     choose_locking();
-    ranges_.start_ranges(executor_.can_pause() ? &key_values_ : nullptr, resume_key_.has_value());
+    if (const ScanPart* part = executor_.find_part(node_)) {
+      ranges_.start_without_search(part->row_keys);
+    } else {
+      ranges_.start_ranges(executor_.can_pause() ? &key_values_ : nullptr, resume_key_.has_value());
+    }
     if (resume_key_) ranges_.skip_found_rows(*resume_key_);
     filter_.bind_parameters();
     unvisited_values_.reset();
@@ -336,8 +304,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   }
 
   void open_range() {
-    const KeyRange* part_range = executor_.find_part_range(node_);
-    KeyRange range = part_range != nullptr ? *part_range : ranges_.make_range();
+    const ScanPart* part = executor_.find_part(node_);
+    KeyRange range = part != nullptr && !part->row_keys ? part->range : ranges_.make_range();
     if (can_start_snapshot_phase() && !node_.is_limited) {
       DataAccess& access = runtime_.get_access();
       snapshot_reads_->count_locked_rows(estimate_range_count(access, tree_id_, range),

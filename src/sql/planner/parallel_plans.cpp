@@ -65,7 +65,8 @@ class PlanInspector {
     const auto test_bound = [](const KeyBound& bound) {
       return can_helper_evaluate(bound.value) && can_helper_evaluate_all(bound.later_values);
     };
-    return !node.lock && !node.later_lock && node.search.index == nullptr &&
+    return !node.lock && !node.later_lock &&
+           can_helper_evaluate_all(node.search.conditions, &SearchCondition::value) &&
            can_helper_evaluate(node.filter) &&
            can_helper_evaluate_all(node.equalities, &KeyEquality::value) &&
            std::ranges::all_of(node.lower_bounds, test_bound) &&
@@ -185,7 +186,7 @@ std::optional<std::vector<TreeId>> list_other_trees(const std::vector<const Scan
   std::vector<TreeId> tree_ids;
   auto divided_scan = divided_scans.begin();
   for (const ScanNode* scan : scans) {
-    if (scan->hidden_rows != HiddenRows::kNone ||
+    if (scan->hidden_rows != HiddenRows::kNone || scan->search.index != nullptr ||
         (is_secondary_scan(*scan) && !scan->is_index_only))
       return std::nullopt;
     if (divided_scan != divided_scans.end() && scan == divided_scan->node) {

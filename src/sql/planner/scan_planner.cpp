@@ -473,7 +473,9 @@ std::optional<ScanPath> plan_index_search(const ScanRequest& request, const Boun
                                              .search = std::move(search),
                                              .filter = make_filter_condition(conditions),
                                              .later_lock = request.table.lock,
-                                             .hidden_rows = request.table.hidden_rows}),
+                                             .hidden_rows = request.table.hidden_rows,
+                                             .estimated_entry_count = static_cast<std::uint32_t>(
+                                                 std::min<double>(row_count, UINT32_MAX))}),
                   std::move(key_input_slots)};
 }
 

@@ -155,8 +155,9 @@ Value get_object_comment(Arguments arguments, const CallContext& context) {
     return {};
   }
   if (!matches_catalog("pg_class")) return {};
-  if (const SequencePtr sequence = catalog.find_sequence(relation->id)) {
-    return make_comment_value(sequence->comment);
+  if (relation->kind == RelationKind::kSequence) {
+    const SequencePtr sequence = catalog.find_sequence(relation->id);
+    return sequence ? make_comment_value(sequence->comment) : Value();
   }
   const TablePtr table = catalog.find_table(relation->table_id);
   if (!table) return {};

@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 #include <numbers>
 #include <set>
@@ -32,7 +34,7 @@ bool accepts_weight(const SearchQuery& operand, WordPosition position) {
 
 // The positions at which the matches of a part of a phrase end.
 struct PhraseMatches {
-  std::set<int> positions;
+  boost::container::small_flat_set<int, 8> positions;
   bool is_complement = false;
   int width = 0;
 

@@ -135,6 +135,9 @@ std::string_view assign_general_value(std::string_view input, Value& value) {
 std::string_view skip_general_value(std::string_view input) {
   if (ascii::consume_character(input, static_cast<char>(kLongStringTag))) {
     read_long_string(input);
+  } else if (input.starts_with(static_cast<char>(kListTag)) && input[1] == 0) {
+    input.remove_prefix(2);  // An array has no field types.
+    for (std::int64_t count = read_integer(input); count > 0; --count) skip_stored_value(input);
   } else {
     read_other_value(input);
   }

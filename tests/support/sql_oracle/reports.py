@@ -27,6 +27,9 @@ CREATE TABLE rare_events PARTITION OF other_periods FOR VALUES IN ('rare');
 CREATE TABLE other_events PARTITION OF other_periods DEFAULT;
 INSERT INTO periods SELECT id + n, owner, kind, day, amount, weight, note
     FROM events, generate_series(0, 20000, 20000) n;
+CREATE TABLE tagged AS SELECT id, ARRAY[id % 13, 20 + id % 3, 100 + day] AS tags
+    FROM periods, generate_series(1, 2);
+CREATE INDEX ON tagged USING gin (tags);
 CREATE INDEX ON periods (owner);
 CREATE INDEX ON events (owner);
 CREATE INDEX ON events (day);
@@ -159,6 +162,11 @@ class ReportGenerator:
             f"""SELECT part, count(*) FROM periods, unnest(ARRAY[day % 3, owner % 5]) part
                 WHERE {self.make_condition()} GROUP BY 1 ORDER BY 1""",
         )
+
+    def make_index_search(self):
+        tags = [self.random.randrange(13), *self.random.sample([21, 150], self.make_number(3) - 1)]
+        return f"""SELECT count(*), md5(string_agg(id::text, ',' ORDER BY id)) FROM tagged
+            WHERE tags {self.choose_text("@>", "&&")} ARRAY{tags}"""
 
     def make_arithmetic(self, depth):
         if depth == 0:
