@@ -81,7 +81,7 @@ a new plan type or lock mode must respect.
 With autocommit results of 1,000 rows, the write thread, the standby and the spare had 42% of the servers' samples.
 Running a repeated request on a newer snapshot would avoid that, but would change its reply. So the recipe holds the plan, the parameters and the
 snapshot, which the session pins until its next request. An idle session would then block the purge, so after 20 ms the rows are mirrored after all.
-Busy connections thus save the copies, and others only the wait. It covers single scans of at least 32 rows that fit one reply; joins and larger results are still mirrored.
+Busy connections thus save the copies, and others only the wait. It covers single scans, also with a LIMIT, of at least 32 rows that fit one reply; joins and larger results are still mirrored.
 The gain was not measured by itself.
 
 At first, a failed repetition of such a scan ended its session, as that of a FETCH does. But its transaction has ended without an effect, so an

@@ -80,8 +80,11 @@ const ScanNode* find_single_scan(const BoundStatement& statement, const PlanNode
 
 // Precondition: plan.is_single_scan.
 bool is_plan_repeatable(const StatementPlan& plan) {
-  const auto* scan = std::get_if<ScanNode>(&plan.root.plan->operation);
-  if (scan == nullptr) return false;
+  const auto* limit = std::get_if<LimitNode>(&plan.root.plan->operation);
+  if (limit != nullptr && (!is_immutable(limit->limit) || !is_immutable(limit->offset)))
+    return false;
+  const auto* scan =
+      std::get_if<ScanNode>(&(limit != nullptr ? limit->input : plan.root.plan)->operation);
   if (scan->lock && scan->lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked) {
     return false;
   }

@@ -268,6 +268,15 @@ TEST_F(ReplyMirroringTest, RepeatsALargeAutocommitResultFromItsSnapshot) {
   }
 }
 
+TEST_F(ReplyMirroringTest, RepeatsALimitedAutocommitScanFromItsSnapshot) {
+  const std::string result = reader.run_query(fmt::format("{} LIMIT 40 OFFSET 3", kWideScan));
+  EXPECT_TRUE(result.ends_with("C:SELECT 40|Z:I")) << result;
+  EXPECT_FALSE(is_in_stream("passenger7"));
+  EXPECT_EQ(writer.run_query("DELETE FROM seats WHERE id < 9"), "C:DELETE 8|Z:I");
+  pair.take_over();
+  EXPECT_EQ(reader.repeat_request(), result);
+}
+
 TEST_F(ReplyMirroringTest, FailsOnlyTheAutocommitScanThatCannotBeReadAgain) {
   pair.corrupt_mirrored_frame = [](std::string& records) {
     absl::StrReplaceAll({{"original", "modified"}}, &records);
