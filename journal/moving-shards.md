@@ -28,6 +28,7 @@ The rejected options were not built. Nor was carrying open transactions to the n
 - **A snapshot knows its pairs.** One can be added between the listing and the pause. The attempt now repeats.
 - **A query of all pairs locks their list.** A sole query listed them while it still had a snapshot, and only then changed to locks. In 2 of 300 seeds, a pair was activated and
   got shards in between, and the query lacked their rows. It now changes to locks first.
+- **The map's lock fixes the set of distributed tables.** A new partition needs only its parent's lock, and its rows stayed behind. A move now lists the tables until none is new.
 
 ## Measurements
 

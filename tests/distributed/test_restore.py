@@ -1,6 +1,5 @@
 """Every point in time is a consistent state of the whole database."""
 
-import os
 import random
 import re
 from datetime import datetime, timedelta, timezone
@@ -12,7 +11,6 @@ from postgres_tools import query_column, start_call
 from recovery_tools import run_command
 
 SEATS = range(1, 6)
-RESTORE_COUNT = int(os.environ.get("HOLDFAST_RESTORE_COUNT", "4"))
 
 
 def sell_journeys(database, seat, end_time):
@@ -65,7 +63,7 @@ def test_restore_to_a_time_has_no_half_journey(create_database, create_cluster, 
 
     with pytest.raises(RuntimeError, match="needs --target-time or --target-name"):
         restore_cluster()
-    for offset_us in random.Random(1).sample(range(1_000_000), RESTORE_COUNT):
+    for offset_us in random.Random(1).sample(range(1_000_000), 4):
         cluster = restore_cluster(f"--target-time={end_time - timedelta(microseconds=offset_us)}")
         assert None not in fetch_journey_owners(cluster, database.keys)
         cluster.stop_processes()

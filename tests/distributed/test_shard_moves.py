@@ -1,6 +1,7 @@
 """Shards and pairs change while applications run."""
 
 import itertools
+import subprocess
 import threading
 from collections import Counter
 from contextlib import ExitStack, contextmanager
@@ -14,7 +15,7 @@ from distributed_database import (
     make_cluster_options,
     sell_seat,
 )
-from holdfast_tools.cluster import run_cluster, run_holdfast, wait_until
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, run_cluster, run_holdfast, wait_until
 from postgres_tools import query_column, query_value, start_call
 from psycopg import errors
 from recovery_tools import run_command
@@ -36,14 +37,18 @@ def database(movable_cluster):
     database.wait_until_unlocked()
 
 
-def run_database_command(cluster, *arguments, expected_error=None):
+def add_options(cluster, arguments):
     options = [
         "--data-dir",
         cluster.directory,
         "--password-file",
         cluster.directory / "secrets/password",
     ]
-    result = run_holdfast(*arguments[:2], "rail", *options, *arguments[2:])
+    return [*arguments[:2], "rail", *options, *arguments[2:]]
+
+
+def run_database_command(cluster, *arguments, expected_error=None):
+    result = run_holdfast(*add_options(cluster, arguments))
     assert result.returncode == (1 if expected_error else 0), result.stderr
     assert (expected_error or "") in result.stderr
     return result.stdout
@@ -134,6 +139,43 @@ def test_statements_wait_for_an_open_move(database, command):
         query = f"SELECT seat FROM seats WHERE service_id = {key} ORDER BY seat"
         assert query_column(mover, query) == list(range(2, 9))
         assert query_value(mover, "SELECT count(*) FROM seats") == SEAT_COUNT + 4
+
+
+def test_move_includes_a_partition_that_it_has_waited_for(database):
+    key = database.keys[0]
+    with database.open_connection() as mover, database.open_connection() as owner:
+        owner.execute(
+            """CREATE TABLE scans (service_id int NOT NULL, day int) PARTITION BY LIST (day);
+               SELECT create_distributed_table('scans', 'service_id')"""
+        )
+        owner.execute("BEGIN; CREATE TABLE monday PARTITION OF scans DEFAULT")
+        owner.execute("INSERT INTO scans VALUES (%s, 1)", [key])
+        move = start_call(mover.execute, MOVE_KEY.format(key, 2))
+        database.wait_for_waiters(0, 1)
+        owner.execute("COMMIT")
+        move.result(timeout=20)
+        assert query_column(owner, f"SELECT day FROM scans WHERE service_id = {key}") == [1]
+        owner.execute("DROP TABLE scans")
+
+
+def test_killed_command_moves_nothing_and_can_be_repeated(database):
+    key = database.keys[0]
+    arguments = ["shard", "move", f"--key={key}", "--to=pair2", "--max-wait=1m"]
+    with database.open_connection() as buyer:
+        buyer.execute("BEGIN")
+        sell_seat(buyer, key, "Ada")
+        with subprocess.Popen(
+            [HOLDFAST_PROGRAM, *add_options(database.cluster, arguments)]
+        ) as command:
+            try:
+                database.wait_for_waiters(0, 1)
+            finally:
+                command.kill()
+        buyer.execute("COMMIT")
+        sell_seat(buyer, key, "Bob", seat=2)
+        assert database.query_each_pair("SELECT count(owner) FROM seats") == [2, 0, 0]
+        run_database_command(database.cluster, *arguments)
+        assert database.query_each_pair("SELECT count(owner) FROM seats") == [0, 2, 0]
 
 
 def test_move_is_the_victim_of_its_deadlocks(database):

@@ -75,15 +75,10 @@ bool take_entries(PairCopy& copy, DataAccess& access, std::string& entries) {
   return true;
 }
 
-// Waits for the transactions that use this pair's copies, which no later write will reach.
-void stop_using_own_pair(ExecutionContext& context) {
-  CatalogReader catalog(context);
-  for (const RelationEntry& relation : catalog.list_relations())
-    lock_table(context.access, relation.id, LockMode::kAccessExclusive);
-  for (const SequencePtr& sequence : catalog.list_sequences()) {
-    if (const auto value = context.access.get_reader().get_counter(sequence->counter_id))
-      context.distribution->add_operation(kFirstPair, SequenceAdvance{sequence->id, *value});
-  }
+void publish_removal(PairIndex pair, ExecutionContext& context) {
+  ShardMap map = lock_shard_map(context);
+  map.pairs[to_integer(pair)].state = PairState::kRemoved;
+  publish_shard_map(std::move(map), context);
 }
 
 }  // namespace
@@ -126,22 +121,19 @@ void start_pair_activation(PairIndex pair, ExecutionContext& context) {
 }
 
 void remove_empty_pair(PairIndex pair, ExecutionContext& context) {
-  ShardMap map = lock_shard_map(context);
+  const ShardMap map = lock_shard_map(context);
   if (pair == kFirstPair || to_integer(pair) >= map.pairs.size() || map.count_shards(pair) > 0) {
     throw_invalid_map_change(
         fmt::format("cannot remove pair {}: it must exist, have no shard, and not be the first",
                     to_integer(pair) + 1));
   }
   if (map.has_state(pair, PairState::kRemoved)) return;
-  if (map.has_state(pair, PairState::kActive)) {
-    check_no_joining_pair(map);
-    context.distribution->require_pair(pair);
-    run_operation(PairListLock{}, context);
-    context.distribution->add_operation(PairListLock{}, context);
-    stop_using_own_pair(context);
-  }
-  map.pairs[to_integer(pair)].state = PairState::kRemoved;
-  publish_shard_map(std::move(map), context);
+  if (map.has_state(pair, PairState::kJoining)) return publish_removal(pair, context);
+  check_no_joining_pair(map);
+  context.distribution->require_pair(pair);
+  run_operation(PairListLock{}, context);
+  context.distribution->add_operation(PairListLock{}, context);
+  context.distribution->set_continuation(PairRemoval{});
 }
 
 void run_operation(const PairListLock& /*lock*/, ExecutionContext& context) {
@@ -179,6 +171,18 @@ void run_operation(PairCopy copy, ExecutionContext& context) {
   ShardMap map = lock_shard_map(context);
   map.pairs[to_integer(copy.pair)].state = PairState::kActive;
   publish_shard_map(std::move(map), context);
+}
+
+// Waits for the transactions that use this pair's copies, which no later write will reach.
+void run_operation(const PairRemoval& /*removal*/, ExecutionContext& context) {
+  CatalogReader catalog(context.access, ReadMode::kLocking);  // DDL may still be prepared here.
+  for (const RelationEntry& relation : catalog.list_relations())
+    lock_table(context.access, relation.id, LockMode::kAccessExclusive);
+  for (const SequencePtr& sequence : catalog.list_sequences()) {
+    if (const auto value = context.access.get_reader().get_counter(sequence->counter_id))
+      context.distribution->add_operation(kFirstPair, SequenceAdvance{sequence->id, *value});
+  }
+  publish_removal(context.distribution->get_own_pair(), context);
 }
 
 void run_operation(const SequenceAdvance& advance, ExecutionContext& context) {

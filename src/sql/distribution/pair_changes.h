@@ -17,6 +17,7 @@ void remove_empty_pair(PairIndex pair, ExecutionContext& context);
 void run_operation(const PairListLock& lock, ExecutionContext& context);
 void run_operation(const CopiedEntries& copied, ExecutionContext& context);
 void run_operation(PairCopy copy, ExecutionContext& context);
+void run_operation(const PairRemoval& removal, ExecutionContext& context);
 void run_operation(const SequenceAdvance& advance, ExecutionContext& context);
 
 }  // namespace holdfast::sql

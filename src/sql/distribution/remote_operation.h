@@ -131,6 +131,9 @@ struct PairCopy {
   std::string next_key;
 };
 
+// The continuation of a pair's removal, on that pair.
+struct PairRemoval {};
+
 // Keeps the position of a sequence at or beyond the last value of a removed pair.
 struct SequenceAdvance {
   ObjectId sequence_id{};
@@ -140,7 +143,8 @@ struct SequenceAdvance {
 using RemoteOperation =
     std::variant<RowBatch, RepeatedStatement, TableDistribution, SequenceAssignment, SequenceRead,
                  ForwardedNotification, ClockRead, ClockAdvance, MapReplacement, ShardReservation,
-                 MovedRows, ShardTransfer, PairListLock, CopiedEntries, PairCopy, SequenceAdvance>;
+                 MovedRows, ShardTransfer, PairListLock, CopiedEntries, PairCopy, PairRemoval,
+                 SequenceAdvance>;
 
 struct OperationResult {
   std::uint64_t row_count = 0;  // What a RepeatedStatement adds to the count of its command tag.

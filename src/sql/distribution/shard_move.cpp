@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "sql/distribution/map_changes.h"
 #include "sql/distribution/row_forwarding.h"
@@ -130,11 +131,17 @@ class ShardRowFinder {
   std::size_t total_row_count_ = 0;
 };
 
-// Precondition: the map is locked, so no further table can be distributed.
+// Precondition: the map is locked, so no further table can be distributed. A new partition needs
+// only its parent's lock, and so may appear during a wait.
 std::vector<TablePtr> lock_distributed_tables(ExecutionContext& context) {
   std::vector<TablePtr> tables;
-  for (const TablePtr& table : CatalogReader(context).list_tables()) {
-    if (table->shard_column != 0) tables.push_back(open_written_table(table->id, context)->table);
+  std::set<ObjectId> locked_ids;
+  for (bool has_new_table = true; std::exchange(has_new_table, false);) {
+    for (const TablePtr& table : CatalogReader(context).list_tables()) {
+      if (table->shard_column == 0 || !locked_ids.insert(table->id).second) continue;
+      tables.push_back(open_written_table(table->id, context)->table);
+      has_new_table = true;
+    }
   }
   return tables;
 }
