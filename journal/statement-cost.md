@@ -9,8 +9,8 @@ cost the servers 50 to 60 µs, against an estimated floor of 19. An earlier loss
 
 Costs are µs of CPU time for a statement, and rates are thousand statements/s. Builds had no profile guidance. No run had an error or a wrong answer.
 
-- *Paired* runs put two clusters, without polling, on the same cores of a busy machine at the same time. Both then suffer the same noise, and two
-  copies of one program differ by about 2%. Such cores are never idle, so these runs say nothing about wake-ups or balance.
+- *Paired* runs put two clusters, without polling, on the same cores of a busy machine at the same time. Both then suffer the same noise, and threads
+  that a change does not affect mostly differ by under 5%. Such cores are never idle, so these runs say nothing about wake-ups or balance.
 - *Quiet* runs had a 32-core virtual machine to themselves, for 2 or 3 s each. Its host had other tenants, and one setting varied by up to 30%.
 
 ## Where the time goes
@@ -23,7 +23,7 @@ Costs are µs of CPU time for a statement, and rates are thousand statements/s. 
 | Standby; spare | 6.5; 3.6 | |
 
 The shares are from busy machines. No function of a worker has over 5%. Its hottest instructions are loads, and a load from an unused page takes 450 ns here,
-half of it for the address translation. Huge pages in the guest do not avoid that.
+probably half of it for the address translation. Huge pages in the guest do not avoid that.
 
 ## Prefetches that did nothing
 
@@ -54,6 +54,16 @@ an HMAC context, which is now reused; the paired runs do not resolve that.
 Computing the mask of a session's changed parts still takes 0.4 µs, so its 28 flags still miss the cache. The likely cause is that nothing
 prefetches a session whose request resumes after a write list.
 
+### Pages of rows
+
+An autocommit scan with a LIMIT was still mirrored with its rows, because a locking cursor cannot [read them again](reply-regeneration.md). A snapshot can.
+
+| paired, 8 clients, 1,000 rows of 7 columns | mirrored | omitted |
+|---|---|---|
+| All servers' cost | 721, 708, 751 | 503, 472, 484 |
+| Write thread's cost | 113, 112, 117 | 42, 40, 40 |
+| Rate | 3.0, 3.2, 3.0 | 4.5, 4.8, 5.0 |
+
 ### Waking the application
 
 With pgbench and one-row reads, a third of a gateway's time was the interrupt that wakes the application's core: 7 of 24 µs. A client thread handles one reply and
@@ -81,7 +91,8 @@ So it saves about 2 µs where one gateway thread has large batches, and no gain 
 | | That, without polling | 272, 268, 293 |
 | | 16, with 8 gateway threads | 301, 258, 285 |
 
-A node on [its own 8 cores](separate-machines.md#with-worker-connections) needed 6.
+A node on [its own 8 cores](separate-machines.md#with-worker-connections) needed 6. So the default is 3/4 of the cores, and stays 3/8 for a node whose peer
+address is a loopback address, because its pair then shares the cores. The maximum rose from 8 to 12.
 
 ## What limits each target
 
