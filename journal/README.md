@@ -111,6 +111,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [TLS, and who may connect to what](tls.md)
 - [Roles and privileges](roles.md)
 - [Views of sessions and locks](activity-views.md)
+- [Statement statistics and the audit log](statement-statistics.md)
 - [The package and the operations guide](packaging.md)
 
 ## Speed

@@ -109,8 +109,7 @@ void RequestRunner::run_request() {
                             : handle_error(std::move(*error));
     }
     finish_step();
-    if (timed_statement_) [[unlikely]]
-      finish_timing();
+    if (timed_statement_) finish_timing();
     if (session_.attachment->is_closing) return;
 
     const bool needs_input =
@@ -269,7 +268,7 @@ void RequestRunner::record_failure(const SqlError& error) {
                  error);
   }
   // A refused statement has not replaced the latest one.
-  if (error.sqlstate != sqlstate::kInFailedSqlTransaction) note_statement_end();
+  if (error.sqlstate != sqlstate::kInFailedSqlTransaction) note_statement_end(std::nullopt);
 }
 
 void RequestRunner::finish_timing() {
@@ -280,6 +279,8 @@ void RequestRunner::finish_timing() {
   const TimePoint start_time = std::max(session_.request_start_time, session_.statement_end_time);
   session_.statement_end_time = loop_.get_time();
   const Duration duration = session_.statement_end_time - start_time;
+  if (timed_row_count_)
+    count_statement(environment_, session_, *statement, duration, *timed_row_count_);
   if (duration >= session_.get_settings().min_logged_duration.value_or(Duration::max())) {
     log_slow_statement(environment_, session_, statement->text, duration);
   }

@@ -62,12 +62,12 @@ class RequestRunner {
   void convert_error_position(SqlError& error) const;
   void restart_timeout();
   void record_failure(const SqlError& error);
-  void note_statement_end() {
-    if (session_.get_settings().min_logged_duration) [[unlikely]] {
-      timed_statement_ = session_.latest_statement;
-    }
+  // `row_count` is absent after an error.
+  void note_statement_end(std::optional<std::uint64_t> row_count) {
+    timed_statement_ = session_.latest_statement;
+    timed_row_count_ = row_count;
   }
-  // Logs `timed_statement_` if it was slow, but not before its commit has ended.
+  // Counts `timed_statement_`, and logs it if it was slow, but not before its commit has ended.
   void finish_timing();
   // Throws if the step must not run, and otherwise starts its timer.
   void admit_work();
@@ -154,6 +154,7 @@ class RequestRunner {
   std::string materialized_cursor_name_;            // The latest one of this commit.
   std::optional<RegenerableRows> regenerable_rows_;
   StatementPointer timed_statement_;
+  std::optional<std::uint64_t> timed_row_count_;
   // An earlier primary may have sent the whole reply of such a request, so it is never partial.
   bool has_run_final_commit_ = false;
   bool is_reply_implied_by_commit_ = false;

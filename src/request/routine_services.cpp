@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "request/audit_log.h"
 #include "request/statement_scope.h"
 #include "request/string_staging.h"
 #include "sql/parser/sql_text.h"
@@ -90,6 +91,11 @@ std::optional<SavepointNumber> StatementScope::start_lock_group() {
 std::unique_ptr<sql::Subtransaction> StatementScope::begin_subtransaction() {
   access_.abandon_write_list();
   return std::make_unique<StepSavepoint>(*this);
+}
+
+void StatementScope::audit_nested_statement(const sql::StatementData& statement) {
+  audit_statement(environment_.logger, access_.get_scheduler(), access_.get_interrupts(), session_,
+                  statement);
 }
 
 std::string_view StatementScope::get_search_path() const {

@@ -3,52 +3,37 @@
 #include <fmt/format.h>
 #include <spdlog/logger.h>
 
-#include "session/session_activity.h"
-#include "sql/parser/tokens.h"
-#include "sql/types/utf8.h"
+#include "sql/cache/query_id.h"
+#include "sql/parser/redaction.h"
 
 namespace holdfast {
 namespace {
 
-using sql::converter::Token;
-
+constexpr std::size_t kMaxTextSize = 1024;
 constexpr Duration kDeadlockLogInterval = std::chrono::milliseconds(100);
 constexpr int kMaxDeadlockBurstCount = 10;
-
-// Shortens `text` until it does not end inside a quoted token or a comment.
-std::vector<Token> scan_prefix(std::string_view& text) {
-  while (!text.empty()) {
-    try {
-      return sql::converter::scan_tokens(text);
-    } catch (const SqlException&) {
-      text = sql::truncate_utf8(text, text.size() * 7 / 8);
-    }
-  }
-  return {};
-}
-
-// Omits comments, and replaces each literal with a question mark.
-std::string redact_literals(std::string_view text) {
-  std::string_view prefix = truncate_statement(text);
-  std::string result;
-  std::size_t end_offset = 0;
-  for (const Token& token : scan_prefix(prefix)) {
-    if (!result.empty() && token.offset > end_offset) result += ' ';
-    result += token.is_literal ? "?" : prefix.substr(token.offset, token.end_offset - token.offset);
-    end_offset = token.end_offset;
-  }
-  return result;
-}
 
 std::string describe_statement(const Session& session, std::string_view text) {
   const SessionIdentity& identity = *session.identity;
   return fmt::format("pid {}, user {:?}, application {:?}, client {:?}, statement {:?}",
                      to_integer(session.id), identity.user_name,
                      session.settings->find_value("application_name").value_or(""),
-                     identity.client_host, redact_literals(text));
+                     identity.client_host,
+                     sql::redact_literals(text, kMaxTextSize, sql::Placeholder::kQuestionMark));
 }
 
 }  // namespace
+
+void count_statement(SessionEnvironment& environment, const Session& session,
+                     const StatementSource& source, Duration duration, std::uint64_t row_count) {
+  const std::optional<sql::Statement>& statement = source.statement.value;
+  if (!statement) return;
+  environment.statement_statistics.record_call(
+      {session.identity->role_id, sql::get_query_id(statement->get_data())},
+      session.statement_end_time, duration, row_count, [&] {
+        return sql::redact_literals(source.text, kMaxTextSize, sql::Placeholder::kParameter);
+      });
+}
 
 void log_slow_statement(const SessionEnvironment& environment, const Session& session,
                         std::string_view text, Duration duration) {

@@ -104,6 +104,7 @@ class StatementScope final : private sql::SessionServices {
 
   // Defined in routine_services.cpp.
   class StepSavepoint;
+  void audit_nested_statement(const sql::StatementData& statement) override;
   std::string_view get_search_path() const override;
   std::optional<std::string> exchange_local_setting(
       const std::string& name, const std::optional<std::string>& value) override;

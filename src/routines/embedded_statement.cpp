@@ -298,6 +298,7 @@ TypedValue EmbeddedStatement::evaluate_simple_plan(Plan& plan, const VariableSco
 
 QueryResult EmbeddedStatement::run_query(const VariableScope& scope, RowLimits limits,
                                          ExecutionContext& context) {
+  context.session.audit_nested_statement(data_);
   while (true) {
     const PlanPtr plan = get_plan(scope, context);
     absl::InlinedVector<Value, 8> parameters;
@@ -323,6 +324,7 @@ QueryResult EmbeddedStatement::run_query(const VariableScope& scope, RowLimits l
 
 std::uint64_t EmbeddedStatement::run_utility(const VariableScope& scope,
                                              ExecutionContext& context) const {
+  context.session.audit_nested_statement(data_);
   // As in PostgreSQL, no other utility statement sees the variables.
   ScopeResolver resolver(scope, name_scope_, nullptr);
   const bool has_query = std::get_if<sql::ast::CreateTableAs>(

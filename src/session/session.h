@@ -16,6 +16,7 @@
 #include "session/session_state.h"
 #include "session/statement_attempt.h"
 #include "sql/distribution/distribution_context.h"
+#include "sql/node_services.h"
 #include "txn/transaction_handle.h"
 
 namespace holdfast {
@@ -73,9 +74,11 @@ struct SessionEnvironment {
   std::function<void(Session&)> mark_changed;
   SessionDirectory& directory;
   const NodeServices& node_services;
-  spdlog::logger* logger = nullptr;  // For slow statements and deadlocks. May be null.
+  spdlog::logger* logger = nullptr;  // May be null.
   LogRateLimit deadlock_log_limit;
   RequestStatistics statistics;
+  sql::StatementStatisticsShard& statement_statistics =
+      node_services.statement_statistics->assign_shard();
   // For the output of steps. Unlike a buffer of the session, these are in the CPU cache.
   std::vector<std::string> spare_buffers;
 };
@@ -167,7 +170,7 @@ struct Session : SessionState {
   // On this node's clock: the start of the request in progress, or else the end of the last one.
   TimePoint request_start_time;
   TimePoint last_record_time;    // When this node, as a follower, last applied a record of it.
-  TimePoint statement_end_time;  // Of the latest one under log_min_duration_statement.
+  TimePoint statement_end_time;  // Of the latest one.
   std::size_t unpaced_record_size =
       0;  // Mirrored since the request began or waited for the stream.
   bool is_marked_changed = false;

@@ -160,6 +160,15 @@ OptionalText normalize_variable_conflict(std::string_view value) {
                                                                            : std::nullopt;
 }
 
+OptionalText normalize_class_list(std::string_view value) {
+  return parse_audited_classes(value, kNone) ? OptionalText(value) : std::nullopt;
+}
+
+OptionalText normalize_statement_level(std::string_view value) {
+  std::string level = convert_to_lowercase(value);
+  return parse_audited_classes(kNone, level) ? OptionalText(level) : std::nullopt;
+}
+
 constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"application_name", "", normalize_application_name, true},
     {"bytea_output", kHex, require_value<kHex>},
@@ -179,6 +188,12 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"lc_collate", "C", nullptr},
     {"lc_ctype", "C.UTF-8", nullptr},
     {"lock_timeout", "0", normalize_duration},
+    // The audit log is off, as in PostgreSQL: each audited statement waits for its line. Turn it on
+    // where changes must be traceable; see journal/statement-statistics.md.
+    {"log_connections", kOff, normalize_boolean, false, true},
+    {"log_disconnections", kOff, normalize_boolean, false, true},
+    {"log_statement", kNone, normalize_statement_level, false, true},
+    {"pgaudit.log", kNone, normalize_class_list, false, true},
     // Off, as in PostgreSQL: no threshold suits every application, and a takeover would log every
     // running statement. Set it to find slow statements; see journal/activity-views.md.
     {"log_min_duration_statement", "-1", normalize_optional_duration, false, true},
@@ -308,6 +323,17 @@ std::optional<sql::IsolationLevel> parse_isolation_level(std::string_view value)
   const auto* entry = std::ranges::find(kIsolationLevelNames, name);
   if (entry == kIsolationLevelNames.end()) return std::nullopt;
   return static_cast<sql::IsolationLevel>(entry - kIsolationLevelNames.begin());
+}
+
+std::optional<sql::StatementClassSet> parse_audited_classes(std::string_view class_list,
+                                                            std::string_view statement_level) {
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 4> kLevels = {
+      {{kNone, kNone}, {"ddl", "ddl,role"}, {"mod", "ddl,role,write"}, {"all", "all"}}};
+  for (const auto& [level, classes] : kLevels) {
+    if (level == statement_level)
+      return sql::StatementClassSet::parse_list(fmt::format("{},{}", class_list, classes));
+  }
+  return std::nullopt;
 }
 
 std::string_view format_isolation_level(sql::IsolationLevel level) {

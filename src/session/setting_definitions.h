@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "common/event_loop.h"
+#include "sql/parser/statement_class.h"
 #include "sql/session_command.h"
 
 namespace holdfast {
@@ -29,6 +30,9 @@ const SettingDefinition* find_setting_definition(std::string_view name);
 std::optional<bool> parse_boolean_setting(std::string_view value);
 std::optional<Duration> parse_duration_setting(std::string_view value);
 std::optional<sql::IsolationLevel> parse_isolation_level(std::string_view value);
+// Combines the values of pgaudit.log and log_statement.
+std::optional<sql::StatementClassSet> parse_audited_classes(std::string_view class_list,
+                                                            std::string_view statement_level);
 
 std::string_view format_isolation_level(sql::IsolationLevel level);
 std::string_view format_boolean_setting(bool value);

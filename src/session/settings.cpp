@@ -236,6 +236,8 @@ const ParsedSettings& Settings::get_parsed_values() const {
                    .has_iso_intervals = get_value("intervalstyle") == "iso_8601"},
         .statement_timeout = *parse_duration_setting(get_value("statement_timeout")),
         .min_logged_duration = parse_duration_setting(get_value("log_min_duration_statement")),
+        .audited_classes =
+            *parse_audited_classes(get_value("pgaudit.log"), get_value("log_statement")),
         .lock_timeout = *parse_duration_setting(get_value("lock_timeout")),
         .idle_in_transaction_timeout =
             *parse_duration_setting(get_value("idle_in_transaction_session_timeout")),

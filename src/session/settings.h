@@ -12,6 +12,7 @@
 #include "common/event_loop.h"
 #include "common/memory_budget.h"
 #include "sql/execution_context.h"
+#include "sql/parser/statement_class.h"
 #include "sql/session_command.h"
 #include "sql/types/format_settings.h"
 
@@ -51,6 +52,7 @@ struct ParsedSettings {
   SessionFormat format;
   Duration statement_timeout;
   std::optional<Duration> min_logged_duration;
+  sql::StatementClassSet audited_classes;
   Duration lock_timeout;
   Duration idle_in_transaction_timeout;
   sql::IsolationLevel default_isolation_level;

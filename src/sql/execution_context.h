@@ -41,6 +41,7 @@ enum class ConcurrencyMode : std::uint8_t {
 enum class SessionSignal : std::uint8_t { kCancel, kTerminate };
 
 struct SessionActivity;
+struct StatementData;
 
 inline constexpr std::string_view kRoleSetting = "role";
 inline constexpr std::string_view kSessionUserSetting = "session_authorization";
@@ -165,6 +166,9 @@ class SessionServices {
   virtual bool signal_session(SessionId session_id, SessionSignal signal) = 0;
   // Calls `visit`, which may suspend, for every session of the pair.
   virtual void visit_sessions(const std::function<void(const SessionActivity&)>& /*visit*/) {}
+
+  // Precedes a statement of a routine. May suspend.
+  virtual void audit_nested_statement(const StatementData& /*statement*/) {}
 
   // Names the end of the log at once, and returns it.
   virtual Lsn create_restore_point(std::string_view /*name*/) {

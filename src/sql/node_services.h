@@ -7,6 +7,7 @@
 
 #include "common/event_loop.h"
 #include "common/ids.h"
+#include "sql/statement_statistics.h"
 
 namespace holdfast {
 
@@ -35,6 +36,8 @@ struct NodeServices {
   std::shared_ptr<sql::SubscriptionHost> subscription_host;  // Null without a real network.
   // Returns whether the process has been asked to reload its configuration.
   std::function<bool()> request_reload = [] { return false; };
+  std::shared_ptr<sql::StatementStatistics> statement_statistics =
+      std::make_shared<sql::StatementStatistics>();
 };
 
 }  // namespace holdfast

@@ -51,6 +51,7 @@ class Statement {
   [[nodiscard]] std::string_view get_text() const;
   // Returns the byte offset of get_text() in the script that was parsed.
   [[nodiscard]] std::size_t get_script_offset() const;
+  [[nodiscard]] const StatementData& get_data() const { return *data_; }
 
  private:
   friend class SqlProcessor;

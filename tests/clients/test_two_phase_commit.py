@@ -1,7 +1,6 @@
 """The drivers' two-phase commit through takeovers, and the manual's examples for it and for ids."""
 
 import os
-import re
 import subprocess
 import sys
 from pathlib import Path
@@ -9,16 +8,10 @@ from pathlib import Path
 import psycopg
 import psycopg2
 import pytest
-from holdfast_tools.cluster import REPOSITORY_ROOT
+from doc_examples import read_example
 from postgres_tools import query_column, query_value
 
 JAVA_SOURCE_PATH = Path(__file__).with_name("java") / "XaTests.java"
-
-
-def read_example(page_name, language):
-    text = (REPOSITORY_ROOT / "docs" / page_name).read_text()
-    [code] = re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
-    return code
 
 
 def list_sold_seats(uri):

@@ -20,7 +20,8 @@ struct StatementShape {
   bool is_cacheable = false;
   // The tree of the first statement of this shape, so its literals and locations may be another's.
   ast::Statement syntax;
-  std::unique_ptr<MemoryCharge> charge;  // Null if a LargeScript owns the tree.
+  std::unique_ptr<MemoryCharge> charge;           // Null if a LargeScript owns the tree.
+  mutable std::optional<std::uint64_t> query_id;  // See get_query_id().
 };
 
 // The content of a Statement.

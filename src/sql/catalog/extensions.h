@@ -22,6 +22,7 @@ inline constexpr auto kKnownExtensions = std::to_array<KnownExtension>({
     {"btree_gin", "1.3"},
     {"btree_gist", "1.8"},
     {"citext", "1.8"},
+    {"pg_stat_statements", "1.10", "pg_stat_statements_reset"},
     {"pg_trgm", "1.6",
      "show_trgm similarity strict_word_similarity word_similarity % <% %> <<% %>> <-> <<-> <->> "
      "<<<-> <->>>"},

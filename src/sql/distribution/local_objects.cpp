@@ -9,14 +9,30 @@
 namespace holdfast::sql {
 namespace {
 
-constexpr auto kLocalFunctionNames = std::to_array<std::string_view>(
-    {"holdfast_check_table", "pg_backend_pid", "pg_blocking_pids", "pg_cancel_backend",
-     "pg_current_wal_lsn", "pg_current_xact_id", "pg_current_xact_id_if_assigned",
-     "pg_database_size", "pg_indexes_size", "pg_relation_size", "pg_reload_conf",
-     "pg_sequence_last_value", "pg_table_size", "pg_terminate_backend", "pg_total_relation_size",
-     "pg_xact_status", "txid_current", "txid_current_if_assigned", "txid_status"});
-constexpr auto kLocalViewNames = std::to_array<std::string_view>(
-    {"pg_lock_waits", "pg_locks", "pg_prepared_xacts", "pg_stat_activity", "pg_stat_archiver"});
+constexpr auto kLocalFunctionNames =
+    std::to_array<std::string_view>({"holdfast_check_table",
+                                     "pg_backend_pid",
+                                     "pg_blocking_pids",
+                                     "pg_cancel_backend",
+                                     "pg_current_wal_lsn",
+                                     "pg_current_xact_id",
+                                     "pg_current_xact_id_if_assigned",
+                                     "pg_database_size",
+                                     "pg_indexes_size",
+                                     "pg_relation_size",
+                                     "pg_reload_conf",
+                                     "pg_sequence_last_value",
+                                     "pg_stat_statements_reset",
+                                     "pg_table_size",
+                                     "pg_terminate_backend",
+                                     "pg_total_relation_size",
+                                     "pg_xact_status",
+                                     "txid_current",
+                                     "txid_current_if_assigned",
+                                     "txid_status"});
+constexpr auto kLocalViewNames =
+    std::to_array<std::string_view>({"pg_lock_waits", "pg_locks", "pg_prepared_xacts",
+                                     "pg_stat_activity", "pg_stat_archiver", "pg_stat_statements"});
 
 }  // namespace
 

@@ -1,4 +1,4 @@
-// Positions in the log, restore points and the reload of the configuration.
+// Positions in the log, restore points, statistics and the reload of the configuration.
 
 #include <absl/strings/numbers.h>
 
@@ -53,6 +53,13 @@ bool reload_configuration(const CallContext& context) {
   return context.execution->session.get_node_services().request_reload();
 }
 
+Value reset_statement_statistics(const CallContext& context) {
+  check_administrator(context, "pg_stat_statements_reset");
+  context.execution->session.get_node_services().statement_statistics->clear_entries(
+      [&] { context.execution->access.get_scheduler().yield_if_due(); });
+  return Value::from_string("");
+}
+
 Value convert_lsn_to_numeric(const Value& lsn) {
   return parse_numeric(std::to_string(to_integer(get_lsn(lsn))));
 }
@@ -89,6 +96,8 @@ void add_administration_functions(FunctionBuilder& builder) {
                        call_adapted<create_restore_time>, kVolatile);
   builder.add_function("pg_create_restore_point", {kText}, kPgLsn,
                        call_adapted<create_restore_point>, kVolatile);
+  builder.add_function("pg_stat_statements_reset", {}, kVoid,
+                       call_adapted<reset_statement_statistics>, kVolatile);
   builder.add_function("pg_reload_conf", {}, kBool, call_adapted<reload_configuration>, kVolatile);
 
   constexpr ScalarFunction kAdd = call_adapted<move_lsn<add_numerics>>;
