@@ -61,3 +61,4 @@ In that last run, one search took 20 s. A search takes locks only after it has m
 | Notifications | All go to the first pair | A listener on every pair: no common order |
 
 In the simulator, a journey makes the same four requests with 16, 100 and 1,000 pairs, and none to another pair.
+Restores of three pairs to 100 random times within a rebalance and a drain, beside transfers between keys, each had every row once and no half transfer.

@@ -25,6 +25,7 @@ class JourneySimulation {
                             options.scenario == Scenario::kMoveTakeovers) {
     if (options.scenario == Scenario::kMoveTakeovers || options.scenario == Scenario::kMoveFaults)
       map_workload_.emplace(world_, workload_);
+    if (map_workload_) world_.clock_offset = 1h;
     world_.session_grace_period = 2s;
     world_.on_log_line = [this](const std::string& host, std::string_view line) {
       log_digest_.add_values(world_.clock.get_time(), host, line);

@@ -603,6 +603,16 @@ MUTATIONS = {
             "false",
         )
     ],
+    "a move waits for the transactions of its shards": [
+        ("sql/distribution/shard_move.cpp", "lock_shard_range(move.shards, context.access);", "")
+    ],
+    "a participant returns the rows of a shard that has left": [
+        (
+            "sql/distribution/row_forwarding.cpp",
+            "owner == distribution.get_own_pair()) {",
+            "true) {",
+        )
+    ],
     "a snapshot of all pairs waits for decided branches": [
         (
             "request/global_snapshot.cpp",

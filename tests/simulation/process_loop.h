@@ -19,9 +19,10 @@ class ProcessLoop final : public EventLoop {
   void set_paused(bool is_paused);
   // Pauses the process and stops its clock, as the suspension of a virtual machine does.
   void suspend_clock();
+  void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
 
   TimePoint get_time() override;
-  WallTime get_wall_time() override { return clock_.get_wall_time(); }
+  WallTime get_wall_time() override { return clock_.get_wall_time() + wall_clock_offset_; }
   bool has_used_budget(TimePoint, Duration) override { return random_.generate_bool(0.25); }
   TimerId start_timer(TimePoint deadline, std::function<void()> callback) override;
   void cancel_timer(TimerId timer_id) override;
@@ -31,6 +32,7 @@ class ProcessLoop final : public EventLoop {
   void run_callback();
 
   EventLoop& clock_;
+  Duration wall_clock_offset_{};
   SeededRandom random_;
   double rate_;
   Duration offset_;

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 namespace holdfast::testing {
 namespace {
@@ -72,6 +73,9 @@ SimulatedProcess::SimulatedProcess(SimulatedWorld& world, const std::string& hos
                kMaxDriftPermille / 1000.0),
       scheduler(loop, std::move(on_failure)),
       random(world.generate_seed()),
-      network(world.network.attach_process(host, loop)) {}
+      network(world.network.attach_process(host, loop)) {
+  loop.set_wall_clock_offset((std::accumulate(host.begin(), host.end(), 0) % 3 - 1) *
+                             world.clock_offset);
+}
 
 }  // namespace holdfast::testing

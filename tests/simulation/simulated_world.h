@@ -82,6 +82,7 @@ struct SimulatedWorld {
   std::function<void(const std::string& host, CoverageMark mark)> on_mark;
   std::map<PairId, ClientOptions> client_options_by_pair;
   // By default, sessions outlive every simulated cut, so only a recovery may end one.
+  Duration clock_offset{};  // Each host's wall clock is this much ahead, behind, or right.
   Duration session_grace_period = std::chrono::hours(1);
   std::vector<std::string> violations;
   // The number of epochs that began without the volatile state, and so ended every session.
