@@ -37,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("direction", choices=["out", "in"], help="whether each system publishes or subscribes")
     add("--rate", type=int, default=PEAK_STATEMENTS_PER_SECOND, help="statements/s; 0 saturates")
+    add("--sessions", type=int, default=128, help="of the bookings")
     add("--services", type=int, default=100, help="each has 8,000 rows")
     add("--seconds", type=int, default=10, help="duration of one run")
     add("--rounds", type=int, default=3, help="alternating runs")
@@ -49,7 +50,8 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def run_bookings(server: Server, arguments: argparse.Namespace, label: str) -> None:
-    command = [str(HOLDFAST_PROGRAM), "bench", f"--uri={server.uri}", "--sessions=128"]
+    command = [str(HOLDFAST_PROGRAM), "bench", f"--uri={server.uri}"]
+    command += [f"--sessions={arguments.sessions}"]
     command += [f"--duration={arguments.seconds}s", "--isolation=read-committed"]
     command += [f"--seed={time.time_ns() % 1_000_000}"]
     command += [f"--rate={arguments.rate}"] if arguments.rate else []
@@ -115,12 +117,18 @@ def measure_publisher(server: Server, arguments: argparse.Namespace) -> None:
     with measure_lag(server):
         run_bookings(server, arguments, "with a subscriber")
     end_position = server.fetch_value("SELECT pg_current_wal_lsn()")
+    # Without a later commit, pg_recvlogical would wait for a keepalive.
+    server.run_statements("INSERT INTO probes VALUES ('end')")
     start_time = time.perf_counter()
     command = [*make_receiver_command(server, "late"), f"--endpos={end_position}"]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-    print(f"  a late subscriber reads that run in {time.perf_counter() - start_time:.2f} s")
+    duration_s = time.perf_counter() - start_time
     slots = "pg_replication_slots WHERE slot_type = 'logical'"
     wait_until(lambda: bool(server.fetch_value(f"SELECT NOT bool_or(active) FROM {slots}")))
+    transaction_count = server.fetch_value(
+        "SELECT total_txns FROM pg_stat_replication_slots WHERE slot_name = 'late'"
+    )
+    print(f"  a late subscriber reads {transaction_count} transactions in {duration_s:.2f} s")
     server.run_statements(
         f"SELECT pg_drop_replication_slot(slot_name) FROM {slots}", "DROP PUBLICATION feed"
     )

@@ -68,7 +68,8 @@ class SubscriptionEditor {
  private:
   // `function` runs on another thread, and must own all that it uses.
   template <typename Function>
-  auto call_publisher(Function function) const -> std::invoke_result_t<Function, Publisher&> {
+  auto call_publisher(const Function& function) const
+      -> std::invoke_result_t<Function, Publisher&> {
     return compute_in_background(
         access_.get_scheduler(),
         [host = host_, subscription = subscription_,

@@ -30,6 +30,7 @@ void generate_pg_subscription(VirtualScan& scan) {
                     "permission denied for table pg_subscription");
   for (const SubscriptionDefinition& subscription : list_subscriptions(scan)) {
     std::vector<Value> publications;
+    publications.reserve(subscription.publications.size());
     for (const std::string& name : subscription.publications)
       publications.push_back(Value::from_string(name));
     const auto connection =
