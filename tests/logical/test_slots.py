@@ -189,6 +189,7 @@ def test_slot_retains_wal_up_to_the_limit(cluster):
     shutil.rmtree(new_node.data_directory)
     cluster.start_processes()
     promote_node(cluster, new_node)
+    assert new_node.fetch_status()["engine"]["slot_wal_size"] > 64 * MEBIBYTE
     with ChangeStream(cluster.uri) as stream:
         assert read_ids(stream) == [1]
 
@@ -197,6 +198,7 @@ def test_slot_retains_wal_up_to_the_limit(cluster):
         return query_slot(connection, "wal_status = 'lost' AND NOT active")
 
     wait_until(is_slot_lost, timeout_s=120)
+    assert cluster.find_node("primary").fetch_status()["engine"]["lost_slot_count"] == 1
     assert get_sqlstate(ChangeStream, cluster.uri) == "55000"
 
     def is_wal_released():
