@@ -28,6 +28,25 @@ confirms the first would skip the second. Debezium also resumes by the position 
 
 **A restore, a forced promotion and a change of site mark every slot as lost.** The subscriber may have commits that the pair lacks, and only a new copy repairs that.
 
+## Measurements
+
+`bench/change-feed out` ran with 128 sessions for 5 to 8 s, on 32 cores with a load average of 30 to 110. Neither system reached the offered 60,000 statements/s, so the lag at the peak is unmeasured.
+So is the cost of publishing: the rate with a subscriber was 0.6 to 1.5 times that of the run before it.
+
+| Five runs each | Holdfast | PostgreSQL 18 |
+|---|---|---|
+| Statements/s with a subscriber | 14,300 to 29,700 | 3,200 to 43,600 |
+| Lag, p50, ms | 17 to 31 | 5 to 51 |
+| Lag, p99, ms | 36 to 99 | 44 to 416 |
+| Transactions/s of a late subscriber, last three runs (two estimated from the statements) | 28,000 to 49,000 | 3,300 to 4,500 |
+
+PostgreSQL's first catch-up times were discarded, because `pg_recvlogical` may have waited for a keepalive at the end.
+
+**Under overload, the stream falls behind.** With 1,000 sessions, the p99 of the lag was 1 to 6 s in runs of 7 s. A call then waited about 100 ms in the write thread's queue, and again after each
+read of the WAL, so a step of 128 KiB took about 300 ms, of which 4 ms were work. Two guesses were wrong: treating the sender's requests as those of an open transaction gave 6 to 7 s, and also
+reading 1 MiB in a step gave 8 s. Untried are reading as a [maintenance task](task-classes.md), and keeping the WAL's tail in memory. Most of these runs also had a change of the primary, and none
+without a subscriber did. The two whose logs were read were handovers for a slow disk. Whether the sender's direct reads cause them is unknown.
+
 ## Bugs that tests found
 
 - The comparison with PostgreSQL's messages showed an old key that was sent when the primary key changed, although another index was the replica identity.

@@ -22,6 +22,15 @@ catch-up, which keeps the other tables current, but has more states to resume af
 **Only an administrator subscribes, and the schema's owner applies.** A connection string makes the node connect anywhere and read its own files. The owner's defaults and triggers must not run
 with an administrator's privileges.
 
+## Measurements
+
+`bench/change-feed in` ran once, on 32 cores with a load average of about 65. The equal catch-up times suggest that the publisher was the limit.
+
+| Subscriber | Holdfast | PostgreSQL 18 |
+|---|---|---|
+| Copy of 800,000 rows, s | 1.61 | 1.97 |
+| Catch-up after 3,856, 3,219 and 6,337 commits, s | 1.48, 0.86, 2.01 | 1.49, 0.93, 2.00 |
+
 ## Bugs that tests found
 
 - `DROP SUBSCRIPTION` on a restored pair dropped the slot of the original pair. A restore now also sets `slot_name = NONE`.
