@@ -49,6 +49,9 @@ One million rows with an index on an MD5 text, on 8 shared cores at a load avera
 The same commit prefetches 16 leaves ahead within a list, and inserts undo records into a large index in batches of 32. These were not timed apart. The write
 thread's CPU time for the DELETE was 2.6 s, and the worker's 0.7 s.
 
+One round of `bench/compare --scale 0.2` at a load average of 75 to 95 gave these ratios to PostgreSQL: ADD FOREIGN KEY 0.97, COPY 0.92, cascading DELETE 1.7,
+DELETE 0.10, a booking as one PL/pgSQL call 0.96, and an exclusion constraint with an audit trigger 1.7 (before exclusion constraints used lists).
+
 DELETE stays far behind PostgreSQL, which marks the heap row and leaves the indexes to VACUUM. Here three nodes each write two tombstones, two undo records and a
 lock. The next steps would be to record a part while the previous one is applied, which saves at most the worker's fifth, and to let an erased row's tombstone
 be its lock, which every request for a row lock would then have to look for.

@@ -566,7 +566,7 @@ MUTATIONS = {
         ("txn/write_list.cpp", "return end_id > kFirstWriteId &&", "return false &&")
     ],
     "lists: a trigger's snapshot follows the statement's locks": [
-        ("txn/write_list.h", "|= has_key_locks() || has_writes();", "= false;")
+        ("txn/snapshot_reader.cpp", "list->start_snapshot();", "(void)list;")
     ],
     "lists: write ids come with the response": [
         (

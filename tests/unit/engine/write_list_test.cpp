@@ -283,6 +283,30 @@ TEST_F(LongListTest, ReusesTheListOfAPartThatADuplicateRefused) {
   EXPECT_EQ(first_session.run_query("SELECT count(*) FROM legs"), "T:count|D:2000|C:SELECT 1|Z:T");
 }
 
+TEST_F(LongListTest, RunsOnceAcrossATakeoverBetweenParts) {
+  const std::uint64_t applied_count = get_statistics().applied_count;
+  pair.delay_worker_output(delayed_worker_index, 1ms);
+  first_session.send_query("UPDATE legs SET fare = fare + 1");
+  for (int count = 0; count < 100'000 && get_statistics().applied_count < applied_count + 2;
+       ++count)
+    pair.loop.run_for(1us);
+  ASSERT_EQ(get_statistics().applied_count, applied_count + 2);
+  pair.take_over();
+  EXPECT_EQ(first_session.wait_for_result(), "C:UPDATE 2000|Z:T");
+  EXPECT_EQ(first_session.run_query("SELECT sum(fare), (SELECT count(*) FROM audit) FROM legs"),
+            "T:sum,count|D:2000,2001|C:SELECT 1|Z:T");
+}
+
+TEST_F(LongListTest, EndsAnEndlessTriggerAtItsTimeout) {
+  run_commands(first_session, R"(
+      CREATE OR REPLACE FUNCTION audit_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        WHILE NEW.id = 1990 LOOP INSERT INTO audit DEFAULT VALUES; END LOOP; RETURN NEW; END $$;
+      COMMIT; SET statement_timeout = 5)");
+  EXPECT_EQ(first_session.run_query("UPDATE legs SET fare = 1"), "E:57014|Z:I");
+  EXPECT_EQ(second_session.run_query("SELECT sum(fare), (SELECT count(*) FROM audit) FROM legs"),
+            "T:sum,count|D:0,1|C:SELECT 1|Z:I");
+}
+
 TEST_F(LongListTest, LeavesNoGapInASequenceIfAbandoned) {
   run_commands(first_session,
                "UPDATE legs SET fare = CASE WHEN id < 1990 THEN 1 ELSE length(set_config('a.b', "
