@@ -19,7 +19,7 @@ def record_streams(uri):
         for index in range(len(STREAM_OPTIONS)):
             connection.execute(f"SELECT pg_create_logical_replication_slot('s{index}', 'pgoutput')")
         record = run_lines(connection, "published_changes.sql")
-        assert len(record) == 3, record
+        assert len(record) == 4, record
     for index, options in enumerate(STREAM_OPTIONS):
         with ChangeStream(uri, f"s{index}", **options) as stream:
             while (changes := stream.read_transaction())[0][1][0] != ("public", "finish"):

@@ -2,6 +2,7 @@
 
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/partitions.h"
+#include "sql/temporary_schema.h"
 
 namespace holdfast::sql {
 
@@ -12,7 +13,7 @@ Publications read_publications(CatalogReader& catalog) {
 
 bool is_publishable(const TableDefinition& table) {
   return table.kind == RelationKind::kTable && !table.is_being_populated &&
-         !table.is_materialized_view();
+         !table.is_materialized_view() && !is_temporary_schema(table.schema);
 }
 
 const PublicationMember* find_publication_member(const TableDefinition& table,

@@ -12,6 +12,7 @@
 #include "sql/distribution/distribution_context.h"
 #include "sql/parser/name_text.h"
 #include "sql/resolved/dependencies.h"
+#include "sql/temporary_schema.h"
 #include "sql/types/value_errors.h"
 #include "txn/table_lock_key.h"
 
@@ -149,6 +150,9 @@ class PublicationEditor {
 
   void change_schema(const std::string& name) {
     const std::string schema_name = editor_.qualify_new_name({name, ""}).schema;
+    if (is_temporary_schema(schema_name))
+      throw_sql_error(sqlstate::kInvalidParameterValue,
+                      "cannot add a temporary schema to a publication");
     const ObjectId id = editor_.open_reader().find_schema(schema_name).value().id;
     if (statement_.action == kRemove && publication_.member_ids_by_schema_id.erase(id) == 0) {
       throw_formatted_error(sqlstate::kUndefinedObject,
@@ -169,9 +173,10 @@ class PublicationEditor {
     CatalogReader& catalog = editor_.open_reader();
     const TablePtr root = catalog.find_table(relation.id);
     if (!root || !is_publishable(*root)) {
-      throw_formatted_error(sqlstate::kInvalidParameterValue,
-                            "cannot add relation \"{}\" to publication, because it is not a table",
-                            relation.name);
+      throw_formatted_error(
+          sqlstate::kInvalidParameterValue,
+          "cannot add relation \"{}\" to publication, because it is not a permanent table",
+          relation.name);
     }
     const bool has_descendants = !entry.name.is_only && !root->is_partitioned();
     for (const TablePtr& table :
