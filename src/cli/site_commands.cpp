@@ -159,15 +159,13 @@ void promote_pair(SitePair& pair, Position required_position, Epoch other_site_e
   });
 }
 
-void check_replica_is_ready(const SitePair& replica) {
+// A node is briefly not current whenever it changes its source.
+void wait_for_replica(SitePair& replica) {
   const auto is_ready = [](const ReplicaStatus& status) {
     return status.has_quorum && status.is_replica_current && status.replica_lag < kMaxSwitchoverLag;
   };
-  if (std::ranges::count_if(replica.get_statuses(), is_ready) < 2) {
-    throw std::runtime_error(
-        fmt::format("fewer than two nodes of pair {} have caught up; see `holdfast status`",
-                    replica.get_record().name));
-  }
+  replica.wait_until("two nodes of this site have caught up", kMaxSwitchoverLag,
+                     [&] { return std::ranges::count_if(replica.get_statuses(), is_ready) >= 2; });
 }
 
 void switch_sites(Sites& sites) {
@@ -190,7 +188,7 @@ void switch_sites(Sites& sites) {
   if (other.get_record().has_site_role(SiteRole::kSource)) {
     if (other.find_primary() == nullptr)
       throw std::runtime_error("the other site has no primary; see `holdfast site promote`");
-    check_replica_is_ready(local);
+    wait_for_replica(local);
     other.change_record(SiteRoleChange{SiteRole::kDraining, source_epoch});
   }
   other.wait_until("the other site has stopped serving", kStepTimeout,

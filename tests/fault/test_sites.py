@@ -160,7 +160,7 @@ def test_pair_create_attaches_one_replica(create_cluster):
     for _ in range(2):
         run_command(cluster, "pair", "create", "copy", "--spares=0", option)
     assert "pair copy, replica" in run_command(cluster, "site", "status", "--pair=pair1")
-    run_command(cluster, "status")
+    run_command(cluster, "status", "--wait=30s")
     create_second = ["pair", "create", "second", "--spares=0", option]
     run_command(cluster, *create_second, expected_error="has another site already")
     run_command(cluster, "site", "detach", "--pair=copy", expected_error="is not the source")

@@ -22,6 +22,7 @@
 #include "protocol/session_envelopes.h"
 #include "replication/peer_messages.h"
 #include "replication/residency_records.h"
+#include "replication/site_messages.h"
 #include "storage/page.h"
 #include "storage/page_store.h"
 #include "stream/frame.h"
@@ -282,7 +283,8 @@ Strings make_frame_seeds() {
 
 void run_peer_messages(std::string_view input) {
   check_encoding_round_trips<PeerRequest, SourceMessage, Acknowledgement, PeerStatus, VoterRequest,
-                             VoterReply, Heartbeat, NoticeOrMessage<StatusMessage>>(input);
+                             VoterReply, Heartbeat, NoticeOrMessage<StatusMessage>, SiteOffer,
+                             SiteAcknowledgement, SiteBatch>(input);
   run_allowing<std::runtime_error>([&] {
     const Configuration configuration = parse_configuration(input);
     check_property(parse_configuration(format_configuration(configuration)) == configuration,
@@ -292,11 +294,17 @@ void run_peer_messages(std::string_view input) {
 
 Strings make_peer_message_seeds() {
   const Member member{"node", Incarnation{7}};
-  const Configuration configuration{
-      .voters = {{"node1", "host:1"}}, .epoch = Epoch{2}, .primary = member, .standby = member};
+  const Configuration configuration{.voters = {{"node1", "host:1"}},
+                                    .site = SiteSettings{.addresses = {"host:2"}},
+                                    .epoch = Epoch{2},
+                                    .primary = member,
+                                    .standby = member};
   return {encode_value(PeerRequest{PairId{1}, StreamRequest{member}}),
           encode_value(SourceMessage{FrameBatch{.frames = {"first", "second"}}}),
           encode_value(Acknowledgement{}),
+          encode_value(SiteOffer{member, configuration}),
+          encode_value(SiteAcknowledgement{}),
+          encode_value(SiteBatch{.frames = {"first"}}),
           encode_value(NoticeOrMessage<StatusMessage>{StatusMessage{}}),
           encode_value(NoticeOrMessage<StatusMessage>{CrashNotice{}}),
           encode_value(PeerStatus{member, configuration}),
