@@ -85,7 +85,7 @@ class ShardAdministrator {
     if (map.pairs.size() != pair_ids.size() || map.pairs.back().added_id != pair_id)
       throw std::runtime_error("the pairs of the database have changed; repeat the command");
     join_pair(pair_ids, key, "COMMIT");
-    publish_pairs(pair_ids);  // A gateway must know the pair before any work names it.
+    publish_pairs(pair_ids);  // Work for the pair waits until its gateway knows it.
     run_query(fmt::format("SELECT holdfast_activate_pair({})", pair_ids.size()));
     publish_pairs(pair_ids);
     fmt::print("added {} as pair {}, without shards\n", options_.pair_name, pair_ids.size());

@@ -1,5 +1,7 @@
 #include "distributed/branch_session.h"
 
+#include <fmt/core.h>
+
 #include <utility>
 
 namespace holdfast {
@@ -7,6 +9,19 @@ namespace {
 
 // A sponsor may end, or its pair may have no primary, while it is being checked.
 constexpr std::uint8_t kMaxSponsorCount = 8;
+constexpr Duration kUnknownPairTimeout = std::chrono::seconds(30);
+
+std::string make_unknown_pair_error(PairIndex pair) {
+  std::string payload;
+  postgres::append_error(
+      payload,
+      {.sqlstate = sqlstate::kSessionLost,
+       .message =
+           fmt::format("the gateway does not know pair {} of the database", to_integer(pair) + 1),
+       .hint = "Check that the gateway can read the fleet directory."},
+      postgres::Severity::kFatal);
+  return payload;
+}
 
 bool starts_with_error(std::string_view payload, SqlState state) {
   const postgres::BackendMessage message = postgres::take_backend_message(payload);
@@ -16,17 +31,23 @@ bool starts_with_error(std::string_view payload, SqlState state) {
 
 }  // namespace
 
+void BranchSession::set_client(PairClient& client) {
+  session_.emplace(client, static_cast<SessionObserver&>(*this));
+  end_timer_.reset();
+  if (!queue_.empty()) send_first_request();
+}
+
 void BranchSession::resume_session(const SessionHandle& handle,
                                    const postgres::BackendKeyData& key) {
-  session_.resume_session(handle);
-  session_.set_key(key);
+  session_->resume_session(handle);
+  session_->set_key(key);
   login_.open_sessions.push_back(*this);
 }
 
 void BranchSession::send_request(const ProfilePointer& profile, std::string_view context,
                                  std::string_view messages, ReplyUse use) {
-  if (context.empty() && use == ReplyUse::kReported && session_.is_open() && queue_.empty()) {
-    return session_.send_request(messages);
+  if (context.empty() && use == ReplyUse::kReported && is_open() && queue_.empty()) {
+    return session_->send_request(messages);
   }
   queue_.push_back({profile, std::string(context), std::string(messages), use});
   if (queue_.size() == 1) send_first_request();
@@ -37,7 +58,7 @@ void BranchSession::send_first_request() {
     end_timer_ = std::make_unique<Timer>(loop_, [this] { report_end(end_payload_); });
     return end_timer_->start_soon();
   }
-  if (!session_.is_open()) return open_session();
+  if (!is_open()) return open_session();
   const QueuedRequest& request = queue_.front();
   std::string payload;
   if (!request.context.empty()) {
@@ -48,11 +69,11 @@ void BranchSession::send_first_request() {
     append_routing_input(payload, attach);
   }
   try {
-    session_.send_request(payload += request.messages);
+    session_->send_request(payload += request.messages);
   } catch (const SqlException& exception) {
     return abandon_session(exception.get_error());
   }
-  if (request.is_cancelled) session_.cancel_request();
+  if (request.is_cancelled) session_->cancel_request();
 }
 
 void BranchSession::open_session() {
@@ -60,30 +81,31 @@ void BranchSession::open_session() {
   profile_ = nullptr;
   unlink();
   login_.opening_sessions.push_back(*this);
+  if (!session_) {
+    end_timer_ =
+        std::make_unique<Timer>(loop_, [this] { report_end(make_unknown_pair_error(pair_)); });
+    return end_timer_->start_after(kUnknownPairTimeout);
+  }
   StartupParameters parameters{{kTicketParameter, login_.credentials.ticket}};
   if (BranchLogin::SessionList& sponsors = login_.open_sessions; !sponsors.empty()) {
     sponsors.splice(sponsors.end(), sponsors, sponsors.begin());
     parameters[kSponsorParameter] =
-        format_sponsor({sponsors.back().pair_, sponsors.back().session_.get_handle().token});
+        format_sponsor({sponsors.back().pair_, sponsors.back().session_->get_handle().token});
   }
-  session_.open_with_proof(login_.credentials.user, {}, std::move(parameters));
+  session_->open_with_proof(login_.credentials.user, {}, std::move(parameters));
 }
 
 void BranchSession::abandon_session(const SqlError& error) {
   unlink();
-  session_.close_session();
-  refuse_requests(error);
-  send_first_request();
-}
-
-void BranchSession::refuse_requests(const SqlError& error) {
+  if (session_) session_->close_session();
   postgres::append_error(end_payload_, error, postgres::Severity::kFatal);
+  send_first_request();
 }
 
 void BranchSession::cancel_request() {
   if (!queue_.empty() && queue_.back().use == ReplyUse::kReported)
     queue_.back().is_cancelled = true;
-  if (queue_.empty() || queue_.front().is_cancelled) session_.cancel_request();
+  if (session_ && (queue_.empty() || queue_.front().is_cancelled)) session_->cancel_request();
 }
 
 void BranchSession::handle_open_reply(const OpenReply& reply) {
@@ -102,7 +124,7 @@ void BranchSession::handle_open_reply(const OpenReply& reply) {
 
 void BranchSession::handle_reply(ReplyStatus status, std::string_view payload) {
   if (status == ReplyStatus::kSessionEnded || status == ReplyStatus::kRejected) {
-    session_.close_session();
+    session_->close_session();
     // The request of a lost session has had no lasting effect.
     if (is_replaceable_ && !queue_.empty() && starts_with_error(payload, sqlstate::kSessionLost)) {
       send_first_request();

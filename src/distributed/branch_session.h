@@ -57,10 +57,14 @@ class BranchSession final : public LoginHook, private SessionObserver {
  public:
   enum class ReplyUse : std::uint8_t { kReported, kDropped };
 
-  // `login` must outlive the session.
-  BranchSession(EventLoop& loop, PairClient& client, PairIndex pair, BranchLogin& login)
-      : loop_(loop), session_(client, *this), pair_(pair), login_(login) {}
+  // `login` must outlive the session. Without `client`, its requests wait for set_client().
+  BranchSession(EventLoop& loop, PairClient* client, PairIndex pair, BranchLogin& login)
+      : loop_(loop), pair_(pair), login_(login) {
+    if (client != nullptr) set_client(*client);
+  }
 
+  // Precondition: !has_client().
+  void set_client(PairClient& client);
   // Takes over the session that a password has opened.
   void resume_session(const SessionHandle& handle, const postgres::BackendKeyData& key);
   void set_observer(BranchObserver& observer) { observer_ = &observer; }
@@ -79,12 +83,10 @@ class BranchSession final : public LoginHook, private SessionObserver {
   void cancel_request();
   // Closes the session, which then reports `error` as its end.
   void abandon_session(const SqlError& error);
-  // Makes the session report `error` as its end, at each request. Precondition: it is new.
-  void refuse_requests(const SqlError& error);
   // Leaves the session open on the pair. Only destruction may follow.
   void detach_session() {
     unlink();
-    if (session_.is_open()) session_.detach_session();
+    if (is_open()) session_->detach_session();
   }
   // Makes the reply to the last request reach the observer.
   void report_last_reply() { queue_.back().use = ReplyUse::kReported; }
@@ -97,8 +99,11 @@ class BranchSession final : public LoginHook, private SessionObserver {
   [[nodiscard]] BranchObserver& get_observer() const { return *observer_; }
   [[nodiscard]] BranchLogin& get_login() const { return login_; }
   [[nodiscard]] const ProfilePointer& get_profile() const { return profile_; }
+  [[nodiscard]] bool has_client() const { return session_.has_value(); }
   [[nodiscard]] bool has_ended() const { return !end_payload_.empty(); }
-  [[nodiscard]] bool has_request() const { return session_.has_request() || !queue_.empty(); }
+  [[nodiscard]] bool has_request() const {
+    return (session_ && session_->has_request()) || !queue_.empty();
+  }
   // Returns whether there are requests, and nobody awaits their replies.
   [[nodiscard]] bool has_only_notifications() const {
     return !queue_.empty() && queue_.back().use == ReplyUse::kDropped;
@@ -118,12 +123,13 @@ class BranchSession final : public LoginHook, private SessionObserver {
   void handle_notification_hint() override {
     if (pair_ == kFirstPair) observer_->handle_branch_hint();
   }
+  [[nodiscard]] bool is_open() const { return session_ && session_->is_open(); }
   void send_first_request();
   void open_session();
   void report_end(std::string payload);
 
   EventLoop& loop_;
-  ClientSession session_;
+  std::optional<ClientSession> session_;
   PairIndex pair_;
   bool is_replaceable_ = false;
   std::uint8_t refused_sponsor_count_ = 0;

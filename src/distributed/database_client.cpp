@@ -1,7 +1,5 @@
 #include "distributed/database_client.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -26,6 +24,20 @@ void DatabaseClient::update_pairs(const std::vector<DatabasePair>& pairs) {
     pairs_[index].state = pairs[index].state;
     if (pairs[index].client != nullptr) pairs_[index].client = pairs[index].client;
   }
+  std::vector<BranchSession*> sessions;
+  for (auto& [credentials, pool] : pools_) {
+    for (BranchSession& session : pool.opening_sessions) {
+      if (!session.has_client() && find_client(session.get_pair()) != nullptr)
+        sessions.push_back(&session);
+    }
+  }
+  for (BranchSession* session : sessions) session->set_client(*find_client(session->get_pair()));
+}
+
+void DatabaseClient::remove_pair(PairIndex pair) {
+  if (!is_pair_active(pair)) return;
+  pairs_[to_integer(pair)].state = PairState::kRemoved;
+  leave_removed_pairs();
 }
 
 void DatabaseClient::forget_pair(const PairClient& client) {
@@ -88,15 +100,7 @@ DatabaseClient::IdleSessions& DatabaseClient::get_idle_sessions(PairIndex pair,
 }
 
 std::unique_ptr<BranchSession> DatabaseClient::create_session(PairIndex pair, BranchLogin& login) {
-  if (PairClient* client = find_client(pair))
-    return std::make_unique<BranchSession>(loop_, *client, pair, login);
-  auto session = std::make_unique<BranchSession>(loop_, *find_client(kFirstPair), pair, login);
-  session->refuse_requests(
-      {.sqlstate = sqlstate::kSessionLost,
-       .message =
-           fmt::format("the gateway does not know pair {} of the database", to_integer(pair) + 1),
-       .hint = "Check that the gateway can read the fleet directory."});
-  return session;
+  return std::make_unique<BranchSession>(loop_, find_client(pair), pair, login);
 }
 
 std::unique_ptr<BranchSession> DatabaseClient::acquire_session(PairIndex pair, BranchLogin& login,

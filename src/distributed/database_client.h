@@ -31,6 +31,8 @@ class DatabaseClient final : private BranchObserver {
 
   // A pair keeps its earlier client if it now has none, since sessions may remain there.
   void update_pairs(const std::vector<DatabasePair>& pairs);
+  // Moves the idle connections from a pair that has left the database.
+  void remove_pair(PairIndex pair);
   // Precedes the destruction of `client`. Precondition: no RoutedSession uses it.
   void forget_pair(const PairClient& client);
 

@@ -67,10 +67,10 @@ struct ProgressImage {
 BranchImage BranchSession::make_image(const ProfilePointer& connection_profile) const {
   BranchImage image{.pair = pair_,
                     .is_replaceable = is_replaceable_,
-                    .key = session_.get_key(),
+                    .key = session_->get_key(),
                     .end_payload = end_payload_};
-  if (session_.is_open()) image.handle = session_.get_handle();
-  if (session_.has_request()) image.unanswered_payload = session_.get_payload();
+  if (is_open()) image.handle = session_->get_handle();
+  if (is_open() && session_->has_request()) image.unanswered_payload = session_->get_payload();
   for (const QueuedRequest& request : queue_) {
     const bool has_other_profile = request.profile && request.profile != connection_profile;
     image.queue.push_back({has_other_profile ? std::optional(*request.profile) : std::nullopt,
@@ -83,7 +83,6 @@ BranchImage BranchSession::make_image(const ProfilePointer& connection_profile) 
 void BranchSession::restore_image(const BranchImage& image,
                                   const ProfilePointer& connection_profile) {
   is_replaceable_ = image.is_replaceable;
-  if (has_ended()) return send_first_request();
   end_payload_ = image.end_payload;
   for (const QueuedRequestImage& request : image.queue) {
     queue_.push_back({request.other_profile
@@ -96,9 +95,13 @@ void BranchSession::restore_image(const BranchImage& image,
     if (!queue_.empty()) send_first_request();
     return;
   }
+  if (!session_) {
+    return abandon_session({sqlstate::kTransactionResolutionUnknown,
+                            "the session's pair is no longer part of the database"});
+  }
   resume_session(*image.handle, image.key);
-  image.unanswered_payload ? session_.send_request(*image.unanswered_payload)
-                           : session_.claim_session();
+  image.unanswered_payload ? session_->send_request(*image.unanswered_payload)
+                           : session_->claim_session();
 }
 
 std::string RoutedSession::make_login_image() const {

@@ -30,7 +30,7 @@ class PeerSessions::Peer final : private BranchObserver {
       login_key_ =
           derive_login_key(owner_.membership_, owner_.options_.initial_role_verifier.get_current());
       login_.credentials = {owner_.options_.initial_role_name, make_signer().make_ticket()};
-      session_.emplace(owner_.scheduler_.get_loop(), *client_, pair_, login_);
+      session_.emplace(owner_.scheduler_.get_loop(), client_.get(), pair_, login_);
       session_->set_observer(*this);
     }
     std::string payload;

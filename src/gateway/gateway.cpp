@@ -66,6 +66,7 @@ class GatewayThread {
 
   void apply_change(const DirectoryChange& change) {
     loop_.post_callback([this, change] {
+      worker_.leave_drained_pairs(change.databases);
       for (const std::string& name : change.released_names) worker_.remove_pair(name);
       worker_.update_pairs(change.pairs);
       worker_.add_databases(change.databases);

@@ -84,6 +84,17 @@ void GatewayWorker::add_databases(const DatabaseRoutes& databases) {
   }
 }
 
+void GatewayWorker::leave_drained_pairs(const DatabaseRoutes& databases) {
+  for (const auto& [name, route] : databases) {
+    const auto entry = targets_.databases.find(name);
+    for (std::size_t index = 0; entry != targets_.databases.end() && index < route.size();
+         ++index) {
+      if (route[index].state == PairState::kRemoved)
+        entry->second.remove_pair(static_cast<PairIndex>(index));
+    }
+  }
+}
+
 void GatewayWorker::serve_socket(std::unique_ptr<TcpSocket> socket) {
   ++accepted_count_;
   connections_.add_connection<StartupConnection>(std::move(socket), targets_, random_,

@@ -24,6 +24,8 @@ class GatewayWorker {
   void update_pairs(const PairRoutes& pairs);
   // Adds those whose pairs are all known. A database ends with any of its pairs.
   void add_databases(const DatabaseRoutes& databases);
+  // Precedes remove_pair(), because one change may both drain a pair and delete it.
+  void leave_drained_pairs(const DatabaseRoutes& databases);
   // Ends the pair's connections, and forgets it, because its name may pass to another pair.
   void remove_pair(const std::string& name);
   void serve_socket(std::unique_ptr<TcpSocket> socket);

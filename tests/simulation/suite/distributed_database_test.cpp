@@ -175,5 +175,21 @@ TEST_F(DistributedDatabaseTest, QueryOfAllPairsMissesNoRowThatMovesToANewPair) {
   run_with_pairs(3, run_test, /*added_count=*/1);
 }
 
+TEST_F(DistributedDatabaseTest, RequestWaitsUntilTheGatewayKnowsItsPair) {
+  run_with_pairs(2, [&] {
+    std::vector<DatabasePair> pairs{{&gateway_->clients.front()}};
+    gateway_->database.emplace(gateway_->loop, pairs);
+    const Task update = gateway_->scheduler.start_task([&] {
+      gateway_->scheduler.sleep_for(2s);
+      pairs.push_back({&gateway_->clients.back()});
+      gateway_->database->update_pairs(pairs);
+    });
+    DatabaseConnection connection(world_, *gateway_, "creator");
+    const QueryResult result = connection.run_query("CREATE TABLE stations ()");
+    EXPECT_EQ(result.sqlstate, "");
+    EXPECT_GT(result.latency, 1s);
+  });
+}
+
 }  // namespace
 }  // namespace holdfast::testing
