@@ -33,6 +33,15 @@ In the simulator (`RelayTest`), as the limits that every seed meets:
 | The same for a client after the 512th | Not served | 500 |
 | Two clients each lose another member, without a spare | Not served | 300 |
 
+## With real processes
+
+`bench/link-faults` puts 512 gateway threads with TLS beside the measured gateway. In its first run, at a load average over 100, their handshakes kept timing out, and so did those
+between the nodes, which shared their queue. The gateway had no route for over 10 s, and lost a session. A node's handshakes now go first. The run after that change passed,
+but so did one before it, so the change is not shown to be the cure.
+
+It also showed that a promptly restarted gateway kept its predecessor's locks for 10.25 s: the dying serving process still had the lock on the file of client ids. The successor
+now waits for that lock if the supervisor is gone, which gave 1.03 s.
+
 ## What it costs
 
 A relayed client has no worker connections, and its messages pass the write threads of two nodes. A client of the session protocol that opens no tunnels is no longer followed by the primary.
