@@ -52,13 +52,17 @@ Strings make_pgoutput_seeds() {
   const std::string id = "\0\0\0\1"s;
   const std::string tuple = "\0\2t"s + id + "7b" + id + "1";
   const std::string old_tuple = "\0\2t"s + id + "8n";
+  const Strings payloads = {
+      "B" + position + position + id,
+      "R" + id + "public\0seats\0f\0\2\1id\0"s + position + "\1plan\0"s + position,
+      "I" + id + "N" + tuple,
+      "U" + id + "O" + old_tuple + "N" + tuple,
+      "U" + id + "O" + tuple + "N\0\2t"s + id + "7u",
+      "D" + id + "K" + old_tuple,
+      "T" + id + "\3" + id,
+      "C\0"s + position + position + position};
   Strings parts;
-  for (const std::string& payload :
-       {"B" + position + position + id,
-        "R" + id + "public\0seats\0f\0\2\1id\0"s + position + "\1plan\0"s + position,
-        "I" + id + "N" + tuple, "U" + id + "O" + old_tuple + "N" + tuple,
-        "U" + id + "O" + tuple + "N\0\2t"s + id + "7u", "D" + id + "K" + old_tuple,
-        "T" + id + "\3" + id, "C\0"s + position + position + position})
+  for (const std::string& payload : payloads)
     logical::append_log_data(parts.emplace_back(), {.payload = payload});
   logical::append_keepalive(parts.emplace_back(), {LogPosition{512}});
   return {join_parts(parts)};
