@@ -12,7 +12,6 @@ STATEMENTS = [
 ]
 
 
-@pytest.mark.xfail(strict=False, reason="CREATE TABLE AS checks no privilege of its query")
 def test_query_of_a_new_table_needs_its_privileges(create_cluster):
     cluster = create_cluster(spares=0, buffer_pool="16MB")
     admin = cluster.open_connection()
@@ -22,3 +21,6 @@ def test_query_of_a_new_table_needs_its_privileges(create_cluster):
         with pytest.raises(InsufficientPrivilege):
             app.execute(statement)
     assert query_column(admin, "TABLE fares") == [42]
+    admin.execute("GRANT SELECT ON fares TO app")
+    app.execute(STATEMENTS[0])
+    assert query_column(app, "TABLE copied") == [42]

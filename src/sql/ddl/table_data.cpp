@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/binder/definition_binder.h"
+#include "sql/catalog/authorizer.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/ddl/index_rebuild.h"
 #include "sql/ddl/row_type_uses.h"
@@ -442,6 +443,7 @@ std::uint64_t insert_query_rows(CatalogEditor& editor, const TableDefinition& ta
     SampleCache samples(kSampleCacheSize);
     StatementStatistics statistics(context.execution, samples, {});
     plan = plan_statement(insert, {.statistics = &statistics}, context);
+    check_all_privileges(editor.get_context(), plan->required_privileges);
     if (!is_rebuilt) {
       outdated_ids = find_outdated_tables(list_written_tables(*plan), context.catalog);
       // The rebuild needs a stronger lock first.
