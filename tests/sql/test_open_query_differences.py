@@ -1,7 +1,6 @@
 """Queries of docs/known-issues.md, with the results of PostgreSQL 18."""
 
 import pytest
-from postgres_tools import query_column
 
 RESULTS_BY_QUERY = {
     "SELECT g AS a, g AS b FROM generate_series(1, 1) g GROUP BY b, ROLLUP (a) ORDER BY a": [
@@ -17,4 +16,4 @@ RESULTS_BY_QUERY = {
 @pytest.mark.parametrize("query", RESULTS_BY_QUERY, ids=["rollup", "frame"])
 def test_query_has_the_result_of_postgresql(create_cluster, query):
     connection = create_cluster(spares=0, buffer_pool="16MB").open_connection()
-    assert query_column(connection, query) == RESULTS_BY_QUERY[query]
+    assert [row[0] for row in connection.execute(query)] == RESULTS_BY_QUERY[query]
