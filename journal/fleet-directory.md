@@ -76,3 +76,5 @@ With 1,000 pairs, the one value could not even be swapped: the request held it t
 | A larger change, or the released value | The head carries the remainder, and any writer completes it | A migration lock: its holder may die |
 | Is a copy current? | A digest of the entries in the head | Revisions: an emptied etcd reuses them, which delayed a registration for up to a minute |
 | The watch | Only wakes the gateway, which then reads the changed keys | Applying its events: a second path that must survive compaction and restores |
+
+At first only the watch, with a timeout of 2 s, woke a gateway. In one loaded test, both gateways then learned of a pair 1.7 s late, for an unknown reason. So they poll the head too.

@@ -135,10 +135,21 @@ std::map<std::string, StoredValue> EtcdClient::read_range(const std::string& fir
   return values;
 }
 
-void EtcdClient::watch_key(const std::string& key) {
-  const json request{{"key", absl::Base64Escape(key)}, {"start_revision", last_revision_ + 1}};
-  exchange_messages(make_etcd_request(options_.endpoints[endpoint_index_], kEtcdWatchPath,
-                                      {{"create_request", request}}, {}));
+void EtcdClient::watch_key(const std::string& key, Duration timeout) {
+  std::unique_lock lock(mutex_);
+  if (!std::exchange(is_watching_, true)) {
+    const json request{{"key", absl::Base64Escape(key)}, {"start_revision", last_revision_ + 1}};
+    http_client_.send_request(make_etcd_request(options_.endpoints[endpoint_index_], kEtcdWatchPath,
+                                                {{"create_request", request}}, {}),
+                              [this](const HttpResult& result) {
+                                const std::scoped_lock result_lock(mutex_);
+                                is_watching_ = false;
+                                has_watch_event_ = result.error.empty();
+                                state_changed_.notify_one();
+                              });
+  }
+  state_changed_.wait_for(lock, timeout, [this] { return is_cancelled_ || has_watch_event_; });
+  has_watch_event_ = false;
 }
 
 StoredValue EtcdClient::compare_and_swap(const std::string& key, const StoredValue& expected,

@@ -41,8 +41,7 @@ class EtcdUnavailableError : public std::runtime_error {
 
 inline constexpr const char* kEtcdRangePath = "/v3/kv/range";
 inline constexpr const char* kEtcdWatchPath = "/v3/watch";
-// A watch on a member that has stopped responding delays a change for this long.
-inline constexpr Duration kWatchTimeout = std::chrono::seconds(2);
+inline constexpr Duration kWatchTimeout = std::chrono::seconds(10);
 
 // A watch ignores `timeout`, and ends at its first event.
 HttpRequest make_etcd_request(const std::string& endpoint, const std::string& path,
@@ -62,9 +61,9 @@ class EtcdClient {
   std::map<std::string, StoredValue> read_range(const std::string& first_key,
                                                 const std::string& end_key,
                                                 std::int64_t min_revision);
-  // Returns once `key` has been written since the latest read, the watch has failed, or
-  // kWatchTimeout has passed.
-  void watch_key(const std::string& key);
+  // Returns after `timeout`, or once a watch reports that `key` has been written since the latest
+  // read. That watch may continue into the next call, whose `key` must be the same.
+  void watch_key(const std::string& key, Duration timeout);
 
   // Writes `value` if the key has the revision and the value of `expected`: an etcd that has lost
   // data reuses revisions. Returns the key's state afterwards, whether or not the comparison held.
@@ -95,7 +94,9 @@ class EtcdClient {
   std::int64_t last_revision_ = 0;       // Of the whole store, in the latest response.
   std::set<std::string> failing_paths_;  // Writes may fail while reads succeed.
 
-  std::mutex mutex_;  // Guards the next two values.
+  std::mutex mutex_;  // Guards the next four values.
+  bool is_watching_ = false;
+  bool has_watch_event_ = false;
   bool is_cancelled_ = false;
   std::optional<HttpResult> result_;  // Of the request in progress.
   std::condition_variable state_changed_;

@@ -60,7 +60,6 @@ Duration DirectoryWatcher::check_directory() {
   if (!routes_ && options_.cached_directory && options_.shared_state != nullptr &&
       options_.shared_state->start_count > 1)
     announce_routes();
-  const auto start_time = std::chrono::steady_clock::now();
   try {
     if (fetched_directory_ != fleet_.fetch_directory()) {
       fetched_directory_ = fleet_.get_directory();
@@ -69,10 +68,10 @@ Duration DirectoryWatcher::check_directory() {
       if (options_.store_directory && !directory_.pairs.empty())
         options_.store_directory(directory_);
     }
-    fleet_.get_etcd().watch_key(kDirectoryKey);
-    // A burst of changes, or a watch that fails at once, causes only one fetch in each interval.
-    return kDirectoryPollInterval -
-           std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - start_time);
+    // A watch can fall silent, and commands rely on the interval. An unchanged head is 100 bytes.
+    constexpr Duration kMinFetchInterval = std::chrono::milliseconds(50);
+    fleet_.get_etcd().watch_key(kDirectoryKey, kDirectoryPollInterval - kMinFetchInterval);
+    return kMinFetchInterval;
   } catch (const EtcdUnavailableError& error) {
     spdlog::debug("{}", error.what());
   } catch (const std::exception& error) {
