@@ -17,6 +17,7 @@ AdminSession::AdminSession(const AdminOptions& options, const FleetDirectory& di
     : network_(loop_, options.tls_directory), name_(database_name) {
   const DirectoryDatabase& database = directory.databases.at(database_name);
   std::vector<DatabasePair> pairs;
+  pairs.reserve(database.pair_ids.size());
   for (const PairId id : database.pair_ids) {
     pairs.push_back(
         {directory.find_pair(id) != nullptr ? &add_client(options, directory, id) : nullptr,

@@ -36,6 +36,16 @@ using AddressedOperation = sql::DistributionContext::AddressedOperation;
                       .constraint_name = std::string(fields.constraint_name)});
 }
 
+// No snapshot of all pairs pauses such a pair, so it must not coordinate a commit.
+void check_pair_not_removed(TransactionManager& manager, const sql::DatabaseMember& member) {
+  Interrupts interrupts(manager.scheduler);
+  DataAccess access(manager, SessionId{}, interrupts);
+  if (sql::ShardMapReader(member)
+          .read_map(access, ReadMode::kLatest)
+          ->has_state(member.own_pair, PairState::kRemoved))
+    throw_sql_error(sqlstate::kTransactionRollback, "the transaction's pair has left the database");
+}
+
 bool changes_catalog(const AddressedOperation& entry) {
   const auto* statement = std::get_if<sql::RepeatedStatement>(&entry.operation);
   return statement != nullptr ? statement->kind == sql::RepeatedStatement::Kind::kDdl
@@ -200,7 +210,11 @@ void BranchCoordinator::request_votes() {
         work.reference.emplace(CommitReference{.coordinator = session_.distribution->get_own_pair(),
                                                .global_id = session_.routing->transaction_id});
     // From here on, a branch that asks is told to wait, and not that the transaction has aborted.
+    const bool has_locks = session_.handle->get_summary().has_locks;  // A removal waits for those.
     session_.handle->call_write_thread([&](Interrupts&) {
+      if (!has_locks)
+        check_pair_not_removed(session_.handle->get_link().get_manager(),
+                               *session_.identity->database);
       VersionStore& versions = session_.handle->get_link().get_manager().versions;
       reference.transaction_id = versions.assign_transaction_id(session_.id);
       reference.history_id = versions.get_transaction_ids().get_state().history_id;

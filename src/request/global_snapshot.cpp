@@ -13,7 +13,10 @@ bool has_decided_branch(const TransactionManager& manager,
                         const UndecidedIdsByPair& undecided_ids) {
   return std::ranges::any_of(
       list_prepared_branches(manager), [&](const CommitReference& reference) {
-        const UndecidedIds& ids = undecided_ids.at(reference.coordinator);
+        // A pair that has just left or joined the database has not paused, and may have decided.
+        const auto entry = undecided_ids.find(reference.coordinator);
+        if (entry == undecided_ids.end()) return true;
+        const UndecidedIds& ids = entry->second;
         return reference.transaction_id < ids.next_id &&
                std::ranges::count(ids.open_ids, reference.transaction_id) == 0;
       });

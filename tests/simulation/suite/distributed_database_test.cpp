@@ -191,5 +191,32 @@ TEST_F(DistributedDatabaseTest, RequestWaitsUntilTheGatewayKnowsItsPair) {
   });
 }
 
+TEST_F(DistributedDatabaseTest, SnapshotWaitsForABranchOfARemovedPair) {
+  run_with_pairs(3, [&] {
+    DatabaseConnection reader(world_, *gateway_, "reader");
+    const std::vector<std::int64_t> keys = create_counters(reader, 3);
+    reader.run_query("SELECT count(holdfast_move_shards(5462, 16383, 1))");
+    reader.run_query(format_increment(keys.at(0)));
+    gateway_->scheduler.sleep_for(50ms);
+
+    // The decision reaches the first pair, and the third only through that pair's resolver.
+    SimulatedGateway other_gateway(world_, "other");
+    const Task removal = other_gateway.scheduler.start_task([&] {
+      DatabaseConnection(world_, other_gateway, "administrator")
+          .run_query("SELECT count(holdfast_remove_pair(2))");
+    });
+    const auto count_commits = [&] {
+      return pairs_[1].find_node(Role::kPrimary)->get_status()->engine.requests.commit_count;
+    };
+    for (const std::uint64_t count = count_commits(); count_commits() == count;)
+      gateway_->scheduler.sleep_for(5us);
+    for (const auto& node : pairs_[2].nodes) world_.network.cut_two_way("other", node->get_name());
+    gateway_->scheduler.sleep_for(30ms);
+    ASSERT_TRUE(removal.is_active());
+    reader.run_query("BEGIN READ ONLY DEFERRABLE");
+    EXPECT_EQ(reader.run_query("SELECT value FROM counters").rows.size(), 3U);
+  });
+}
+
 }  // namespace
 }  // namespace holdfast::testing
