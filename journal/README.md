@@ -19,6 +19,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Triggers and large statements in write lists](list-parts.md)
 - [Contended rows](contended-rows.md)
 - [Routines, triggers and notifications through a takeover](routines.md)
+- [Temporary tables are ordinary tables in a session's schema](temporary-tables.md)
 - [Reports under SERIALIZABLE](serializable-reports.md)
 - [The session protocol and the gateway](session-protocol.md)
 - [What a client learns about a lost session](lost-sessions.md)

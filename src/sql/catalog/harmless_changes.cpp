@@ -2,13 +2,23 @@
 
 #include <algorithm>
 #include <vector>
-#include "sql/executor/index_catch_up.h"
 
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_keys.h"
+#include "txn/index_build_lock.h"
+#include "txn/transaction_handle.h"
 
 namespace holdfast::sql {
 namespace {
+
+// Returns whether the transaction may write the table without maintaining that index.
+bool has_index_mark(DataAccess& access, IndexBuildId build_id) {
+  return access.run_on_write_thread([&] {
+    const auto marks =
+        access.get_locks().get_lock_state().list_index_marks(access.get_session_id());
+    return std::ranges::count(marks, build_id) > 0;
+  });
+}
 
 template <typename Element>
 void remove_additions(std::vector<Element>& latest, const std::vector<Element>& old) {

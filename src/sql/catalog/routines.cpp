@@ -180,6 +180,8 @@ RoutinePtr get_called_routine(const resolved::RoutineCall& call, CatalogReader& 
 
 ResolvedList list_routine_inputs(const RoutineDefinition& routine,
                                  const resolved::RoutineCall& call, const ResolvedList& arguments) {
+  // The second parameter of a cast only records its target type.
+  if (routine.kind == RoutineKind::kCast) return arguments;
   ResolvedList inputs;
   for (std::uint32_t index = 0; index < routine.parameters.size(); ++index) {
     const RoutineParameter& parameter = routine.parameters[index];

@@ -153,9 +153,4 @@ void catch_up_before_commit(ExecutionContext& context) {
   }
 }
 
-bool has_index_mark(DataAccess& access, IndexBuildId build_id) {
-  return access.run_on_write_thread(
-      [&] { return std::ranges::count(list_marks(access), build_id) > 0; });
-}
-
 }  // namespace holdfast::sql

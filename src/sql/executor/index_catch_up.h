@@ -15,7 +15,5 @@ void catch_up_new_indexes(ExecutionContext& context);
 // Like that, but first waits for the builds. For the write thread. When it returns, the transaction
 // has no mark that it has not handled.
 void catch_up_before_commit(ExecutionContext& context);
-// Returns whether the transaction may write the table without maintaining that index.
-[[nodiscard]] bool has_index_mark(DataAccess& access, IndexBuildId build_id);
 
 }  // namespace holdfast::sql

@@ -113,7 +113,10 @@ bool is_relation_valid(const ResolvedQuery& query, std::size_t index) {
           [&](const resolved::Join& source) {
             return source.left_index < source.right_index && source.right_index < index;
           },
-          [&](const resolved::Values& source) { return is_only_relation && !source.rows.empty(); },
+          [&](const resolved::Values& source) {
+            return (is_only_relation || std::holds_alternative<resolved::Insert>(query.write)) &&
+                   !source.rows.empty();
+          },
           [&](const resolved::SetOperation& source) {
             return is_only_relation && source.left != nullptr && source.right != nullptr;
           },

@@ -51,3 +51,9 @@ BEGIN; SELECT pg_advisory_xact_lock(1); PREPARE TRANSACTION 'sale'
 COMMIT PREPARED 'sale'
 ROLLBACK PREPARED 'sale'
 SELECT gid, txid_status(transaction), pg_xact_status(pg_current_xact_id()) FROM pg_prepared_xacts
+CREATE TEMP TABLE basket (id int PRIMARY KEY) ON COMMIT DELETE ROWS;
+MERGE INTO basket USING (VALUES (1)) v (id) ON basket.id = v.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (v.id);
+SELECT a, grouping(a, b), sum(a) OVER (ORDER BY a GROUPS 1 PRECEDING EXCLUDE TIES) FROM ROWS FROM (abs(1), abs(2)) v (a, b) GROUP BY CUBE (a, b);
+CREATE FUNCTION add_one(int, int) RETURNS int RETURN $1 + 1; CREATE AGGREGATE count_rows(int) (SFUNC = add_one, STYPE = int);
+CREATE OPERATOR ## (LEFTARG = int, RIGHTARG = int, FUNCTION = gcd);
+CREATE ROLE reader; CREATE ROLE clerk; GRANT reader TO clerk WITH ADMIN OPTION; SET LOCAL ROLE clerk;
