@@ -156,3 +156,15 @@ def test_literal_that_resembles_a_stored_enum_reference_is_kept(cluster):
     connection.execute(f"ALTER TABLE notes ALTER note SET DEFAULT '{text}'")
     assert text in query_value(connection, "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef")
     connection.execute("DROP TYPE class")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT n AS a, n AS b FROM generate_series(1, 3) n GROUP BY a, ROLLUP (b)",
+        "SELECT count(*) OVER (ORDER BY n::float8 RANGE 'inf' PRECEDING) FROM abs(1) n",
+    ],
+)
+def test_unsupported_grouping_or_frame_is_refused(cluster, query):
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        cluster.open_connection().execute(query)

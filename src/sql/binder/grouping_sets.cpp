@@ -30,7 +30,16 @@ std::vector<KeySet> list_key_sets(const ResolvedQuery& source, const ExpressionL
                                   const BoundQuery& query) {
   if (source.grouping_sets.empty()) return {KeySet(query.group_keys.size(), true)};
   std::vector<std::size_t> key_indexes;
-  for (const ExpressionPtr& key : keys) key_indexes.push_back(get_key_index(query, key));
+  std::vector<const resolved::Output*> named_outputs(query.group_keys.size());
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    key_indexes.push_back(get_key_index(query, keys[index]));
+    const auto* output = source.group_by.at(index)->find_node<resolved::Output>();
+    if (output == nullptr) continue;
+    // PostgreSQL groups by such columns separately, but equal expressions share one key here.
+    const auto* other = std::exchange(named_outputs[key_indexes.back()], output);
+    if (other != nullptr && other->index != output->index)
+      throw_unsupported("grouping sets over two output columns with the same expression");
+  }
   std::vector<KeySet> sets;
   std::set<KeySet> distinct_sets;
   for (const ast::GroupingSet& written_set : source.grouping_sets) {

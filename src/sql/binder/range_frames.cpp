@@ -38,16 +38,14 @@ WindowFrameBound bind_range_bound(BinderState& state, WindowFrameBound bound, So
       (bound.kind == WindowFrameBound::Kind::kPreceding) != key.is_descending;
   bound.limit = build_operator_call(state, is_subtracted ? "-" : "+", value, offset);
   ExpressionPtr is_invalid = compare(offset, "<", "0");
+  ExpressionPtr is_infinite = make_boolean(false);
   if (type == kFloat8 || type == kNumeric) {
     is_invalid = make_or({is_invalid, compare(offset, "=", "NaN")});
-    // The difference of two infinities would be NaN.
-    bound.limit = make_expression(
-        ExpressionKind::kCase, type,
-        {make_and({compare(offset, "=", "Infinity"), compare(value, "<>", "NaN")}),
-         make_literal(type, is_subtracted ? "-Infinity" : "Infinity"), bound.limit});
+    is_infinite = compare(offset, "=", "Infinity");
   }
-  bound.offset = build_operator_call(state, "-", make_literal(kInt8, "0"),
-                                     build_cast(state, is_invalid, {kInt4}));
+  bound.offset = build_operator_call(
+      state, "-", build_cast(state, build_cast(state, is_infinite, {kInt4}), {kInt8}),
+      build_cast(state, is_invalid, {kInt4}));
   bound.key = std::move(key);
   return bound;
 }

@@ -96,6 +96,10 @@ class WindowFunction {
     if (offset.get_integer() < 0) {
       throw_sql_error(sqlstate::kInvalidPrecedingOrFollowingSize, subject + "negative");
     }
+
+    // See bind_range_bound().
+    if (bound.limit && offset.get_integer() > 0)
+      throw_unsupported("an infinite offset in a RANGE frame");
     return offset.get_integer();
   }
 

@@ -133,6 +133,8 @@ class NodePrinter {
     printer_.append_text(
         node.routine_id != kNoObject
             ? format_routine_name(*get_called_routine({node.routine_id}, catalog), catalog)
+        : function.name == "grouping"
+            ? "GROUPING"
             : format_qualifier(function) + format_identifier(function.name),
         node.is_distinct ? "(DISTINCT " : "(", arguments_.empty() ? "*" : "");
     const bool is_ordered_set = is_ordered_set_aggregate(function.name);

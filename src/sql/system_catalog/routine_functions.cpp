@@ -187,6 +187,8 @@ FunctionTable make_routine_functions() {
                kStable},
           },
       .casts = {
+          {kRegproc, kRegprocedure, CastContext::kImplicit},
+          {kRegprocedure, kRegproc, CastContext::kImplicit},
           {kText, kRegproc, CastContext::kExplicit, parse_routine_oid, kStable},
           {kRegproc, kText, CastContext::kAssignment, format_routine_oid, kStable},
           {kText, kRegprocedure, CastContext::kExplicit, parse_routine_oid, kStable},

@@ -12,7 +12,7 @@ SELECT * FROM totals WHERE line IS NULL ORDER BY 3;
 SELECT price, sum(price) OVER (ORDER BY price RANGE 1 PRECEDING), count(*) OVER (ORDER BY price DESC RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING), sum(price) OVER (ORDER BY price GROUPS BETWEEN 1 PRECEDING AND 1 FOLLOWING EXCLUDE TIES) FROM sales ORDER BY 1;
 SELECT day, count(*) OVER (ORDER BY day RANGE BETWEEN '1 month' PRECEDING AND '1 day' FOLLOWING EXCLUDE CURRENT ROW) FROM sales ORDER BY 1;
 SELECT price, first_value(price) OVER others, last_value(price) OVER others, nth_value(price, 2) OVER others FROM sales WINDOW others AS (ORDER BY price ROWS BETWEEN UNBOUNDED PRECEDING AND 2 FOLLOWING EXCLUDE GROUP) ORDER BY 1, 3;
-SELECT x, count(*) OVER (ORDER BY x RANGE 'inf' PRECEDING) FROM unnest('{-inf,1,inf,NaN}'::float8[]) x;
+SELECT x, count(*) OVER (ORDER BY x RANGE 2 PRECEDING) FROM unnest('{-inf,1,inf,NaN}'::float8[]) x;
 SELECT count(*) OVER (ORDER BY price RANGE -1 PRECEDING) FROM sales;
 SELECT count(*) OVER (ORDER BY line RANGE 1 PRECEDING) FROM sales;
 SELECT count(*) OVER (RANGE 1 PRECEDING) FROM sales;
