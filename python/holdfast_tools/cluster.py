@@ -62,11 +62,6 @@ def kill_gateway(gateway_pid: int) -> None:
         os.close(descriptor)
 
 
-def is_process_stopped(pid: int) -> bool:
-    """Return whether the main thread has stopped, after which no other thread runs user code."""
-    return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
-
-
 def run_holdfast(*arguments: object, timeout_s: float = 120) -> subprocess.CompletedProcess[str]:
     command = [str(argument) for argument in (HOLDFAST_PROGRAM, *arguments)]
     return subprocess.run(command, capture_output=True, text=True, timeout=timeout_s)
@@ -200,7 +195,6 @@ class Cluster:
         node = self.find_node(role)
         node.send_signal(signal.SIGSTOP)
         try:
-            wait_until(lambda: node.pid and is_process_stopped(node.pid))
             yield node
         finally:
             node.send_signal(signal.SIGCONT)

@@ -24,9 +24,19 @@ TreeSlot::TreeSlot(PageStore& store, TreeId tree_id, std::string_view key,
 }
 
 std::optional<TreeSlot> TreeSlot::try_open(PageStore& store, TreeId tree_id, std::string_view key) {
+  std::optional<TreeSlot> slot = try_open_in_batch(store, tree_id, key);
+  if (slot && !slot->store_.file.has_capacity()) slot.reset();
+  return slot;
+}
+
+void TreeSlot::wait_for_write_capacity(PageStore& store) {
+  TreeSlot(store, {}, {}).store_.file.wait_for_capacity();
+}
+
+std::optional<TreeSlot> TreeSlot::try_open_in_batch(PageStore& store, TreeId tree_id,
+                                                    std::string_view key) {
   TreeSlot slot(store, tree_id, key);
-  if (!slot.store_.file.has_capacity() ||
-      !slot.store_.trees.find_resident_entry(tree_id, {key, SeekMode::kExact}, slot.entry_))
+  if (!slot.store_.trees.find_resident_entry(tree_id, {key, SeekMode::kExact}, slot.entry_))
     return std::nullopt;
   slot.record_versions();
   return slot;

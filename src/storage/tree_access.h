@@ -24,6 +24,11 @@ class TreeSlot {
   // Returns nothing instead of suspending, and for a value that is not stored in its leaf.
   [[nodiscard]] static std::optional<TreeSlot> try_open(PageStore& store, TreeId tree_id,
                                                         std::string_view key);
+  // Like try_open(), but ignores the backlog of page writes. For a batch of bounded size that
+  // follows wait_for_write_capacity().
+  static std::optional<TreeSlot> try_open_in_batch(PageStore& store, TreeId tree_id,
+                                                   std::string_view key);
+  static void wait_for_write_capacity(PageStore& store);
 
   [[nodiscard]] std::optional<std::string_view> get_value() const {
     if (!entry_.position.has_entry) return std::nullopt;

@@ -167,8 +167,13 @@ bool RowWriter::try_apply_write(const WriteList& list, const WriteList::Operatio
   const WriteKind kind{write.mode};
   Entry entry{.key = list.get_key(write)};
   const WriteRecord record = make_record(kind, write.tree_id, entry.key, list.get_value(write));
-  std::optional<TreeSlot> slot =
-      TreeSlot::try_open(manager.versions.get_pages(), write.tree_id, entry.key);
+  // A refusal for the backlog of page writes would roll back all earlier parts.
+  const bool is_part =
+      list.get_header().is_partial || list.get_header().continued_write_id.has_value();
+  PageStore& pages = manager.versions.get_pages();
+  std::optional<TreeSlot> slot = is_part
+                                     ? TreeSlot::try_open_in_batch(pages, write.tree_id, entry.key)
+                                     : TreeSlot::try_open(pages, write.tree_id, entry.key);
   if (!slot) return false;
   const std::string_view stored_entry = slot->get_value().value_or(std::string_view());
   std::unique_ptr<ChainPosition> position;

@@ -224,6 +224,7 @@ bool apply_write_list(TransactionManager& manager, const WriteList& list) {
 void prepare_long_list(TransactionManager& manager, const WriteList& list) {
   manager.wait_for_stream_capacity();
   PageStore& pages = manager.versions.get_pages();
+  TreeSlot::wait_for_write_capacity(pages);
   std::vector<TreeKey> absent_keys;
   KeyBatch keys;
   for (std::size_t index = 0; index < list.get_operations().size();) {
