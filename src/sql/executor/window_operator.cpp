@@ -111,7 +111,8 @@ class WindowFunction {
     while (std::ssize(group_starts_) < group_index) {
       std::int64_t row_index = group_starts_.empty() ? 0 : group_starts_.back();
       if (!has_row(row_index)) return row_index;
-      while (has_row(++row_index) && !is_first_peer_(row_index)) runtime_.check_interrupts();
+      for (++row_index; has_row(row_index) && !is_first_peer_(row_index); ++row_index)
+        runtime_.check_interrupts();
       group_starts_.push_back(row_index);
     }
     return group_starts_[static_cast<std::size_t>(group_index - 1)];
