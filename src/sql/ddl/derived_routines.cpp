@@ -46,6 +46,7 @@ Implementation get_implementation(CatalogReader& catalog, const ast::RelationNam
   if (calls.size() == 1 && std::ranges::equal(types, calls[0].argument_types, needs_no_conversion))
     return {functions[calls[0].function - overloads.data()], calls[0].result_type};
   std::vector<std::string> type_names;
+  type_names.reserve(types.size());
   for (const TypeId type : types) type_names.push_back(format_type_name(type));
   throw_formatted_error(sqlstate::kUndefinedFunction, "function {}({}) does not exist", name.name,
                         fmt::join(type_names, ", "));

@@ -184,6 +184,7 @@ RoutinePtr find_declared_operator(const ResolverState& state, const ast::Relatio
   if (operators.empty()) return nullptr;
   const FunctionRegistry& registry = state.context.functions;
   std::vector<Function> overloads;
+  overloads.reserve(operators.size());
   for (const RoutinePtr& routine : operators)
     overloads.push_back({name.name, routine->list_input_types(), TypeId::kVoid});
   std::optional<ResolvedCall> builtin;

@@ -20,8 +20,9 @@ GroupingSets combine_sets(GroupingSets left, const GroupingSets& right) {
   GroupingSets sets;
   for (ast::GroupingSet& prefix : left) {
     for (const ast::GroupingSet& suffix : right) {
-      auto& indexes =
-          sets.emplace_back(&suffix == &right.back() ? std::move(prefix) : prefix).key_indexes;
+      auto& indexes = sets.emplace_back(&suffix == &right.back() ? std::exchange(prefix, {})
+                                                                 : ast::GroupingSet(prefix))
+                          .key_indexes;
       indexes.insert(indexes.end(), suffix.key_indexes.begin(), suffix.key_indexes.end());
       constexpr std::size_t kMaxKeyCount = 1664;
       if (sets.size() > 1 && indexes.size() > kMaxKeyCount)
