@@ -6,23 +6,14 @@ import re
 import signal
 import subprocess
 import sys
-import threading
 import time
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from pathlib import Path
-from typing import IO
-
-import psycopg
 
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
 from holdfast_tools.comparison.servers import Server, ServerOptions, run_servers
+from holdfast_tools.feed_lag import CREATE_PROBE_TABLE, make_receiver_command, measure_lag
 from holdfast_tools.workload import PEAK_STATEMENTS_PER_SECOND, WORKLOAD_DIRECTORY, load_workload
 
-PROBE_INTERVAL_S = 0.01
-PROBE_PATTERN = re.compile(rb"probe (\d{20})")
-PROBE_SIZE = 26
 TIMEOUT_S = 600
 TABLES = "services, seat_legs, bookings, tickets"
 SUMMARY_QUERY = "SELECT count(*), sum(booking_id) FROM tickets"
@@ -58,53 +49,6 @@ def run_bookings(server: Server, arguments: argparse.Namespace, label: str) -> N
     report = subprocess.run(command, check=True, capture_output=True, text=True).stdout
     lines = re.findall(r"^.*(?:statements/s|p99|all of the above|aborts).*", report, re.M)
     print(f"{server.name}, {label}:", *lines, sep="\n  ", flush=True)
-
-
-def make_receiver_command(server: Server, slot_name: str) -> list[str]:
-    command = [str(server.binary_directory / "pg_recvlogical"), f"--dbname={server.uri}"]
-    command += [f"--slot={slot_name}", "--start", "--no-loop", "--file=-", "--fsync-interval=1"]
-    return [*command, "--option=proto_version=1", "--option=publication_names=feed"]
-
-
-def write_probes(server: Server, stop_event: threading.Event) -> int:
-    """Return the number of probes. Each has the time before its transaction began."""
-    probe_count = 0
-    with psycopg.connect(server.uri, autocommit=True) as connection:
-        while not stop_event.wait(PROBE_INTERVAL_S):
-            connection.execute(f"INSERT INTO probes VALUES ('probe {time.time_ns():020}')")
-            probe_count += 1
-    return probe_count
-
-
-def read_probes(stream: IO[bytes], lags_ms: list[float]) -> None:
-    tail = b""
-    while chunk := os.read(stream.fileno(), 1 << 20):
-        chunk = tail + chunk
-        lags_ms += [(time.time_ns() - int(text)) / 1e6 for text in PROBE_PATTERN.findall(chunk)]
-        tail = chunk[1 - PROBE_SIZE :]
-
-
-@contextmanager
-def measure_lag(server: Server) -> Iterator[None]:
-    lags_ms: list[float] = []
-    stop_event = threading.Event()
-    command = make_receiver_command(server, "live")
-    with subprocess.Popen(
-        command, stdout=subprocess.PIPE
-    ) as receiver, ThreadPoolExecutor() as pool:
-        assert receiver.stdout is not None
-        pool.submit(read_probes, receiver.stdout, lags_ms)
-        writer = pool.submit(write_probes, server, stop_event)
-        try:
-            yield
-            stop_event.set()
-            wait_until(lambda: writer.result() == len(lags_ms), TIMEOUT_S)
-        finally:
-            stop_event.set()
-            receiver.send_signal(signal.SIGINT)
-    lags_ms.sort()
-    p50, p99 = (lags_ms[len(lags_ms) * percent // 100] for percent in (50, 99))
-    print(f"  lag: p50 {p50:.1f} ms, p99 {p99:.1f} ms, max {lags_ms[-1]:.1f} ms")
 
 
 def measure_publisher(server: Server, arguments: argparse.Namespace) -> None:
@@ -180,7 +124,7 @@ def main() -> int:
             return 0
         load_workload(servers.holdfast.uri, arguments.services)
         for server in [servers.holdfast, postgres] * arguments.rounds:
-            server.run_statements("CREATE TABLE IF NOT EXISTS probes (label text)")
+            server.run_statements(CREATE_PROBE_TABLE)
             measure_publisher(server, arguments)
     return 0
 
