@@ -100,17 +100,24 @@ def test_suspended_request_is_not_blamed_for_a_crash(cluster, connection):
 
 
 def test_statement_that_stalls_every_primary_gets_more_time_and_then_fails(cluster, connection):
+    probe = cluster.open_connection()
+    probe.execute("CREATE TABLE probes (probe_id serial PRIMARY KEY)")
     execution = start_call(connection.execute, ENDLESS_QUERY)
-    for expected_timeout_s in (0.25, 0.75, 1.25, 1.75):
+    # The timeouts are 60 ms, and then 250 ms plus 500 ms for each earlier takeover.
+    for min_silence_s in (0.05, 0.55, 1.05, 1.55):
         cluster.wait_until_in_sync()
-        wait_until_busy(cluster.find_node("primary"))
+        primary, standby = cluster.find_node("primary"), cluster.find_node("standby")
+        wait_until_busy(primary)
         assert not execution.done()
-        standby = cluster.find_node("standby")
-        with cluster.pause_node("primary"):
-            pause_time = time.monotonic()
+        # The standby acknowledges this commit, so the primary's silence starts after `start_time`.
+        start_time = time.monotonic()
+        probe.execute("INSERT INTO probes DEFAULT VALUES")
+        primary.send_signal(signal.SIGSTOP)
+        try:
             wait_until(lambda: standby.fetch_status()["role"] == "primary")
-            # The last heartbeat may precede the pause by an interval, and `pause_time` follows it.
-            assert time.monotonic() - pause_time > expected_timeout_s - 0.2
+            assert time.monotonic() - start_time > min_silence_s
+        finally:
+            primary.send_signal(signal.SIGCONT)
     with pytest.raises(psycopg.errors.InsufficientResources, match="4 primaries stopped"):
         execution.result(timeout=30)
     assert query_column(connection, LIST_SALES) == []

@@ -192,7 +192,17 @@ class NetworkedCluster(Cluster):
                     stderr=log,
                 )
         if get_host(name) in GATEWAYS:
-            wait_until(ready_path.exists)
+            self.wait_for_ready_file(name, ready_path)
+
+    def wait_for_ready_file(self, name, ready_path):
+        with suppress(TimeoutError):
+            wait_until(lambda: ready_path.exists() or not self.is_running(name))
+        if not ready_path.exists():
+            raise RuntimeError(
+                f"{name} did not create {ready_path}: exit status {self.processes[name].poll()},"
+                f" {shutil.disk_usage(self.directory).free >> 20} MiB free, log:\n"
+                + (self.directory / f"logs/{name}.log").read_text()
+            )
 
     def kill_processes(self, *names):
         for name in names:
