@@ -40,6 +40,7 @@ class FaultRecord:
     ready_s: float = 0  # It has caught up and warmed its cache, and the pair is in sync.
     is_waiter_order_kept: bool = False
     copy_bytes_per_s: float = 0
+    takeover_phases: str = ""
 
 
 @dataclass
@@ -152,6 +153,7 @@ class FaultInjector:
             node = self.cluster.find_node("spare" if kind == "join" else "primary")
             record.start_s = self.get_time_s()
             with self.remove_node(kind, node):
+                fault_time = time.time()
                 time.sleep(self.outage_s)
                 record.return_s = self.get_time_s()
             wait_until(lambda: self.has_caught_up(node))
@@ -160,6 +162,8 @@ class FaultInjector:
             record.admission_s = self.read_admission_time(node)
         if kind == "join":
             record.copy_bytes_per_s = self.read_copy_bandwidth(node)
+        else:
+            record.takeover_phases = self.read_takeover_phases(fault_time)
         return record
 
     def remove_node(self, kind: str, node: Node) -> AbstractContextManager[object]:
@@ -189,6 +193,13 @@ class FaultInjector:
         time_text = re.findall(r"^(\S+) .* role standby in epoch", log, re.MULTILINE)[-1]
         return self.get_time_s() - (time.time() - datetime.fromisoformat(time_text).timestamp())
 
+    def read_takeover_phases(self, fault_time: float) -> str:
+        log = self.cluster.get_log_path(self.cluster.find_node("primary")).read_text()
+        pattern = r"^(\S+) .* took over at \S+ in (\S+) ms, because node \S+ (.*)"
+        time_text, change_ms, cause = re.findall(pattern, log, re.MULTILINE)[-1]
+        total_ms = 1000 * (datetime.fromisoformat(time_text).timestamp() - fault_time)
+        return f" (took over after {total_ms:.0f} ms, in {change_ms} ms: the primary {cause})"
+
     def read_copy_bandwidth(self, node: Node) -> float:
         log = self.cluster.get_log_path(node).read_text()
         size_mib = re.findall(r"received (\d+) MiB", log)[-1]
@@ -203,7 +214,8 @@ def describe_fault(record: FaultRecord, timeline: Timeline, bandwidth_limit: flo
 
     text = (
         f"{record.kind} at {record.start_s:.2f} s:"
-        f" longest stall {find_stall_ms(record.start_s, record.return_s):.0f} ms;"
+        f" longest stall {find_stall_ms(record.start_s, record.return_s):.0f} ms"
+        f"{record.takeover_phases};"
         f" caught up {record.ready_s - record.return_s:.2f} s after its return,"
         f" longest stall meanwhile {find_stall_ms(record.return_s, record.ready_s + 1):.0f} ms;"
     )

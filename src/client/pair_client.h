@@ -90,12 +90,14 @@ class PairClient {
   void cancel_request(const CancelRequest& request);
   void start_request(ClientSession& session, std::string_view payload);
   void claim_session(const SessionToken& token);
+  void finish_answered_request(ClientSession& session);
   void finish_request(ClientSession& session);
   const scram::ClientKeys& derive_keys(const std::string& password, const SaltReply& salt);
 
   void send_call(Call& call);
   void send_request(ClientSession& session, Duration age);
   void resend_unanswered();
+  void resend_waiter_batch();
   void resend_worker_requests(WorkerRouter::WorkerIndex index);
   [[nodiscard]] ClientSession* find_session(const SessionToken& token) const;
   void handle_message(const EngineMessageView& message);
@@ -115,6 +117,9 @@ class PairClient {
   absl::flat_hash_map<SessionToken, ClientSession*> sessions_by_token_;
   // Sessions with an unanswered request, oldest first.
   boost::intrusive::list<ClientSession> requesting_sessions_;
+  TimePoint last_answered_start_time_;  // Of the latest request with a reply.
+  std::size_t waiter_batch_size_ = 0;
+  Timer waiter_resend_timer_{loop_, [this] { resend_waiter_batch(); }};
   // Lent to sessions for the duration of a request, so that idle sessions hold no buffer.
   std::vector<std::string> free_buffers_;
   std::string cached_password_;

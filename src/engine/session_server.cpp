@@ -15,9 +15,12 @@ namespace {
 
 // For each worker. A restart maps two stacks, so this many take a quarter of a saturated thread.
 constexpr std::size_t kWaiterCountPerRound = 2;
+// A round waits for the slowest worker, so on a busy host the restarts follow this schedule
+// instead.
+constexpr Duration kMaxTimePerWaiter = std::chrono::microseconds(100);
 // A request adopts its own session, so the others leave most of the time to the takeover's backlog.
-constexpr std::size_t kAdoptionCountPerPause = 512;
-constexpr Duration kAdoptionPauseTime = std::chrono::milliseconds(1);
+constexpr std::size_t kAdoptionCountPerInterval = 256;
+constexpr Duration kAdoptionInterval = std::chrono::milliseconds(1);
 
 // Returns whether the session's commit step has nothing left to read, to write or to wait for.
 bool is_commit_finished(const Session& session, const TransactionManager& transactions) {
@@ -174,7 +177,7 @@ void SessionServer::route_request(ClientId client_id, Request request) {
       .has_crashed_peer =
           host_.has_crashed_peer(make_request_label(*route, request.sequence_number)),
       .is_inherited_waiter =
-          resumption_task_.is_active() &&
+          resumption_task_.is_active() && request.age > Duration{} &&
           transactions_.locks.get_state().find_waiter(route->session_id) != nullptr};
   workers_.post_to_owner(
       route->session_id, [session = route->session, client_id, request = std::move(request),
@@ -215,7 +218,9 @@ void SessionServer::resume_sessions() {
   // Each worker fills one element.
   std::vector<absl::btree_set<ClientId>> client_ids(workers_.get_workers().size());
   std::size_t session_count = 0;
-  for (SessionId session_id{}; const auto next_id = sessions_.find_next_id(session_id);) {
+  TimePoint interval_end_time = scheduler_.get_loop().get_time();
+  for (SessionId session_id{}; const auto next_id = sessions_.find_next_id(session_id);
+       scheduler_.yield_if_due()) {
     session_id = *next_id;
     Session* session = sessions_.find_by_id(session_id);
     const Waiter* waiter = transactions_.locks.get_state().find_waiter(session_id);
@@ -228,10 +233,11 @@ void SessionServer::resume_sessions() {
                              worker.adopt_session(*session);
                              if (!is_waiter) worker.resume_request(*session);
                            });
-    if (++session_count % kAdoptionCountPerPause == 0) {
-      workers_.wait_for_workers();
-      scheduler_.sleep_for(kAdoptionPauseTime);
-    }
+    if (++session_count % kAdoptionCountPerInterval != 0) continue;
+    // Purges and lock waiters wait for the end, so a late interval does not postpone the next ones.
+    interval_end_time += kAdoptionInterval;
+    if (const TimePoint now = scheduler_.get_loop().get_time(); now < interval_end_time)
+      scheduler_.sleep_for(interval_end_time - now);
   }
   workers_.wait_for_workers();
   purge_blocker_.reset();
@@ -241,8 +247,12 @@ void SessionServer::resume_sessions() {
 
   // The tickets keep the queue order. The heads go first, because only they can be granted.
   std::ranges::sort(waiters);
-  for (std::size_t index = 0; index < waiters.size(); ++index) {
-    if (index % (kWaiterCountPerRound * client_ids.size()) == 0) workers_.wait_for_workers();
+  TimePoint deadline = scheduler_.get_loop().get_time();
+  for (std::size_t index = 0; index < waiters.size(); ++index, deadline += kMaxTimePerWaiter) {
+    if (index % (kWaiterCountPerRound * client_ids.size()) == 0 &&
+        scheduler_.get_loop().get_time() < deadline) {
+      workers_.wait_for_workers();
+    }
     if (Session* session = sessions_.find_by_id(waiters[index].second)) {
       workers_.post_to_owner(session->id,
                              [session](SessionWorker& worker) { worker.resume_request(*session); });

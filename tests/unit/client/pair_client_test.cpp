@@ -267,6 +267,38 @@ TEST_F(PairClientTest, LongLockWaitSurvivesATakeoverAndCanBeCancelled) {
   EXPECT_THAT(events, ElementsAre("57014"));
 }
 
+TEST_F(PairClientTest, ResendsMostLockWaitersAfterTheBacklogOfATakeover) {
+  constexpr int kWaiterCount = 100;
+  std::deque<RecordedSession> waiters;
+  for (int index = 0; index < kWaiterCount; ++index)
+    waiters.emplace_back(client).session.open_with_password("user",
+                                                            std::string(FakePair::kPassword));
+  loop.run_for(1s);
+  for (RecordedSession& waiter : waiters) waiter.session.send_request("wait");
+  loop.run_for(1s);
+  session.send_request("before");
+  loop.run_for(10ms);
+  pair.crash_node(0);
+  session.send_request("during");
+  loop.run_for(2s);
+  const auto count_resent_requests = [&] {
+    return std::ranges::count_if(pair.sessions,
+                                 [](const auto& entry) { return entry.second.last_age >= 2s; });
+  };
+
+  pair.promote_node(1);
+  loop.run_for(100ms);
+  EXPECT_THAT(events, ElementsAre("before", "during"));
+  EXPECT_EQ(count_resent_requests(), 17);
+
+  waiters.back().session.cancel_request();
+  loop.run_for(10ms);
+  EXPECT_THAT(waiters.back().events, ElementsAre("57014"));
+
+  loop.run_for(300ms);
+  EXPECT_EQ(count_resent_requests(), kWaiterCount);  // With "during", but not the cancelled one.
+}
+
 TEST_F(PairClientTest, CancelByKeyHitsARequestThatReachesTheNewPrimaryLater) {
   pair.crash_node(0);
   session.send_request("wait");
