@@ -14,6 +14,7 @@ namespace holdfast::storage {
 namespace {
 
 constexpr std::size_t kReadSize = std::size_t{512} << 10;
+constexpr std::size_t kCachedTailSize = std::size_t{4} << 20;
 
 static_assert(sizeof(RecordHeader) == 56);
 
@@ -77,7 +78,9 @@ std::size_t WalSegment::write_records(const AlignedBuffer& buffer, WalWriteMode 
   } else {
     file->write_at(start, bytes);
   }
-  for (; buffer_offset_ + kChunkSize <= end; buffer_offset_ += kChunkSize) chunks_.pop_front();
+  const std::size_t cached_size = has_been_read_ ? kCachedTailSize : 0;
+  for (; buffer_offset_ + kChunkSize + cached_size <= end; buffer_offset_ += kChunkSize)
+    chunks_.pop_front();
   return end - std::exchange(written_size, end);
 }
 
@@ -87,6 +90,7 @@ void WalSegment::release_buffers() {
 }
 
 void WalSegment::read_bytes(std::uint64_t offset, std::size_t max_size, std::string& output) const {
+  has_been_read_ = true;
   if (offset >= buffer_offset_) {
     output.append(get_buffered_bytes(offset).substr(0, max_size));
     return;

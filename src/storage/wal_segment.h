@@ -40,7 +40,9 @@ constexpr std::uint64_t get_record_size(std::uint64_t payload_size) {
   return (sizeof(RecordHeader) + payload_size + kRecordAlignment - 1) & ~(kRecordAlignment - 1);
 }
 
-// The records of one segment: in its file, and in memory from the first unwritten one.
+// The records of one segment: in its file, and in memory from the first unwritten one. A segment
+// that is read while it grows also keeps its last written records in memory, so that a reader near
+// the end of the log neither waits for the disk nor competes with the syncs of commits.
 class WalSegment {
  public:
   WalSegment(SegmentNumber segment_number, Position position)
@@ -76,6 +78,7 @@ class WalSegment {
   // The bytes from `buffer_offset_` to `size`. All chunks but the last are full.
   std::deque<std::string> chunks_;
   std::uint64_t buffer_offset_ = kFirstRecordOffset;
+  mutable bool has_been_read_ = false;
 };
 
 // Reads and verifies the records of one segment through a window of its bytes.

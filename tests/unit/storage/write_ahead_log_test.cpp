@@ -173,6 +173,23 @@ TEST_F(WriteAheadLogTest, ACommitIsOneWriteAndOneSync) {
   EXPECT_EQ(content_.get_total_size(), total_size);
 }
 
+TEST_F(WriteAheadLogTest, AReaderNearTheEndDoesNotReadTheDisk) {
+  process_.emplace(content_);
+  process_->run_task(
+      [&] { process_->log.emplace(process_->scheduler, process_->disk, WalOptions{}); });
+  WalReader reader(*process_->log, Lsn{});
+  process_->disk.read_count = 0;
+  for (const std::size_t entry_count : {1, 1000, 1000}) {
+    commit_entries(entry_count);
+    std::size_t read_entry_count = 0;
+    process_->run_task([&] {
+      while (reader.read_entry()) ++read_entry_count;
+    });
+    EXPECT_EQ(read_entry_count, entry_count);
+  }
+  EXPECT_EQ(process_->disk.read_count, 0U);
+}
+
 TEST_F(WriteAheadLogTest, ReportsDamageToSyncedEntriesOfTheLastSegment) {
   commit_entries(10);
   wait_until_idle();
