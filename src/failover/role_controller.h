@@ -90,6 +90,7 @@ class RoleController {
   void record_quorum_wait();
   std::optional<MemberReplacement> begin_replacement(const Member& member);
   void start_silence_backoff(const Member& partner);
+  bool fetch_missing_slot_log(const std::optional<Member>& preferred_source);
   void load_state_if_requested();
   void discard_state();
   void set_activity(std::string activity) { report_step({.activity = std::move(activity)}); }
@@ -125,6 +126,7 @@ class RoleController {
   TimePoint site_role_time_;
   SiteLink site_link_ = SiteLink::kNone;  // Never kCurrent; see get_site_link().
   TimePoint next_relay_time_;
+  int slot_log_attempt_count_ = 0;  // Since the last data copy.
   SiteMonitor site_monitor_{context_, register_};
   FailureDetector detector_{context_, resources_, peers_, register_};
   CandidateSearch search_{context_, resources_};

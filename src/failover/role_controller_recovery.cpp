@@ -12,6 +12,9 @@
 namespace holdfast {
 namespace {
 
+// Commits may be waiting for this node, so it finally continues without the WAL of the slots.
+constexpr int kMaxSlotLogAttemptCount = 8;
+
 // Returns whether two other nodes have every commit of `log` on disk. Only then may data be removed
 // before its replacement is complete, because the source could be lost meanwhile.
 bool is_data_dispensable(const LogDescription& log, const auto& live_peers) {
@@ -45,6 +48,7 @@ void RoleController::execute_transition(const transition::CreateData&) {
 void RoleController::execute_transition(const transition::OpenLog&) { resources_.open_log(); }
 
 void RoleController::execute_transition(const transition::Recover& recover) {
+  if (fetch_missing_slot_log(std::nullopt)) return;
   context_.record_mark(CoverageMark::kRecoveryStarted);
   set_activity("recovering");
   const Position start_position = resources_.prepare_promotion();
@@ -74,6 +78,7 @@ void RoleController::execute_transition(const transition::StopServing& stop) {
 }
 
 void RoleController::execute_transition(const transition::Follow& follow) {
+  if (fetch_missing_slot_log(follow.source)) return;
   const LocalData& data = *resources_.get_data();
   const Position end_position = data.get_log().get_end_position();
   if (follow.common_lsn < end_position.lsn) {
@@ -156,9 +161,36 @@ void RoleController::execute_transition(const transition::CopyData& copy) {
           *prefix);
     }
   }
-  const std::string metadata = LocalData::install_copy(context_, *importer);
-  if (!copy.site_source) fetch_slot_log(context_, copy.source, metadata, is_source_alive);
+  LocalData::install_copy(context_, *importer);
+  slot_log_attempt_count_ = 0;
   context_.logger.info("installed the data copy in {:.1f} ms", get_elapsed_milliseconds());
+}
+
+// Returns true if it has closed the data for a transfer, so that the step must be selected again.
+bool RoleController::fetch_missing_slot_log(const std::optional<Member>& preferred_source) {
+  const LogDescription log = resources_.describe_log();
+  if (log.condition != DataCondition::kIntact || !resources_.get_data()->may_lack_slot_log() ||
+      slot_log_attempt_count_ == kMaxSlotLogAttemptCount) {
+    return false;
+  }
+  std::optional<Member> source;
+  for (const PeerStatus& peer : peers_.get_live_statuses()) {
+    if (peer.log.data_id != log.data_id || peer.log.base_lsn >= log.end_position.lsn) continue;
+    if (peer.member == preferred_source ||
+        (!source && peer.log.contains_position(log.end_position)))
+      source = peer.member;
+  }
+  if (!source) return false;
+  report_step(
+      {.activity = "copying the WAL of the replication slots from node " + source->node_name,
+       .is_waiting = true});
+  discard_state();
+  const bool has_finished = fetch_slot_log(context_, *source, log.end_position, [&] {
+    return std::ranges::count(peers_.get_live_statuses(), *source, &PeerStatus::member) > 0;
+  });
+  slot_log_attempt_count_ = has_finished ? kMaxSlotLogAttemptCount : slot_log_attempt_count_ + 1;
+  if (!has_finished) context_.scheduler.sleep_for(context_.timeouts.failure);
+  return true;
 }
 
 }  // namespace holdfast

@@ -65,12 +65,11 @@ void LocalData::initialize_directory(NodeContext& context, DataId data_id) {
 
 // After a crash between the two steps, LocalLog finds that the old WAL either continues the new
 // checkpoint or must be replaced.
-std::string LocalData::install_copy(NodeContext& context, CheckpointImporter& importer) {
+void LocalData::install_copy(NodeContext& context, CheckpointImporter& importer) {
   importer.install_file();
   context.record_mark(CoverageMark::kCopyFileInstalled);
-  std::string metadata = take_checkpoint_head(*open_store(context));
+  const std::string metadata = take_checkpoint_head(*open_store(context));
   WriteAheadLog::reset_log(context.disk, decode_checkpoint_metadata(metadata).position);
-  return metadata;
 }
 
 LocalData::LocalData(NodeContext& context, std::unique_ptr<PageStore> store, std::string metadata)
@@ -79,6 +78,7 @@ LocalData::LocalData(NodeContext& context, std::unique_ptr<PageStore> store, std
       apply_queue_changed_(context.scheduler),
       store_(std::move(store)) {
   const CheckpointMetadata checkpoint = decode_checkpoint_metadata(opened_metadata_);
+  has_opened_slots_ = VersionStore::has_slots(checkpoint.state);
   applied_position_ = checkpoint.position;
   log_ = std::make_unique<LocalLog>(context, checkpoint);
   checkpoints_ = std::make_unique<CheckpointScheduler>(context, *store_, checkpoint.data_id,
@@ -207,6 +207,11 @@ void LocalData::handle_tick() {
   slot_retention_.reset();
   if (const std::optional<Lsn> lsn = checkpoints_->find_slot_lsn())
     slot_retention_.emplace(log_->get_retention(), *lsn, context_.options.max_slot_wal_keep_size);
+}
+
+bool LocalData::may_lack_slot_log() const {
+  return has_opened_slots_ && !has_volatile_state() &&
+         log_->get_wal().get_base_position().lsn == log_->get_end_lsn();
 }
 
 bool LocalData::has_volatile_state() const {

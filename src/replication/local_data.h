@@ -25,9 +25,8 @@ class LocalData {
   static std::unique_ptr<LocalData> open_directory(NodeContext& context);
   // Creates the data of a new pair in an empty directory.
   static void initialize_directory(NodeContext& context, DataId data_id);
-  // Replaces the directory's content with a complete copy. No LocalData may be open. Returns the
-  // head of its metadata.
-  static std::string install_copy(NodeContext& context, CheckpointImporter& importer);
+  // Replaces the directory's content with a complete copy. No LocalData may be open.
+  static void install_copy(NodeContext& context, CheckpointImporter& importer);
 
   LocalData(NodeContext& context, std::unique_ptr<PageStore> store, std::string metadata);
 
@@ -65,6 +64,8 @@ class LocalData {
     return checkpoints_->needs_reload(log_->get_durable_entry_lsn());
   }
   [[nodiscard]] std::optional<Lsn> find_slot_lsn() const { return checkpoints_->find_slot_lsn(); }
+  // Returns whether the checkpoint has replication slots and the WAL is empty, as after a copy.
+  [[nodiscard]] bool may_lack_slot_log() const;
   [[nodiscard]] Lsn get_applied_lsn() const { return applied_position_.lsn; }
   [[nodiscard]] Epoch get_applied_epoch() const { return applied_position_.epoch; }
   [[nodiscard]] Lsn get_stable_lsn() const { return stable_lsn_; }
@@ -95,7 +96,8 @@ class LocalData {
   void finish_frame(Position position, std::optional<std::size_t> entry_size);
 
   NodeContext& context_;
-  std::string opened_metadata_;  // Empty once the state is loaded.
+  std::string opened_metadata_;    // Empty once the state is loaded.
+  bool has_opened_slots_ = false;  // In that metadata.
   Position applied_position_;
   Lsn stable_lsn_{};
   Lsn last_durable_only_lsn_{};

@@ -3,7 +3,7 @@
 #include "replication/data_copy.h"
 #include "replication/peer_channel.h"
 #include "replication/peer_messages.h"
-#include "txn/version_store.h"
+#include "storage/storage_error.h"
 
 namespace holdfast {
 namespace {
@@ -14,7 +14,7 @@ constexpr std::size_t kSyncChunkCount = 16;
 }  // namespace
 
 SlotLogExporter::SlotLogExporter(NodeContext& context, LocalData& data, Position end_position)
-    : scheduler_(context.scheduler),
+    : context_(context),
       read_lsn_(std::max(data.find_slot_lsn().value_or(end_position.lsn),
                          data.get_log().get_wal().get_base_position().lsn)),
       end_lsn_(end_position.lsn),
@@ -23,28 +23,29 @@ SlotLogExporter::SlotLogExporter(NodeContext& context, LocalData& data, Position
                  2 * context.options.max_slot_wal_keep_size) {}
 
 // A chunk has the LSN that precedes its entries, and then those.
-std::string SlotLogExporter::read_chunk() {
+std::string SlotLogExporter::read_chunk() try {
   if (read_lsn_ >= end_lsn_) return {};
   std::string chunk = encode_value(read_lsn_);
-  for (; read_lsn_ < end_lsn_ && chunk.size() < kLogChunkSize; scheduler_.yield_if_due()) {
+  for (; read_lsn_ < end_lsn_ && chunk.size() < kLogChunkSize; context_.scheduler.yield_if_due()) {
     const std::optional<WalEntry> entry = reader_.read_entry();
     if (!entry || entry->position.lsn > end_lsn_) return {};
     append_encoded(chunk, *entry);
     read_lsn_ = entry->position.lsn;
   }
   return chunk;
+} catch (const CorruptionError& error) {
+  context_.logger.error("cannot send the WAL of the replication slots: {}", error.what());
+  return {};
 }
 
-void fetch_slot_log(NodeContext& context, const Member& source, std::string_view metadata,
+bool fetch_slot_log(NodeContext& context, const Member& source, Position checkpoint_position,
                     const std::function<bool()>& is_source_alive) {
-  const CheckpointMetadata checkpoint = decode_checkpoint_metadata(metadata);
-  if (!VersionStore::has_slots(checkpoint.state)) return;
   std::deque<std::string> chunks;
   Signal chunk_received(context.scheduler);
   const std::unique_ptr<PeerChannel> channel = PeerChannel::connect_to(
       context, source.node_name,
       {context.options.pair_id,
-       CopyRequest{context.self.node_name, source.incarnation, checkpoint.position}});
+       CopyRequest{context.self.node_name, source.incarnation, checkpoint_position}});
   channel->set_handlers({.on_message = [&](std::string_view chunk) {
     chunks.emplace_back(chunk);
     chunk_received.notify_all();
@@ -57,7 +58,8 @@ void fetch_slot_log(NodeContext& context, const Member& source, std::string_view
   };
 
   std::optional<WriteAheadLog> wal;
-  for (std::size_t count = 1; wait_for_chunk(); chunks.pop_front(), ++count) {
+  bool has_space = true;
+  for (std::size_t count = 1; has_space && wait_for_chunk(); chunks.pop_front(), ++count) {
     Decoder decoder(chunks.front());
     for (const auto base_lsn = decoder.read_value<Lsn>(); !decoder.is_at_end();) {
       const auto entry = decoder.read_value<WalEntry>();
@@ -70,12 +72,16 @@ void fetch_slot_log(NodeContext& context, const Member& source, std::string_view
     channel->send_message({});
     if (!wal || count % kSyncChunkCount != 0) continue;
     wal->sync_entries();
-    if (context.disk.measure_space().free_size < 2 * context.options.disk_reserve_size) break;
+    has_space = context.disk.measure_space().free_size >= 2 * context.options.disk_reserve_size;
   }
   if (wal) wal->sync_entries();
-  if (wal ? wal->get_end_position() == checkpoint.position : !chunks.empty()) return;
-  context.logger.warn("could not fetch the WAL of the replication slots from node {}",
-                      source.node_name);
+  const bool has_last_chunk = !chunks.empty() && chunks.front().empty();
+  if (wal ? wal->get_end_position() == checkpoint_position : has_last_chunk) return true;
+  const char* cause =
+      has_last_chunk ? "that node no longer has it" : "the transfer was interrupted";
+  context.logger.warn("could not fetch the WAL of the replication slots from node {}: {}",
+                      source.node_name, has_space ? cause : "the disk has no space for it");
+  return has_last_chunk || !has_space;
 }
 
 }  // namespace holdfast

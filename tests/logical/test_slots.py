@@ -7,9 +7,17 @@ import subprocess
 import psycopg2
 import pytest
 from change_stream import ChangeStream, get_sqlstate, open_replication_connection, parse_lsn
+from disk_faults import Operation, delay_disk_operations, preload_injector
 from history import REFUSAL_SQLSTATE
 from holdfast_tools.cluster import kill_serving_process, wait_until
-from node_tools import kill_and_restart, kill_nodes, list_all_nodes, measure_file_size, promote_node
+from node_tools import (
+    kill_and_restart,
+    kill_nodes,
+    list_all_nodes,
+    measure_file_size,
+    promote_node,
+    start_without_waiting,
+)
 from postgres_server import install_postgres_18
 from postgres_tools import query_column, query_value, start_call
 
@@ -207,6 +215,35 @@ def test_slot_retains_wal_up_to_the_limit(cluster):
         return all(measure_file_size(node, "wal-*[0-9]") <= 96 * MEBIBYTE for node in nodes)
 
     wait_until(is_wal_released, timeout_s=120)
+
+
+@pytest.mark.parametrize("killed_end", ["receiver", "sender"])
+def test_interrupted_copy_of_the_slot_wal_is_repeated(create_cluster, monkeypatch, killed_end):
+    preload_injector(monkeypatch)
+    cluster = create_cluster()
+    cluster.restart_with_node_options(checkpoint_wal_size="8MB")
+    connection = publish_sales(cluster)
+    connection.execute(CREATE_SLOT)
+    connection.execute("INSERT INTO sales VALUES (1)")
+    write_unpublished_rows(connection, 64)
+    new_node = cluster.find_node("spare")
+    kill_nodes(cluster, [new_node])
+    shutil.rmtree(new_node.data_directory)
+    nodes = list_all_nodes(cluster)
+
+    def list_senders():
+        text = "sending the WAL of the replication slots"
+        return [node for node in nodes if text in cluster.get_log_path(node).read_text()]
+
+    with delay_disk_operations(new_node, Operation.SYNC, 50):
+        with start_without_waiting(cluster):
+            sender = wait_until(list_senders)[0]
+        name = new_node.name if killed_end == "receiver" else sender.name
+        kill_nodes(cluster, [node for node in list_all_nodes(cluster) if node.name == name])
+    cluster.start_processes()
+    promote_node(cluster, new_node)
+    with ChangeStream(cluster.uri) as stream:
+        assert read_ids(stream) == [1]
 
 
 def test_replication_needs_the_role_attribute(cluster, connection):
