@@ -15,6 +15,7 @@ bool needs_write_thread(const StatementPlan& plan, const ExecutionContext& conte
     return true;
   // Each statement of the routine records its own list.
   if (effects.calls_volatile_routine && plan.scanned_tree_ids.empty()) return false;
+  if (effects.scans_catalog && plan.scanned_tree_ids.empty()) return false;
   return context.concurrency_mode == ConcurrencyMode::kTwoPhaseLocking &&
                  !is_in_snapshot_phase(context)
              ? effects.may_read_many_ranges || !effects.scans_range

@@ -37,10 +37,15 @@ std::optional<std::string> CatalogStore::read_value(std::string_view key) {
 std::vector<std::string> CatalogStore::list_values(std::string_view key_prefix) {
   std::optional<CatalogValues> entries = read_converted<CatalogValues>(
       [&](ConvertedCatalog& catalog) { return catalog.list_entries(key_prefix); });
-  if (!entries) entries = scan_catalog_tree(access_, make_prefix_range(key_prefix), mode_);
   std::vector<std::string> values;
-  values.reserve(entries->size());
-  for (auto& [key, value] : *entries) values.push_back(std::move(value));
+  if (entries) {
+    values.reserve(entries->size());
+    for (auto& [key, value] : *entries) values.push_back(std::move(value));
+    return values;
+  }
+  Scanner scanner(access_.get_reader(), kCatalogTree, make_prefix_range(key_prefix),
+                  ScanDirection::kForward, mode_);
+  while (const Entry* entry = scanner.read_next()) values.emplace_back(entry->value);
   return values;
 }
 

@@ -31,6 +31,9 @@ TablePtr make_sequence_table(const RelationEntry& sequence);
 // Returns whether `column` is tableoid, which `*` and pg_attribute omit.
 bool is_system_column(const TableDefinition& table, const ColumnDefinition& column);
 
+// Returns whether the rows of `table` depend only on the catalog, so that a worker can generate
+// them.
+bool is_definition_table(const TableDefinition& table);
 // Returns whether a value of the column narrows the generation of rows, as an index would.
 bool is_virtual_key(const TableDefinition& table, ColumnNumber number);
 

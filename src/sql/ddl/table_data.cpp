@@ -9,6 +9,7 @@
 #include "sql/catalog/index_versions.h"
 #include "sql/ddl/index_rebuild.h"
 #include "sql/ddl/row_type_uses.h"
+#include "sql/ddl/sorted_feeds.h"
 #include "sql/ddl/writer_throttle.h"
 #include "sql/distribution/distributed_tables.h"
 #include "sql/executor/constraint_errors.h"
@@ -26,57 +27,6 @@ namespace holdfast::sql {
 namespace {
 
 constexpr Duration kFirstFinalRoundTimeout = std::chrono::milliseconds(20);
-
-// Passes entries to `write_entry` in batches sorted by key, so that each batch visits a page of the
-// new tree once. Input that has ascended from its start for a while bypasses the sort.
-template <typename WriteEntry>
-class SortedFeed {
- public:
-  SortedFeed(StatementRuntime& runtime, WriteEntry write_entry)
-      : sorter_(runtime),
-        max_batch_size_(runtime.get_context().memory_limit / 2),
-        write_entry_(std::move(write_entry)) {}
-
-  void add_entry(std::string_view key, std::string_view value) {
-    is_ascending_ = is_ascending_ && key >= last_key_;
-    if (is_ascending_) last_key_ = key;
-    // An early bypass would put a high key into the tree, and no later insert would be an append.
-    if (is_ascending_ && ++ascending_count_ > kMinAscendingCount) {
-      if (sorter_.get_row_count() > 0) flush_entries();
-      write_entry_(key, value);
-      return;
-    }
-    sorter_.add_row(key, value);
-    batch_size_ += key.size() + value.size() + kRecordOverhead;
-    if (batch_size_ >= max_batch_size_) flush_entries();
-  }
-
-  void flush_entries() {
-    sorter_.sort_rows();
-    for (std::size_t index = 0; index < sorter_.get_row_count(); ++index) {
-      // Sorted order is random in memory, so each entry would otherwise be a cache miss.
-      if (index + kPrefetchDistance < sorter_.get_row_count()) {
-        __builtin_prefetch(sorter_.get_key(index + kPrefetchDistance).data());
-      }
-      write_entry_(sorter_.get_key(index), sorter_.get_row(index));
-    }
-    sorter_.clear();
-    batch_size_ = 0;
-  }
-
- private:
-  static constexpr std::size_t kRecordOverhead = 32;
-  static constexpr std::size_t kPrefetchDistance = 32;
-  static constexpr std::size_t kMinAscendingCount = 100;
-
-  RowSorter sorter_;
-  std::size_t max_batch_size_;
-  WriteEntry write_entry_;
-  bool is_ascending_ = true;
-  std::size_t ascending_count_ = 0;
-  std::string last_key_;
-  std::size_t batch_size_ = 0;
-};
 
 std::uint64_t count_snapshot_rows(DataAccess& access, const TableDefinition& table) {
   std::uint64_t row_count = 0;
@@ -154,11 +104,11 @@ class IndexBuilder {
         decoder_(table, list_targets(index)),
         row_(table.columns.size()) {}
 
-  // `visit_rows` calls its argument with each row.
+  // `visit_rows` calls its argument with each row, in key order.
   void add_all_rows(absl::FunctionRef<void(ChangeFeed::Visitor)> visit_rows) {
     ByteArena arena(runtime_);
     std::vector<KeyValue> entries;
-    SortedFeed feed(runtime_, [&](std::string_view key, std::string_view value) {
+    const auto write_entry = [&](std::string_view key, std::string_view value) {
       const std::string_view bytes = arena.copy_bytes(key, value);
       entries.push_back({bytes.substr(0, key.size()), bytes.substr(key.size())});
       // An oversized key fails before more of them are copied.
@@ -166,11 +116,23 @@ class IndexBuilder {
       insert_entries(entries);
       entries.clear();
       arena.clear();
-    });
-    visit_rows([&](const Entry& row_entry) {
-      visit_entries(row_entry, [&](KeyValue entry) { feed.add_entry(entry.key, entry.value); });
-    });
-    feed.flush_entries();
+    };
+    if (plan_->table->indexes.back().is_inverted()) {
+      TokenFeed feed(runtime_, write_entry);
+      visit_rows([&](const Entry& row_entry) {
+        decode_row(row_entry);
+        feed.start_row(row_key_);
+        writer_.visit_index_tokens(position_, row_key_, row_,
+                                   [&](std::string_view token) { feed.add_token(token); });
+      });
+      feed.flush_entries();
+    } else {
+      SortedFeed feed(runtime_, write_entry);
+      visit_rows([&](const Entry& row_entry) {
+        visit_entries(row_entry, [&](KeyValue entry) { feed.add_entry(entry.key, entry.value); });
+      });
+      feed.flush_entries();
+    }
     insert_entries(entries);
   }
 
@@ -210,9 +172,13 @@ class IndexBuilder {
     return targets;
   }
 
-  void visit_entries(const Entry& row_entry, absl::FunctionRef<void(KeyValue)> visit) {
+  void decode_row(const Entry& row_entry) {
     row_key_ = row_entry.key;
     decoder_.decode_row(row_key_, row_entry.value, row_.data());
+  }
+
+  void visit_entries(const Entry& row_entry, absl::FunctionRef<void(KeyValue)> visit) {
+    decode_row(row_entry);
     writer_.visit_index_entries(position_, row_key_, row_, visit);
   }
 

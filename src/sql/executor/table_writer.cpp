@@ -323,6 +323,19 @@ void TableWriter::visit_index_entries(std::size_t index, std::string_view key,
   for (const std::string& token_key : entry.token_keys) visit({token_key, {}});
 }
 
+void TableWriter::visit_index_tokens(std::size_t index, std::string_view key,
+                                     std::span<const Value> row,
+                                     absl::FunctionRef<void(std::string_view)> visit) {
+  const BoundIndex& bound_index = plan_->indexes[index];
+  load_row_if_needed(row);
+  if (!is_row_indexed(bound_index)) return;
+  evaluate_keys(bound_index, row);
+  visit_token_prefixes(*bound_index.definition, key_values_, key, [&](std::string_view prefix) {
+    runtime_.check_interrupts();
+    visit(prefix);
+  });
+}
+
 void TableWriter::insert_index_entry(std::size_t index, std::string_view entry_key,
                                      std::string_view entry_value) {
   DataAccess& access = runtime_.get_access();
@@ -454,16 +467,20 @@ void TableWriter::encode_new_entries(std::span<const Value> row, std::string_vie
 }
 
 // Precondition: load_row_if_needed(row) was called.
+bool TableWriter::is_row_indexed(const BoundIndex& index) {
+  if (index.depends_on_interval_style && runtime_.get_context().format_settings.has_iso_intervals) {
+    throw_unsupported("IntervalStyle iso_8601 with index \"" + index.definition->name +
+                      "\", which casts an interval to text,");
+  }
+  return evaluator_.test_condition(index.predicate);
+}
+
+// Precondition: load_row_if_needed(row) was called.
 void TableWriter::encode_index_entry(std::size_t index, std::string_view row_key,
                                      std::span<const Value> row, IndexEntry& entry) {
   const BoundIndex& bound_index = plan_->indexes[index];
-  if (bound_index.depends_on_interval_style &&
-      runtime_.get_context().format_settings.has_iso_intervals) {
-    throw_unsupported("IntervalStyle iso_8601 with index \"" + bound_index.definition->name +
-                      "\", which casts an interval to text,");
-  }
   entry.token_keys.clear();
-  entry.is_present = evaluator_.test_condition(bound_index.predicate);
+  entry.is_present = is_row_indexed(bound_index);
   if (!entry.is_present) return;
 
   entry.is_unique = bound_index.definition->is_unique;

@@ -104,6 +104,9 @@ class TableWriter {
   // Visits the entries of the stored row `key`.
   void visit_index_entries(std::size_t index, std::string_view key, std::span<const Value> row,
                            absl::FunctionRef<void(KeyValue)> visit);
+  // For an inverted index: see visit_token_prefixes().
+  void visit_index_tokens(std::size_t index, std::string_view key, std::span<const Value> row,
+                          absl::FunctionRef<void(std::string_view)> visit);
   // Inserts such an entry. A duplicate throws 23505 "could not create unique index".
   void insert_index_entry(std::size_t index, std::string_view entry_key,
                           std::string_view entry_value);
@@ -126,6 +129,7 @@ class TableWriter {
   // Fills `new_entries_`. `key` is the row's current key, or empty for a new row.
   void encode_new_entries(std::span<const Value> row, std::string_view key = {},
                           std::span<const Value> old_row = {});
+  bool is_row_indexed(const BoundIndex& index);
   void encode_index_entry(std::size_t index, std::string_view row_key, std::span<const Value> row,
                           IndexEntry& entry);
   void evaluate_keys(const BoundIndex& index, std::span<const Value> row);

@@ -42,7 +42,7 @@ class VirtualScanOperator final : public NodeOperator<VirtualScanNode> {
 
   void finish_execution() override {
     has_all_rows_ = has_index_ = false;
-    lookup_count_ = 0;
+    lookup_cost_ = 0;
     rows_.clear();
     index_.clear();
     visited_keys_.clear();
@@ -82,14 +82,19 @@ class VirtualScanOperator final : public NodeOperator<VirtualScanNode> {
   }
 
   void add_matching_rows(const Value& value) {
-    // One lookup costs about as much as this many catalog entries in a full scan.
+    // A lookup, and each row that it generates, cost about as much as this many catalog entries in
+    // a full scan.
     constexpr std::uint64_t kEntriesPerLookup = 200;
+    constexpr std::uint64_t kEntriesPerRow = 8;
     runtime_.check_interrupts();
     const std::string key = encode_key(value);
     if (value.is_null() || !visited_keys_.insert_key(key).is_new) return;
-    if (!has_index_ && lookup_count_++ * kEntriesPerLookup <=
-                           runtime_.get_access().get_reader().estimate_entry_count(kCatalogTree)) {
+    if (!has_index_ &&
+        lookup_cost_ <= runtime_.get_access().get_reader().estimate_entry_count(kCatalogTree)) {
+      lookup_cost_ += kEntriesPerLookup;
+      // Some values, such as the OID 0, exclude no row.
       return generate_rows(VirtualKey{node_.key_column_number, value}, [&](KeyedRow row) {
+        lookup_cost_ += kEntriesPerRow;
         if (row.key == key) rows_.append_row(row.row);
       });
     }
@@ -109,7 +114,7 @@ class VirtualScanOperator final : public NodeOperator<VirtualScanNode> {
   bool has_all_rows_ = false;
   JoinTable index_;
   bool has_index_ = false;
-  std::uint64_t lookup_count_ = 0;
+  std::uint64_t lookup_cost_ = 0;
   KeyTable visited_keys_;
 };
 

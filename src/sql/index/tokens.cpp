@@ -32,11 +32,19 @@ std::string encode_key(TypeId type, const Value& value) {
   return key;
 }
 
-std::string make_token_prefix(std::size_t key_index, std::string_view token) {
+void append_token_prefix(std::string& output, std::size_t key_index, std::string_view token) {
+  output.push_back(static_cast<char>(key_index));
+  if (token.size() <= kMaxTokenSize)
+    return append_key_value(output, TypeId::kBytea, Value::from_string(token));
   std::string bytes(token.substr(0, kMaxTokenSize));
-  if (token.size() > kMaxTokenSize)
-    append_big_endian(bytes, static_cast<std::int64_t>(hash_bytes(token, 0)), 8);
-  return static_cast<char>(key_index) + encode_key(TypeId::kBytea, Value::from_string(bytes));
+  append_big_endian(bytes, static_cast<std::int64_t>(hash_bytes(token, 0)), 8);
+  append_key_value(output, TypeId::kBytea, Value::from_string(bytes));
+}
+
+std::string make_token_prefix(std::size_t key_index, std::string_view token) {
+  std::string prefix;
+  append_token_prefix(prefix, key_index, token);
+  return prefix;
 }
 
 // The token of a scalar is a hash of it and of the keys of the objects around it.
@@ -143,16 +151,17 @@ void append_lexeme_terms(std::vector<SearchTerm>& terms, std::size_t key_index,
 
 }  // namespace
 
-std::vector<std::string> make_token_keys(const IndexDefinition& index,
-                                         std::span<const Value> values, std::string_view row_key,
-                                         absl::FunctionRef<void()> check_interrupts) {
-  std::vector<std::string> keys;
+void visit_token_prefixes(const IndexDefinition& index, std::span<const Value> values,
+                          std::string_view row_key, TokenVisitor visit) {
+  std::string prefix;
+  std::size_t token_count = 0;
   std::size_t total_size = 0;
   for (std::size_t key_index = 0; key_index < index.keys.size(); ++key_index) {
     const auto add_token = [&](std::string_view token) {
-      check_interrupts();
-      total_size += keys.emplace_back(make_token_prefix(key_index, token)).append(row_key).size();
-      if (keys.size() <= kMaxTokenCount && total_size <= kMaxValueSize) return;
+      prefix.clear();
+      append_token_prefix(prefix, key_index, token);
+      total_size += prefix.size() + row_key.size();
+      if (++token_count <= kMaxTokenCount && total_size <= kMaxValueSize) return visit(prefix);
       throw_formatted_error(sqlstate::kProgramLimitExceeded,
                             "a row has more than {} entries or {} bytes in index \"{}\"",
                             kMaxTokenCount, kMaxValueSize, index.name);
@@ -163,6 +172,16 @@ std::vector<std::string> make_token_keys(const IndexDefinition& index,
       visit_existence_tokens(values[key_index].get_string(), add_token);
     }
   }
+}
+
+std::vector<std::string> make_token_keys(const IndexDefinition& index,
+                                         std::span<const Value> values, std::string_view row_key,
+                                         absl::FunctionRef<void()> check_interrupts) {
+  std::vector<std::string> keys;
+  visit_token_prefixes(index, values, row_key, [&](std::string_view prefix) {
+    check_interrupts();
+    keys.emplace_back(prefix).append(row_key);
+  });
   std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
   return keys;

@@ -371,7 +371,8 @@ enum class CommandKind : std::uint8_t { kSelect, kInsert, kUpdate, kDelete, kMer
 
 // What a plan does besides reading.
 struct PlanEffects {
-  bool uses_shared_state = false;  // It has a volatile function or a system view.
+  bool uses_shared_state = false;  // It has a volatile function or a view of the node's state.
+  bool scans_catalog = false;      // It has a virtual table that describes only definitions.
   bool calls_routine = false;      // A routine chooses the thread of each of its own statements.
   bool calls_volatile_routine = false;
   bool locks_rows = false;

@@ -10,6 +10,7 @@
 
 #include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/catalog/virtual_tables.h"
 #include "sql/planner/call_effects.h"
 #include "sql/planner/parallel_plans.h"
 #include "sql/planner/planner.h"
@@ -361,7 +362,8 @@ class Finalizer {
   }
 
   void finalize_node(VirtualScanNode& node) {
-    plan_.effects.uses_shared_state = true;
+    (is_definition_table(*node.target.table) ? plan_.effects.scans_catalog
+                                             : plan_.effects.uses_shared_state) = true;
     finalize_uncached(node.key.value);
     finalize_target(node.target);
   }

@@ -8,9 +8,11 @@
 #include "common/overloaded.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/planner/condition_order.h"
+#include "sql/planner/constant_operands.h"
 #include "sql/planner/join_removal.h"
 #include "sql/planner/key_conditions.h"
 #include "sql/planner/prefilters.h"
+#include "sql/planner/row_estimates.h"
 
 namespace holdfast::sql {
 namespace {
@@ -71,6 +73,14 @@ bool has_fallible_column(const Relation& relation) {
           [](const auto&) { return false; },
       },
       relation.node);
+}
+
+// Returns whether `node` is a single constant, as in FROM to_tsquery('english', $1).
+bool is_constant_function_result(const ValuesNode& node) {
+  if (node.rows.size() != 1 || node.slots.size() != 1) return false;
+  const ExpressionPtr& value = node.rows[0][0];
+  return is_constant_operand(*value) && value->volatility == Volatility::kImmutable && is_substitutable(value) &&
+         can_evaluate_in_planner(*value);
 }
 
 // `reads_locked_rows`: an enclosing query may lock rows whose columns `query` reads.
@@ -172,6 +182,10 @@ class Simplifier {
       simplify_relation(*outer_join->right, kind == JoinKind::kLeft || kind == JoinKind::kFull);
     } else if (const auto* derived_table = std::get_if<QueryRelation>(&relation.node)) {
       merge_derived_table(relation, *derived_table, is_nullable);
+    } else if (const auto* values = std::get_if<ValuesNode>(&relation.node);
+               values != nullptr && !is_nullable && is_constant_function_result(*values)) {
+      // The conditions on the result can then be estimated. The node stays, because it may fail.
+      substitute_in_query(query_, make_substitution(values->slots, values->rows[0]));
     }
   }
 

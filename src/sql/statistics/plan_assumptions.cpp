@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <deque>
 
+#include "common/prefetch.h"
+#include "sql/binder/expression_analysis.h"
+#include "sql/binder/expression_builder.h"
 #include "sql/executor/row_locking.h"
 #include "sql/types/interval.h"
 
@@ -38,6 +41,16 @@ double count_series_rows(Arguments arguments) {
   return step == 0 ? 0 : std::max(0.0, 1 + distance / step);
 }
 
+// Replaces each call that reads no column by its result for the parameters of `evaluator`.
+ExpressionPtr fold_constant_calls(const ExpressionPtr& expression, Evaluator& evaluator) {
+  return rewrite_expression(expression, [&](const ExpressionPtr& node) -> ExpressionPtr {
+    // A branch that no row takes may fail.
+    if (node->kind == ExpressionKind::kCase || node->kind == ExpressionKind::kCoalesce) return node;
+    if (node->has_slot || node->kind != ExpressionKind::kCall) return nullptr;
+    return make_constant(evaluator.evaluate_expression(*node), node->type_id, node->type_modifier);
+  });
+}
+
 }  // namespace
 
 AssumptionProbe::AssumptionProbe(const PlanAssumption& assumption, Evaluator& evaluator)
@@ -62,15 +75,21 @@ std::optional<double> AssumptionProbe::measure_count(SampleCache& samples) try {
 SampleMatches AssumptionProbe::count_matches(const TableSample& sample, double max_match_count) {
   // A prime above every sample's size. It visits each row once, and distant rows first.
   constexpr std::size_t kStride = 7411;
+  constexpr std::size_t kPrefetchDistance = 2;
+  constexpr std::size_t kMaxPrefetchSize = 1024;
   const std::span<const SampledEntry> rows = sample.get_rows();
+  const ExpressionPtr condition = fold_constant_calls(assumption_.expression, evaluator_);
   SampleMatches matches;
   for (std::size_t index = 0; index < rows.size() && matches.match_count < max_match_count;
        ++index) {
     evaluator_.get_runtime().check_interrupts();
+    __builtin_prefetch(&rows[(index + 2 * kPrefetchDistance) * kStride % rows.size()].value);
+    const std::string& next_value = rows[(index + kPrefetchDistance) * kStride % rows.size()].value;
+    prefetch_memory(next_value.data(), std::min(next_value.size(), kMaxPrefetchSize));
     const SampledEntry& row = rows[index * kStride % rows.size()];
     decoder_.decode_row(row.key, row.value, evaluator_.get_slots());
     ++matches.sample_size;
-    if (evaluator_.test_condition(assumption_.expression)) ++matches.match_count;
+    if (evaluator_.test_condition(condition)) ++matches.match_count;
   }
   return matches;
 }

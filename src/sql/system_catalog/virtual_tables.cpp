@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "common/check.h"
 #include "sql/catalog/sequences.h"
@@ -45,38 +46,44 @@ struct VirtualCatalog {
   std::vector<TablePtr> tables;  // In name order.
   std::map<std::pair<std::string_view, std::string_view>, TablePtr> tables_by_name;
   std::map<ObjectId, std::pair<TablePtr, const VirtualTableSource*>> entries_by_id;
+  std::set<std::string_view> definition_table_names;
 };
 
 const VirtualCatalog& get_virtual_catalog() {
   static const VirtualCatalog kCatalog = [] {
     VirtualCatalog catalog;
-    for (const VirtualTableSources sources : {
-             get_activity_sources(),
-             get_database_sources(),
-             get_dependency_sources(),
-             get_label_sources(),
-             get_empty_sources(),
-             get_index_sources(),
-             get_partition_sources(),
-             get_publication_sources(),
-             get_subscription_sources(),
-             get_information_schema_constraint_sources(),
-             get_information_schema_relation_sources(),
-             get_refusal_sources(),
-             get_relation_sources(),
-             get_role_sources(),
-             get_routine_sources(),
-             get_trigger_sources(),
-             get_statistics_sources(),
-             get_type_sources(),
-         }) {
+    const auto add_tables = [&](VirtualTableSources sources) {
       for (const VirtualTableSource& source : sources) {
         const TablePtr table = make_definition(source);
         HOLDFAST_CHECK(!catalog.entries_by_id.contains(table->id));
         catalog.entries_by_id[table->id] = {table, &source};
         catalog.tables_by_name[{source.name, source.schema}] = table;
       }
+    };
+    for (const VirtualTableSources sources :
+         {get_activity_sources(), get_database_sources(), get_publication_sources(),
+          get_subscription_sources(), get_refusal_sources(), get_statistics_sources()})
+      add_tables(sources);
+    for (const VirtualTableSources sources : {
+             get_dependency_sources(),
+             get_label_sources(),
+             get_empty_sources(),
+             get_index_sources(),
+             get_partition_sources(),
+             get_information_schema_constraint_sources(),
+             get_information_schema_relation_sources(),
+             get_relation_sources(),
+             get_role_sources(),
+             get_routine_sources(),
+             get_trigger_sources(),
+             get_type_sources(),
+         }) {
+      add_tables(sources);
+      for (const VirtualTableSource& source : sources)
+        catalog.definition_table_names.insert(source.name);
     }
+    catalog.definition_table_names.insert({"pg_extension", "pg_namespace", "pg_tablespace"});
+    catalog.definition_table_names.erase("pg_sequences");  // It reads counters.
     for (const auto& [name, table] : catalog.tables_by_name) catalog.tables.push_back(table);
     return catalog;
   }();
@@ -120,6 +127,11 @@ TablePtr make_sequence_table(const RelationEntry& sequence) {
 
 bool is_system_column(const TableDefinition& table, const ColumnDefinition& column) {
   return table.kind == RelationKind::kVirtualTable && column.name == kTableOidColumn;
+}
+
+bool is_definition_table(const TableDefinition& table) {
+  return table.id < kFirstUserTree &&
+         get_virtual_catalog().definition_table_names.contains(table.name);
 }
 
 void generate_virtual_rows(const TableDefinition& table, std::span<const ColumnNumber> used_columns,

@@ -57,6 +57,19 @@ SearchDocument read_document(BinaryInput& input) {
   return document;
 }
 
+std::uint64_t get_filter_bit(std::string_view lexeme) {
+  const std::size_t last_byte = lexeme.empty() ? 0 : static_cast<std::uint8_t>(lexeme.back());
+  return std::uint64_t{1} << (11 * lexeme.size() + last_byte) % 64;
+}
+
+// Returns a Bloom filter of the lexemes that an operand of `query` matches.
+std::uint64_t make_operand_filter(const SearchQuery& query) {
+  if (query.kind == Kind::kLexeme) return query.is_prefix ? UINT64_MAX : get_filter_bit(query.lexeme);
+  std::uint64_t filter = 0;
+  for (const SearchQuery& operand : query.operands) filter |= make_operand_filter(operand);
+  return filter;
+}
+
 bool has_matching_operand(const SearchQuery& query, std::string_view lexeme) {
   if (query.kind == Kind::kLexeme)
     return query.is_prefix ? lexeme.starts_with(query.lexeme) : lexeme == query.lexeme;
@@ -289,8 +302,9 @@ SearchDocument decode_queried_lexemes(const Value& value, const SearchQuery& que
   constexpr int kMaxSearchedDepth = 6;  // Each lexeme is compared with each operand.
   if (query.depth > kMaxSearchedDepth) return decode_document(value);
   SearchDocument document;
+  const std::uint64_t filter = make_operand_filter(query);
   visit_lexemes(value, [&](std::string_view lexeme, std::string_view position_bytes) {
-    if (!has_matching_operand(query, lexeme)) return;
+    if ((filter & get_filter_bit(lexeme)) == 0 || !has_matching_operand(query, lexeme)) return;
     BinaryInput input(TypeId::kTsVector, position_bytes);
     read_positions(input, document.try_emplace(document.end(), std::string(lexeme))->second);
   });

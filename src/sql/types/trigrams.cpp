@@ -89,8 +89,10 @@ std::vector<Trigram> sort_distinct_trigrams(std::vector<Trigram> trigrams) {
 std::string format_trigram(Trigram trigram) {
   std::string text;
   for (const int index : {2, 1, 0}) {
-    append_code_point(
-        text, static_cast<char32_t>(trigram >> (index * kCodePointBitCount) & kCodePointMask));
+    const auto code_point =
+        static_cast<char32_t>(trigram >> (index * kCodePointBitCount) & kCodePointMask);
+    code_point <= INT8_MAX ? text.push_back(static_cast<char>(code_point))
+                           : append_code_point(text, code_point);
   }
   return text;
 }
