@@ -50,6 +50,10 @@ bool PageStore::visit_resident_entries(
   return components_->trees.visit_resident_entries(tree_id, first_key, visit);
 }
 
+bool PageStore::is_leaf_prefetched(const TreeKey& key) const {
+  return components_->trees.is_leaf_prefetched(key);
+}
+
 bool PageStore::prefetch_entries(std::span<const TreeKey> keys) const {
   return components_->trees.prefetch_entries(keys);
 }

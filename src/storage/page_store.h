@@ -118,6 +118,9 @@ class PageStore {
   // waits for memory about as long as one seek. Seeks are fastest in the order of `keys`, and
   // for at most 16 keys. Invalidates nothing, and returns whether a leaf is absent.
   bool prefetch_entries(std::span<const TreeKey> keys) const;
+  // Returns true only if `key` belongs to the last leaf of its tree that prefetch_entries() has
+  // reached, and that is still resident.
+  [[nodiscard]] bool is_leaf_prefetched(const TreeKey& key) const;
   // Visits the entries from `first_key` on, until `visit` returns false. Returns false if it has
   // stopped earlier, at a page miss or a value that is not stored in its leaf. Never suspends.
   [[nodiscard]] bool visit_resident_entries(

@@ -195,6 +195,16 @@ bool TreeSet::prefetch_entries(std::span<const TreeKey> keys) {
   return has_absent_leaf;
 }
 
+bool TreeSet::is_leaf_prefetched(const TreeKey& key) const {
+  const auto entry = trees_.find(key.tree_id);
+  if (entry == trees_.end()) return false;
+  const Tree& tree = entry->second;
+  if (tree.prefetched_leaf_count == 0 || tree.prefetched_layout_version != pool_.get_layout_version())
+    return false;
+  const TreeNode& leaf = get_node(tree.prefetched_leaves[tree.prefetched_leaf_count - 1]);
+  return key.key <= leaf.get_key(leaf.get_entry_count() - 1) && key.key >= leaf.get_key(0);
+}
+
 MissingPage TreeSet::try_find_position(TreeId tree_id, const SeekRequest& request,
                                        LeafPosition& position) {
   const auto tree_iterator = trees_.find(tree_id);

@@ -56,8 +56,9 @@ class TreeSet {
   FrameIndex find_resident_leaf(TreeId tree_id, std::string_view key);
   // Returns the first node on the path to `key` that is not resident, or kNoPage.
   MissingNode find_missing_node(TreeId tree_id, std::string_view key);
-  // See PageStore::prefetch_entries.
+  // See PageStore for these two.
   bool prefetch_entries(std::span<const TreeKey> keys);
+  [[nodiscard]] bool is_leaf_prefetched(const TreeKey& key) const;
 
   // These four serve a TreeReader, which holds its structure latch.
 

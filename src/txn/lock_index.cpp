@@ -68,7 +68,8 @@ bool LockIndex::visit_modes(TreeId space_id, unsigned mode_mask, Visitor visit) 
 void LockIndex::insert_lock(LockOwner owner, const LockRequest& request, std::uint32_t ordinal) {
   ModeLocks& locks = add_entry(request);
   if (request.target.kind == LockTarget::Kind::kKey) {
-    locks.points.insert(PointLock::make_lock(request.target.begin, owner));
+    // A scan locks ascending keys.
+    locks.points.insert(locks.points.end(), PointLock::make_lock(request.target.begin, owner));
   } else {
     locks.ranges.insert_interval({request.target, make_sequence_number(owner, ordinal), owner});
   }
@@ -90,8 +91,9 @@ bool LockIndex::find_covering_locks(SessionId session_id, const LockRequest& req
   const LockTarget& target = request.target;
   const bool is_stopped = visit_modes(request.space, mode_mask, [&](const ModeLocks& locks) {
     if (target.kind == LockTarget::Kind::kKey && !locks.points.empty()) {
-      for (auto lock =
-               locks.points.lower_bound(PointLock::make_lock(target.begin, {session_id, 0}));
+      const PointLock first_lock = PointLock::make_lock(target.begin, {session_id, 0});
+      for (auto lock = *locks.points.rbegin() < first_lock ? locks.points.end()
+                                                           : locks.points.lower_bound(first_lock);
            lock != locks.points.end() && lock->owner.session_id == session_id &&
            lock->get_key() == target.begin;
            ++lock) {

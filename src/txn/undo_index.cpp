@@ -1,5 +1,6 @@
 #include "txn/undo_index.h"
 
+#include <algorithm>
 #include <bit>
 #include <utility>
 
@@ -47,26 +48,77 @@ void UndoIndex::split_next_shard() {
   for (const Slot& slot : slots) shards_[get_shard_index(slot.hash)].insert(slot);
 }
 
+UndoRecord UndoIndex::RunSlot::decode_record() const {
+  return decode_value<UndoRecord>(std::string_view(encoding, size));
+}
+
+std::size_t UndoIndex::Run::find_slot(std::string_view key) const {
+  const auto has_key = [&](std::size_t index) {
+    return index < slots.size() && slots[index].decode_record().key == key;
+  };
+  std::size_t index = last_found_index.load(std::memory_order_relaxed) + 1;
+  if (!has_key(index)) {
+    const auto get_key = [](const RunSlot& slot) { return slot.decode_record().key; };
+    index = std::ranges::lower_bound(slots, key, {}, get_key) - slots.begin();
+    if (!has_key(index)) return slots.size();
+  }
+  last_found_index.store(index, std::memory_order_relaxed);
+  return slots[index].is_erased ? slots.size() : index;
+}
+
+UndoIndex::Run* UndoIndex::find_run(TreeId tree_id) const {
+  if (runs_ == nullptr) return nullptr;
+  const auto run = runs_->find(tree_id);
+  return run != runs_->end() ? &run->second : nullptr;
+}
+
+// Precondition: there is one shard, so no slot is pending.
+void UndoIndex::start_runs() {
+  runs_ = std::make_unique<std::map<TreeId, Run>>();
+  for (const Slot& slot : shards_.front()) {
+    const UndoRecord record = decode_slot(slot);
+    Run& run = (*runs_)[record.tree_id];
+    run.max_key = std::max(run.max_key, record.key);
+  }
+}
+
+bool UndoIndex::try_append_to_run(const UndoRecord& record, std::string_view encoding) {
+  if (has_erased_record_) return false;
+  if (runs_ == nullptr) start_runs();
+  Run& run = (*runs_)[record.tree_id];
+  if (record.key <= run.max_key) return false;
+  run.slots.push_back({encoding.data(), static_cast<std::uint32_t>(encoding.size()), false});
+  run.max_key = run.slots.back().decode_record().key;
+  ++run_slot_count_;
+  return true;
+}
+
 void UndoIndex::insert_record(const UndoRecord& record, std::string_view encoding) {
+  if (hashed_count_ >= kMeanShardSize && try_append_to_run(record, encoding)) return;
   if (shards_.empty()) shards_.emplace_back();
-  if (record_count_ >= shards_.size() * kMeanShardSize) split_next_shard();
+  if (hashed_count_ >= shards_.size() * kMeanShardSize) split_next_shard();
   const Lookup lookup(record.tree_id, record.key);
   pending_slots_.push_back(
       {encoding.data(), static_cast<std::uint32_t>(encoding.size()), lookup.hash});
-  ++record_count_;
+  ++hashed_count_;
   if (shards_.size() == 1 || pending_slots_.size() == kMaxPendingCount) insert_pending_slots();
 }
 
 void UndoIndex::insert_pending_slots() {
   for (const Slot& slot : pending_slots_) shards_[get_shard_index(slot.hash)].prefetch(slot);
   for (const Slot& slot : pending_slots_) {
-    if (!shards_[get_shard_index(slot.hash)].insert(slot).second) --record_count_;
+    if (!shards_[get_shard_index(slot.hash)].insert(slot).second) --hashed_count_;
   }
   pending_slots_.clear();
 }
 
 std::string_view UndoIndex::find_entry(TreeId tree_id, std::string_view key) const {
-  if (record_count_ == 0) return {};
+  // If both have the key, the run's record is the earlier one.
+  if (const Run* run = find_run(tree_id)) {
+    if (const std::size_t index = run->find_slot(key); index < run->slots.size())
+      return run->slots[index].decode_record().previous_entry;
+  }
+  if (hashed_count_ == 0) return {};
   const Lookup lookup(tree_id, key);
   const Shard& shard = shards_[get_shard_index(lookup.hash)];
   const auto slot = shard.find(lookup);
@@ -78,17 +130,34 @@ std::string_view UndoIndex::find_entry(TreeId tree_id, std::string_view key) con
 }
 
 std::string_view UndoIndex::erase_record(TreeId tree_id, std::string_view key) {
-  if (record_count_ == 0) return {};
+  if (get_record_count() == 0) return {};
+  has_erased_record_ = true;
+  std::string_view previous_entry;
   const Lookup lookup(tree_id, key);
   insert_pending_slots();
-  const auto slot = shards_[get_shard_index(lookup.hash)].extract(lookup);
-  if (!slot) return {};
-  --record_count_;
-  return decode_slot(slot.value()).previous_entry;
+  if (const auto slot = shards_[get_shard_index(lookup.hash)].extract(lookup)) {
+    --hashed_count_;
+    previous_entry = decode_slot(slot.value()).previous_entry;
+  }
+  Run* run = find_run(tree_id);
+  const std::size_t index = run != nullptr ? run->find_slot(key) : 0;
+  if (run == nullptr || index == run->slots.size()) return previous_entry;
+  --run_slot_count_;
+  run->slots[index].is_erased = true;
+  previous_entry = run->slots[index].decode_record().previous_entry;
+  for (; !run->slots.empty() && run->slots.front().is_erased; --run->last_found_index)
+    run->slots.pop_front();
+  return previous_entry;
 }
 
 bool UndoIndex::release_slice() {
-  record_count_ = 0;
+  hashed_count_ = run_slot_count_ = 0;
+  if (runs_ != nullptr && !runs_->empty()) {
+    std::deque<RunSlot>& slots = runs_->begin()->second.slots;
+    slots.resize(slots.size() - std::min(slots.size(), kMeanShardSize));
+    if (slots.empty()) runs_->erase(runs_->begin());
+    return true;
+  }
   if (!shards_.empty()) shards_.pop_back();
   return !shards_.empty();
 }

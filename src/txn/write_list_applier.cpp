@@ -14,15 +14,17 @@ using KeyBatch = boost::container::static_vector<TreeKey, 16>;
 
 // Fills `keys` with those of the writes from `index` on that probably are in different leaves, and
 // returns the index of the first operation that it has not covered.
-std::size_t collect_written_keys(const WriteList& list, std::size_t index, KeyBatch& keys) {
+std::size_t collect_written_keys(const PageStore& pages, const WriteList& list, std::size_t index, KeyBatch& keys) {
   keys.clear();
   for (; index < list.get_operations().size() && keys.size() < keys.capacity(); ++index) {
     const Operation& write = list.get_operations()[index];
     if (write.kind != Operation::Kind::kWrite) continue;
     const auto previous =
         std::ranges::find(keys.rbegin(), keys.rend(), write.tree_id, &TreeKey::tree_id);
-    if (previous == keys.rend() || !are_keys_close(previous->key, list.get_key(write)))
-      keys.push_back({write.tree_id, list.get_key(write)});
+    const TreeKey key{write.tree_id, list.get_key(write)};
+    if (previous == keys.rend() ? !pages.is_leaf_prefetched(key)
+                                : !are_keys_close(previous->key, key.key))
+      keys.push_back(key);
   }
   return index;
 }
@@ -185,7 +187,7 @@ class ListApplier {
       for (std::size_t index = 0; index < operations.size(); ++index) {
         if (index == prefetched_count) {
           KeyBatch keys;
-          prefetched_count = collect_written_keys(list_, index, keys);
+          prefetched_count = collect_written_keys(manager_.versions.get_pages(), list_, index, keys);
           manager_.versions.get_pages().prefetch_entries(keys);
         }
         if (!try_apply_change(operations[index])) return false;
@@ -228,7 +230,7 @@ void prepare_long_list(TransactionManager& manager, const WriteList& list) {
   std::vector<TreeKey> absent_keys;
   KeyBatch keys;
   for (std::size_t index = 0; index < list.get_operations().size();) {
-    index = collect_written_keys(list, index, keys);
+    index = collect_written_keys(pages, list, index, keys);
     if (pages.prefetch_entries(keys))
       absent_keys.insert(absent_keys.end(), keys.begin(), keys.end());
   }

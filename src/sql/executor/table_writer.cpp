@@ -7,6 +7,7 @@
 #include "sql/distribution/row_forwarding.h"
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/deferred_checks.h"
+#include "sql/executor/erasure_batch.h"
 #include "sql/executor/exclusion_check.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/hierarchy_writer.h"
@@ -292,7 +293,7 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
   queue_after_triggers(key, old_row, new_row);
 }
 
-void TableWriter::delete_row(std::string_view key, std::span<const Value> old_row) {
+void TableWriter::delete_row(std::string_view key, std::span<const Value> old_row, ErasureBatch* erasures) {
   if (has_members_) {
     hierarchy_->delete_row(key, old_row);
     return queue_after_triggers(key, old_row, {});
@@ -305,9 +306,12 @@ void TableWriter::delete_row(std::string_view key, std::span<const Value> old_ro
   load_row_if_needed(old_row);
   for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {
     encode_index_entry(get_index_of_tree(tree_index), key, old_row, old_entry_);
-    replace_tokens(tree_index, old_entry_.token_keys, {});
-    if (old_entry_.is_present)
-      access.get_writer().erase_entry(tree_ids_[tree_index], old_entry_.key);
+    const auto erase_entry = [&](std::string_view entry_key) {
+      erasures != nullptr ? erasures->add_entry(tree_ids_[tree_index], entry_key)
+                          : access.get_writer().erase_entry(tree_ids_[tree_index], entry_key);
+    };
+    std::ranges::for_each(old_entry_.token_keys, erase_entry);
+    if (old_entry_.is_present) erase_entry(old_entry_.key);
   }
   if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, old_row, {}, {});
   queue_after_triggers(key, old_row, {});

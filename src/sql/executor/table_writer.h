@@ -13,6 +13,7 @@
 
 namespace holdfast::sql {
 
+class ErasureBatch;
 class ForeignKeyEnforcer;
 class HierarchyWriter;
 class RowLogger;
@@ -91,7 +92,8 @@ class TableWriter {
   // Precondition of both: the row `key` is locked, and `old_row` is its latest version.
   void update_row(std::string_view key, std::span<const Value> old_row, std::span<Value> new_row,
                   std::span<const ColumnNumber> assigned_columns);
-  void delete_row(std::string_view key, std::span<const Value> old_row);
+  // `erasures`, unless null, receives the entries in secondary indexes.
+  void delete_row(std::string_view key, std::span<const Value> old_row, ErasureBatch* erasures = nullptr);
 
   // Returns the table that stores the row `key`, and shortens `key` to the key in that table.
   const TableDefinition& find_row_table(std::string_view& key) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "sql/executor/erasure_batch.h"
 #include "sql/executor/index_check.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/executor/row_locking.h"
@@ -78,9 +79,9 @@ class WriteOperator : public NodeOperator<Node> {
   }
 
   // Returns false under the conditions of update_row().
-  bool delete_row(std::string_view key, Slot old_row_slot) {
+  bool delete_row(std::string_view key, Slot old_row_slot, ErasureBatch* erasures = nullptr) {
     if (is_row_written(key) || !writer_.prepare_write(key, get_row(old_row_slot), {})) return false;
-    writer_.delete_row(key, get_row(old_row_slot));
+    writer_.delete_row(key, get_row(old_row_slot), erasures);
     return true;
   }
 
@@ -111,10 +112,11 @@ class WriteOperator : public NodeOperator<Node> {
   TableWriter writer_;
   std::vector<ColumnNumber> assigned_columns_;
 
- private:
   const bool has_other_writer_;
   const bool can_repeat_rows_;
   const bool has_writing_routine_;
+
+ private:
   std::set<std::string, std::less<>> written_keys_;  // Tells repetitions from a routine's writes.
 };
 
@@ -306,17 +308,44 @@ class DeleteOperator final : public WriteOperator<DeleteNode> {
   DeleteOperator(const DeleteNode& node, PlanExecutor& executor) : WriteOperator(node, executor) {}
 
   void start_rows() override {
+    row_count_ = 0;
+    erasures_.reset();
     writer_.start_statement(TriggerEvent::kDelete);
     input_.start_rows();
   }
 
   bool read_next() override {
     while (input_.read_next()) {
+      if (++row_count_ == kMinBatchedRowCount && can_defer_erasures())
+        erasures_ = std::make_unique<ErasureBatch>(runtime_);
       const std::string_view key = slots_[node_.key_slot].get_string();
-      if (delete_row(key, node_.old_row_slot)) return true;
+      if (delete_row(key, node_.old_row_slot, erasures_.get())) return true;
     }
+    if (erasures_) erasures_->erase_entries();
     return false;
   }
+
+  void finish_execution() override {
+    if (const std::unique_ptr<ErasureBatch> erasures = std::move(erasures_)) erasures->clear();
+    WriteOperator::finish_execution();
+  }
+
+ private:
+  static constexpr std::size_t kMinBatchedRowCount = 1024;
+
+  // See ErasureBatch. Besides, a foreign key check locks the referenced index entry before its row,
+  // and would deadlock with this statement.
+  [[nodiscard]] bool can_defer_erasures() const {
+    const StatementPlan& plan = executor_.get_plan();
+    return !has_other_writer_ && !has_writing_routine_ && !plan.effects.calls_routine &&
+           !plan.effects.uses_shared_state && !node_.write_plan->has_triggers &&
+           plan.command == CommandKind::kDelete &&
+           node_.write_plan->referencing_foreign_keys.empty() &&
+           std::ranges::none_of(table_.indexes, &IndexDefinition::has_exclusion);
+  }
+
+  std::size_t row_count_ = 0;
+  std::unique_ptr<ErasureBatch> erasures_;
 };
 
 class MergeOperator final : public WriteOperator<MergeNode> {
