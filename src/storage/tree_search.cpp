@@ -199,7 +199,8 @@ bool TreeSet::is_leaf_prefetched(const TreeKey& key) const {
   const auto entry = trees_.find(key.tree_id);
   if (entry == trees_.end()) return false;
   const Tree& tree = entry->second;
-  if (tree.prefetched_leaf_count == 0 || tree.prefetched_layout_version != pool_.get_layout_version())
+  if (tree.prefetched_leaf_count == 0 ||
+      tree.prefetched_layout_version != pool_.get_layout_version())
     return false;
   const TreeNode& leaf = get_node(tree.prefetched_leaves[tree.prefetched_leaf_count - 1]);
   return key.key <= leaf.get_key(leaf.get_entry_count() - 1) && key.key >= leaf.get_key(0);

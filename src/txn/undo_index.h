@@ -29,8 +29,8 @@ class UndoIndex {
  public:
   static constexpr std::size_t kTypicalEntrySize = 32;
 
-  // `encoding` is that of `record`. It must stay in place until that record and all earlier ones are
-  // erased. If the key has a record, lookups continue to find that one.
+  // `encoding` is that of `record`. It must stay in place until that record and all earlier ones
+  // are erased. If the key has a record, lookups continue to find that one.
   void insert_record(const UndoRecord& record, std::string_view encoding);
   // These two return the record's `previous_entry`, or an empty view if there is no record.
   [[nodiscard]] std::string_view find_entry(TreeId tree_id, std::string_view key) const;

@@ -14,7 +14,8 @@ using KeyBatch = boost::container::static_vector<TreeKey, 16>;
 
 // Fills `keys` with those of the writes from `index` on that probably are in different leaves, and
 // returns the index of the first operation that it has not covered.
-std::size_t collect_written_keys(const PageStore& pages, const WriteList& list, std::size_t index, KeyBatch& keys) {
+std::size_t collect_written_keys(const PageStore& pages, const WriteList& list, std::size_t index,
+                                 KeyBatch& keys) {
   keys.clear();
   for (; index < list.get_operations().size() && keys.size() < keys.capacity(); ++index) {
     const Operation& write = list.get_operations()[index];
@@ -187,7 +188,8 @@ class ListApplier {
       for (std::size_t index = 0; index < operations.size(); ++index) {
         if (index == prefetched_count) {
           KeyBatch keys;
-          prefetched_count = collect_written_keys(manager_.versions.get_pages(), list_, index, keys);
+          prefetched_count =
+              collect_written_keys(manager_.versions.get_pages(), list_, index, keys);
           manager_.versions.get_pages().prefetch_entries(keys);
         }
         if (!try_apply_change(operations[index])) return false;

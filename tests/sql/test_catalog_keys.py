@@ -56,3 +56,13 @@ def test_lookups_match_full_scans(session):
         assert (
             sorted(session.execute(f"{query} WHERE {column} = ANY ('{{{key_list}}}')")) == all_rows
         )
+
+
+@pytest.mark.parametrize("isolation", ["READ COMMITTED", "SERIALIZABLE"])
+def test_every_system_relation_is_readable_from_its_thread(session, isolation):
+    names = {table for table, _ in session.execute(CATALOG_COLUMNS)}
+    assert len(names) > 50
+    with session.transaction():
+        session.execute(f"SET TRANSACTION ISOLATION LEVEL {isolation}")
+        for name in sorted(names):
+            session.execute(f"SELECT t::text FROM {name} t")

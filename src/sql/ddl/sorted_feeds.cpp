@@ -65,7 +65,7 @@ void TokenFeed::start_row(std::string_view row_key) {
       std::min<std::size_t>(runtime_.get_context().memory_limit / 4, kMaxTokenBatchSize))
     flush_entries();
   row_keys_.append_row(row_key);
-  batch_size_ += row_key.size() + sizeof(row_key);
+  batch_size_ += row_key.size() + sizeof(std::string_view);
 }
 
 void TokenFeed::add_token(std::string_view token) {
@@ -88,7 +88,8 @@ void TokenFeed::flush_entries() {
   tokens_.clear();
   sorted_tokens.sort_rows();
   const auto get_state = [&](std::size_t rank) -> TokenState& {
-    return token_states_[storage::load_unaligned<std::uint32_t>(sorted_tokens.get_row(rank).data())];
+    return token_states_[storage::load_unaligned<std::uint32_t>(
+        sorted_tokens.get_row(rank).data())];
   };
 
   // A counting sort of the occurrences by token, which keeps the order of the rows.

@@ -264,11 +264,15 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
       input.group_indexes[row] = group.index;
       if (!group.is_new) continue;
       input.cache->add_group(row, group.index);
-      for (std::size_t index = 0; index < key_values_.size(); ++index)
-        key_values_[index] = input.keys.get_columns()[index][row];
+      load_key_values(input.keys, row);
       if (!node_.dependent_values.empty()) load_batch_row(input.source->get_columns(), row, slots_);
       add_group();
     }
+  }
+
+  void load_key_values(BatchKeys& keys, std::size_t row) {
+    for (std::size_t index = 0; index < key_values_.size(); ++index)
+      key_values_[index] = keys.get_columns()[index][row];
   }
 
   [[nodiscard]] std::size_t get_table_size() const {
@@ -286,29 +290,32 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
       return append_slots(pending_states_, slots_, group_slots_);
     }
     if (batched_input_ == nullptr) {
-      while (input_.read_next()) divert_current_row();
+      while (read_keyed_row()) divert_current_row(key_);
     } else {
       // The parts of a parallel scan have decided where the last batch ended.
       if (node_.phase == AggregatePhase::kFinal) runtime_.get_spill_policy().mark_irreproducible();
       BatchSource& source = *batched_input_->source;
       for (RowIndexes rows; !(rows = source.read_batch()).empty();) {
+        BatchKeys& keys = batched_input_->keys;
+        keys.evaluate_keys(rows);
+        keys.encode_keys(rows, group_keys_);
         for (const std::size_t row : rows) {
+          load_key_values(keys, row);
           load_batch_row(source.get_columns(), row, slots_);
-          divert_current_row();
+          divert_current_row(keys.get_key(row));
         }
       }
     }
     overflow_rows_.sort_rows();
   }
 
-  void divert_current_row() {
-    evaluate_keys();
-    if (const std::optional<std::size_t> index = group_keys_.find_key(key_))
+  void divert_current_row(HashedKey key) {
+    if (const std::optional<std::size_t> index = group_keys_.find_key(key))
       return add_current_row(*index);
     row_.clear();
     for (const Value& value : key_values_) append_stored_value(row_, value);
     append_slots(row_, slots_, node_.input_slots);
-    overflow_rows_.add_row(key_, row_);
+    overflow_rows_.add_row(key.bytes, row_);
   }
 
   void aggregate_overflow_rows() {

@@ -287,11 +287,12 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
 
   bool start_partition_row() {
     runtime_.check_interrupts();
-    std::optional<KeyedRow> row = partitions_->read_outer_row();
-    if (!row) return false;
-    if (node_.keeps_order) read_stored_value(row->row, outer_row_number_);
-    restore_slots(row->row, slots_, node_.outer_slots);
-    next_row_ = table_.find_first_row(row->key);
+    const JoinPartitions::Probe* probe = partitions_->read_probe();
+    if (probe == nullptr) return false;
+    std::string_view values = probe->outer_values;
+    if (node_.keeps_order) read_stored_value(values, outer_row_number_);
+    restore_slots(values, slots_, node_.outer_slots);
+    next_row_ = probe->first_match;
     is_reading_inner_ = false;
     return true;
   }
@@ -374,14 +375,17 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
       inner_key_.clear();
       const bool has_key = evaluator_.append_key_values(inner_key_, node_.inner_keys);
       if (!has_key && !keeps_unmatched_inner_) continue;
-      const auto key = has_key ? std::optional<std::string_view>(inner_key_) : std::nullopt;
+      const KeyedRow row{has_key ? std::string_view(inner_key_) : "", encode_inner_row()};
       if (partitions_) {
-        partitions_->add_inner_row({key.value_or(""), encode_inner_row()});
+        partitions_->add_inner_row(row);
+      } else if (node_.inner_keys.empty()) {
+        table_.insert_row(row.key, row.row);
       } else {
-        table_.insert_row(key, encode_inner_row());
+        table_.queue_row(row);
         if (is_table_full()) partitions_ = std::make_unique<JoinPartitions>(runtime_, table_);
       }
     }
+    table_.insert_queued_rows();
     is_built_ = true;
   }
 

@@ -1,5 +1,6 @@
 #include "sql/executor/join_partitions.h"
 
+#include "sql/executor/row_batch.h"
 #include "storage/checksum.h"
 
 namespace holdfast::sql {
@@ -25,6 +26,7 @@ JoinPartitions::Partition& JoinPartitions::find_partition(std::string_view key) 
 }
 
 void JoinPartitions::start_division(int depth) {
+  table_.insert_queued_rows();
   while (filled_partitions_.size() < kPartitionCount) {
     filled_partitions_.push_back({RowStore(runtime_, RowStore::Spilling::kAlways),
                                   RowStore(runtime_, RowStore::Spilling::kAlways), depth});
@@ -54,24 +56,49 @@ bool JoinPartitions::try_load_partition(Partition& partition) {
       add_inner_row(*row);
       continue;
     }
-    table_.insert_row(*row);
+    table_.queue_row(*row);
     // No division separates the rows of one key.
     if (partition.depth < kMaxDepth && table_.get_keys().get_key_count() != 1 &&
         runtime_.is_hash_table_full(table_.get_size_bytes()))
       start_division(partition.depth + 1);
   }
+  table_.insert_queued_rows();
   partition.inner_rows.clear();
   std::swap(outer_rows_, partition.outer_rows);
   outer_position_ = {};
   if (filled_partitions_.empty()) return true;
-  while (const std::optional<KeyedRow> row = read_outer_row()) {
+  while (const std::optional<KeyedRow> row = outer_rows_.read_keyed_row(outer_position_)) {
     runtime_.check_interrupts();
     add_outer_row(*row);
   }
   return false;
 }
 
+void JoinPartitions::read_probe_batch() {
+  probes_.clear();
+  probe_index_ = 0;
+  while (const std::optional<KeyedRow> row = outer_rows_.read_keyed_row(outer_position_)) {
+    probes_.push_back({row->key, row->row});
+    table_.get_keys().prefetch_bucket(probes_.back().key.hash);
+    if (probes_.size() == RowBatch::kCapacity || !outer_rows_.continues_segment(outer_position_))
+      break;
+  }
+  for (Probe& probe : probes_) {
+    probe.first_match = table_.find_first_row(probe.key);
+    __builtin_prefetch(probe.first_match);
+  }
+  for (const Probe& probe : probes_) {
+    if (probe.first_match != nullptr) __builtin_prefetch(probe.first_match->values);
+  }
+}
+
+const JoinPartitions::Probe* JoinPartitions::read_probe() {
+  if (probe_index_ == probes_.size()) read_probe_batch();
+  return probes_.empty() ? nullptr : &probes_[probe_index_++];
+}
+
 bool JoinPartitions::load_next_partition() {
+  probe_index_ = probes_.size();
   while (true) {
     table_.clear();
     outer_rows_.clear();

@@ -16,6 +16,12 @@ namespace holdfast::sql {
 // stands for one that matches nothing.
 class JoinPartitions {
  public:
+  struct Probe {
+    HashedKey key;
+    std::string_view outer_values;
+    JoinTable::Row* first_match = nullptr;
+  };
+
   // Takes the rows of `table`, which later receives the inner rows of each partition.
   JoinPartitions(StatementRuntime& runtime, JoinTable& table);
 
@@ -24,8 +30,8 @@ class JoinPartitions {
 
   // Returns false after the last partition.
   bool load_next_partition();
-  // The result is valid until the next call.
-  std::optional<KeyedRow> read_outer_row() { return outer_rows_.read_keyed_row(outer_position_); }
+  // Returns the partition's next outer row, or null. The result is valid until the next call.
+  const Probe* read_probe();
   void clear();
 
  private:
@@ -38,6 +44,7 @@ class JoinPartitions {
   Partition& find_partition(std::string_view key);
   void start_division(int depth);
   void finish_division();
+  void read_probe_batch();
   // Returns false if it has divided `partition` instead.
   bool try_load_partition(Partition& partition);
 
@@ -48,6 +55,8 @@ class JoinPartitions {
   std::uint64_t keyless_row_count_ = 0;
   RowStore outer_rows_;  // Of the loaded partition.
   RowStore::Position outer_position_;
+  std::vector<Probe> probes_;  // Looked up together, so that their cache misses overlap.
+  std::size_t probe_index_ = 0;
 };
 
 }  // namespace holdfast::sql

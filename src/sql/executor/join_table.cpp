@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sql/executor/operator_state.h"
+#include "sql/executor/row_batch.h"
 
 namespace holdfast::sql {
 namespace {
@@ -13,9 +14,38 @@ using KeyNumber = std::uint32_t;  // The index of a row's key plus 1, or 0 witho
 }  // namespace
 
 void JoinTable::insert_row(std::optional<std::string_view> key, std::string_view values) {
-  const auto key_number = static_cast<KeyNumber>(key ? keys_.insert_key(*key).index + 1 : 0);
-  link_row(
-      store_.append_row({reinterpret_cast<const char*>(&key_number), sizeof(key_number)}, values));
+  store_row(key ? keys_.insert_key(*key).index + 1 : 0, values);
+}
+
+void JoinTable::store_row(std::size_t key_number, std::string_view values) {
+  const auto number = static_cast<KeyNumber>(key_number);
+  link_row(store_.append_row(storage::get_object_bytes(number), values));
+}
+
+void JoinTable::queue_row(KeyedRow row) {
+  constexpr std::size_t kMaxQueuedSize = 2048;
+  if (keys_.get_key_count() < RowBatch::kMinKeyCount || row.key.empty() ||
+      row.key.size() + row.row.size() > kMaxQueuedSize) {
+    if (!queued_rows_.empty()) insert_queued_rows();
+    return insert_row(row);
+  }
+  const HashedKey key(row.key);
+  keys_.prefetch_bucket(key.hash);
+  queued_rows_.push_back({key.hash, static_cast<std::uint32_t>(row.key.size()),
+                          static_cast<std::uint32_t>(row.row.size())});
+  queued_bytes_.append(row.key).append(row.row);
+  if (queued_rows_.size() == RowBatch::kCapacity || queued_bytes_.size() > kMaxQueuedSize)
+    insert_queued_rows();
+}
+
+void JoinTable::insert_queued_rows() {
+  for (std::string_view bytes = queued_bytes_; const QueuedRow& row : queued_rows_) {
+    store_row(keys_.insert_key({bytes.substr(0, row.key_size), row.key_hash}).index + 1,
+              bytes.substr(row.key_size, row.value_size));
+    bytes.remove_prefix(row.key_size + row.value_size);
+  }
+  queued_rows_.clear();
+  queued_bytes_.clear();
 }
 
 std::optional<KeyedRow> JoinTable::read_row(RowStore::Position& position) const {
@@ -51,6 +81,8 @@ JoinTable::Row& JoinTable::get_row(RowId id) {
 
 void JoinTable::clear() {
   row_size_ = max_row_size_ = 0;
+  queued_rows_.clear();
+  queued_bytes_.clear();
   keys_.clear();
   first_rows_.clear();
   other_rows_.clear();

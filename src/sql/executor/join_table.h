@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "sql/executor/buffers.h"
 #include "sql/executor/row_store.h"
@@ -41,6 +43,10 @@ class JoinTable {
     insert_row(row.key.empty() ? std::nullopt : std::optional(row.key), row.row);
   }
   [[nodiscard]] std::optional<KeyedRow> read_row(RowStore::Position& position) const;
+  // Like insert_row(), but a large table inserts a few rows together, so that their cache misses
+  // overlap. Other functions ignore the last of them until insert_queued_rows().
+  void queue_row(KeyedRow row);
+  void insert_queued_rows();
   [[nodiscard]] const KeyTable& get_keys() const { return keys_; }
   [[nodiscard]] std::size_t get_size_bytes() const { return keys_.get_size_bytes() + row_size_; }
   [[nodiscard]] std::size_t get_max_row_size() const { return max_row_size_; }
@@ -64,6 +70,13 @@ class JoinTable {
   void serialize_rows(OperatorState& state);
 
  private:
+  struct QueuedRow {
+    std::uint32_t key_hash;
+    std::uint32_t key_size;
+    std::uint32_t value_size;
+  };
+
+  void store_row(std::size_t key_number, std::string_view values);
   void link_row(std::string_view stored_row);
 
   StatementRuntime& runtime_;
@@ -74,6 +87,8 @@ class JoinTable {
   ChunkedVector<Row> other_rows_;
   std::size_t row_size_ = 0;  // Of all rows.
   std::size_t max_row_size_ = 0;
+  std::vector<QueuedRow> queued_rows_;
+  std::string queued_bytes_;  // The key and the values of each.
 };
 
 }  // namespace holdfast::sql

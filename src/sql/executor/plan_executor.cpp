@@ -160,8 +160,8 @@ void PlanExecutor::replay_rows(const ReplayPosition& position) {
 
 // Without a row limit, the session runs nothing else before the last row.
 bool PlanExecutor::can_replay(const PauseOptions& options) {
-  return !plan_->effects.uses_shared_state && !plan_->effects.scans_catalog && !plan_->effects.locks_rows &&
-         !plan_->effects.calls_routine &&
+  return !plan_->effects.uses_shared_state && !plan_->effects.scans_catalog &&
+         !plan_->effects.locks_rows && !plan_->effects.calls_routine &&
          !(options.has_row_limit && plan_->read_ahead.depends_on_settings) &&
          unlocked_reads_.is_empty() && runtime_.get_spill_policy().is_reproducible();
 }

@@ -46,6 +46,11 @@ class RowStore {
   std::string_view append_row(std::string_view bytes, std::string_view suffix = {});
   // Returns the row at `position` and advances that, or returns nothing at the end.
   [[nodiscard]] std::optional<std::string_view> read_row(Position& position) const;
+  // Returns whether the row at `position` is in the segment of the previous one, which then stays
+  // valid when it is read. Precondition: the store has no tail, and read_row() has set `position`.
+  [[nodiscard]] bool continues_segment(Position position) const {
+    return position.offset < load_segment(position.segment_index).size();
+  }
   void append_keyed_row(KeyedRow row);
   [[nodiscard]] std::optional<KeyedRow> read_keyed_row(Position& position) const;
   // For Spilling::kAlways. Frees the memory of the tail.

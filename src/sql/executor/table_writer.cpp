@@ -293,7 +293,8 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
   queue_after_triggers(key, old_row, new_row);
 }
 
-void TableWriter::delete_row(std::string_view key, std::span<const Value> old_row, ErasureBatch* erasures) {
+void TableWriter::delete_row(std::string_view key, std::span<const Value> old_row,
+                             ErasureBatch* erasures) {
   if (has_members_) {
     hierarchy_->delete_row(key, old_row);
     return queue_after_triggers(key, old_row, {});

@@ -93,7 +93,8 @@ class TableWriter {
   void update_row(std::string_view key, std::span<const Value> old_row, std::span<Value> new_row,
                   std::span<const ColumnNumber> assigned_columns);
   // `erasures`, unless null, receives the entries in secondary indexes.
-  void delete_row(std::string_view key, std::span<const Value> old_row, ErasureBatch* erasures = nullptr);
+  void delete_row(std::string_view key, std::span<const Value> old_row,
+                  ErasureBatch* erasures = nullptr);
 
   // Returns the table that stores the row `key`, and shortens `key` to the key in that table.
   const TableDefinition& find_row_table(std::string_view& key) const;

@@ -21,7 +21,8 @@ namespace holdfast::sql {
 // Visits the part before `row_key` of each entry key of that row, in any order and with duplicates.
 // `values` is parallel to `index.keys`. Throws 54000 if the entries are too many.
 void visit_token_prefixes(const IndexDefinition& index, std::span<const Value> values,
-                          std::string_view row_key, absl::FunctionRef<void(std::string_view)> visit);
+                          std::string_view row_key,
+                          absl::FunctionRef<void(std::string_view)> visit);
 // Returns those entry keys, sorted and distinct. Calls `check_interrupts` for each.
 std::vector<std::string> make_token_keys(const IndexDefinition& index,
                                          std::span<const Value> values, std::string_view row_key,

@@ -79,8 +79,8 @@ bool has_fallible_column(const Relation& relation) {
 bool is_constant_function_result(const ValuesNode& node) {
   if (node.rows.size() != 1 || node.slots.size() != 1) return false;
   const ExpressionPtr& value = node.rows[0][0];
-  return is_constant_operand(*value) && value->volatility == Volatility::kImmutable && is_substitutable(value) &&
-         can_evaluate_in_planner(*value);
+  return is_constant_operand(*value) && value->volatility == Volatility::kImmutable &&
+         is_substitutable(value) && can_evaluate_in_planner(*value);
 }
 
 // `reads_locked_rows`: an enclosing query may lock rows whose columns `query` reads.

@@ -64,7 +64,8 @@ std::uint64_t get_filter_bit(std::string_view lexeme) {
 
 // Returns a Bloom filter of the lexemes that an operand of `query` matches.
 std::uint64_t make_operand_filter(const SearchQuery& query) {
-  if (query.kind == Kind::kLexeme) return query.is_prefix ? UINT64_MAX : get_filter_bit(query.lexeme);
+  if (query.kind == Kind::kLexeme)
+    return query.is_prefix ? UINT64_MAX : get_filter_bit(query.lexeme);
   std::uint64_t filter = 0;
   for (const SearchQuery& operand : query.operands) filter |= make_operand_filter(operand);
   return filter;
