@@ -35,7 +35,7 @@ from holdfast_tools.workload import (
     WORKLOAD_DIRECTORY,
 )
 
-MIN_SECONDS_PER_FAULT = {"kill": 10, "pause": 10, "cut": 18, "join": 18}
+MIN_SECONDS_PER_FAULT = {"kill": 10, "pause": 10, "cut": 13, "join": 18}
 PAGE_SIZE = 8192
 PROGRESS_PATTERN = re.compile(r"(\d+) s: .* (\d+) open transactions, (\d+) locked rows")
 
@@ -302,14 +302,14 @@ def run_peak(arguments: argparse.Namespace, cluster: Cluster) -> bool:
     records = [fault.result() for fault in run.faults]
     for record in records:
         print(describe_fault(record, timeline, bandwidth_limit), flush=True)
-    if records and records[-1].ready_s > run.warmup_s + arguments.duration_s:
-        raise RuntimeError("the load ended before the last fault; raise --duration-s")
 
     print("running check.sql", file=sys.stderr)
     loaded_booking_count = LOADED_BOOKINGS_PER_SERVICE * arguments.services
     booking_count = loaded_booking_count + int(commit_match[1])
     is_data_correct, description = check_data(cluster, booking_count)
     print(description)
+    if records and records[-1].ready_s > run.warmup_s + arguments.duration_s:
+        raise RuntimeError("the load ended before the last fault; raise --duration-s")
     if arguments.archive:
         is_data_correct &= check_restore(arguments, cluster, booking_count)
     return (

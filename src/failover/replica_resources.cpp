@@ -56,9 +56,15 @@ void ReplicaResources::truncate_log(Lsn lsn) {
 }
 
 void ReplicaResources::start_following(const Member& source) {
+  // While the primary could continue, the standby must show that it accepts new connections.
+  const bool has_lost_primary =
+      receiver_ &&
+      (!receiver_->is_established() || receiver_->get_silence() >= context_.timeouts.min_heartbeat);
   stop_following();
   load_state();
-  receiver_ = std::make_unique<StreamReceiver>(context_, *data_, source);
+  std::unique_ptr<PeerChannel> channel =
+      has_lost_primary ? standby_channel_.take_channel(source.node_name) : nullptr;
+  receiver_ = std::make_unique<StreamReceiver>(context_, *data_, source, std::move(channel));
 }
 
 Position ReplicaResources::prepare_promotion() {
@@ -143,6 +149,9 @@ std::optional<WallTime> ReplicaResources::find_complete_time() const {
 
 void ReplicaResources::handle_tick(Lsn needed_lsn, const Configuration& record) {
   context_.log_complete_time = find_complete_time();
+  const bool is_following_spare = receiver_ && receiver_->get_source() == record.primary &&
+                                  record.standby && !record.has_member(context_.self.node_name);
+  standby_channel_.handle_tick(is_following_spare ? record.standby->node_name : "");
   if (!has_log()) return;
   data_->handle_tick();
   const Position end_position = data_->get_log().get_end_position();

@@ -4,6 +4,7 @@
 
 #include "replication/client_server.h"
 #include "replication/local_data.h"
+#include "replication/prepared_channel.h"
 #include "replication/primary_stream.h"
 #include "replication/site_receiver.h"
 #include "replication/stream_receiver.h"
@@ -103,6 +104,7 @@ class ReplicaResources {
   std::unique_ptr<PrimaryStream> primary_;
   std::unique_ptr<LocalData> data_;
   std::unique_ptr<StreamSource> source_;
+  PreparedChannel standby_channel_{context_};
   std::unique_ptr<StreamReceiver> receiver_;
   std::unique_ptr<SiteReceiver> site_receiver_;
 };

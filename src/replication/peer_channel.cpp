@@ -12,20 +12,6 @@ constexpr std::size_t kMaxPeerMessageSize = std::size_t{1} << 31;
 // An incompatible peer reconnects many times a second.
 constexpr Duration kMinWarningInterval = std::chrono::seconds(10);
 
-// Exceeds failure_timeout, so that a connection outlives any delay that does not change roles.
-Duration get_connection_timeout(const ReplicaOptions& options) {
-  return 2 * options.failure_timeout;
-}
-
-std::unique_ptr<PeerChannel> open_channel(NodeContext& context, const std::string& address,
-                                          const std::string& peer_name,
-                                          const PeerRequest& request) {
-  auto channel = std::make_unique<PeerChannel>(context, context.network.connect_to(address),
-                                               HandshakeRole::kInitiator, peer_name);
-  channel->send_message(encode_value(request));
-  return channel;
-}
-
 }  // namespace
 
 PeerChannel::PeerChannel(NodeContext& context, std::unique_ptr<Connection> transport,
@@ -53,15 +39,26 @@ PeerChannel::PeerChannel(NodeContext& context, std::unique_ptr<Connection> trans
 std::unique_ptr<PeerChannel> PeerChannel::connect_to(NodeContext& context,
                                                      const std::string& node_name,
                                                      const PeerRequest& request) {
-  const auto peer = context.peer_addresses.find(node_name);
-  HOLDFAST_CHECK(peer != context.peer_addresses.end());
-  return open_channel(context, peer->second, node_name, request);
+  std::unique_ptr<PeerChannel> channel = connect_without_request(context, node_name);
+  channel->send_message(encode_value(request));
+  return channel;
 }
 
 std::unique_ptr<PeerChannel> PeerChannel::connect_to_address(NodeContext& context,
                                                              const std::string& address,
                                                              const PeerRequest& request) {
-  return open_channel(context, address, address, request);
+  auto channel = std::make_unique<PeerChannel>(context, context.network.connect_to(address),
+                                               HandshakeRole::kInitiator, address);
+  channel->send_message(encode_value(request));
+  return channel;
+}
+
+std::unique_ptr<PeerChannel> PeerChannel::connect_without_request(NodeContext& context,
+                                                                  const std::string& node_name) {
+  const auto peer = context.peer_addresses.find(node_name);
+  HOLDFAST_CHECK(peer != context.peer_addresses.end());
+  return std::make_unique<PeerChannel>(context, context.network.connect_to(peer->second),
+                                       HandshakeRole::kInitiator, node_name);
 }
 
 void PeerChannel::set_handlers(ConnectionHandlers handlers) {
@@ -83,21 +80,22 @@ void PeerChannel::handle_closure(CloseReason reason) {
   if (const auto handlers = handlers_; handlers->on_closed) handlers->on_closed(reason);
 }
 
-PeerSubscription::PeerSubscription(NodeContext& context, std::string node_name, Handlers handlers)
+PeerSubscription::PeerSubscription(NodeContext& context, std::string node_name, Handlers handlers,
+                                   std::unique_ptr<PeerChannel> prepared_channel)
     : context_(context),
       node_name_(std::move(node_name)),
       handlers_(std::move(handlers)),
+      prepared_channel_(std::move(prepared_channel)),
       last_receive_time_(context.loop.get_time()),
       reconnect_timer_(context.loop, [this] { open_channel(); }) {
+  if (prepared_channel_) prepared_channel_->set_handlers({.on_message = [](std::string_view) {}});
   reconnect_timer_.start_soon();
 }
 
 void PeerSubscription::handle_tick() {
   if (!channel_) return;
   if (is_established_) last_receive_time_ = channel_->get_last_receive_time();
-  if (channel_->get_silence() > get_connection_timeout(context_.options)) {
-    handle_closure(CloseReason::kFailed);
-  }
+  if (channel_->has_timed_out()) handle_closure(CloseReason::kFailed);
 }
 
 void PeerSubscription::connect_soon() {
@@ -114,8 +112,13 @@ Duration PeerSubscription::get_silence() const {
 }
 
 void PeerSubscription::open_channel() {
-  channel_ = PeerChannel::connect_to(context_, node_name_, handlers_.make_request());
+  const PeerRequest request = handlers_.make_request();  // It may change the peer's address.
+  channel_ = std::move(prepared_channel_);
+  if (!channel_ || !channel_->is_open())
+    channel_ = PeerChannel::connect_without_request(context_, node_name_);
+  channel_->send_message(encode_value(request));
   const auto handle_message = [this](std::string_view message) {
+    if (message.empty() && !is_established_) return;  // It answers a message before the request.
     is_established_ = true;
     handlers_.on_message(message);
     reconnect_delay_ = {};
@@ -144,7 +147,7 @@ PeerListener::PeerListener(NodeContext& context, RequestHandler on_request)
 
 void PeerListener::handle_tick() {
   unidentified_channels_.remove_if([&](const std::unique_ptr<PeerChannel>& channel) {
-    return !channel->is_open() || channel->get_silence() > get_connection_timeout(context_.options);
+    return !channel->is_open() || channel->has_timed_out();
   });
 }
 
@@ -153,6 +156,7 @@ void PeerListener::accept_connection(std::unique_ptr<Connection> transport) {
       unidentified_channels_.end(),
       std::make_unique<PeerChannel>(context_, std::move(transport), HandshakeRole::kAcceptor));
   (*entry)->set_handlers({.on_message = [this, entry](std::string_view message) {
+    if (message.empty()) return (*entry)->send_message({});
     const auto request = decode_value<PeerRequest>(message);
     std::unique_ptr<PeerChannel> channel = std::move(*entry);
     unidentified_channels_.erase(entry);

@@ -25,6 +25,9 @@ class PeerChannel {
   static std::unique_ptr<PeerChannel> connect_to_address(NodeContext& context,
                                                          const std::string& address,
                                                          const PeerRequest& request);
+  // Until the request is sent, the peer answers each empty message with one.
+  static std::unique_ptr<PeerChannel> connect_without_request(NodeContext& context,
+                                                              const std::string& node_name);
 
   // Passes the channel to another owner in the same process, whose clock then measures its silence.
   void set_clock(const RunningClock& clock) { clock_ = &clock; }
@@ -49,6 +52,8 @@ class PeerChannel {
   [[nodiscard]] Duration get_silence() const {
     return clock_->get_time_since(get_last_receive_time());
   }
+  // The timeout exceeds failure_timeout, so a connection outlives any delay that changes no role.
+  [[nodiscard]] bool has_timed_out() const { return get_silence() > 2 * context_.timeouts.failure; }
 
  private:
   void handle_message(std::string_view message);
@@ -71,8 +76,9 @@ class PeerSubscription {
     std::function<void(CloseReason reason)> on_closed;
   };
 
-  // Connects in the next loop iteration.
-  PeerSubscription(NodeContext& context, std::string node_name, Handlers handlers);
+  // Connects in the next loop iteration, or uses `prepared_channel`, which has had no request.
+  PeerSubscription(NodeContext& context, std::string node_name, Handlers handlers,
+                   std::unique_ptr<PeerChannel> prepared_channel = nullptr);
 
   void handle_tick();
   // Skips the delay before the next attempt, if there is no connection.
@@ -92,6 +98,7 @@ class PeerSubscription {
   NodeContext& context_;
   std::string node_name_;
   Handlers handlers_;
+  std::unique_ptr<PeerChannel> prepared_channel_;
   std::unique_ptr<PeerChannel> channel_;
   bool is_established_ = false;
   TimePoint last_receive_time_;

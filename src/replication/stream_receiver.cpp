@@ -10,7 +10,8 @@ constexpr Duration kCongestionPollInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
-StreamReceiver::StreamReceiver(NodeContext& context, LocalData& data, Member source)
+StreamReceiver::StreamReceiver(NodeContext& context, LocalData& data, Member source,
+                               std::unique_ptr<PeerChannel> prepared_channel)
     : context_(context),
       data_(data),
       source_(std::move(source)),
@@ -18,7 +19,8 @@ StreamReceiver::StreamReceiver(NodeContext& context, LocalData& data, Member sou
       subscription_(context, source_.node_name,
                     {.make_request = [this] { return make_request(); },
                      .on_message = [this](std::string_view message) { handle_message(message); },
-                     .on_closed = [this](CloseReason) { context_.role_event.notify_all(); }}) {
+                     .on_closed = [this](CloseReason) { context_.role_event.notify_all(); }},
+                    std::move(prepared_channel)) {
   data_.get_log().set_durability_observer([this] { send_acknowledgement(); });
   data_.set_apply_observer([this] { report_readiness_change(); });
 }

@@ -11,7 +11,9 @@ namespace holdfast {
 class StreamReceiver {
  public:
   // Precondition: the state is loaded, and the log is a prefix of the source's.
-  StreamReceiver(NodeContext& context, LocalData& data, Member source);
+  // `prepared_channel` may be null.
+  StreamReceiver(NodeContext& context, LocalData& data, Member source,
+                 std::unique_ptr<PeerChannel> prepared_channel);
   StreamReceiver(const StreamReceiver&) = delete;
   StreamReceiver& operator=(const StreamReceiver&) = delete;
   ~StreamReceiver();

@@ -46,6 +46,13 @@ TEST_P(HeartbeatTest, IsolatedPrimaryIsReplacedWithin120Milliseconds) {
   EXPECT_LT(measure_commit(), milliseconds(120));
 }
 
+TEST_P(HeartbeatTest, TakeoverNeedsNoNewConnection) {
+  run_monitored(milliseconds(500));
+  cluster.world.network.set_link_faults(standby->get_name(), {.drops_inbound_syns = true});
+  primary->set_paused(true);
+  EXPECT_LT(measure_commit(), milliseconds(120));
+}
+
 TEST_P(HeartbeatTest, PrimaryWinsACutBetweenTheMembers) {
   cluster.world.network.cut_two_way(primary->get_name(), standby->get_name());
   EXPECT_LT(measure_commit(), milliseconds(120));
