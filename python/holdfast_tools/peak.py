@@ -62,6 +62,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--protocol", choices=["prepared", "simple"], default="prepared", help="query protocol")
     add("--sessions", type=int, default=40_000, help="connections")
     add("--services", type=int, default=2000, help="services to load")
+    add("--extra-data-mb", type=int, default=0, help="size of a table that only a join reads")
     add("--gateways", type=int, default=4, help="gateway processes")
     add("--buffer-pool", default="4GB", help="of each node")
     add("--port", type=int, default=17532, help="first of the cluster's 12 ports")
@@ -266,10 +267,22 @@ def check_restore(arguments: argparse.Namespace, cluster: Cluster, booking_count
     return is_correct
 
 
+def load_extra_data(cluster: Cluster, size_mb: int) -> None:
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE extra_data (id serial PRIMARY KEY, body text)")
+        for _ in range(size_mb // 10):
+            connection.execute(
+                "INSERT INTO extra_data (body)"
+                " SELECT repeat('x', 1000) FROM generate_series(1, 10000)"
+            )
+
+
 def run_peak(arguments: argparse.Namespace, cluster: Cluster) -> bool:
     print(f"loading {arguments.services} services", file=sys.stderr)
     load_start_time = time.monotonic()
     run_psql(cluster, f"--set=service_count={arguments.services}", "-fschema.sql", "-fload.sql")
+    if arguments.extra_data_mb:
+        load_extra_data(cluster, arguments.extra_data_mb)
     print(f"loaded in {time.monotonic() - load_start_time:.0f} s", file=sys.stderr)
     cluster.wait_until_in_sync()
     if arguments.archive:

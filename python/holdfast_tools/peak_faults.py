@@ -39,6 +39,7 @@ class FaultRecord:
     admission_s: float | None = None  # Without a spare: it is the standby, so commits resume.
     ready_s: float = 0  # It has caught up and warmed its cache, and the pair is in sync.
     is_waiter_order_kept: bool = False
+    copy_size: int = 0
     copy_bytes_per_s: float = 0
     takeover_phases: str = ""
 
@@ -161,7 +162,7 @@ class FaultInjector:
         if not self.has_spare:
             record.admission_s = self.read_admission_time(node)
         if kind == "join":
-            record.copy_bytes_per_s = self.read_copy_bandwidth(node)
+            record.copy_size, record.copy_bytes_per_s = self.read_copy_size_and_bandwidth(node)
         else:
             record.takeover_phases = self.read_takeover_phases(fault_time)
         return record
@@ -200,11 +201,11 @@ class FaultInjector:
         total_ms = 1000 * (datetime.fromisoformat(time_text).timestamp() - fault_time)
         return f" (took over after {total_ms:.0f} ms, in {change_ms} ms: the primary {cause})"
 
-    def read_copy_bandwidth(self, node: Node) -> float:
+    def read_copy_size_and_bandwidth(self, node: Node) -> tuple[int, float]:
         log = self.cluster.get_log_path(node).read_text()
         size_mib = re.findall(r"received (\d+) MiB", log)[-1]
         time_ms = re.findall(r"installed the data copy in (\S+) ms", log)[-1]
-        return (int(size_mib) << 20) / float(time_ms) * 1000
+        return int(size_mib) << 20, (int(size_mib) << 20) / float(time_ms) * 1000
 
 
 def describe_fault(record: FaultRecord, timeline: Timeline, bandwidth_limit: float) -> str:
@@ -226,7 +227,7 @@ def describe_fault(record: FaultRecord, timeline: Timeline, bandwidth_limit: flo
         before_ms = statistics.median(timeline.list_values("second_p99_ms", start_s - 3, start_s))
         during_ms = max(timeline.list_values("second_p99_ms", record.return_s, record.ready_s))
         text += (
-            f" copied {record.copy_bytes_per_s / 1e6:.0f} MB/s,"
+            f" copied {record.copy_size / 1e6:.0f} MB at {record.copy_bytes_per_s / 1e6:.0f} MB/s,"
             f" {record.copy_bytes_per_s / bandwidth_limit:.0%} of {bandwidth_limit / 1e6:.0f};"
             f" p99 {before_ms:.2f} ms before, {during_ms:.2f} ms in the worst second;"
         )
