@@ -228,6 +228,7 @@ def test_restore_point_excludes_the_rest_of_its_transaction(cluster, archive):
 
     for _ in range(2):
         connection.execute("BEGIN; SELECT pg_create_restore_point('nightly'); ROLLBACK")
+    archive.wait_until_current()
     assert "several restore points" in archive.get_restore_error("--target-name=nightly")
     assert "no archived restore point" in archive.get_restore_error("--target-name=absent")
     os.truncate(point_path, point_path.stat().st_size - 1)
