@@ -7,10 +7,11 @@
 namespace holdfast::logical {
 namespace {
 
-constexpr std::size_t kMaxBatchSize = std::size_t{128} << 10;
+// Each batch waits in the queues of a worker and of the write thread, so its size bounds the rate.
+constexpr std::size_t kMaxBatchSize = std::size_t{1} << 20;
 constexpr std::size_t kMaxScannedSize = std::size_t{4} << 20;  // By one call.
-// Computing a restart point visits every open transaction.
-constexpr Duration kRestartPointInterval = std::chrono::milliseconds(200);
+// Computing a restart point visits every open transaction, while all requests wait.
+constexpr Duration kRestartPointInterval = std::chrono::seconds(2);
 
 // Clients expect an id for every transaction. PostgreSQL reserves those below 3.
 std::uint32_t choose_transaction_id(const CommittedTransaction& transaction) {
