@@ -8,6 +8,7 @@
 #include "request/portable_state.h"
 #include "request/script_window.h"
 #include "request/transaction_block.h"
+#include "txn/shard_lock.h"
 
 namespace holdfast {
 namespace {
@@ -36,10 +37,13 @@ using AddressedOperation = sql::DistributionContext::AddressedOperation;
                       .constraint_name = std::string(fields.constraint_name)});
 }
 
-// No snapshot of all pairs pauses such a pair, so it must not coordinate a commit.
-void check_pair_not_removed(TransactionManager& manager, const sql::DatabaseMember& member) {
-  Interrupts interrupts(manager.scheduler);
-  DataAccess access(manager, SessionId{}, interrupts);
+// No snapshot of all pairs pauses a removed pair, so a commit point there must precede the removal.
+void lock_coordinator_role(TransactionManager& manager, SessionId session_id,
+                           Interrupts& interrupts, const sql::DatabaseMember& member) {
+  DataAccess(manager, session_id, interrupts)
+      .get_locks()
+      .lock_key(kShardLockSpace, kCoordinatorLockKey, LockMode::kAccessShare);
+  DataAccess access(manager, SessionId{}, interrupts);  // The pair coordinates its own removal.
   if (sql::ShardMapReader(member)
           .read_map(access, ReadMode::kLatest)
           ->has_state(member.own_pair, PairState::kRemoved))
@@ -210,12 +214,10 @@ void BranchCoordinator::request_votes() {
         work.reference.emplace(CommitReference{.coordinator = session_.distribution->get_own_pair(),
                                                .global_id = session_.routing->transaction_id});
     // From here on, a branch that asks is told to wait, and not that the transaction has aborted.
-    const bool has_locks = session_.handle->get_summary().has_locks;  // A removal waits for those.
-    session_.handle->call_write_thread([&](Interrupts&) {
-      if (!has_locks)
-        check_pair_not_removed(session_.handle->get_link().get_manager(),
-                               *session_.identity->database);
-      VersionStore& versions = session_.handle->get_link().get_manager().versions;
+    session_.handle->call_write_thread([&](Interrupts& interrupts) {
+      TransactionManager& manager = session_.handle->get_link().get_manager();
+      lock_coordinator_role(manager, session_.id, interrupts, *session_.identity->database);
+      VersionStore& versions = manager.versions;
       reference.transaction_id = versions.assign_transaction_id(session_.id);
       reference.history_id = versions.get_transaction_ids().get_state().history_id;
     });

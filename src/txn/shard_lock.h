@@ -16,6 +16,8 @@ namespace holdfast {
 inline constexpr std::string_view kShardMapLockKey = "m";
 // Shared by the transactions that send work to every pair.
 inline constexpr std::string_view kPairListLockKey = "p";
+// Shared by the transactions whose commit the pair coordinates.
+inline constexpr std::string_view kCoordinatorLockKey = "c";
 
 inline std::string make_shard_lock_key(ShardNumber shard) {
   return {'s', static_cast<char>(to_integer(shard) >> 8), static_cast<char>(to_integer(shard))};

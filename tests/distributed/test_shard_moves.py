@@ -283,3 +283,45 @@ def test_pairs_join_and_leave_under_load(create_cluster):
         run_command(cluster, "pair", "delete", "pair2", "--force")
     for connection in idle_connections:
         assert query_value(connection, "SELECT count(*) FROM seats") == SEAT_COUNT
+
+
+def test_removed_pair_has_no_later_commit_point(create_cluster):
+    """A snapshot of all pairs would not pause that commit, and could show a part of it."""
+    database = Database(create_cluster(**make_cluster_options(3, spares=0)))
+    with ExitStack() as stack:
+        administrator, *buyers, blocker = [
+            stack.enter_context(database.open_connection()) for _ in range(4)
+        ]
+        administrator.execute(
+            """CREATE TABLE scans (service_id int NOT NULL, seat int);
+               SELECT create_distributed_table('scans', 'service_id');
+               ALTER TABLE scans ADD FOREIGN KEY (service_id, seat) REFERENCES seats
+                   INITIALLY DEFERRED"""
+        )
+        query = f"SELECT seat FROM seats WHERE service_id = {database.keys[2]}"
+        for buyer in buyers:
+            buyer.execute(f"DECLARE third_pair CURSOR WITH HOLD FOR {query}")
+        run_database_command(
+            database.cluster, "shard", "move", "--shards=10000-16383", "--to=pair2"
+        )
+        for seat, buyer in enumerate(buyers, 1):
+            buyer.execute("BEGIN")
+            for key in database.keys[:2]:
+                sell_seat(buyer, key, "Ada", seat)
+            buyer.execute("INSERT INTO scans VALUES (%s, 5)", database.keys[:1])
+            buyer.execute("FETCH third_pair")  # That pair now coordinates, without a lock.
+        blocker.execute("BEGIN")
+        blocker.execute("DELETE FROM seats WHERE service_id = %s AND seat = 5", database.keys[:1])
+        commit = start_call(buyers[0].execute, "COMMIT")
+        database.wait_for_waiters(0, 1)
+        removal = start_call(administrator.execute, "SELECT holdfast_remove_pair(3)")
+        count_waiters = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+        wait_until(lambda: removal.done() or database.query_pair(2, count_waiters) == 1)
+        assert commit.done() or not removal.done()
+        blocker.execute("ROLLBACK")
+        commit.result(timeout=20)
+        removal.result(timeout=20)
+        with pytest.raises(errors.TransactionRollback, match="has left the database"):
+            buyers[1].execute("COMMIT")
+        assert fetch_owners(administrator, database.keys[:2], seat=1) == ["Ada", "Ada"]
+        assert fetch_owners(administrator, database.keys[:2], seat=2) == [None, None]

@@ -173,11 +173,14 @@ void run_operation(PairCopy copy, ExecutionContext& context) {
   publish_shard_map(std::move(map), context);
 }
 
-// Waits for the transactions that use this pair's copies, which no later write will reach.
+// Waits for the transactions that use this pair's copies, which no later write will reach, and for
+// those that it coordinates.
 void run_operation(const PairRemoval& /*removal*/, ExecutionContext& context) {
   CatalogReader catalog(context.access, ReadMode::kLocking);  // DDL may still be prepared here.
   for (const RelationEntry& relation : catalog.list_relations())
     lock_table(context.access, relation.id, LockMode::kAccessExclusive);
+  context.access.get_locks().lock_key(kShardLockSpace, kCoordinatorLockKey,
+                                      LockMode::kAccessExclusive);
   for (const SequencePtr& sequence : catalog.list_sequences()) {
     if (const auto value = context.access.get_reader().get_counter(sequence->counter_id))
       context.distribution->add_operation(kFirstPair, SequenceAdvance{sequence->id, *value});
