@@ -62,3 +62,9 @@ In that last run, one search took 20 s. A search takes locks only after it has m
 
 In the simulator, a journey makes the same four requests with 16, 100 and 1,000 pairs, and none to another pair.
 Restores of three pairs to 100 random times within a rebalance and a drain, beside transfers between keys, each had every row once and no half transfer.
+
+## On separate machines
+
+The question, which 32 cores cannot answer: does the saturated rate grow by 3.2x from 4 to 16 pairs of 8-core machines, and do 16 pairs serve 300,000 statements/s
+on 400,000 sessions with 120,000 open bookings, also while every primary is killed? It needs 32 members, 8 machines for the spares, and 24 load machines,
+because each has 20,000 descriptors a process.

@@ -17,51 +17,20 @@ from pathlib import Path
 import psycopg
 
 from holdfast_tools.benchmark_cluster import run_benchmark, start_cluster
-from holdfast_tools.cluster import (
-    HOLDFAST_PROGRAM,
-    REPOSITORY_ROOT,
-    Cluster,
-    Connection,
-    run_holdfast,
-)
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, Connection, run_holdfast
+from holdfast_tools.workload import WORKLOAD_DIRECTORY, load_distributed_workload, load_workload
 
-WORKLOAD_DIRECTORY = REPOSITORY_ROOT / "bench/workload"
-# One statement may send only 48 MiB of rows to other pairs.
-SERVICES_PER_INSERT = 50
-LOADER_COUNT = 8
 INCREMENT = "UPDATE counters SET value = value + 1 WHERE key = %s"
 
 Arguments = argparse.Namespace
 ClusterFactory = Callable[[str], Cluster]
 
 
-def load_workload(uri: str, service_count: int, is_distributed: bool) -> None:
-    names = ["schema", "distribute", "load"] if is_distributed else ["schema", "load"]
-    script = "".join((WORKLOAD_DIRECTORY / f"{name}.sql").read_text() for name in names)
-    head, separator, tail = script.partition("INSERT INTO seat_legs")
-    with psycopg.connect(uri, autocommit=True) as connection:
-        connection.execute(head.replace(":service_count", str(service_count)).encode())
-
-    def insert_seats(first_index: int) -> None:
-        end_index = min(first_index + SERVICES_PER_INSERT, service_count)
-        bounds = f"{8000 * first_index}, {8000 * end_index}"
-        with psycopg.connect(uri, autocommit=True) as connection:
-            connection.execute(
-                (separator + tail.replace("0, 8000 * :service_count", bounds)).encode()
-            )
-
-    with ThreadPoolExecutor(LOADER_COUNT if is_distributed else 1) as executor:
-        list(executor.map(insert_seats, range(0, service_count, SERVICES_PER_INSERT)))
-
-
-def check_bookings(uri: str, result_paths: list[Path]) -> bool:
+def check_bookings(cluster: Cluster) -> bool:
     """Return whether the database has exactly the loaded and the acknowledged bookings."""
-    acknowledged_count = sum(
-        len(database["acknowledged_bookings"])
-        for path in result_paths
-        for database in json.loads(path.read_text())["databases"].values()
-    )
-    with psycopg.connect(uri, autocommit=True) as connection:
+    [result] = json.loads((cluster.directory / "result.json").read_text())["databases"].values()
+    acknowledged_count = len(result["acknowledged_bookings"])
+    with cluster.open_connection() as connection:
         [(service_count, booking_count, ticket_count, unticketed_count)] = connection.execute(
             """SELECT (SELECT count(*) FROM services), (SELECT count(*) FROM bookings), count(*),
                       (SELECT sum(sale_count) FROM seat_legs) - sum(last_leg - first_leg + 1)
@@ -126,9 +95,9 @@ def compare_cpu_time(create_cluster: ClusterFactory, arguments: Arguments) -> bo
     distributed, separate = create_cluster("distributed"), create_cluster("separate")
     for cluster in (distributed, separate):
         share_cores(cluster, arguments)
-    load_workload(distributed.uri, arguments.services * arguments.pairs, is_distributed=True)
+    load_distributed_workload(distributed.uri, arguments.services * arguments.pairs)
     for uri in separate.uris:
-        load_workload(uri, arguments.services, is_distributed=False)
+        load_workload(uri, arguments.services)
     for _ in range(arguments.rounds):
         for cluster, percent in [
             (separate, 0),
@@ -165,7 +134,7 @@ def start_postgres_shard(stack: ExitStack, arguments: Arguments, index: int) -> 
     )
     stack.callback(subprocess.check_call, [script, "stop", directory / "pair"])
     uri = f"postgresql://postgres@127.0.0.1:{port}/postgres"
-    load_workload(uri, arguments.services * arguments.pairs, is_distributed=False)
+    load_workload(uri, arguments.services * arguments.pairs)
     with psycopg.connect(uri, autocommit=True) as connection:
         for table in ("services", "seat_legs", "bookings", "tickets"):
             connection.execute(
@@ -183,7 +152,7 @@ def compare_with_postgres(create_cluster: ClusterFactory, arguments: Arguments) 
     del arguments.load_cores[:server_core_count]
     cluster = create_cluster("distributed")
     share_cores(cluster, arguments)
-    load_workload(cluster.uri, arguments.services * arguments.pairs, is_distributed=True)
+    load_distributed_workload(cluster.uri, arguments.services * arguments.pairs)
     with ExitStack() as stack:
         uris = [start_postgres_shard(stack, arguments, index) for index in range(arguments.pairs)]
         flags = [f"--uri={uris[0]}", *(f"--shard-uris={uri}" for uri in uris[1:])]
@@ -201,7 +170,7 @@ def compare_with_postgres(create_cluster: ClusterFactory, arguments: Arguments) 
 
 def measure_drain(create_cluster: ClusterFactory, arguments: Arguments) -> bool:
     cluster = create_cluster("distributed")
-    load_workload(cluster.uri, arguments.services * arguments.pairs, is_distributed=True)
+    load_distributed_workload(cluster.uri, arguments.services * arguments.pairs)
     load = start_load(cluster, arguments, arguments.journeys)
     for line in load.stdout or []:
         print(line, end="")
@@ -216,7 +185,7 @@ def measure_drain(create_cluster: ClusterFactory, arguments: Arguments) -> bool:
                 f"--password-file={cluster.directory}/secrets/password",
             ).check_returncode()
             print(f"drained the first pair in {time.monotonic() - start_time:.1f} s")
-    return load.wait() == 0 and check_bookings(cluster.uri, [cluster.directory / "result.json"])
+    return load.wait() == 0 and check_bookings(cluster)
 
 
 def create_counters(connection: Connection) -> list[int]:
@@ -291,7 +260,7 @@ def measure_deadlocks(create_cluster: ClusterFactory, arguments: Arguments) -> b
 def kill_primaries(create_cluster: ClusterFactory, arguments: Arguments) -> bool:
     cluster = create_cluster("distributed")
     service_count = arguments.services * arguments.pairs
-    load_workload(cluster.uri, service_count, is_distributed=True)
+    load_distributed_workload(cluster.uri, service_count)
     nodes = [node for pair in cluster.fetch_status()["pairs"] for node in pair["nodes"]]
     load = start_load(cluster, arguments, arguments.journeys)
     for line in load.stdout or []:
@@ -301,7 +270,7 @@ def kill_primaries(create_cluster: ClusterFactory, arguments: Arguments) -> bool
             for node in nodes:
                 if node["role"] == "primary":
                     os.kill(node["pid"], signal.SIGKILL)
-    return load.wait() == 0 and check_bookings(cluster.uri, [cluster.directory / "result.json"])
+    return load.wait() == 0 and check_bookings(cluster)
 
 
 MEASUREMENTS = {
@@ -316,9 +285,7 @@ MEASUREMENTS = {
 
 def parse_arguments() -> Arguments:
     parser = argparse.ArgumentParser("bench/journeys", description=__doc__)
-    parser.add_argument("measurement", choices=[*MEASUREMENTS, "load", "check"])
-    parser.add_argument("--uri", help="of an existing database, for load and check")
-    parser.add_argument("--results", type=Path, nargs="*", default=[], help="for check")
+    parser.add_argument("measurement", choices=MEASUREMENTS)
     parser.add_argument("--pairs", type=int, default=4)
     parser.add_argument("--services", type=int, default=100, help="for each pair")
     parser.add_argument("--sessions", type=int, default=512)
@@ -334,10 +301,7 @@ def parse_arguments() -> Arguments:
     parser.add_argument("--buffer-pool", default="256MB")
     parser.add_argument("--port", type=int, default=18000)
     parser.set_defaults(load_cores=sorted(os.sched_getaffinity(0)))
-    arguments = parser.parse_args()
-    if (arguments.measurement in MEASUREMENTS) == bool(arguments.uri):
-        parser.error("load and check need --uri, and the measurements start their own cluster")
-    return arguments
+    return parser.parse_args()
 
 
 def run_measurement(directory: Path, arguments: Arguments) -> bool:
@@ -365,9 +329,4 @@ def run_measurement(directory: Path, arguments: Arguments) -> bool:
 
 if __name__ == "__main__":
     options = parse_arguments()
-    if options.measurement == "load":
-        load_workload(options.uri, options.services * options.pairs, is_distributed=True)
-    elif options.measurement == "check":
-        sys.exit(0 if check_bookings(options.uri, options.results) else 1)
-    else:
-        sys.exit(run_benchmark("journeys", lambda path: run_measurement(path, options)))
+    sys.exit(run_benchmark("journeys", lambda path: run_measurement(path, options)))

@@ -66,7 +66,7 @@ def test_report_merges_the_commits_of_two_load_machines_across_a_takeover(direct
 
     # load.sql gives booking N to customer N.
     bookings = [[1, 1], [2, 3], [10**9, 1]]
-    assert count_lost_bookings(FleetSettings(directory), "pair1", bookings) == 2
+    assert count_lost_bookings(FleetSettings(directory), ["pair1"], bookings) == 2
     uri = FleetSettings(directory).format_uri("pair1")
     assert (
         "too late for --start-time 1"

@@ -12,7 +12,7 @@ from holdfast_tools.fleet.load import check_pairs, list_pair_names, load_pairs, 
 from holdfast_tools.fleet.machine import Machine, send_signal
 from holdfast_tools.fleet.report import format_report
 from holdfast_tools.fleet.settings import FleetSettings, create_settings
-from holdfast_tools.workload import PEAK_STATEMENTS_PER_SECOND
+from holdfast_tools.workload import PEAK_STATEMENTS_PER_SECOND, load_distributed_workload
 
 COMMANDS = {
     "init": "create the settings directory, which every machine needs a copy of",
@@ -54,11 +54,14 @@ def create_parser() -> argparse.ArgumentParser:
     add_flag("fault", "--time", type=float, required=True, help="Unix time")
     add_flag("fault", "--pause-s", type=float, help="pause for this long instead of killing")
     add_flag(remote, "--pairs", type=int, default=64, help="the pairs are pair1 to pairN")
+    add_flag(remote, "--database", metavar="NAME", help="one database on the pairs NAME1 to NAMEN")
     add_flag("load", "--services", type=int, default=7200, help="of each pair")
     add_flag("run", "--result", type=Path, required=True, help="JSON file for the report")
     add_flag("run", "--machines", type=int, default=1, help="machines that share the load")
     add_flag("run", "--sessions", type=int, default=40_000, help="of the whole fleet")
-    add_flag("run", "--rate", type=int, default=PEAK_STATEMENTS_PER_SECOND, help="of the fleet")
+    add_flag(
+        "run", "--rate", type=int, default=PEAK_STATEMENTS_PER_SECOND, help="in all; 0 saturates"
+    )
     add_flag("run", "--skew", type=float, default=0.5, help="pairN has the weight 1 / N^SKEW")
     add_flag("run", "--think-ms", type=int, help="by default, the one that locks 3 million rows")
     add_flag("run", "--seed", type=int, help="random by default; each machine needs its own")
@@ -74,11 +77,9 @@ def parse_arguments() -> argparse.Namespace:
     arguments.flags = flags
     if flags and arguments.command not in ("nodes", "gateway", "run"):
         parser.error(f"unrecognized arguments: {' '.join(flags)}")
-    if arguments.command == "run" and arguments.only not in [
-        None,
-        *list_pair_names(arguments.pairs),
-    ]:
-        parser.error(f"--only {arguments.only} is none of pair1 to pair{arguments.pairs}")
+    if arguments.command == "run" and arguments.only:
+        if arguments.database or arguments.only not in list_pair_names(arguments.pairs):
+            parser.error(f"--only needs one of the separate pairs pair1 to pair{arguments.pairs}")
     return arguments
 
 
@@ -111,8 +112,12 @@ def run_command(arguments: argparse.Namespace) -> bool:
     if arguments.command == "run":
         return run_load(settings, arguments)
     if arguments.command == "check":
-        return check_pairs(settings, arguments.pairs)
-    load_pairs(settings, arguments.pairs, arguments.services)
+        return check_pairs(settings, arguments.pairs, arguments.database)
+    if arguments.database:
+        uri = settings.format_uri(arguments.database)
+        load_distributed_workload(uri, arguments.services * arguments.pairs)
+    else:
+        load_pairs(settings, arguments.pairs, arguments.services)
     return True
 
 

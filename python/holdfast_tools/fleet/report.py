@@ -45,6 +45,7 @@ def format_outcomes(parts: list[Part]) -> list[str]:
         for key, name in [
             ("commit_count", "commits"),
             ("lost_commit_count", "lost commits"),
+            ("booking_count", "bookings"),
             ("unstarted_transaction_count", "never started"),
         ]
     ]
