@@ -13,9 +13,11 @@ namespace {
 constexpr std::uint8_t kMaxRedirectCount = 3;
 // The delays between that many attempts add up to more than a takeover may take.
 constexpr std::uint8_t kMaxSnapshotAttemptCount = 7;
-// For a sole query that meets a prepared branch. The delay doubles, and the total is about 0.5 s.
-constexpr int kMaxSnapshotRetryCount = 10;
+// For a sole query that meets a prepared branch. The delay doubles up to 64 ms. The total of about
+// 3 s outlasts a takeover of the coordinator.
+constexpr int kMaxSnapshotRetryCount = 53;
 constexpr Duration kFirstSnapshotRetryDelay = std::chrono::microseconds(500);
+constexpr int kMaxDelayDoublingCount = 7;
 
 VersionStore& get_versions(const Session& session) {
   return session.handle->get_link().get_manager().versions;
@@ -59,8 +61,9 @@ void RequestRunner::run_routed_step() {
   const RoutingState& routing = *session_.routing;
   sql::DistributionContext& distribution = *session_.distribution;
   if (distribution.snapshot_retry_count > 0)
-    environment_.scheduler.sleep_for(kFirstSnapshotRetryDelay *
-                                     (1 << (distribution.snapshot_retry_count - 1)));
+    environment_.scheduler.sleep_for(
+        kFirstSnapshotRetryDelay *
+        (1 << std::min(distribution.snapshot_retry_count - 1, kMaxDelayDoublingCount)));
   distribution.start_step(/*is_redirected=*/routing.redirect_count > 0, routing.map_version);
   was_locking_ = session_.transaction->concurrency_mode == sql::ConcurrencyMode::kTwoPhaseLocking;
   distribution.is_committing = session_.progress->phase == Phase::kCommit;
