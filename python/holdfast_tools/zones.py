@@ -126,6 +126,7 @@ class ZonedFleet:
             f"--duration={OUTAGE_S + 1}s",
         ]
         load_arguments = argparse.Namespace(
+            database=None,
             **vars(self.arguments),
             **dict(result=result_path, flags=flags, machines=1, skew=0.5, sslmode="disable"),
             **dict(seed=None, only=None),
