@@ -68,3 +68,24 @@ Restores of three pairs to 100 random times within a rebalance and a drain, besi
 The question, which 32 cores cannot answer: does the saturated rate grow by 3.2x from 4 to 16 pairs of 8-core machines, and do 16 pairs serve 300,000 statements/s
 on 400,000 sessions with 120,000 open bookings, also while every primary is killed? It needs 32 members, 8 machines for the spares, and 24 load machines,
 because each has 20,000 descriptors a process.
+
+`bench/fleet --database` ran each row once, with 20% journeys, 1,000 services a pair and mutual TLS. The program was a clang build without a profile, of 8eb4b67e before its rebase, and of
+b98831ba likewise for the last row. Each load machine had one gateway of three threads. The 64 virtual machines shared their hosts: steal time was 0 to 67%, tunnels took
+over a core of a primary, and a round trip at least 3 ms.
+
+| run | sessions | statements/s | open bookings | p50, ms | p99, ms | longest stall, s |
+|---|---|---|---|---|---|---|
+| 4 pairs and 6 load machines, no think time, 15 s | 12,000 | 215,026 | 7,789 | 42 | 262 | 0.84 |
+| 16 pairs and 24 load machines, the same | 48,000 | 747,392 (**3.48x**) | 30,765 | 50 | 236 | 2.5 |
+| 305,000 offered, think time 2 s, 20 s | 400,008 | 295,757 | 176,851 | 29 | 190 | 13.6 |
+| 320,000 offered, think time 1.5 s, the 18 s before the kill. Only 18 of the 24 load machines' results were retrieved | 300,006 of 400,008 | About 237,000 of their 240,000 | About 103,000 | | | 0.86 |
+
+No row had an abort, a refusal, an error or a wrong answer, and every acknowledged booking of the first three was found afterwards. `check.sql` and the count of bookings passed on the
+4 pairs. On the 16 they were to follow the kill, and so never completed.
+
+- **Searches waited 13.6 s.** Commits across pairs took up to 1.5 s, which outlasted the 0.5 s of snapshot retries, so those searches presumably took locks. Retries now last 3 s.
+- **The kill of all 16 primaries stopped one pair.** The other 15 took over in 85 to 285 ms, and had a standby within 518 ms. Both arbiters of the last one were primaries of other pairs, so
+  it had lost three of five voters, and nothing restarted them. The 18 load machines lost 75,007 sessions and had 983 commits refused, without a wrong answer. Whether that run lost a commit is unchecked.
+  `cluster start` has dedicated arbiters, which hid this. Preferring a spare host as one arbiter should avoid it; that was not built.
+- **Uneven machines cause handovers.** Primaries resigned 18 times for being slow, and nodes logged 2,580 changes to a relay for another pair.
+- No limiting thread was identified. The write thread polls, so it always appears busy; the busiest workers of the saturated primaries were 40 to 80% busy.

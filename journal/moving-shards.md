@@ -29,6 +29,8 @@ The rejected options were not built. Nor was carrying open transactions to the n
 - **A query of all pairs locks their list.** A sole query listed them while it still had a snapshot, and only then changed to locks. In 2 of 300 seeds, a pair was activated and
   got shards in between, and the query lacked their rows. It now changes to locks first.
 - **The map's lock fixes the set of distributed tables.** A new partition needs only its parent's lock, and its rows stayed behind. A move now lists the tables until none is new.
+- **A removal waits for every transaction of its pair.** It waited only for table locks, which a coordinator need not have, as after a `FETCH` from a held cursor. Such a commit point
+  followed the removal, where no snapshot of all pairs paused it. A test reproduced that order, though not a wrong snapshot. A coordinator now takes a lock of its own.
 
 ## Measurements
 
