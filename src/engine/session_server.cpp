@@ -17,7 +17,8 @@ namespace {
 constexpr std::size_t kWaiterCountPerRound = 2;
 // A round waits for the slowest worker, so on a busy host the restarts follow this schedule
 // instead.
-constexpr Duration kMaxTimePerWaiter = std::chrono::microseconds(100);
+// A faster schedule overloads such a host (journal/takeover-stall.md).
+constexpr Duration kMaxTimePerWaiter = std::chrono::microseconds(500);
 // A request adopts its own session, so the others leave most of the time to the takeover's backlog.
 constexpr std::size_t kAdoptionCountPerInterval = 256;
 constexpr Duration kAdoptionInterval = std::chrono::milliseconds(1);
