@@ -17,7 +17,7 @@ from typing import Any, TypeVar
 
 import psycopg
 
-from holdfast_tools.ports import reserve_ports
+from holdfast_tools.ports import PORT_RANGE, reserve_ports
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 HOLDFAST_PROGRAM = Path(os.environ.get("HOLDFAST_PROGRAM", REPOSITORY_ROOT / "build/holdfast"))
@@ -222,9 +222,10 @@ def run_cluster(
     backups: Sequence[Path] = (),
     pool_nodes: int = 0,
     arguments: Sequence[str] = (),
+    port_range: range = PORT_RANGE,
 ) -> Iterator[Cluster]:
     """Create a cluster on free ports, and stop it afterwards."""
-    with reserve_ports(3 + 3 * (pairs * (2 + spares) + pool_nodes)) as port:
+    with reserve_ports(3 + 3 * (pairs * (2 + spares) + pool_nodes), port_range) as port:
         cluster = Cluster(directory, port)
         cluster.has_tls = has_tls
         try:

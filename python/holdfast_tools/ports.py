@@ -18,9 +18,9 @@ def reserve_port(port: int, reservations: ExitStack) -> None:
 
 
 @contextmanager
-def reserve_ports(port_count: int) -> Iterator[int]:
+def reserve_ports(port_count: int, port_range: range = PORT_RANGE) -> Iterator[int]:
     """Reserve `port_count` consecutive ports, and yield the first."""
-    for first_port in range(PORT_RANGE.start, PORT_RANGE.stop - port_count + 1):
+    for first_port in range(port_range.start, port_range.stop - port_count + 1):
         with ExitStack() as reservations:
             try:
                 for port in range(first_port, first_port + port_count):
@@ -29,4 +29,4 @@ def reserve_ports(port_count: int) -> Iterator[int]:
                 continue
             yield first_port
             return
-    raise RuntimeError(f"{PORT_RANGE} has no {port_count} consecutive free ports")
+    raise RuntimeError(f"{port_range} has no {port_count} consecutive free ports")

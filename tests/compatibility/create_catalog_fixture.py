@@ -1,22 +1,27 @@
-"""Writes a pair with a spare and the definitions of sql/catalog.sql, using HOLDFAST_PROGRAM.
+"""Writes a pair with a spare, an archive, and the definitions of sql/{catalog,features}.sql.
 
-Usage, with PYTHONPATH=python:tests/support: create_catalog_fixture.py DIRECTORY
+Usage, with PYTHONPATH=python:tests/support: create_catalog_fixture.py DIRECTORY FIRST_PORT
 """
 
-import sys
-import tempfile
-from pathlib import Path
+import shutil
 
-from create_fixtures import archive_backup, archive_cluster, count_checkpoints, write_json
-from holdfast_tools.cluster import run_cluster, wait_until
+from create_fixtures import archive_backup, count_checkpoints, run_writer, write_json
+from holdfast_tools.cluster import run_holdfast, wait_until
 from node_tools import kill_and_restart, kill_nodes
 from released_data import fetch_probe_results, read_sql
+from stored_cluster import store_cluster
 
 
 def create_schema(cluster, schema):
     with cluster.open_connection() as connection:
-        for statement in read_sql("catalog").replace("{schema}", schema).split(";\n"):
+        script = read_sql("catalog") + read_sql("features")
+        for statement in script.replace("{schema}", schema).split(";\n"):
             connection.execute(statement)
+
+
+def run_archive_command(cluster, *arguments):
+    result = run_holdfast("archive", *arguments, "--data-dir", cluster.directory)
+    assert result.returncode == 0, result.stderr
 
 
 def write_fixture(cluster, output_directory):
@@ -26,28 +31,26 @@ def write_fixture(cluster, output_directory):
     # Each of the four processes takes a checkpoint after its first write.
     cluster.open_connection().execute("CREATE TABLE first_write ()")
     wait_until(lambda: sum(count_checkpoints(cluster)) == 4)
+    archive_directory = cluster.directory / "archive"
+    archive_directory.mkdir()
+    run_archive_command(cluster, "enable", "--url", archive_directory.as_uri())
     checkpoint_counts = count_checkpoints(cluster)
     create_schema(cluster, "logged")
-    probes = read_sql("catalog_probes").splitlines()
+    probes = (read_sql("catalog_probes") + read_sql("feature_probes")).splitlines()
     results = fetch_probe_results(cluster.open_connection(), "logged", probes)
     assert fetch_probe_results(cluster.open_connection(), "checkpointed", probes) == results
     write_json(output_directory / "expected.json", results)
+    cluster.open_connection().execute("SELECT pg_create_restore_point('fixture')")
+    status_arguments = "archive", "status", "--url", archive_directory.as_uri()
+    wait_until(lambda: "fixture" in run_holdfast(*status_arguments).stdout)
+    run_archive_command(cluster, "disable")
+    shutil.make_archive(str(output_directory / "archive"), "xztar", archive_directory)
     archive_backup(cluster, output_directory)
     nodes = cluster.fetch_pair().nodes
     kill_nodes(cluster, nodes)
     assert count_checkpoints(cluster) == checkpoint_counts
-    archive_cluster(cluster, nodes, output_directory)
-
-
-def main():
-    if len(sys.argv) != 2:
-        sys.exit(__doc__)
-    output_directory = Path(sys.argv[1])
-    output_directory.mkdir(parents=True)
-    with tempfile.TemporaryDirectory() as directory:
-        with run_cluster(Path(directory), buffer_pool="16MB") as cluster:
-            write_fixture(cluster, output_directory)
+    store_cluster(cluster, output_directory)
 
 
 if __name__ == "__main__":
-    main()
+    run_writer(write_fixture, __doc__, spare_count=1)

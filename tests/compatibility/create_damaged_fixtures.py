@@ -4,11 +4,13 @@ Usage: PYTHONPATH=python:tests/support python3 tests/compatibility/create_damage
 """
 
 import sys
+import tarfile
 import tempfile
 from pathlib import Path
 
-from create_fixtures import archive_cluster
+from create_fixtures import write_json
 from holdfast_tools.cluster import run_cluster, wait_until
+from released_data import DIRECTORY_KEY, PAIR_KEY, read_etcd_value
 
 PATHS = ["x" * 2680 + str(number) for number in range(9999, 9840, -1)]
 
@@ -32,6 +34,14 @@ def write_tall_tree(cluster):
     connection.pgconn.send_query(b"ROLLBACK")
     wait_until(lambda: all("level < kMaxHeight" in path.read_text() for path in log_paths))
     return nodes
+
+
+def archive_cluster(cluster, nodes, output_directory):
+    records = {key: read_etcd_value(cluster, key) for key in (DIRECTORY_KEY, PAIR_KEY)}
+    write_json(output_directory / "etcd.json", records)
+    with tarfile.open(output_directory / "data.tar.xz", "w:xz", preset=9) as archive:
+        for node in nodes:
+            archive.add(node.data_directory, node.name)
 
 
 def main():

@@ -1,18 +1,18 @@
 """Writes the fixtures of the release that HOLDFAST_PROGRAM names.
 
-Usage: PYTHONPATH=python:tests/support python3 tests/compatibility/create_fixtures.py DIRECTORY
+Usage, with PYTHONPATH=python:tests/support: create_fixtures.py DIRECTORY FIRST_PORT
 """
 
 import json
 import lzma
 import sys
-import tarfile
 import tempfile
 from pathlib import Path
 
 from holdfast_tools.cluster import run_cluster, run_holdfast, wait_until
 from node_tools import kill_nodes
-from released_data import DIRECTORY_KEY, PAIR_KEY, fetch_query_results, read_etcd_value, read_sql
+from released_data import fetch_query_results, read_sql
+from stored_cluster import make_port_range, store_cluster
 
 # Each transaction is open during the checkpoint. The second element runs after the checkpoint.
 OPEN_TRANSACTIONS = [
@@ -63,14 +63,6 @@ def write_json(path, document):
     path.write_text(json.dumps(document, indent=1, ensure_ascii=False) + "\n")
 
 
-def archive_cluster(cluster, nodes, output_directory):
-    records = {key: read_etcd_value(cluster, key) for key in (DIRECTORY_KEY, PAIR_KEY)}
-    write_json(output_directory / "etcd.json", records)
-    with tarfile.open(output_directory / "data.tar.xz", "w:xz", preset=9) as archive:
-        for node in nodes:
-            archive.add(node.data_directory, node.name)
-
-
 def archive_backup(cluster, output_directory):
     backup_path = cluster.directory / "backup"
     result = run_holdfast("backup", "--data-dir", cluster.directory, "--output", backup_path)
@@ -90,18 +82,19 @@ def write_fixtures(cluster, output_directory):
     for connection in open_connections:
         connection.close()
     assert count_checkpoints(cluster) == [2, 2]
-    archive_cluster(cluster, nodes, output_directory)
+    store_cluster(cluster, output_directory)
 
 
-def main():
-    if len(sys.argv) != 2:
-        sys.exit(__doc__)
+def run_writer(write_files, usage, spare_count):
+    if len(sys.argv) != 3:
+        sys.exit(usage)
     output_directory = Path(sys.argv[1])
     output_directory.mkdir(parents=True)
+    options = {"spares": spare_count, "port_range": make_port_range(int(sys.argv[2]))}
     with tempfile.TemporaryDirectory() as directory:
-        with run_cluster(Path(directory), spares=0, buffer_pool="16MB") as cluster:
-            write_fixtures(cluster, output_directory)
+        with run_cluster(Path(directory), buffer_pool="16MB", **options) as cluster:
+            write_files(cluster, output_directory)
 
 
 if __name__ == "__main__":
-    main()
+    run_writer(write_fixtures, __doc__, spare_count=0)

@@ -2,15 +2,22 @@
 
 import json
 import lzma
+import shutil
 
 import psycopg
 import pytest
 from node_tools import kill_and_restart
 from dump_tools import DumpTools, read_contents
 from postgres_server import BINARY_DIRECTORY, run_postgres
-from released_cluster import CLUSTER_OPTIONS, RELEASE_DIRECTORIES, install_released_cluster
+from released_cluster import (
+    CLUSTER_OPTIONS,
+    RELEASE_DIRECTORIES,
+    has_record_in_etcd,
+    install_released_cluster,
+)
 from released_data import COMPATIBILITY_DIRECTORY, fetch_probe_results, fetch_query_results
 from session_client import SessionClient
+from stored_cluster import install_stored_cluster
 
 INDEXED_EXPRESSIONS = [
     ("customers", "lower(email)"),
@@ -34,8 +41,11 @@ SQLSTATES_BY_STATEMENT = {
 
 
 def open_data_directories(create_cluster, release_directory, tmp_path):
-    records = json.loads((release_directory / "etcd.json").read_text())
-    cluster = install_released_cluster(create_cluster, release_directory, records)
+    if has_record_in_etcd(release_directory):
+        records = json.loads((release_directory / "etcd.json").read_text())
+        cluster = install_released_cluster(create_cluster, release_directory, records)
+    else:
+        cluster = install_stored_cluster(create_cluster, release_directory)
     cluster.start_processes()
     return cluster
 
@@ -44,6 +54,11 @@ def restore_backup(create_cluster, release_directory, tmp_path):
     path = tmp_path / "backup"
     path.write_bytes(lzma.decompress((release_directory / "backup.xz").read_bytes()))
     return create_cluster(**CLUSTER_OPTIONS, backups=[path])
+
+
+def restore_archive(create_cluster, release_directory, tmp_path):
+    shutil.unpack_archive(release_directory / "archive.tar.xz", tmp_path)
+    return create_cluster(**CLUSTER_OPTIONS, arguments=[f"--from-archive={tmp_path.as_uri()}"])
 
 
 def check_expression_indexes(connection):
@@ -86,7 +101,7 @@ def check_writes(connection):
 
 
 def check_erased_outcome_is_unknown(cluster):
-    """The releases erased the outcomes of commits without storing up to which LSN."""
+    """Releases up to 0.2.0 erased the outcomes of commits without storing up to which LSN."""
     client = SessionClient(cluster)
     client.connect_to_node(cluster.find_node("primary"))
     client.wait_until_serving()
@@ -122,7 +137,8 @@ def test_released_data_is_complete(create_cluster, tmp_path, open_cluster, relea
     cluster.start_processes()
     check_content()
     check_roles(cluster)
-    check_erased_outcome_is_unknown(cluster)
+    if has_record_in_etcd(release_directory):
+        check_erased_outcome_is_unknown(cluster)
     with cluster.open_connection() as connection:
         check_writes(connection)
         check_expression_indexes(connection)
@@ -150,10 +166,19 @@ def check_clerk_privileges(cluster, schema):
                 connection.execute(statement)
 
 
-@pytest.mark.parametrize("open_cluster", [open_data_directories, restore_backup])
-def test_released_catalog_keeps_its_behaviour(create_cluster, tmp_path, open_cluster):
+@pytest.mark.parametrize(
+    "release, open_cluster",
+    [
+        ("13ff551", open_data_directories),
+        ("13ff551", restore_backup),
+        ("0.3.0", open_data_directories),
+        ("0.3.0", restore_backup),
+        ("0.3.0", restore_archive),
+    ],
+)
+def test_released_catalog_keeps_its_behaviour(create_cluster, tmp_path, release, open_cluster):
     """One copy of sql/catalog.sql is in the data file, and one only in the WAL."""
-    fixture_directory = COMPATIBILITY_DIRECTORY / "catalogs/13ff551"
+    fixture_directory = COMPATIBILITY_DIRECTORY / "catalogs" / release
     expected_results = json.loads((fixture_directory / "expected.json").read_text())
     cluster = open_cluster(create_cluster, fixture_directory, tmp_path)
 

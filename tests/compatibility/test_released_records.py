@@ -13,7 +13,7 @@ from holdfast_tools.ports import HOST, reserve_ports
 from node_tools import start_without_waiting
 from postgres_tools import query_value
 from recovery_tools import run_command, wait_for_activity, wait_for_promotion
-from released_cluster import RELEASE_DIRECTORIES, install_released_cluster
+from released_cluster import RELEASE_DIRECTORIES, has_record_in_etcd, install_released_cluster
 from released_data import (
     COMPATIBILITY_DIRECTORY,
     DIRECTORY_KEY,
@@ -22,7 +22,12 @@ from released_data import (
     write_etcd_value,
 )
 
-RELEASES = pytest.mark.parametrize("release", RELEASE_DIRECTORIES, ids=lambda path: path.name)
+# The releases that kept a pair's record in etcd.
+RELEASES = pytest.mark.parametrize(
+    "release",
+    [path for path in RELEASE_DIRECTORIES if has_record_in_etcd(path)],
+    ids=lambda path: path.name,
+)
 
 
 @pytest.fixture

@@ -1,4 +1,4 @@
-"""Builds a local cluster from the data directories and etcd records of a released version."""
+"""Builds a local cluster from the data directories and etcd records of a release up to 0.2.0."""
 
 import ctypes
 import functools
@@ -21,6 +21,10 @@ from released_data import (
 RELEASE_DIRECTORIES = sorted((COMPATIBILITY_DIRECTORY / "releases").iterdir())
 CURRENT_DIRECTORY_KEY = "/holdfast/fleet"
 CLUSTER_OPTIONS = {"spares": 0, "buffer_pool": "16MB"}
+
+
+def has_record_in_etcd(fixture_directory):
+    return (fixture_directory / "etcd.json").exists()
 
 
 def encode_varint(value):

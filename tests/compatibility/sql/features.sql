@@ -1,0 +1,26 @@
+-- What 0.3.0 added to the catalog. This follows catalog.sql, in the same session.
+CREATE DOMAIN coach_number AS int CHECK (VALUE BETWEEN 1 AND 30);
+CREATE TYPE berth AS (coach coach_number, label text);
+CREATE EXTENSION IF NOT EXISTS btree_gist SCHEMA public;
+CREATE TABLE leg_holds (seat int, legs int4range, berth berth, client inet, EXCLUDE USING gist (seat WITH =, legs WITH &&));
+CREATE TABLE hold_log (seat int, leg_count int);
+CREATE FUNCTION count_legs(legs int4range) RETURNS int IMMUTABLE RETURN upper(legs) - lower(legs);
+CREATE FUNCTION log_hold() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO hold_log VALUES (NEW.seat, count_legs(NEW.legs)); RETURN NEW; END $$;
+CREATE TRIGGER log_hold AFTER INSERT ON leg_holds FOR EACH ROW WHEN (NEW.seat > 0) EXECUTE FUNCTION log_hold();
+CREATE PROCEDURE hold_seat(seat int, legs int4range DEFAULT '[1,9)') LANGUAGE sql AS 'INSERT INTO leg_holds VALUES (seat, legs)';
+INSERT INTO leg_holds VALUES (1, '[2,5)', (3, 'upper'), '192.0.2.7');
+CREATE FUNCTION multiply(a int, b int) RETURNS int RETURN a * b;
+CREATE AGGREGATE multiply_all(int) (SFUNC = multiply, STYPE = int, INITCOND = '2');
+CREATE MATERIALIZED VIEW hold_totals AS SELECT multiply_all(leg_count) FROM hold_log;
+CREATE TABLE departures (day date, train int) PARTITION BY RANGE (day);
+CREATE TABLE departures_2027 PARTITION OF departures FOR VALUES FROM ('2027-01-01') TO ('2028-01-01');
+INSERT INTO departures VALUES ('2027-05-01', 4);
+CREATE TABLE bulletins (id int PRIMARY KEY, words tsvector, details jsonb);
+CREATE INDEX ON bulletins USING gin (words);
+CREATE INDEX ON bulletins USING gin (details);
+INSERT INTO bulletins SELECT n, to_tsvector('english', 'Train t' || n || ' is delayed'), jsonb_build_object('stop', n) FROM generate_series(1, 200) n;
+ALTER TABLE bulletins ENABLE ROW LEVEL SECURITY;
+CREATE POLICY first_bulletins ON bulletins USING (id <= 2);
+GRANT SELECT ON bulletins TO {schema}_clerk;
+CREATE TABLE transfers (amount int);
+BEGIN; INSERT INTO transfers VALUES (70); PREPARE TRANSACTION '{schema}';
