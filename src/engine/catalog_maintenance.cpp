@@ -92,8 +92,12 @@ void maintain_catalog(TransactionManager& transactions, CommitCoordinator& commi
   for (bool is_migrated = false;;) {
     Duration interval = kCleanupInterval;
     try {
-      if (!is_migrated) migrate_catalog(transactions, commits, logger);
-      if (std::exchange(is_migrated, true)) drop_abandoned_schemas(transactions, commits, sessions);
+      if (!is_migrated) {
+        migrate_catalog(transactions, commits, logger);
+        end_transaction(transactions);
+        is_migrated = true;
+      }
+      drop_abandoned_schemas(transactions, commits, sessions);
     } catch (const SqlException& exception) {
       interval = kRetryInterval;
       if (logger != nullptr) {

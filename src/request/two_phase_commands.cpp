@@ -9,6 +9,7 @@
 #include "request/statement_scope.h"
 #include "request/transaction_block.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/ddl/temporary_objects.h"
 #include "txn/two_phase_commit.h"
 
 namespace holdfast {
@@ -22,6 +23,18 @@ void reject_new_held_cursors(const Session& session) {
     throw_sql_error(sqlstate::kFeatureNotSupported,
                     "cannot PREPARE a transaction that has created a cursor WITH HOLD");
   }
+}
+
+// A prepared transaction would keep its locks on objects that must be dropped with the session.
+void reject_temporary_objects(SessionEnvironment& environment, Session& session) {
+  if (session.settings->assigned.temporary_schema.name.empty()) return;
+  StatementScope scope(environment, session, StatementScope::Purpose::kDescription);
+  const sql::ExecutionContext& context = scope.get_context();
+  context.access.run_on_write_thread([&] {
+    if (!sql::has_locked_temporary_object(context)) return;
+    throw_sql_error(sqlstate::kFeatureNotSupported,
+                    "cannot PREPARE a transaction that has operated on temporary objects");
+  });
 }
 
 bool has_decision_keywords(std::string_view text) {
@@ -40,6 +53,7 @@ void request_prepare(SessionEnvironment& environment, Session& session,
   reject_new_held_cursors(session);
   // Another branch of the transaction may write.
   end_snapshot_phase_if_needed(environment, session, /*is_read_only=*/false);
+  reject_temporary_objects(environment, session);
   const PreparedDescription description{
       .global_id = command.global_id,
       .owner_id = session.identity->role_id,

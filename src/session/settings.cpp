@@ -21,12 +21,30 @@ std::string make_key(std::string_view name) { return absl::AsciiStrToLower(std::
 
 bool is_custom_name(std::string_view name) { return name.find('.') != std::string_view::npos; }
 
+// Such a name consists of unquoted identifiers with a dot between each two.
+bool is_valid_custom_name(std::string_view name) {
+  bool is_at_identifier_start = true;
+  for (const char character : name) {
+    const bool is_letter =
+        absl::ascii_isalpha(character) || character == '_' || !absl::ascii_isascii(character);
+    if (!is_letter && (is_at_identifier_start ||
+                       !(absl::ascii_isdigit(character) || character == '$' || character == '.')))
+      return false;
+    is_at_identifier_start = character == '.';
+  }
+  return !is_at_identifier_start;
+}
+
 // Returns nullptr for a custom setting.
 const SettingDefinition* get_writable_definition(std::string_view name) {
   const SettingDefinition* definition = find_setting_definition(name);
   if (definition == nullptr && !is_custom_name(name)) {
     throw_sql_error(sqlstate::kUndefinedObject,
                     fmt::format("unrecognized configuration parameter \"{}\"", name));
+  }
+  if (definition == nullptr && !is_valid_custom_name(name)) {
+    throw_sql_error(sqlstate::kInvalidName,
+                    fmt::format("invalid configuration parameter name \"{}\"", name));
   }
   if (definition != nullptr && definition->normalize_value == nullptr) {
     throw_sql_error(sqlstate::kCantChangeRuntimeParam,

@@ -395,14 +395,7 @@ REVOKE_VIEW = "REVOKE SELECT ON free_seats FROM app"
         ("UPDATE", REPLACE_VIEW, False),
         ("SELECT", f"{REVOKE_VIEW}; {REPLACE_VIEW}", False),
         ("SELECT", f"{REPLACE_VIEW}; {REVOKE_VIEW}", False),
-        pytest.param(
-            "SELECT",
-            f"{REPLACE_VIEW}; REVOKE UPDATE ON trains FROM app",
-            True,
-            marks=pytest.mark.xfail(
-                raises=AssertionError, reason="any REVOKE ends the privileges on dropped relations"
-            ),
-        ),
+        ("SELECT", f"{REPLACE_VIEW}; REVOKE UPDATE ON trains FROM app", True),
     ],
 )
 def test_snapshot_reader_has_its_last_privileges_on_a_replaced_view(
@@ -413,7 +406,7 @@ def test_snapshot_reader_has_its_last_privileges_on_a_replaced_view(
     admin.execute(migration)
     try:
         seats = query_column(app, "SELECT * FROM free_seats ORDER BY 1")
-    except InsufficientPrivilege:
+    except psycopg.errors.SerializationFailure:
         seats = None
     assert seats == ([1, 2] if is_readable else None)
 

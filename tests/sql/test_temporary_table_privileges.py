@@ -6,6 +6,8 @@ from psycopg.errors import InsufficientPrivilege
 
 STATEMENTS = [
     "CREATE TEMP TABLE copied AS TABLE fares",
+    "CREATE TEMP TABLE copied (LIKE fares INCLUDING ALL)",
+    "CREATE TEMP VIEW copied AS TABLE fares; LOCK TABLE copied",
     "SELECT * INTO TEMP copied FROM fares",
     "DO $$BEGIN CREATE TEMP TABLE copied AS TABLE fares; END$$",
     "CREATE TEMP TABLE copied AS WITH deleted AS (DELETE FROM fares RETURNING *) TABLE deleted",
@@ -24,3 +26,4 @@ def test_query_of_a_new_table_needs_its_privileges(create_cluster):
     admin.execute("GRANT SELECT ON fares TO app")
     app.execute(STATEMENTS[0])
     assert query_column(app, "TABLE copied") == [42]
+    app.execute("CREATE TEMP TABLE empty_copy (LIKE fares)")

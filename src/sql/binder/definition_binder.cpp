@@ -8,7 +8,9 @@
 #include "sql/binder/query_lowering.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/catalog/standard_functions.h"
+#include "sql/functions/routine_calls.h"
 #include "sql/resolved/tree_encoding.h"
+#include "sql/resolved/tree_walk.h"
 #include "sql/resolver/resolver.h"
 
 namespace holdfast::sql {
@@ -65,6 +67,13 @@ StandaloneExpression bind_stored_expression(const StoredExpression& expression,
 
 ViewQuery define_view_query(const ast::Query& query, const BindingContext& context) {
   auto tree = std::make_shared<ResolvedQuery>(*resolve_query(query, {}, context).query);
+  const auto reject_transition_table = [](const ResolvedExpression& node,
+                                          EnclosingQueries /*queries*/) {
+    const auto* call = node.find_node<resolved::Call>();
+    if (call != nullptr && call->function_id == get_transition_generator().id)
+      throw_unsupported("a transition table in a stored query");
+  };
+  if (context.execution.trigger != nullptr) visit_nodes(*tree, {reject_transition_table});
   // The views that a released view reads may not have been migrated yet.
   const bool is_released = context.released_text_rules != nullptr;
   BinderState state{.context = context,

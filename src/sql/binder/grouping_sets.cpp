@@ -30,16 +30,8 @@ std::vector<KeySet> list_key_sets(const ResolvedQuery& source, const ExpressionL
                                   const BoundQuery& query) {
   if (source.grouping_sets.empty()) return {KeySet(query.group_keys.size(), true)};
   std::vector<std::size_t> key_indexes;
-  std::vector<const resolved::Output*> named_outputs(query.group_keys.size());
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    key_indexes.push_back(get_key_index(query, keys[index]));
-    const auto* output = source.group_by.at(index)->find_node<resolved::Output>();
-    if (output == nullptr) continue;
-    // PostgreSQL groups by such columns separately, but equal expressions share one key here.
-    const auto* other = std::exchange(named_outputs[key_indexes.back()], output);
-    if (other != nullptr && other->index != output->index)
-      throw_unsupported("grouping sets over two output columns with the same expression");
-  }
+  key_indexes.reserve(keys.size());
+  for (const ExpressionPtr& key : keys) key_indexes.push_back(get_key_index(query, key));
   std::vector<KeySet> sets;
   std::set<KeySet> distinct_sets;
   for (const ast::GroupingSet& written_set : source.grouping_sets) {
@@ -77,6 +69,23 @@ ExpressionPtr repeat_input_rows(BinderState& state, const std::vector<KeySet>& s
 }
 
 }  // namespace
+
+void separate_grouped_outputs(BinderState& state, const ResolvedQuery& source, BoundQuery& query) {
+  if (source.grouping_sets.empty()) return;
+  std::set<std::size_t> output_indexes;
+  ExpressionList keys;
+  for (const ResolvedPtr& key : source.group_by) {
+    state.check_interrupts();
+    const auto* output = key->find_node<resolved::Output>();
+    if (output == nullptr || !output_indexes.insert(output->index).second) continue;
+    ExpressionPtr& value = query.outputs.at(output->index);
+    if (contains_expression(keys, value)) {
+      value = make_let(state.statement.allocate_slot(),
+                       make_constant(Value::from_integer(std::ssize(keys)), kInt4), value);
+    }
+    keys.push_back(value);
+  }
+}
 
 void apply_grouping_sets(BinderState& state, const ResolvedQuery& source,
                          const ExpressionList& keys, BoundQuery& query) {

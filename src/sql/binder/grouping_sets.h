@@ -8,6 +8,11 @@
 
 namespace holdfast::sql {
 
+// Grouping sets treat two outputs as separate keys even if they have the same expression. This
+// makes such expressions unequal, without changing their values. Call it before any use of an
+// output.
+void separate_grouped_outputs(BinderState& state, const ResolvedQuery& source, BoundQuery& query);
+
 // Follows apply_grouping(). `keys` are parallel to source.group_by. Also replaces each call of
 // GROUPING, which is an aggregate until then.
 void apply_grouping_sets(BinderState& state, const ResolvedQuery& source,

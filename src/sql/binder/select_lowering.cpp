@@ -163,6 +163,7 @@ void lower_select(Scope& scope) {
   scope.matches_subqueries |= source.is_distinct || !source.group_by.empty();
   lower_from_items(scope);
   lower_outputs(scope);
+  separate_grouped_outputs(scope.state, source, query);
   lower_conjuncts(scope, source.where, query.conditions);
   lower_conjuncts(scope, source.having, query.having);
   lower_order_by(scope);

@@ -11,6 +11,7 @@
 #include "sql/binder/select_lowering.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/binder/write_target.h"
+#include "sql/catalog/partitions.h"
 #include "sql/resolved/row_types.h"
 #include "sql/resolved/tree_walk.h"
 
@@ -80,11 +81,13 @@ std::vector<ColumnAssignment> lower_assignments(Scope& scope,
 // Returns a value for each column of the written relation.
 ExpressionList lower_new_row(Scope& scope, const resolved::Insert& source) {
   const TableDefinition& table = *scope.write_target->get_written_table();
+  scope.write_target->reject_computed_defaults();
   ExpressionList values(table.columns.size());
   for (const resolved::ColumnValue& column : source.values) {
     const ColumnNumber number = scope.write_target->map_assigned_column(column, source.overriding);
     if (source.overriding == ast::Insert::Overriding::kUserValue &&
-        table.get_column(number).identity != IdentityKind::kNone)
+        get_identity_kind(table, table.get_column(number), scope.state.context.catalog) !=
+            IdentityKind::kNone)
       continue;
     if (values[number - 1] != nullptr) throw_repeated_assignment();
     values[number - 1] = lower_expression(scope, column.value);

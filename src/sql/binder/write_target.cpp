@@ -65,6 +65,16 @@ bool is_leakproof(const ExpressionPtr& expression) {
          std::ranges::all_of(expression->arguments, is_leakproof);
 }
 
+// Returns the column of the inner relation that the column `number` of `view` shows.
+ColumnNumber map_view_column(const TableDefinition& view, const ResolvedQuery& query,
+                             ColumnNumber number) {
+  const auto* column = query.outputs[number - 1].value->find_node<resolved::Column>();
+  if (column != nullptr && column->number >= 0) return column->number;
+  throw_formatted_error(sqlstate::kFeatureNotSupported,
+                        R"(cannot write the computed column "{}" of view "{}")",
+                        view.get_column(number).name, view.name);
+}
+
 }  // namespace
 
 bool is_simple_selection(const ResolvedQuery& query) {
@@ -156,15 +166,7 @@ void WriteTarget::require_access(PrivilegeSet privileges) const {
 }
 
 ColumnNumber WriteTarget::map_column(ColumnNumber number) const {
-  for (const View& view : views_) {
-    const auto* column = view.query->outputs[number - 1].value->find_node<resolved::Column>();
-    if (column == nullptr || column->number < 0) {
-      throw_formatted_error(sqlstate::kFeatureNotSupported,
-                            R"(cannot write the computed column "{}" of view "{}")",
-                            view.definition->get_column(number).name, view.definition->name);
-    }
-    number = column->number;
-  }
+  for (const View& view : views_) number = map_view_column(*view.definition, *view.query, number);
   return number;
 }
 
@@ -172,8 +174,10 @@ ColumnNumber WriteTarget::map_assigned_column(const resolved::ColumnValue& colum
                                               ast::Insert::Overriding overriding) const {
   const ColumnDefinition& written = table_->get_column(map_column(column.number));
   if (!views_.empty() && !column.value->has_node<resolved::ColumnDefault>() &&
-      (written.is_generated() || (written.identity == IdentityKind::kAlways &&
-                                  overriding == ast::Insert::Overriding::kNone))) {
+      (written.is_generated() ||
+       (get_identity_kind(*table_, written, scope_.state.context.catalog) ==
+            IdentityKind::kAlways &&
+        overriding == ast::Insert::Overriding::kNone))) {
     throw_formatted_error(sqlstate::kGeneratedAlways, "column \"{}\" can only be assigned DEFAULT",
                           written.name);
   }
@@ -193,7 +197,24 @@ const ColumnDefinition& WriteTarget::find_default_source(ColumnNumber number) co
       if (!column.default_expression.is_empty()) source = &column;
     }
   }
+  const ColumnDefinition& written = table_->get_column(number);
+  if (source != &written && (written.is_generated() ||
+                             get_identity_kind(*table_, written, scope_.state.context.catalog) ==
+                                 IdentityKind::kAlways)) {
+    throw_formatted_error(sqlstate::kGeneratedAlways,
+                          "generated column \"{}\" cannot take the default of a view",
+                          written.name);
+  }
   return *source;
+}
+
+void WriteTarget::reject_computed_defaults() const {
+  for (const View& view : views_) {
+    for (const ColumnDefinition& column : view.definition->columns) {
+      if (!column.default_expression.is_empty())
+        map_view_column(*view.definition, *view.query, column.number);
+    }
+  }
 }
 
 ExpressionList WriteTarget::lower_views(

@@ -32,6 +32,8 @@ class WriteTarget {
 
   // Returns the column whose default the written column `number` gets.
   [[nodiscard]] const ColumnDefinition& find_default_source(ColumnNumber number) const;
+  // Throws 0A000 if an INSERT would write the default of a view's computed column.
+  void reject_computed_defaults() const;
 
   // Makes references to a relation of the statement read the written row at `first_slot`.
   void bind_row(std::size_t relation_index, Slot first_slot) const;

@@ -227,6 +227,11 @@ void check_all_privileges(const ExecutionContext& context, const RequiredPrivile
       continue;
     if ((required_privileges & ~authorization->get_privileges_on_any_column(relation_id)) != 0 ||
         !can_use_columns(*authorization, relation_id, used_columns, context.access)) {
+      // A role does not keep all its privileges on dropped relations; see change_privileges().
+      if (!CatalogReader(context.access, ReadMode::kLatest).find_relation(relation_id)) {
+        throw_sql_error(sqlstate::kSerializationFailure,
+                        "could not check the privileges on a concurrently dropped relation");
+      }
       throw_permission_denied(context, relation_id);
     }
   }

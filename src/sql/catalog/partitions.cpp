@@ -200,4 +200,15 @@ ObjectId consume_member_prefix(std::string_view& key) {
   return table_id;
 }
 
+IdentityKind get_identity_kind(const TableDefinition& table, const ColumnDefinition& column,
+                               CatalogReader& catalog) {
+  if (!table.is_partition || column.default_expression.is_empty()) return column.identity;
+  for (const TablePtr& ancestor : list_partition_ancestors(table, catalog)) {
+    const ColumnDefinition* inherited = ancestor->find_column(column.name);
+    if (inherited != nullptr && inherited->identity != IdentityKind::kNone)
+      return inherited->identity;
+  }
+  return column.identity;
+}
+
 }  // namespace holdfast::sql

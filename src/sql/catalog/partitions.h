@@ -72,4 +72,8 @@ std::string make_member_prefix(ObjectId table_id);
 // Removes that prefix from `key`.
 ObjectId consume_member_prefix(std::string_view& key);
 
+// A partition stores no identity, but has that of the table at the root of its tree.
+IdentityKind get_identity_kind(const TableDefinition& table, const ColumnDefinition& column,
+                               CatalogReader& catalog);
+
 }  // namespace holdfast::sql

@@ -39,6 +39,10 @@ bool lock_referenced_entry(DataAccess& access, const std::string& key) {
   return access.get_reader().read_entry(kCatalogTree, key, ReadMode::kLatest).has_value();
 }
 
+void lock_schema_name(DataAccess& access, const std::string& schema) {
+  access.get_locks().lock_key(kCatalogTree, make_schema_key(schema), LockMode::kForKeyShare);
+}
+
 }  // namespace
 
 CatalogReader& CatalogEditor::open_reader() {
@@ -72,6 +76,8 @@ std::optional<RelationEntry> CatalogEditor::lock_relation(const ast::RelationNam
       throw_sql_error(sqlstate::kLockNotAvailable,
                       fmt::format("could not obtain lock on relation \"{}\"", name.name));
     }
+    // has_locked_temporary_object() finds this lock even after the relation is dropped.
+    if (is_temporary_schema(entry->schema)) lock_schema_name(get_access(), entry->schema);
     get_access().get_reader().refresh_snapshot();
     locked_id = entry->table_id;
   }
@@ -158,8 +164,7 @@ ast::RelationName CatalogEditor::qualify_new_name(ast::RelationName name) {
                       "cannot create relations in temporary schemas of other sessions");
     name.schema = std::move(own_schema);
   }
-  get_access().get_locks().lock_key(kCatalogTree, make_schema_key(name.schema),
-                                    LockMode::kForKeyShare);
+  lock_schema_name(get_access(), name.schema);
   const std::optional<SchemaDefinition> schema = open_reader().find_schema(name.schema);
   if (!schema) throw_undefined_schema(name.schema);
   if (schema->id < kFirstUserTree && name.schema != kPublicSchema) {

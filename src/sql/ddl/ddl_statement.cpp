@@ -5,9 +5,12 @@
 #include <array>
 #include <set>
 
+#include <ranges>
+
 #include "common/overloaded.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/user_types.h"
+#include "sql/catalog/view_options.h"
 #include "sql/ddl/alter_table.h"
 #include "sql/ddl/create_table.h"
 #include "sql/ddl/defaults_ddl.h"
@@ -188,17 +191,20 @@ std::vector<ObjectId> list_read_relations(const TableDefinition& view) {
 
 // Locking a view also locks what it reads.
 void lock_tables(CatalogEditor& editor, const ast::LockTable& statement) {
-  std::vector<ast::RelationName> pending_names(statement.tables.rbegin(), statement.tables.rend());
+  struct PendingRelation {
+    ast::RelationName name;
+    bool needs_privilege = true;
+  };
+  std::vector<PendingRelation> pending_relations;
+  for (const ast::RelationName& name : std::views::reverse(statement.tables))
+    pending_relations.push_back({name});
   std::set<ObjectId> locked_ids;
-  for (std::size_t listed_count = pending_names.size(); !pending_names.empty();) {
-    // The tables of a view need no privilege.
-    const bool is_listed = pending_names.size() == listed_count;
-    listed_count -= is_listed ? 1 : 0;
-    editor.require_any_privilege(is_listed ? std::optional(get_locking_privileges(statement.mode))
-                                           : std::nullopt);
-    ast::RelationName name = pending_names.back();
+  while (!pending_relations.empty()) {
+    auto [name, needs_privilege] = std::move(pending_relations.back());
+    pending_relations.pop_back();
+    editor.require_any_privilege(
+        needs_privilege ? std::optional(get_locking_privileges(statement.mode)) : std::nullopt);
     name.location = ast::kNoLocation;
-    pending_names.pop_back();
     editor.lock_relation(name, statement.mode, statement.wait_policy);
     CatalogReader& catalog = editor.open_reader();
     const TablePtr table = catalog.get_table(name);
@@ -210,7 +216,9 @@ void lock_tables(CatalogEditor& editor, const ast::LockTable& statement) {
       const std::optional<RelationEntry> relation = catalog.find_relation(id);
       if (relation &&
           (relation->kind == RelationKind::kTable || relation->kind == RelationKind::kView)) {
-        pending_names.push_back({relation->schema, relation->name});
+        pending_relations.push_back(
+            {{relation->schema, relation->name},
+             table->kind == RelationKind::kView && is_security_invoker(*table)});
       }
     }
   }

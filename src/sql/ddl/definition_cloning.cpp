@@ -1,5 +1,6 @@
 #include "sql/ddl/definition_cloning.h"
 
+#include "sql/catalog/authorizer.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/indexes.h"
@@ -20,6 +21,8 @@ TablePtr open_like_source(CatalogEditor& editor, const ast::LikeClause& clause) 
   const RelationEntry entry = *editor.lock_existing_relation(clause.table, LockMode::kAccessShare);
   TablePtr table = editor.open_reader().find_table(entry.id);
   if (!table) throw_wrong_kind(entry.name, RelationKind::kTable);
+  if (entry.kind != RelationKind::kCompositeType)
+    check_any_privilege(editor.get_context(), entry.id, kSelectPrivilege);
   return table;
 }
 

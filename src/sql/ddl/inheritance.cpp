@@ -10,6 +10,7 @@
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/partition_ddl.h"
 #include "sql/ddl/table_actions.h"
+#include "sql/ddl/trigger_ddl.h"
 #include "sql/parser/sql_text.h"
 #include "sql/system_catalog/definition_text.h"
 #include "sql/types/value_errors.h"
@@ -184,6 +185,26 @@ void update_child_constraints(CatalogEditor& editor, const TableDefinition& old_
                       .hint = "Do not specify the ONLY keyword."});
 }
 
+// An identity belongs to a whole tree of partitions, and never to a table that inherits.
+void check_identity_action(const TableDefinition& table, const ast::AlterTableAction& action,
+                           bool is_only) {
+  const auto* addition = std::get_if<ast::AddColumn>(&action);
+  if (addition != nullptr && addition->column.identity && !table.is_partitioned() &&
+      !table.children.empty()) {
+    throw_sql_error(sqlstate::kInvalidTableDefinition,
+                    "cannot recursively add identity column to table that has child tables");
+  }
+  if (!std::holds_alternative<ast::AddIdentity>(action) &&
+      !std::holds_alternative<ast::SetIdentity>(action) &&
+      !std::holds_alternative<ast::DropIdentity>(action))
+    return;
+  if (table.is_partition) {
+    throw_formatted_error(sqlstate::kInvalidTableDefinition,
+                          "cannot change the identity of a column of partition \"{}\"", table.name);
+  }
+  if (is_only && table.is_partitioned()) throw_missing_recursion(table);
+}
+
 // Throws if `action` would change what `table` inherits.
 void check_action_is_local(CatalogEditor& editor, const TableDefinition& table,
                            const ast::AlterTableAction& action) {
@@ -211,6 +232,14 @@ void check_action_is_local(CatalogEditor& editor, const TableDefinition& table,
           [&](const ast::SetColumnType& node) {
             reject_action_if(count_column_parents(table, node.column_name, catalog) > 0,
                              "alter inherited column", node.column_name);
+          },
+          [&](const ast::SetColumnDefault& node) {
+            if (get_identity_kind(table, table.get_column(node.column_name), catalog) ==
+                IdentityKind::kNone)
+              return;
+            throw_formatted_error(sqlstate::kSyntaxError,
+                                  R"(column "{}" of relation "{}" is an identity column)",
+                                  node.column_name, table.name);
           },
           [&](const ast::SetColumnNullability& node) {
             for (const ObjectId id : table.parent_ids) {
@@ -328,6 +357,34 @@ void run_actions_recursively(CatalogEditor& editor, TableDefinition& table,
   propagate_constraints(editor, old_table, table, is_only);
 }
 
+// Drops the defaults of the partitions that depend on the identity sequence of `column_name`.
+void release_identity_sequence(CatalogEditor& editor, const TableDefinition& table,
+                               const std::string& column_name) {
+  if (!table.is_partitioned() || table.get_column(column_name).identity == IdentityKind::kNone)
+    return;
+  const ast::AlterTableAction action = ast::SetColumnDefault{column_name};
+  for (const ChildTable& link : table.children)
+    run_actions_recursively(editor, editor.edit_table(link.id), {&action, 1}, /*is_only=*/false);
+}
+
+enum class IdentitySharing : std::uint8_t { kStart, kStop };
+
+// Sets or drops the defaults through which `partition` calls the identity sequences of `parent`.
+void share_identities(CatalogEditor& editor, const TableDefinition& parent,
+                      TableDefinition& partition, IdentitySharing sharing) {
+  std::vector<ast::AlterTableAction> actions;
+  for (const ColumnDefinition& column : parent.columns) {
+    if (column.is_dropped ||
+        get_identity_kind(parent, column, editor.open_reader()) == IdentityKind::kNone)
+      continue;
+    actions.emplace_back(ast::SetColumnDefault{
+        column.name, sharing == IdentitySharing::kStart
+                         ? make_column_declaration(editor, parent, column).default_value
+                         : nullptr});
+  }
+  if (!actions.empty()) run_actions_recursively(editor, partition, actions, /*is_only=*/false);
+}
+
 }  // namespace
 
 std::vector<ast::ColumnDeclaration> merge_inherited_columns(
@@ -404,7 +461,9 @@ void link_child(CatalogEditor& editor, TableDefinition& parent, TableDefinition&
   parent.children.push_back({child.id, std::move(bound)});
   child.parent_ids.push_back(parent.id);
   child.is_partition = parent.is_partitioned();
+  for (const TriggerDefinition& trigger : child.triggers) check_hierarchy_trigger(child, trigger);
   update_child_constraints(editor, {}, parent, child, missing_checks);
+  if (child.is_partition) share_identities(editor, parent, child, IdentitySharing::kStart);
 }
 
 void unlink_child(CatalogEditor& editor, TableDefinition& parent, TableDefinition& child) {
@@ -414,7 +473,8 @@ void unlink_child(CatalogEditor& editor, TableDefinition& parent, TableDefinitio
                           child.name);
   }
   std::erase_if(parent.children, [&](const ChildTable& link) { return link.id == child.id; });
-  child.is_partition = false;
+  if (std::exchange(child.is_partition, false))
+    share_identities(editor, parent, child, IdentitySharing::kStop);
   for (IndexDefinition& index : child.indexes) index.parent_index_id = kNoObject;
   for (ForeignKeyDefinition& key : child.foreign_keys) key.parent_id = kNoObject;
   CatalogReader& catalog = editor.open_reader();
@@ -446,7 +506,10 @@ void propagate_constraints(CatalogEditor& editor, const TableDefinition& old_tab
 void run_hierarchy_actions(CatalogEditor& editor, TableDefinition& table,
                            std::span<const ast::AlterTableAction> actions, bool is_only) {
   for (const ast::AlterTableAction& action : actions) {
+    check_identity_action(table, action, is_only);
     if (!table.parent_ids.empty()) check_action_is_local(editor, table, action);
+    if (const auto* drop = std::get_if<ast::DropIdentity>(&action))
+      release_identity_sequence(editor, table, drop->column_name);
   }
   run_actions_recursively(editor, table, actions, is_only);
 }

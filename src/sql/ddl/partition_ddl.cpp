@@ -163,7 +163,14 @@ void attach_partition(CatalogEditor& editor, TableDefinition& parent, TableDefin
                           child.name);
   }
   for (const ColumnDefinition& column : child.columns) {
-    if (column.is_dropped || parent.find_column(column.name) != nullptr) continue;
+    if (column.is_dropped) continue;
+    if (column.identity != IdentityKind::kNone) {
+      throw_formatted_error(
+          missing_checks == MissingChecks::kAdded ? sqlstate::kFeatureNotSupported
+                                                  : sqlstate::kObjectNotInPrerequisiteState,
+          R"(partition "{}" cannot have its own identity column "{}")", child.name, column.name);
+    }
+    if (parent.find_column(column.name) != nullptr) continue;
     throw_formatted_error(sqlstate::kDatatypeMismatch,
                           R"(table "{}" contains column "{}" not found in parent "{}")", child.name,
                           column.name, parent.name);

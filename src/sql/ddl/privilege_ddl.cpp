@@ -167,16 +167,22 @@ RoleDefinition read_grantee(CatalogEditor& editor, const ast::RoleName& name) {
   return role;
 }
 
-// Erases the grants on all dropped objects if there are more than `max_dropped_count`.
-void store_grantee(CatalogEditor& editor, RoleDefinition& role, std::size_t max_dropped_count) {
+// A snapshot reader still needs its privileges on a dropped object, so a role keeps them up to
+// kMaxDroppedObjectCount. REVOKE cannot name such an object, so `revoked_privileges` end on all.
+void store_grantee(CatalogEditor& editor, RoleDefinition& role,
+                   PrivilegeSet revoked_privileges = 0) {
   if (role.id == kInitialRoleId) return;
-  std::erase_if(role.grants, [](const PrivilegeGrant& grant) { return grant.privileges == 0; });
   CatalogReader& catalog = editor.open_reader();
   const auto dropped = std::stable_partition(
       role.grants.begin(), role.grants.end(),
       [&](const PrivilegeGrant& grant) { return is_existing_object(catalog, grant.object_id); });
-  if (std::cmp_greater(role.grants.end() - dropped, max_dropped_count))
+  for (PrivilegeGrant& grant : std::ranges::subrange(dropped, role.grants.end())) {
+    grant.privileges &= ~revoked_privileges;
+    grant.grant_options &= ~revoked_privileges;
+  }
+  if (std::cmp_greater(role.grants.end() - dropped, kMaxDroppedObjectCount))
     role.grants.erase(dropped, role.grants.end());
+  std::erase_if(role.grants, [](const PrivilegeGrant& grant) { return grant.privileges == 0; });
   store_role(editor, role);
 }
 
@@ -217,7 +223,7 @@ void revoke_dependent_grants(CatalogEditor& editor, const ast::Grant& statement)
       grant.grant_options &= privileges;
       has_changed = true;
     }
-    if (has_changed) store_grantee(editor, role, 0);
+    if (has_changed) store_grantee(editor, role, std::numeric_limits<PrivilegeSet>::max());
   }
 }
 
@@ -242,14 +248,16 @@ void grant_privileges(CatalogEditor& editor, const ast::RoleName& grantee_name, 
                       PrivilegeSet privileges) {
   RoleDefinition role = read_grantee(editor, grantee_name);
   add_grants(role, std::array{PrivilegeGrant{.object_id = object_id, .privileges = privileges}});
-  store_grantee(editor, role, kMaxDroppedObjectCount);
+  store_grantee(editor, role);
 }
 
 void change_privileges(CatalogEditor& editor, const ast::Grant& statement) {
   lock_roles(editor);
   check_containers(statement, editor);
   std::vector<PrivilegeGrant> changes = authorize_changes(editor, list_changes(editor, statement));
+  PrivilegeSet revoked_privileges = 0;
   for (PrivilegeGrant& change : changes) {
+    if (statement.is_revoke) revoked_privileges |= change.privileges;
     if (statement.is_revoke || statement.has_grant_option) change.grant_options = change.privileges;
     if (statement.is_revoke && statement.has_grant_option) change.privileges = 0;
   }
@@ -265,9 +273,7 @@ void change_privileges(CatalogEditor& editor, const ast::Grant& statement) {
     } else {
       add_grants(role, changes);
     }
-    // A snapshot reader still needs its privileges on a dropped object. REVOKE cannot name such an
-    // object, so it ends them all. GRANT does so only to bound the size of the role.
-    store_grantee(editor, role, statement.is_revoke ? 0 : kMaxDroppedObjectCount);
+    store_grantee(editor, role, revoked_privileges);
   }
   if (has_revoked_option) revoke_dependent_grants(editor, statement);
 }

@@ -6,6 +6,7 @@
 #include "sql/distribution/distribution_context.h"
 #include "sql/executor/deferred_checks.h"
 #include "sql/resolved/dependencies.h"
+#include "txn/transaction_manager.h"
 
 namespace holdfast::sql {
 
@@ -52,6 +53,28 @@ bool reads_temporary_relation(const StoredQuery& query, CatalogReader& catalog) 
     const std::optional<RelationEntry> relation = catalog.find_relation(id);
     return relation && is_temporary_schema(relation->schema);
   });
+}
+
+bool has_locked_temporary_object(const ExecutionContext& context) {
+  const std::string& schema = context.session.get_temporary_schema().name;
+  DataAccess& access = context.access;
+  const LockState& state = access.get_manager().locks.get_state();
+  const SessionLocks* locks = state.find_session(access.get_session_id());
+  if (locks == nullptr) return false;
+  const auto table_locks = locks->table_locks;  // A copy, because the lookups can suspend.
+  CatalogReader catalog(access, ReadMode::kLatest);
+  for (const HeldTableLock& lock : table_locks) {
+    const std::optional<RelationEntry> relation = catalog.find_relation(lock.table_id);
+    if (relation && relation->schema == schema) return true;
+  }
+  // DDL locks catalog keys that contain the name of the schema.
+  for (HeldLockCursor cursor;
+       const auto lock = state.read_next_lock(access.get_session_id(), cursor);) {
+    if (lock->space == kCatalogTree && lock->target.begin.find(schema) != std::string_view::npos)
+      return true;
+    access.check_interrupts();
+  }
+  return false;
 }
 
 void run_commit_actions(ExecutionContext& context) {

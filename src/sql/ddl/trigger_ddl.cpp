@@ -1,5 +1,6 @@
 #include "sql/ddl/trigger_ddl.h"
 
+#include "common/fiber.h"
 #include "common/scoped_assignment.h"
 #include "sql/binder/definition_binder.h"
 #include "sql/catalog/authorizer.h"
@@ -9,6 +10,7 @@
 #include "sql/ddl/pending_checks.h"
 #include "sql/distribution/distribution_context.h"
 #include "sql/resolved/row_types.h"
+#include "sql/resolved/tree_encoding.h"
 #include "sql/resolver/collation_derivation.h"
 #include "sql/resolver/variable_source.h"
 #include "sql/types/value_errors.h"
@@ -182,7 +184,32 @@ void reject_copied_trigger(const TableDefinition& table, const std::string& name
                         name, table.name);
 }
 
+// NEW has no generated values yet when the condition of a BEFORE trigger is evaluated.
+void reject_generated_values(const ResolvedExpression& node, const TableDefinition& table,
+                             ColumnNumber new_row_number) {
+  check_stack_depth();
+  const auto* field = node.find_node<resolved::FieldSelection>();
+  const auto* row = (field != nullptr ? *node.arguments[0] : node).find_node<resolved::Column>();
+  if (row == nullptr) {
+    for (const ResolvedPtr& argument : node.arguments) {
+      if (argument) reject_generated_values(*argument, table, new_row_number);
+    }
+  } else if (row->number == new_row_number &&
+             (field != nullptr
+                  ? table.get_column(field->number).is_generated()
+                  : std::ranges::any_of(table.columns, &ColumnDefinition::is_generated))) {
+    throw_sql_error(sqlstate::kInvalidObjectDefinition,
+                    "BEFORE trigger's WHEN condition cannot reference NEW generated columns");
+  }
+}
+
 }  // namespace
+
+void check_hierarchy_trigger(const TableDefinition& table, const TriggerDefinition& trigger) {
+  if (trigger.is_row_level && trigger.has_transition_table() &&
+      (table.is_partitioned() || !table.parent_ids.empty()))
+    throw_unsupported("a row trigger with a transition table in a table hierarchy");
+}
 
 void copy_row_triggers(CatalogEditor& editor, const TableDefinition& parent,
                        TableDefinition& partition) {
@@ -234,9 +261,7 @@ void create_trigger(CatalogEditor& editor, const ast::CreateTrigger& statement) 
                             .is_deferrable = statement.is_deferrable,
                             .is_initially_deferred = statement.is_initially_deferred};
   check_trigger(trigger, statement, table.kind);
-  if (trigger.is_row_level && trigger.has_transition_table() &&
-      (table.is_partitioned() || !table.parent_ids.empty()))
-    throw_unsupported("a row trigger with a transition table in a table hierarchy");
+  check_hierarchy_trigger(table, trigger);
   reject_copied_trigger(table, trigger.name, sqlstate::kDuplicateObject);
   if (statement.condition) {
     const TableDefinition rows = make_trigger_rows(table);
@@ -247,6 +272,10 @@ void create_trigger(CatalogEditor& editor, const ast::CreateTrigger& statement) 
         *statement.condition,
         {.construct = "trigger WHEN conditions", .table = &rows, .target_type = TypeId::kBool},
         editor.open_binding_context());
+    if (trigger.timing == TriggerTiming::kBefore) {
+      reject_generated_values(*decode_expression(trigger.condition), table,
+                              rows.get_column("new").number);
+    }
   }
   trigger.routine_id = get_trigger_function(statement.function, editor.open_reader());
   for (const std::string& name : statement.column_names) {

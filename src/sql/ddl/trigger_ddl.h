@@ -16,4 +16,7 @@ void enable_table_rules(CatalogEditor& editor, const ast::EnableTableRules& stat
 void copy_row_triggers(CatalogEditor& editor, const TableDefinition& parent,
                        TableDefinition& partition);
 
+// Throws 0A000 if the parents or partitions of `table` rule out `trigger`.
+void check_hierarchy_trigger(const TableDefinition& table, const TriggerDefinition& trigger);
+
 }  // namespace holdfast::sql

@@ -93,6 +93,31 @@ void find_deferrable_constraints(const ast::RelationName& name, bool is_deferred
   }
 }
 
+// Adds the partitions' copies of `constraint_ids`, which can have other names and schemas.
+void add_partition_constraints(CatalogReader& catalog, std::set<ObjectId>& constraint_ids) {
+  struct Constraint {
+    ObjectId id;
+    ObjectId parent_owner_id;
+  };
+  std::map<ObjectId, Constraint> constraints_by_owner;  // A foreign key, a trigger or an index.
+  for (const TablePtr& table : catalog.list_tables()) {
+    if (!table->is_partition && !table->is_partitioned()) continue;
+    for (const ForeignKeyDefinition& key : table->foreign_keys)
+      constraints_by_owner[key.id] = {key.id, key.parent_id};
+    for (const TriggerDefinition& trigger : table->triggers)
+      constraints_by_owner[trigger.id] = {trigger.constraint_id, trigger.parent_id};
+    for (const IndexDefinition& index : table->indexes)
+      constraints_by_owner[index.id] = {index.constraint_id, index.parent_index_id};
+  }
+  for (const auto& [owner_id, constraint] : constraints_by_owner) {
+    for (auto ancestor = constraints_by_owner.find(constraint.parent_owner_id);
+         ancestor != constraints_by_owner.end() && constraint.id != kNoObject;
+         ancestor = constraints_by_owner.find(ancestor->second.parent_owner_id)) {
+      if (constraint_ids.contains(ancestor->second.id)) constraint_ids.insert(constraint.id);
+    }
+  }
+}
+
 // Returns whether SET CONSTRAINTS has deferred the constraint, or nothing if it has set no mode.
 std::optional<bool> find_constraint_mode(ObjectId constraint_id, DataAccess& access) {
   if (!access.get_writer().has_written_tree(kDeferredCheckTree)) return std::nullopt;
@@ -207,6 +232,7 @@ void set_constraint_modes(const ast::SetConstraints& statement, ExecutionContext
   }
   const bool is_all = statement.names.empty();
   if (!is_all && constraint_ids.empty()) return;
+  if (!is_all) add_partition_constraints(catalog, constraint_ids);
 
   if (!statement.is_deferred) run_stored_checks(constraint_ids, context);
   if (is_all) {

@@ -6,6 +6,7 @@
 #include "sql/executor/plan_executor.h"
 #include "sql/functions/function_failure.h"
 #include "sql/types/comparison.h"
+#include "sql/types/wire_format.h"
 
 namespace holdfast::sql {
 namespace {
@@ -96,10 +97,6 @@ class WindowFunction {
     if (offset.get_integer() < 0) {
       throw_sql_error(sqlstate::kInvalidPrecedingOrFollowingSize, subject + "negative");
     }
-
-    // See bind_range_bound().
-    if (bound.limit && offset.get_integer() > 0)
-      throw_unsupported("an infinite offset in a RANGE frame");
     return offset.get_integer();
   }
 
@@ -118,16 +115,24 @@ class WindowFunction {
     return group_starts_[static_cast<std::size_t>(group_index - 1)];
   }
 
-  // Returns the rows whose key equals the limit of `bound`.
-  RowRange search_limit(const WindowFrameBound& bound, const WindowPosition& position) {
+  // Returns the rows whose key equals the limit of `bound`. See bind_range_bound() for `offset`.
+  RowRange search_limit(const WindowFrameBound& bound, std::int64_t offset,
+                        const WindowPosition& position) {
     load_row_(position.row_index);
     const Value limit = evaluator_.evaluate_expression(*bound.limit);
     if (limit.is_null()) return position.peers;
+    const TypeId type = bound.limit->type_id;
+    // Infinity minus infinity is NaN. As in PostgreSQL, that limit equals every key except NaN.
+    const bool is_indeterminate =
+        offset > 0 && compare_values(type, limit, parse_text_value(type, "NaN", {})) == 0 &&
+        compare_values(type, evaluator_.evaluate_expression(*bound.key.expression), limit) != 0;
     const auto compare_with_limit = [&](std::int64_t row_index) {
       load_row_(row_index);
       const Value key = evaluator_.evaluate_expression(*bound.key.expression);
       if (key.is_null()) return bound.key.is_nulls_first ? -1 : 1;
-      return (bound.key.is_descending ? -1 : 1) * compare_values(bound.limit->type_id, key, limit);
+      int order = compare_values(type, key, limit);
+      if (is_indeterminate) order = order == 0 ? 1 : 0;
+      return bound.key.is_descending ? -order : order;
     };
     const auto row_indexes = std::views::iota(std::int64_t{0}, count_rows_(position.row_count));
     const auto rows = std::ranges::equal_range(row_indexes, 0, {}, compare_with_limit);
@@ -137,7 +142,7 @@ class WindowFunction {
   // Returns the rows that `bound` names. The range may lie outside the partition.
   RowRange locate_bound(const WindowFrameBound& bound, std::int64_t offset,
                         const WindowPosition& position) {
-    if (bound.limit) return search_limit(bound, position);
+    if (bound.limit) return search_limit(bound, offset, position);
     const std::int64_t index = position.row_index;
     const std::int64_t distance = std::min(offset, position.row_count);
     if (call_.is_groups_frame && bound.offset) {

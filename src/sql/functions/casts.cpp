@@ -188,6 +188,7 @@ void add_datetime_casts(FunctionBuilder& builder) {
 
 Value cast_jsonb_scalar(std::string_view json, const CallContext& context) {
   const TypeId type = context.result_type;
+  if (get_json_kind(json) == JsonKind::kNull) return {};
   if (get_json_kind(json) != (type == kBool ? JsonKind::kBoolean : JsonKind::kNumber)) {
     throw_formatted_error(sqlstate::kInvalidParameterValue, "cannot cast jsonb value {} to type {}",
                           quote_input(json), format_type_name(type));

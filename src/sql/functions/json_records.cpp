@@ -53,9 +53,12 @@ Value populate_record(std::string_view json, std::span<const RecordField> fields
     throw_sql_error(sqlstate::kInvalidParameterValue,
                     "cannot populate a record from a JSON value that is no object");
   std::vector<Value> values(fields.size());
-  if (!base.is_null() &&
-      std::ranges::equal(base.get_field_types(), fields, {}, {}, &RecordField::type_id))
+  if (!base.is_null()) {
+    if (!std::ranges::equal(base.get_field_types(), fields, {}, {}, &RecordField::type_id))
+      throw_sql_error(sqlstate::kDatatypeMismatch,
+                      "function return row and query-specified return row do not match");
     std::ranges::copy(base.get_elements(), values.begin());
+  }
   for (JsonIterator iterator(json); const auto member = iterator.read_next();) {
     context.access.check_interrupts();
     const auto field =
@@ -70,7 +73,7 @@ Value populate_record(std::string_view json, std::span<const RecordField> fields
 
 // The arguments are an optional base record, the document, and those of takes_result_fields().
 struct RecordCall {
-  explicit RecordCall(Arguments arguments)
+  RecordCall(Arguments arguments, const CallContext& context)
       : base(arguments.size() == 5 ? arguments[0] : Value()),
         document(arguments[arguments.size() - 4]) {
     const Value& record = arguments[arguments.size() - 3];
@@ -82,6 +85,17 @@ struct RecordCall {
            .type_id = record.get_field_types()[index],
            .type_modifier = static_cast<TypeModifier>(modifiers[index].get_integer()),
            .domain_id = static_cast<ObjectId>(domain_ids[index].get_integer())});
+    }
+    if (!base.is_null() && context.argument_types[0] == kRecord) use_base_names();
+  }
+
+  // The keys select the fields of the base by their own names, and not by their aliases.
+  void use_base_names() {
+    const Value& names = base.get_field_names();
+    for (std::size_t index = 0; index < std::min(fields.size(), base.get_elements().size());
+         ++index) {
+      fields[index].name = names.is_null() ? fmt::format("f{}", index + 1)
+                                           : std::string(names.get_elements()[index].get_string());
     }
   }
 
@@ -95,7 +109,7 @@ struct RecordCall {
 };
 
 Value make_record(Arguments arguments, const CallContext& context) {
-  const RecordCall call(arguments);
+  const RecordCall call(arguments, context);
   return call.document.is_null()
              ? call.base
              : populate_record(call.get_json(), call.fields, call.base, *context.execution);
@@ -103,7 +117,7 @@ Value make_record(Arguments arguments, const CallContext& context) {
 
 // Returns the records as an array, which lowering passes to get_element_generator().
 Value make_records(Arguments arguments, const CallContext& context) {
-  const RecordCall call(arguments);
+  const RecordCall call(arguments, context);
   if (call.document.is_null()) return {};
   if (get_json_kind(call.get_json()) != JsonKind::kArray)
     throw_sql_error(sqlstate::kInvalidParameterValue,

@@ -26,20 +26,24 @@ SearchConfiguration take_configuration(Arguments& arguments, const CallContext& 
   return parse_search_configuration(std::exchange(arguments, arguments.subspan(1))[0].get_string());
 }
 
-// Returns the position of the last word.
-int append_words(SearchDocument& document, SearchConfiguration configuration, std::string_view text,
-                 int position) {
+// Advances `position` past each word of `text`. Returns whether any of them is not a stop word.
+bool append_words(SearchDocument& document, SearchConfiguration configuration,
+                  std::string_view text, int& position) {
+  bool has_lexeme = false;
   for (std::string& lexeme : list_lexemes(configuration, text)) {
     ++position;
-    if (!lexeme.empty()) document[std::move(lexeme)].push_back({position});
+    if (lexeme.empty()) continue;
+    document[std::move(lexeme)].push_back({position});
+    has_lexeme = true;
   }
-  return position;
+  return has_lexeme;
 }
 
 Value convert_text_to_document(Arguments arguments, const CallContext& context) {
   const SearchConfiguration configuration = take_configuration(arguments, context);
   SearchDocument document;
-  append_words(document, configuration, arguments[0].get_string(), 0);
+  int position = 0;
+  append_words(document, configuration, arguments[0].get_string(), position);
   return encode_document(std::move(document));
 }
 
@@ -71,10 +75,9 @@ Value convert_json_to_document(Arguments arguments, const CallContext& context) 
     ascii::skip_spaces(json);
     const JsonKind kind = json.starts_with(':') ? JsonKind::kObject : get_json_kind(token);
     if ((mask >> to_integer(kind) & 1) == 0) continue;
-    const int last =
-        append_words(document, configuration,
-                     token[0] == '"' ? decode_json_string(token) : std::string(token), position);
-    if (last > position) position = last + 1;
+    if (append_words(document, configuration,
+                     token[0] == '"' ? decode_json_string(token) : std::string(token), position))
+      ++position;  // No phrase matches across two values.
   }
   return encode_document(std::move(document));
 }

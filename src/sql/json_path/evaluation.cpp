@@ -33,7 +33,8 @@ std::optional<SqlError> catch_data_error(absl::FunctionRef<void()> function) {
   try {
     function();
   } catch (const SqlException& exception) {
-    if (!exception.get_error().sqlstate.code.starts_with("22")) throw;
+    const SqlState state = exception.get_error().sqlstate;
+    if (!state.code.starts_with("22") || state == sqlstate::kInvalidRegularExpression) throw;
     return exception.get_error();
   }
   return std::nullopt;
@@ -232,8 +233,7 @@ class PathEvaluator {
     static const ResolvedCall kCall =
         get_function_registry().resolve_function("regexp_match", std::vector(3, TypeId::kText));
     std::string flags = node.operands.size() > 2 ? decode_json_string(node.operands[2].text) : "";
-    if (flags.find_first_not_of("imsq") != std::string::npos)
-      throw_unsupported("this flag of like_regex");
+    std::erase(flags, 'x');  // It occurs only with "q", which overrides it.
     const std::size_t newline_mode =
         (std::erase(flags, 'm') > 0 ? 1 : 0) + (std::erase(flags, 's') > 0 ? 2 : 0);
     if (flags.find('q') == std::string::npos) flags.push_back("pnsw"[newline_mode]);

@@ -109,14 +109,39 @@ class PathParser {
     for (const char* keyword : {"true", "false", "null"}) {
       if (consume_token(keyword)) return keyword;
     }
-    const char* start = input_.data();
-    require_syntax(!ascii::consume_digits(input_).empty());
-    for (const string_view prefix : {".", "e", "e-", "e+"}) {
+    return read_number();
+  }
+
+  // Unlike in JSON, the digits on one side of the decimal point are optional.
+  std::string read_number() {
+    std::string number(ascii::consume_digits(input_));
+    const string_view fraction =
+        ascii::consume_character(input_, '.') ? ascii::consume_digits(input_) : "";
+    require_syntax(number.empty() ? !fraction.empty() : number == "0" || number[0] != '0');
+    if (!fraction.empty()) number.append(number.empty() ? "0." : ".").append(fraction);
+    for (const string_view prefix : {"e", "e-", "e+", "E", "E-", "E+"}) {
       if (input_.size() > prefix.size() && ascii::is_digit(input_[prefix.size()]) &&
-          ascii::consume_prefix(input_, prefix))
-        ascii::consume_digits(input_);
+          ascii::consume_prefix(input_, prefix)) {
+        number.append(prefix).append(ascii::consume_digits(input_));
+        break;
+      }
     }
-    return normalize_jsonb({start, input_.data()});
+    require_syntax(read_word().empty());
+    return normalize_jsonb(number);
+  }
+
+  // Adds the flags of `node`, a like_regex predicate, in their canonical order.
+  void parse_regex_flags(PathNode& node) {
+    require_syntax(node.operands[1].kind == kLiteral && node.operands[1].text.starts_with('"'));
+    if (!consume_token("flag")) return;
+    const std::string literal = read_literal();
+    require_syntax(literal.starts_with('"'));
+    const std::string written_flags = decode_json_string(literal);
+    std::string flags = "ismxq";
+    require_syntax(written_flags.find_first_not_of(flags) == std::string::npos);
+    std::erase_if(flags, [&](char flag) { return written_flags.find(flag) == std::string::npos; });
+    if (flags.ends_with('x')) throw_unsupported("the flag \"x\" of like_regex");
+    if (!flags.empty()) add_operand(node, {kLiteral, fmt::format("\"{}\"", flags)});
   }
 
   PathNode parse_operand(int precedence, bool is_predicate = false) {
@@ -145,9 +170,11 @@ class PathParser {
     for (const string_view sign : {"-", "+"}) {
       if (!consume_token(sign)) continue;
       PathNode operand = parse_operand(kUnaryPrecedence);
-      if (operand.kind != kLiteral || !ascii::is_digit(operand.text[0]))
+      if (operand.kind != kLiteral || !ascii::is_digit(operand.text.back()))
         return wrap_node(kArithmetic, sign, std::move(operand));
-      return {kLiteral, normalize_jsonb(sign == "-" ? "-" + operand.text : operand.text)};
+      if (sign == "+") return operand;
+      return {kLiteral, normalize_jsonb(operand.text[0] == '-' ? operand.text.substr(1)
+                                                               : "-" + operand.text)};
     }
     if (!consume_token("(")) return {kLiteral, read_literal()};
     PathNode node = parse_operation(0);
@@ -220,10 +247,7 @@ class PathParser {
       node = wrap_node(entry->precedence > kComparisonPrecedence ? kArithmetic : kPredicate,
                        entry->symbol == "<>" ? "!=" : entry->symbol, std::move(node));
       add_operand(node, parse_operand(entry->precedence + 1, has_predicates));
-      if (node.text == "like_regex" && consume_token("flag")) {
-        add_operand(node, {kLiteral, read_literal()});
-        require_syntax(node.operands.back().text.starts_with('"'));
-      }
+      if (node.text == "like_regex") parse_regex_flags(node);
     }
     --depth_;
     return node;

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "sql/catalog/partitions.h"
 #include "sql/resolver/coercion.h"
 #include "sql/resolver/expression_resolver.h"
 #include "sql/resolver/from_resolver.h"
@@ -115,9 +116,10 @@ std::vector<RowItem> expand_assigned_row(NameScope& scope, const ast::Assignment
   return items;
 }
 
-void check_updatable(const ColumnDefinition& column) {
+void check_updatable(const TableDefinition& table, const ColumnDefinition& column,
+                     CatalogReader& catalog) {
   reject_generated_column(column, "column \"{}\" can only be updated to DEFAULT");
-  if (column.identity != IdentityKind::kAlways) return;
+  if (get_identity_kind(table, column, catalog) != IdentityKind::kAlways) return;
   throw_generated_always(
       column, fmt::format("column \"{}\" can only be updated to DEFAULT", column.name), {});
 }
@@ -141,7 +143,7 @@ std::vector<resolved::Assignment> resolve_assignments(NameScope& scope,
         throw_sql_error(sqlstate::kSyntaxError,
                         fmt::format("multiple assignments to same column \"{}\"", column.name));
       }
-      if (!items[index].is_default()) check_updatable(column);
+      if (!items[index].is_default()) check_updatable(table, column, scope.state.context.catalog);
       assignment.values.push_back(
           {column.number, resolve_column_value(scope, column, items[index])});
     }
@@ -192,7 +194,8 @@ class InsertResolver {
 
  private:
   [[nodiscard]] bool is_overridden(const ColumnDefinition& column) const {
-    return column.identity != IdentityKind::kNone &&
+    return get_identity_kind(*table_, column, scope_.state.context.catalog) !=
+               IdentityKind::kNone &&
            node_.overriding == ast::Insert::Overriding::kUserValue;
   }
 
@@ -225,7 +228,7 @@ class InsertResolver {
 
   void check_accepts_value(const ColumnDefinition& column) const {
     reject_generated_column(column, "cannot insert a non-DEFAULT value into column \"{}\"");
-    if (column.identity != IdentityKind::kAlways ||
+    if (get_identity_kind(*table_, column, scope_.state.context.catalog) != IdentityKind::kAlways ||
         node_.overriding != ast::Insert::Overriding::kNone) {
       return;
     }

@@ -83,7 +83,11 @@ Value make_oid(ObjectId id) {
 
 // Returns null unless the argument is a partition or a partitioned table.
 TablePtr find_tree_member(Arguments arguments, CatalogReader& catalog) {
-  const TablePtr table = catalog.find_table(static_cast<ObjectId>(arguments[0].get_integer()));
+  const auto id = static_cast<ObjectId>(arguments[0].get_integer());
+  if (const auto relation = catalog.find_relation(id);
+      relation && relation->kind == RelationKind::kIndex)
+    throw_unsupported("the partition tree of an index");
+  const TablePtr table = catalog.find_table(id);
   return table && (table->is_partition || table->is_partitioned()) ? table : nullptr;
 }
 

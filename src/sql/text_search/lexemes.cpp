@@ -211,6 +211,18 @@ NormalizedQuery normalize_node(SearchConfiguration configuration, const SearchQu
           has_right ? right.trailing_gap : distance};
 }
 
+// "or" is an operator only as a whole word, and only if an operand can follow it.
+bool consume_or_operator(string_view& text) {
+  constexpr string_view kOperator = "or";
+  if (!ascii::equals_ignoring_case(text.substr(0, measure_word(text)), kOperator)) return false;
+  const string_view rest = text.substr(kOperator.size());
+  if (rest.starts_with('-') || rest.starts_with('_') ||
+      ascii::trim_spaces(rest.substr(get_character_prefix(rest, 1).size())).empty())
+    return false;
+  text = rest;
+  return true;
+}
+
 // A Value of regconfig or regdictionary is the name.
 Value parse_object_name(TypeId type, string_view text, const FormatSettings& /*settings*/) {
   if (type == TypeId::kRegconfig)
@@ -279,29 +291,29 @@ SearchQuery parse_web_query(string_view text) {
   constexpr string_view kSeparators = "\" \t\n\r\f\v!&|()<:";
   SearchQuery alternatives;
   SearchQuery conjunction;
-  bool is_negated = false;
+  int negation_count = 0;
+  bool is_after_operand = false;
   while (true) {
     text.remove_prefix(std::min(text.size(), text.find_first_not_of(kSeparators.substr(1))));
     if (text.empty())
       return combine_queries(Kind::kOr, std::move(alternatives), std::move(conjunction));
+    if (std::exchange(is_after_operand, false) && consume_or_operator(text)) {
+      alternatives =
+          combine_queries(Kind::kOr, std::move(alternatives), std::exchange(conjunction, {}));
+      continue;
+    }
     if (ascii::consume_character(text, '-')) {
-      is_negated = !is_negated;
+      ++negation_count;
       continue;
     }
     const bool is_quoted = ascii::consume_character(text, '"');
     const string_view term = text.substr(0, text.find_first_of(is_quoted ? "\"" : kSeparators));
     text.remove_prefix(term.size());
     if (is_quoted) ascii::consume_character(text, '"');
-    if (!is_quoted && !is_negated && conjunction.kind != Kind::kEmpty && !text.empty() &&
-        ascii::equals_ignoring_case(term, "or")) {
-      alternatives =
-          combine_queries(Kind::kOr, std::move(alternatives), std::exchange(conjunction, {}));
-      continue;
-    }
-    const SearchQuery operand{.kind = Kind::kLexeme, .lexeme = std::string(term)};
-    conjunction =
-        combine_queries(Kind::kAnd, std::move(conjunction),
-                        std::exchange(is_negated, false) ? negate_query(operand) : operand);
+    SearchQuery operand{.kind = Kind::kLexeme, .lexeme = std::string(term)};
+    for (; negation_count > 0; --negation_count) operand = negate_query(std::move(operand));
+    conjunction = combine_queries(Kind::kAnd, std::move(conjunction), std::move(operand));
+    is_after_operand = true;
   }
 }
 

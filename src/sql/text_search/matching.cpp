@@ -37,8 +37,10 @@ struct PhraseMatches {
   boost::container::small_flat_set<int, 8> positions;
   bool is_complement = false;
   int width = 0;
+  bool is_unknown = false;  // The result depends on a lexeme without positions.
 
   [[nodiscard]] bool has_match() const { return is_complement || !positions.empty(); }
+  [[nodiscard]] bool may_match() const { return is_unknown || has_match(); }
   [[nodiscard]] bool ends_at(int position) const {
     return positions.contains(position) != is_complement;
   }
@@ -49,6 +51,7 @@ PhraseMatches match_phrase(const SearchDocument& document, const SearchQuery& qu
   PhraseMatches result;
   if (query.kind == Kind::kLexeme) {
     for (const DocumentEntry* entry : find_entries(document, query)) {
+      if (entry->second.empty()) return {.is_unknown = true};
       for (const WordPosition position : entry->second) {
         if (accepts_weight(query, position)) result.positions.insert(position.number);
       }
@@ -56,11 +59,14 @@ PhraseMatches match_phrase(const SearchDocument& document, const SearchQuery& qu
     return result;
   }
   const PhraseMatches left = match_phrase(document, query.operands[0]);
-  if (query.kind == Kind::kNot) return {left.positions, !left.is_complement, left.width};
+  if (query.kind == Kind::kNot)
+    return left.is_unknown ? left : PhraseMatches{left.positions, !left.is_complement, left.width};
   const PhraseMatches right = match_phrase(document, query.operands[1]);
   const auto combine_results = [&](bool has_left, bool has_right) {
     return query.kind == Kind::kOr ? has_left || has_right : has_left && has_right;
   };
+  if (left.is_unknown || right.is_unknown)
+    return {.is_unknown = combine_results(left.may_match(), right.may_match())};
   const int left_width = left.has_match() ? left.width : 0;
   const int right_width = right.has_match() ? right.width : 0;
   const bool is_phrase = query.kind == Kind::kPhrase;
@@ -168,20 +174,21 @@ std::vector<Occurrence> list_occurrences(const SearchDocument& document, const S
                                          const CallContext& context) {
   std::vector<const SearchQuery*> operands;
   append_operands(operands, query);
-  std::map<int, Occurrence> occurrences_by_number;
+  std::map<std::pair<int, int>, Occurrence> occurrences_by_position;
   for (const SearchQuery* operand : operands) {
     context.check_interrupts();
     for (const DocumentEntry* entry : find_entries(document, *operand)) {
       for (const WordPosition position : entry->second) {
         if (!accepts_weight(*operand, position)) continue;
-        occurrences_by_number.try_emplace(position.number, Occurrence{position})
+        occurrences_by_position
+            .try_emplace({position.number, position.weight}, Occurrence{position})
             .first->second.lexemes.insert(entry->first);
       }
     }
   }
   std::vector<Occurrence> occurrences;
-  occurrences.reserve(occurrences_by_number.size());
-  for (auto& [number, occurrence] : occurrences_by_number)
+  occurrences.reserve(occurrences_by_position.size());
+  for (auto& [position, occurrence] : occurrences_by_position)
     occurrences.push_back(std::move(occurrence));
   return occurrences;
 }
@@ -256,7 +263,8 @@ float compute_cover_density(const SearchDocument& document, const SearchQuery& q
     for (auto occurrence = first; occurrence <= last; ++occurrence)
       inverse_weight_sum += 1.0 / options.weights.at(occurrence->position.weight);
     const auto occurrence_count = static_cast<int>(last - first) + 1;
-    const int noise_count = last->position.number - first->position.number + 1 - occurrence_count;
+    int noise_count = last->position.number - first->position.number + 1 - occurrence_count;
+    if (noise_count < 0) noise_count = (occurrence_count - 1) / 2;  // As in PostgreSQL.
     rank += occurrence_count / inverse_weight_sum / (1 + noise_count);
     const double center = (first->position.number + last->position.number) / 2.0;
     if (cover_count > 0 && center > previous_center)

@@ -49,6 +49,12 @@ class DateTimeParser {
     }
     if (type_ == TypeId::kTime) {
       if (!time_) throw_invalid_input(type_, text_);
+      // Only a date determines the offset of a region.
+      absl::TimeZone::CivilTransition transition;
+      require_syntax_since(
+          InputRules::kCurrent,
+          is_date_complete() || zone_name_.find('/') == std::string_view::npos ||
+              !get_named_zone(0).NextTransition(absl::InfinitePast(), &transition));
       if (!date_numbers_.empty()) get_day();
       return *time_;
     }

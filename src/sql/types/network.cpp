@@ -118,6 +118,7 @@ Value parse_mac_address(TypeId type, std::string_view text, const FormatSettings
   const std::size_t separator_index = input.find_first_of(":-.");
   const char separator = separator_index == std::string_view::npos ? ':' : input[separator_index];
   const auto group_count = static_cast<std::size_t>(std::ranges::count(input, separator)) + 1;
+  if (separator == (group_count == 3 ? ':' : '.')) throw_invalid_input(type, text);
   std::string digits;
   std::string_view rest = input;
   do {

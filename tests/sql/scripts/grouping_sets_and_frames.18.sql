@@ -20,3 +20,16 @@ SELECT count(*) OVER (RANGE 1 PRECEDING) FROM sales;
 SELECT * FROM ROWS FROM (generate_series(1, 3), json_to_recordset('[{"a": 1}]') AS (a int), upper('x')) WITH ORDINALITY;
 SELECT shared.* FROM sales JOIN totals USING (line) AS shared WHERE shared.line = 'a';
 SELECT concat_ws('-', VARIADIC ARRAY[1, NULL, 2]), format('%s%s', VARIADIC '{a,b}'::text[]), jsonb_build_array(VARIADIC NULL::int[]), jsonb_build_object(VARIADIC '{}'::text[]), num_nulls(VARIADIC '{}'::int[]), jsonb_extract_path('{"a": [1]}', VARIADIC '{a,0}');
+
+-- Two outputs with one expression.
+SELECT t::text FROM (SELECT g AS a, g AS b FROM generate_series(1, 2) g GROUP BY b, ROLLUP (a)) t ORDER BY 1
+SELECT t::text FROM (SELECT g AS a, g AS b FROM generate_series(1, 2) g GROUP BY a, ROLLUP (b)) t ORDER BY 1
+SELECT t::text FROM (SELECT g + 1 AS a, g + 1 AS b, g + 1 AS c, count(*) FROM generate_series(1, 2) g GROUP BY CUBE (1, 2, 3)) t ORDER BY 1
+SELECT t::text FROM (SELECT g AS a, g AS b, g + 1 AS c, grouping(g) FROM generate_series(1, 2) g GROUP BY CUBE (a, b) HAVING g IS DISTINCT FROM 2) t ORDER BY 1
+SELECT t::text FROM (SELECT 7 AS a, 7 AS b GROUP BY CUBE (a, b)) t ORDER BY 1
+
+-- Infinite offsets.
+SELECT x, count(*) OVER (w RANGE BETWEEN 'inf' PRECEDING AND 'inf' FOLLOWING), count(*) OVER (w RANGE BETWEEN 'inf' PRECEDING AND 'inf' PRECEDING), count(*) OVER (w RANGE BETWEEN 'inf' FOLLOWING AND 'inf' FOLLOWING), max(x) OVER (w RANGE BETWEEN UNBOUNDED PRECEDING AND 'inf' PRECEDING), first_value(x) OVER (w RANGE BETWEEN 'inf' FOLLOWING AND UNBOUNDED FOLLOWING) FROM unnest('{-inf, 0, 1, inf, NaN, NULL}'::float8[]) x WINDOW w AS (ORDER BY x ASC) ORDER BY x
+SELECT x, count(*) OVER (w RANGE BETWEEN 'inf' PRECEDING AND 'inf' FOLLOWING), count(*) OVER (w RANGE BETWEEN 'inf' PRECEDING AND 'inf' PRECEDING), count(*) OVER (w RANGE BETWEEN 'inf' FOLLOWING AND 'inf' FOLLOWING), max(x) OVER (w RANGE BETWEEN UNBOUNDED PRECEDING AND 'inf' PRECEDING), first_value(x) OVER (w RANGE BETWEEN 'inf' FOLLOWING AND UNBOUNDED FOLLOWING) FROM unnest('{-inf, 0, 1, inf, NaN, NULL}'::float8[]) x WINDOW w AS (ORDER BY x DESC) ORDER BY x
+SELECT x, count(*) OVER (w RANGE BETWEEN 'inf' PRECEDING AND 'inf' FOLLOWING), count(*) OVER (w RANGE BETWEEN 'inf' PRECEDING AND 'inf' PRECEDING), count(*) OVER (w RANGE BETWEEN 'inf' FOLLOWING AND 'inf' FOLLOWING), max(x) OVER (w RANGE BETWEEN UNBOUNDED PRECEDING AND 'inf' PRECEDING), first_value(x) OVER (w RANGE BETWEEN 'inf' FOLLOWING AND UNBOUNDED FOLLOWING) FROM unnest('{-inf, 0, 1, inf, NaN, NULL}'::numeric[]) x WINDOW w AS (ORDER BY x ASC) ORDER BY x
+SELECT x, count(*) OVER (w RANGE BETWEEN 'inf' PRECEDING AND 'inf' FOLLOWING), count(*) OVER (w RANGE BETWEEN 'inf' PRECEDING AND 'inf' PRECEDING), count(*) OVER (w RANGE BETWEEN 'inf' FOLLOWING AND 'inf' FOLLOWING), max(x) OVER (w RANGE BETWEEN UNBOUNDED PRECEDING AND 'inf' PRECEDING), first_value(x) OVER (w RANGE BETWEEN 'inf' FOLLOWING AND UNBOUNDED FOLLOWING) FROM unnest('{-inf, 0, 1, inf, NaN, NULL}'::numeric[]) x WINDOW w AS (ORDER BY x DESC) ORDER BY x

@@ -10,3 +10,10 @@ SELECT jsonb_insert('{"a": [0, 1]}', path::text[], '9', is_after) FROM unnest(AR
 SELECT jsonb_insert('{"a": 1}', '{a}', '2');
 SELECT json_strip_nulls('{"a": null, "b": [null, {"c": null}]}'), jsonb_strip_nulls('[null, 1]', true), json_object('{a,1,b,NULL}'::text[]), jsonb_object('{a}', '{b}'), jsonb_exists('{"a": 1}', 'a');
 SELECT jsonb_insert('{}', '{NULL}', '2');
+SELECT path::jsonpath, jsonb_path_query('0', path::jsonpath) FROM unnest(ARRAY['2.e2', '2.', '.5', '2E+1', '- -2', '+-2', '1.5.type()', '2..type()']) path
+SELECT '2.abs()'::jsonpath
+SELECT '02'::jsonpath
+SELECT '$ like_regex "a" flag "qxmii"'::jsonpath, '$ like_regex "a" flag ""'::jsonpath
+SELECT '$ like_regex "a" flag "z"'::jsonpath
+SELECT '$ like_regex $'::jsonpath
+SELECT '"a"'::jsonb @? '$ ? (@ like_regex "(")'

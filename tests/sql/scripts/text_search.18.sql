@@ -20,3 +20,7 @@ INSERT INTO notices SELECT id, 'Trains delayed at stop' || id || ' for code' || 
 UPDATE notices SET body = 'Cancelled trains' WHERE id = 7;
 SELECT query, (SELECT sum(id) FROM notices WHERE words @@ to_tsquery(query)) FROM unnest(ARRAY['cancel', 'stop29:*', 'code7 & !stop107', 'stop1 | stop2 & delay', 'stop1 | !delay', 'the']) query;
 SELECT pg_get_indexdef('simple_words'::regclass);
+SELECT document, query, document::tsvector @@ query::tsquery FROM unnest(ARRAY['a', 'a b:2', 'b:1 c:2', 'a b:1 c:2']) document, unnest(ARRAY['!a <-> !b', '!a <-> b', '!(a <-> b)', '(a | b) <-> c', '!(a & d) <-> c']) query ORDER BY 1, 2
+SELECT ts_rank_cd('rail:1 tram:2B train:2', 'rail <-> tra:*'), ts_rank_cd('rail:1 tram:1B', 'rail & tram')
+SELECT websearch_to_tsquery('simple', query) FROM unnest(ARRAY['bus or ', 'bus or,tram', 'bus or or tram', 'bus or-tram', 'bus --tram', 'or bus', 'bus -or tram', 'bus OR"tram"']) query
+SELECT to_tsvector('english', '["the", "train", "of", "a bus", "tram"]'::jsonb)
