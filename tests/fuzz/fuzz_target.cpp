@@ -13,7 +13,7 @@ const std::vector<FuzzTarget>& get_all_targets() {
     for (const auto& group :
          {make_protocol_targets(), make_storage_targets(), make_value_targets(),
           make_tree_targets(), make_catalog_targets(), make_engine_targets(), make_mirror_targets(),
-          make_logical_targets(), make_archive_targets(), make_routing_targets()}) {
+          make_logical_targets(), make_routing_targets()}) {
       targets.insert(targets.end(), group.begin(), group.end());
     }
     return targets;

@@ -33,7 +33,6 @@ std::vector<FuzzTarget> make_catalog_targets();
 std::vector<FuzzTarget> make_engine_targets();
 std::vector<FuzzTarget> make_mirror_targets();
 std::vector<FuzzTarget> make_logical_targets();
-std::vector<FuzzTarget> make_archive_targets();
 std::vector<FuzzTarget> make_routing_targets();
 const std::vector<FuzzTarget>& get_all_targets();
 

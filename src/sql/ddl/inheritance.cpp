@@ -367,20 +367,15 @@ void release_identity_sequence(CatalogEditor& editor, const TableDefinition& tab
     run_actions_recursively(editor, editor.edit_table(link.id), {&action, 1}, /*is_only=*/false);
 }
 
-enum class IdentitySharing : std::uint8_t { kStart, kStop };
-
-// Sets or drops the defaults through which `partition` calls the identity sequences of `parent`.
-void share_identities(CatalogEditor& editor, const TableDefinition& parent,
-                      TableDefinition& partition, IdentitySharing sharing) {
+// Drops the defaults through which `partition` calls the identity sequences of `parent`.
+void drop_inherited_identities(CatalogEditor& editor, const TableDefinition& parent,
+                               TableDefinition& partition) {
   std::vector<ast::AlterTableAction> actions;
   for (const ColumnDefinition& column : parent.columns) {
     if (column.is_dropped ||
         get_identity_kind(parent, column, editor.open_reader()) == IdentityKind::kNone)
       continue;
-    actions.emplace_back(ast::SetColumnDefault{
-        column.name, sharing == IdentitySharing::kStart
-                         ? make_column_declaration(editor, parent, column).default_value
-                         : nullptr});
+    actions.emplace_back(ast::SetColumnDefault{column.name});
   }
   if (!actions.empty()) run_actions_recursively(editor, partition, actions, /*is_only=*/false);
 }
@@ -463,7 +458,6 @@ void link_child(CatalogEditor& editor, TableDefinition& parent, TableDefinition&
   child.is_partition = parent.is_partitioned();
   for (const TriggerDefinition& trigger : child.triggers) check_hierarchy_trigger(child, trigger);
   update_child_constraints(editor, {}, parent, child, missing_checks);
-  if (child.is_partition) share_identities(editor, parent, child, IdentitySharing::kStart);
 }
 
 void unlink_child(CatalogEditor& editor, TableDefinition& parent, TableDefinition& child) {
@@ -473,8 +467,7 @@ void unlink_child(CatalogEditor& editor, TableDefinition& parent, TableDefinitio
                           child.name);
   }
   std::erase_if(parent.children, [&](const ChildTable& link) { return link.id == child.id; });
-  if (std::exchange(child.is_partition, false))
-    share_identities(editor, parent, child, IdentitySharing::kStop);
+  if (std::exchange(child.is_partition, false)) drop_inherited_identities(editor, parent, child);
   for (IndexDefinition& index : child.indexes) index.parent_index_id = kNoObject;
   for (ForeignKeyDefinition& key : child.foreign_keys) key.parent_id = kNoObject;
   CatalogReader& catalog = editor.open_reader();

@@ -304,8 +304,10 @@ std::string format_node(const PathNode& node) {
 
 Value normalize_path(string_view text) {
   const JsonPath path = parse_json_path(text);
-  return Value::from_string((path.is_strict ? "strict " : "") +
-                            format_operand(path.root, kUnaryPrecedence));
+  const std::string normalized_text =
+      (path.is_strict ? "strict " : "") + format_operand(path.root, kUnaryPrecedence);
+  parse_json_path(normalized_text);  // Its quotes and parentheses can exceed a limit.
+  return Value::from_string(normalized_text);
 }
 
 Value read_binary_path(TypeId /*type*/, BinaryInput& input) {

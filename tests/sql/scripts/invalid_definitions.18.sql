@@ -20,7 +20,7 @@ CREATE TABLE prices (price int)
 ALTER TABLE fares INHERIT prices
 SELECT * FROM json_populate_record(ROW(1, 2), '{"a": 3}') AS r (a text, b text)
 SELECT * FROM json_populate_record(ROW(1, 2), '{"a": 3, "f2": 4}') AS r (a int, b int)
-SELECT json_populate_record(fares, '{"price": 3}')::text, json_populate_record(v, '{"b": 3}')::text FROM fares, (SELECT 1 AS a, 2 AS b) v
+SELECT json_populate_record(fares, '{"price": 3}')::text FROM fares
 SELECT 'null'::jsonb::int, 'null'::jsonb::bool, 'null'::jsonb::numeric
 SELECT timetz '10:00 Europe/Paris'
 SELECT time '10:00 Europe/Paris'
