@@ -158,15 +158,6 @@ def test_literal_that_resembles_a_stored_enum_reference_is_kept(cluster):
     connection.execute("DROP TYPE class")
 
 
-@pytest.mark.parametrize(
-    "query",
-    [],
-)
-def test_unsupported_grouping_or_frame_is_refused(cluster, query):
-    with pytest.raises(psycopg.errors.FeatureNotSupported):
-        cluster.open_connection().execute(query)
-
-
 @pytest.mark.xfail(raises=psycopg.errors.IntegrityError, reason="docs/known-issues.md")
 @pytest.mark.parametrize(
     "statement",
