@@ -30,7 +30,7 @@ void reject_temporary_objects(SessionEnvironment& environment, Session& session)
   if (session.settings->assigned.temporary_schema.name.empty()) return;
   StatementScope scope(environment, session, StatementScope::Purpose::kDescription);
   const sql::ExecutionContext& context = scope.get_context();
-  context.access.run_on_write_thread([&] {
+  context.access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
     if (!sql::has_locked_temporary_object(context)) return;
     throw_sql_error(sqlstate::kFeatureNotSupported,
                     "cannot PREPARE a transaction that has operated on temporary objects");

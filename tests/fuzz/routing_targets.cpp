@@ -1,5 +1,6 @@
 // The target for the messages between a gateway and the pairs of a distributed database.
 
+#include "common/encoding.h"
 #include "distributed/routing_messages.h"
 #include "fuzz/fuzz_target.h"
 
@@ -13,7 +14,7 @@ void run_routing_messages(std::string_view input) {
   run_allowing<SqlException>([&] {
     std::vector<Directive> directives;
     std::string buffer;
-    split_directives(input, directives, buffer);
+    run_allowing<DecodeError>([&] { split_directives(input, directives, buffer); });
   });
 }
 

@@ -13,7 +13,7 @@ std::string open_temporary_schema(CatalogEditor& editor, std::string_view object
 void check_persistence(const TableDefinition& table, CatalogReader& catalog);
 bool reads_temporary_relation(const StoredQuery& query, CatalogReader& catalog);
 // Returns whether the transaction has created, changed or locked one of the session's objects.
-bool has_locked_temporary_object(const ExecutionContext& context);
+bool has_locked_temporary_object(const ExecutionContext& context) HOLDFAST_ON_WRITE_THREAD;
 
 // Precedes the commit of a transaction that has called request_commit_action().
 void run_commit_actions(ExecutionContext& context);
