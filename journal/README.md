@@ -142,6 +142,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [An independent check of the promises](independent-check.md)
 - [Checking isolation against outside tests](isolation-checks.md)
 - [PostgreSQL as the oracle, and the plans that it showed to be slow](sql-oracle.md)
+- [Finding wrong answers with PostgreSQL's regression suite](regression-suite.md)
 - [Generated schedules of concurrent writes](generated-schedules.md)
 - [Assumptions about etcd, the PostgreSQL protocol, fsync and OpenSSL](external-assumptions.md)
 - [Fuzzing and sanitizers](fuzzing-and-sanitizers.md)

@@ -10,7 +10,7 @@ transaction of `app` got 42501, "permission denied for a dropped relation".
 **Fix.** A grant keeps those entries, unless the role has more than 1,000. Checking the role of the snapshot instead was rejected without
 building it: that restores a privilege that was revoked between the snapshot and the `DROP`.
 
-**Still open.** The error remains at the grant that exceeds the limit, and after any `REVOKE` from the grantee. A `REVOKE` on the new view
+**Limit.** The reader gets 40001 after the grant that exceeds the limit, and after a `REVOKE` of the same privilege on any object. A `REVOKE` on the new view
 must also stop the reader of the old one, and nothing links the two ids.
 
 **Cost.** A role has up to 1,000 more entries, and each grant looks them up.
