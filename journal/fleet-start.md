@@ -26,6 +26,7 @@ The heartbeats' intervals are fractions of `failure_timeout`, so a local cluster
 cut are slower by the same amount. A fleet has a few nodes on each machine, and is not affected.
 
 Later, at a load average of 42, an idle node used 17 ms a second on its main threads, 12 ms for datagrams and 7 ms on seven watchdog threads. Those are now one.
+At 13d79481, all 64 pairs were in sync after 34 s on three cores, in one run at a load average of up to 24.
 
 ## Start, loss of a zone, and recovery
 

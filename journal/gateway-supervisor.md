@@ -39,6 +39,7 @@ session may pass to another connection in the next event. The profile can be lar
 ## Measurements
 
 10,000 TCP sessions at 8,000 statements/s, on 32 cores at a load average of 80: two kills and an upgrade caused no error, and the longest stall was 247 ms. The two tests under load also passed with 1,000 kills each (`HOLDFAST_GATEWAY_KILL_COUNT`).
+At 13d79481, with 15,000 statements/s and a load average of 39, three kills caused no error, and the longest stall was 164 ms.
 
 ## Not built
 

@@ -52,7 +52,9 @@ It was built in fa7e37ac, and removed in 6d7da9fb until needless takeovers were 
 ## Needless takeovers
 
 A pair ran 30 minutes at 500 statements/s on a 32-core host that builds and tests kept at a load average of 65 to 348, with a median of 112. No role changed, and none of 59,945 commits was refused,
-although one took 1.5 s. The pair itself was not saturated; `bench/false-takeovers` has not been run.
+although one took 1.5 s. The pair itself was not saturated.
+
+`bench/false-takeovers` then saturated 08d34a78 for 30 minutes with 256 sessions. The cluster and the generator shared three cores with other work, on a host with a load average of 17 to 75. No role changed.
 
 On a host that could not keep up with 6,000 statements/s, at a load average of 110, the primary handed over three times in 21 s because it was
 [slow](slow-members.md). The backlog had reached 8 s before a pause, whose takeover took 310 ms.

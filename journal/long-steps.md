@@ -43,6 +43,8 @@ one iteration, and for at most 10 s of it; then the node aborts and names the re
 a blocked thread are detected as before. The price is that an endless loop takes 10 s to fail over
 instead of 250 ms, but formerly it would then have stopped the standby too.
 
+Ending the notices after 2 s was considered, and not built. The next primary would repeat the step, so a step of 4 s would delay every request for over 6 s.
+
 ## A stall that stops the watchdog too
 
 Under TSan on a loaded machine, a 10 MiB INSERT caused about 100 epochs. On an idle one the test

@@ -38,6 +38,7 @@ In the simulator (`RelayTest`), as the limits that every seed meets:
 `bench/link-faults` puts 512 gateway threads with TLS beside the measured gateway. In its first run, at a load average over 100, their handshakes kept timing out, and so did those
 between the nodes, which shared their queue. The gateway had no route for over 10 s, and lost a session. A node's handshakes now go first. The run after that change passed,
 but so did one before it, so the change is not shown to be the cure.
+A run of 13d79481 at a load average of 39 lost none in 14 faults. Its longest commit took 924 ms with a fault between the gateway and the primary, and 1,020 ms with one between the members.
 
 It also showed that a promptly restarted gateway kept its predecessor's locks for 10.25 s: the dying serving process still had the lock on the file of client ids. The successor
 now waits for that lock if the supervisor is gone, which gave 1.03 s.

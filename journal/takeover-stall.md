@@ -138,7 +138,56 @@ In 250 ms, the new primary's workers used 334 ms of CPU time.
 | TLS handshakes of worker connections | About 35, on the primary alone | They start 250 ms later. |
 | Three visits of every cold session before the first reply | 2.5 for the one that was sampled | Prefetching |
 
-The gain of each is unmeasured. A connection from the spare to the standby is still opened only during the takeover.
+The gain of each is unmeasured.
+
+## On a busy host
+
+Temporary log lines split two takeovers of 08d34a78, at the full peak with TLS, under `perf`, at a load average of 47 on 32 cores.
+
+| phase, ms | kill | pause |
+|---|---|---|
+| Detection | 50 | 189 |
+| The third node and the voters answer | 9 | 7 |
+| The spare connects to the standby | 27 | 14 |
+| It catches up | 19 | 5 |
+| Paxos | 10 | 2 |
+| Start of the epoch | 5 | 5 |
+| Until the admission, beside 4,900 and 8,000 resent requests | 52 | 84 |
+| Adoption of all sessions | 6,974 | 4,649 |
+
+The paced adoption was a regression there. Each of its 79 slices waited for the slowest of 12 workers, and meanwhile nothing was purged and no lock waiter ran.
+An idle machine did not show it: a cut stalled 59e1fe25 for 259, 234 and 265 ms, and 08d34a78 for 271, 282 and 226 ms.
+
+| Change | Gain by itself |
+|---|---|
+| The spare keeps an authenticated connection to the standby. | The change of roles took 6 to 14 ms in nine takeovers, instead of 18 to 30 ms. |
+| The adoption follows the clock, at 256 sessions a millisecond. | Unmeasured |
+| A client resends all but 16 of its lock waiters 150 ms later. Each cost the write thread about 4 us, ahead of other connections' requests. | Unmeasured |
+| The image round takes a longer slice after a late sleep. | Unmeasured |
+
+Two guesses were wrong.
+
+- **The spare cannot always use the open connection.** Ten simulator cases and two fault tests failed: the new connection also proves that the standby accepts any.
+  The open one is now used only if the spare has lost the primary too.
+- **A schedule of 100 us for each waiter's restart is too fast.** Two runs had a second rise of the latency, for up to over a second. It is now 500 us.
+
+These are all runs of `bench/peak --rate-fraction 0.6 --think-ms 1364 --services 1000 --fault kill pause cut`, in their order, with clang builds.
+
+| build | etcd | load average | p50, ms | stall after a kill; a pause; a cut, ms |
+|---|---|---|---|---|
+| 13d79481, with 100 us | Empty | 40 | 7.4 | 546; 459; 421 |
+| 08d34a78 | Empty | 39 | 2.5 | 156; 285; 264 |
+| 13d79481 | Empty | 41 | 1.9 | 149; 384; 265 |
+| With 500 us | Stopped | 28 | 1.2 | 74; 302; 246 |
+| 08d34a78 | Stopped | 27 | 0.7 | 106; 148; 200 |
+| With 500 us | Stopped | 51 | 582 | No result |
+| 08d34a78 | Stopped | 54 | 30 | 742; 621; 574 |
+
+**The host's noise exceeds any gain in the stall, and the target of 200 ms is missed.** Its jitter also raised the detection of a silence to between 78 and 134 ms.
+The six complete runs had no refusal, and correct data. The other was overloaded from its start. Its primary handed over for a slow disk, which all nodes shared, and the next one was paused 14 s later.
+It had 62,079 refusals and a stall of 11 s, and ended before its data check.
+
+With 641 MB, at a tenth of the peak, an empty node's join raised the p99 from 4.8 to 7.2 ms in one run. A join with 5 GB at the peak is unmeasured.
 
 ## Lock waits in the fault tests
 
