@@ -65,3 +65,26 @@ sustained that rate for only part of the time, so latencies with and without the
 
 Those figures precede the division of bases into parts. Afterwards, restores to 100 random times across five takeovers and refused commits each had exactly the expected commits
 (`test_refused_commits_are_never_restored` in the full fault suite, one run).
+
+## At the peak, with a replica and a change feed
+
+`bench/recovery --services 1000 --duration-s 10 --replica-directory /dev/shm` alternated with the same command without features, on an otherwise idle machine with 32 cores.
+The build was commit f0c2dd30, by GCC without a profile. The source and its clients had 28 cores, and the replica 4, without a delay on its link. Every peak run served 57,400 of the
+60,000 statements/s offered. No run had an abort, a refusal, an error or a change of the primary.
+
+| | None | Archive, replica and feed | Ratio of medians |
+|---|---|---|---|
+| p50 at the peak, ms | 0.30, 0.32, 0.31 | 0.38, 0.34, 0.33 | 1.10 |
+| p99 at the peak, ms | 1.51, 2.13, 1.42 | 2.93, 1.78, 1.70 | 1.17 |
+| Saturation for 5 s with 1,024 sessions, thousand statements/s | 271, 251, 275 | 229, 247, 255 | 0.91 |
+| Feed lag at the peak: p99; maximum, ms | | 31, 13, 13; 63, 58, 103 | |
+| Maximum feed lag at saturation, ms | | 176, 210, 183 | |
+| Highest lag of the archive at the peak, s | | 0.89, 1.00, 1.01 | |
+| Commits lost when every node was then killed, s | | 0.34, 0.50, 0.45 | |
+| Replay of 185,000 to 195,000 bookings, times the peak | | 13.1, 15.6, 14.5 | |
+| Whole restore, s | | 11.8, 10.0, 10.5 | |
+
+**The p99 misses the limit of 10%**, although the ranges overlap. The features were not measured separately, and PostgreSQL's replay was not measured.
+
+In a profile at 0.4 of the peak, `CommittedLogReader::follow_transactions` had 1% of the write thread's time. Iterating over ordered maps had 14 ms in 6 s. If all of that is the
+computation of the feed's restart point, each takes 0.5 ms while every request waits. Its interval went from 200 ms to 2 s in f6158966. The effect on the p99 is unmeasured.
