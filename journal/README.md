@@ -82,6 +82,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Definitions are stored as resolved trees](resolved-trees.md)
 - [Executor design](executor-design.md)
 - [Statistics without ANALYZE](planner-statistics.md)
+- [Sorted index writes, and the remaining cliffs](sorted-index-writes.md)
 - [Spilling, and cursors that have spilled](spilling.md)
 - [Parallel scans and batches](parallel-scans.md)
 - [Column batches](column-batches.md)
