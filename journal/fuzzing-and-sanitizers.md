@@ -69,3 +69,15 @@ Each was reproduced with the programs of 4c65a43 on a busy machine. None was a f
 | Consecutive takeovers | The gateway's peak memory per quarter of 12 takeovers was 102, 106, 109 and 111 MiB under ASan, and 96, 98, 99 and 100 without the quarantine. Without a sanitizer it was 30 MiB in every quarter of 200 takeovers, so it is no leak. | A quarantine of 1 MiB and no fake stacks in this test: 65, 67, 68 and 69 MiB over 40 takeovers. That hides most uses of freed memory, so a second case keeps the defaults and bounds only the disk. |
 | `bench/peak` with a kill | The load ended 3 s after the node's restart, before it had caught up, and the script rejects such a run. The first guess, that it fell behind its rate, was wrong: the rate does not affect the exit status. | The load lasts 40 s instead of 10 s under a sanitizer. |
 | Booking load across cuts | The 3 s bound includes waits for other clients' locks. Under TSan the test passed on two cores. On one, a lock wait took 3.2 s although the longest stall was 0.70 s; with 3 pgbench clients instead of 32, 1.2 s and 0.73 s. | None: the test needs two cores. A second reader reverted 3 clients under a sanitizer, because TSan finds only the races that a workload causes. |
+
+### TSan with worker connections and write lists
+
+A TSan build of 08d34a78 reported no data race in these runs. They are a part of `scripts/sanitize thread`, which did not run whole.
+
+| run | result |
+|---|---|
+| 101 tests of real clusters: workers, bookings, spilling, concurrent indexes, routines, switchover, uncached reads, prepared transactions, temporary tables, TLS, logical slots, activity views and statement statistics | 98 passed, and 2 failed as expected. `test_interrupted_build_stops_throttling[takeover]` reached its timeout of 600 s. |
+| `bench/peak --short --rate-fraction 0.02 --fault kill`: 4,000 sessions, but only 120 statements/s | No error, and the data check passed |
+| `common_test`, `io_test` | Passed |
+| `storage_test` | Stopped after 400 s, before its end |
+| `tls_test` | Both tests of `TlsCrashTest` failed, because TSan ends a process that starts a thread after a multi-threaded fork. |

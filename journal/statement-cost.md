@@ -106,3 +106,30 @@ address is a loopback address, because its pair then shares the cores. The maxim
   so most of it is cache misses in each connection's objects. Those are opaque, and cannot be prefetched. It needs a library with a smaller connection state.
 - **Few clients.** A read passes between threads eight times, and twice in PostgreSQL. With one client, a statement of the mix took 256 µs and 7.5 TCP segments; with 32 clients, 4.3
   segments; with 512, 2.4, of which 2 are the application's.
+
+## A later profile of the write threads
+
+This is one profile of a clang build of 08d34a78, with 1,024 sessions on 8 cores of a machine at a load average of 50. That inflates the kernel's share. No change followed from it.
+
+| share of the thread's samples | primary | spare |
+|---|---|---|
+| Kernel; over half of it is context switches and wake-ups | 33% | 23% |
+| `memmove` | 6.6% | 6.4% |
+| `SessionTable::find_by_id` | | 5.3% |
+| Prefetching for lists or records | 2.3% | 5.5% |
+| The largest function of the locks, `apply_grant` | 1.9% | 1.2% |
+
+I expected one avoidable copy behind `memmove`. A profile with call stacks showed many callers, led by undo records, the socket's buffer and growing cells. `find_by_id` reads one slot of an
+array, so its time is probably a cache miss, which `prefetch_for_records` does not cover. Going from 310,000 to 400,000 needs 22% less time on each write thread, and no single entry offers that.
+
+The `orders` mix of `bench/compare` with 32 clients also ran once there, for 4 s, with pgbench's time for each statement:
+
+| | Holdfast | PostgreSQL 18 |
+|---|---|---|
+| Transactions/s | 592 | 1,171 |
+| A statement of an order's line, ms | 1.7 to 2.0 | 0.4 to 0.7 |
+| COMMIT of an order, ms | 5.0 | 5.4 |
+| Autocommit increments of one row by 16 clients, a second | 328 | 395 |
+
+Commit latency was the first suspect, but in that run the difference was in the ordinary statements, of which an order runs 26 under its desk's row lock. Gateways, workers and the write thread
+were scheduled 210 times a transaction, and waited for a core twice as long as they ran. A busy machine exaggerates that, so it needs a repetition on an idle one.
