@@ -94,14 +94,37 @@ So it saves about 2 µs where one gateway thread has large batches, and no gain 
 A node on [its own 8 cores](separate-machines.md#with-worker-connections) needed 6. So the default is 3/4 of the cores, and stays 3/8 for a node whose peer
 address is a loopback address, because its pair then shares the cores. The maximum rose from 8 to 12.
 
+### A loss with 40,000 sessions
+
+That maximum was chosen with 2,048 sessions only. On a contended host, dedaceeb then had a lower rate, an overload at 150,000 statements/s, and stalls
+of 650 to 980 ms. So the commits around these changes ran alternately on one quiet machine. No run had an abort, a refusal, an error or a wrong answer.
+
+| 40,000 sessions, everything on 32 cores | 59e1fe25, 8 workers | 08d34a78, 12 workers |
+|---|---|---|
+| `bench/peak --services 1000 --fault cut`, with TLS: stall, ms | 259, 234, 265 | 271, 282, 226 |
+| `bench/peak --services 1000 --rate-fraction 2.5 --duration-s 6`: p99, ms | 6.4, 21.2, 3.2 | 2.9, 4.7, 4.9 |
+| Saturation for 4 s, with 500 services and three gateways: rate | 263, 295, 285 | 243, 221, 213 |
+| Cores that waited for the host, on average | 1.5, 0.1, 0.2 | 0.4, 1.1, 0.2 |
+
+The stalls and the overload did not recur. **The saturated rate is 22% lower, and the cause is not isolated.** The likeliest is the number of workers:
+12 of them, 9 gateway threads, 8 load generators, three write threads and a send thread exceed the cores. Other candidates are the statement counters and the
+ordering of replies. A comparison of the setting alone, on a machine where the servers got 11 to 15 cores, was inconclusive:
+
+| busy, one program, over TCP: rate | 8 workers | 12 workers |
+|---|---|---|
+| 40,000 sessions | 121, 118, 176 | 115, 123, 146 |
+| 2,048 sessions | 110, 135, 179 | 101, 108, 159 |
+
 ## What limits each target
 
 - **2,048 sessions on 32 cores.** With 12 workers, the write thread is 97 to 100% busy at 3.0 to 3.5 µs, and the followers' at 2.5 to 2.9 are next. 400,000 needs 2.5 on all three.
   No single step is over 0.3 µs; locks together are 0.7. The next design is a thread for locks, on the followers too.
 - **8 cores.** Threads that block used only 4.7 to 6.2 of the cores, while on average about two waited for one. Fixing threads to cores gained nothing, and halved the rate
-  with 32 clients. Shorter scheduler slices were tried only on a busy machine, without a result.
+  with 32 clients. Shorter scheduler slices were tried only on a busy machine, without a result. In one later profile there, with 512 clients, system calls were 41% of all servers'
+  samples, and `tcp_sendmsg` alone 18%. The primary's workers were 36%, and their largest function 1.3 points of that.
 - **2 cores.** Paired with release 13ff551, the servers' total was 58.2, 63.7, 54.4 against 59.2, 55.7, 49.6. The primary's cost is about the same. The gateway
   needs 1 to 3 more, with its [connection journal](gateway-supervisor.md), and the threads beside the event loops 2 more, with the [heartbeats](heartbeats.md).
+  `SCHED_BATCH`, meant to enlarge the batches, gave rates of 11.8 and 9.4 against 15.7 and 6.1 on a busy machine, which shows nothing.
 - **TLS.** With 4,000 connections, OpenSSL takes 7 of a gateway's 31 µs. Trivial accessors such as `EVP_CIPHER_CTX_get_iv_length` take up to 0.5 µs,
   so most of it is cache misses in each connection's objects. Those are opaque, and cannot be prefetched. It needs a library with a smaller connection state.
 - **Few clients.** A read passes between threads eight times, and twice in PostgreSQL. With one client, a statement of the mix took 256 µs and 7.5 TCP segments; with 32 clients, 4.3
