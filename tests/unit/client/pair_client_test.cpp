@@ -293,7 +293,7 @@ TEST_F(PairClientTest, ResendsMostLockWaitersAfterTheBacklogOfATakeover) {
 
   waiters.back().session.cancel_request();
   loop.run_for(10ms);
-  EXPECT_THAT(waiters.back().events, ElementsAre("57014"));
+  EXPECT_THAT(waiters.back().events, ElementsAre("open", "57014"));
 
   loop.run_for(300ms);
   EXPECT_EQ(count_resent_requests(), kWaiterCount);  // With "during", but not the cancelled one.
