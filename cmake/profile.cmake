@@ -15,9 +15,7 @@ elseif(HOLDFAST_PROFILE_STAGE STREQUAL "use")
       # All executed code counts as hot. By default the loops over rows dominate the counts, and
       # code that runs once a statement may be optimized for size.
       --param=hot-bb-count-ws-permille=1000
-      -flto=auto
-      # The plain build enforces the warnings. Those that depend on inlining vary with the profile.
-      -Wno-error -Wno-stringop-overflow)
+      -flto=auto -Wno-stringop-overflow)
   if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
     # With a profile, GCC would replace short calls of memcpy with the slower "rep movs".
     list(APPEND profile_flags -mstringop-strategy=libcall)
@@ -27,6 +25,8 @@ elseif(HOLDFAST_PROFILE_STAGE)
 endif()
 
 if(HOLDFAST_PROFILE_STAGE)
+  # The plain build enforces the warnings. Those that depend on inlining vary with the stage.
+  list(APPEND profile_flags -Wno-error)
   # The names of the .gcda files omit the build directory, which differs between the stages.
   add_compile_options(${profile_flags} -fprofile-prefix-path=${PROJECT_BINARY_DIR})
   add_link_options(${profile_flags})
