@@ -104,3 +104,11 @@ On an idle machine, in three alternating runs without faults, c5539ba reached 50
 The same commit ran the peak for 90 s beside other work, with two rounds of a 4 s pause of the primary and a kill of its successor 20 s later. It had no abort, refusal or error
 in 395,282 commits, where c5539ba had refused about 20,000, and each killed node was back in 7 s. But the pair was saturated, because [the peak leaves little headroom](cost-of-corrections.md#a-regression-at-the-peak-that-was-none): new transactions waited 1.4 s at the median, and up to 4.9 s.
 Statements of open transactions took at most 1.05 s, apart from lock waits. **The bound of 3 s does not hold for a saturated primary.**
+
+## Features together
+
+One run of 30 s on 08d34a78 combined prepared transactions, bulk writes and triggers with an archive, a subscriber and a replica, under nine kinds of fault.
+No answer was wrong, and all three copies equalled the source. But a killed node could not start again: it reported a prepared transaction with an invalid holder id.
+
+The code has a matching defect. A checkpoint stores the replication slots before the prepared transactions, and its reader expected them afterwards. Either
+feature works alone. I first suspected the restoration of pending commits, because I had taken the failure for one of WAL replay.
