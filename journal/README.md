@@ -154,7 +154,6 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 
 - [After a rename and a forced promotion, the replaced primary renewed its lease from an absent record](bugs/absent-record-renews-lease.md)
 - [A role with the name of the initial administrator was listed twice](bugs/administrator-listed-twice.md)
-- [Health checks, protocol 3.2 and some Unicode passwords failed at login](bugs/login-differences.md)
 - [`status` advised emptying the second copy of the data](bugs/advice-to-empty-the-second-copy.md)
 - [A rolled-back ALTER SEQUENCE left the sequence behind values that it had issued](bugs/alter-sequence-rollback.md)
 - [ALTER TABLE ran each action to its end, in written order](bugs/alter-table-action-order.md)
@@ -171,10 +170,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Cancelling a task during a disk call blocked the event loop until the call returned](bugs/cancelled-disk-call-blocks-loop.md)
 - [Consecutive array subscripts were applied one after the other](bugs/chained-array-subscripts.md)
 - [ROLLBACK AND CHAIN kept the READ ONLY of a savepoint](bugs/chained-rollback-read-only.md)
-- [COMMIT in a serializable CALL ended every node of a pair](bugs/commit-in-serializable-call.md)
-- [A function's update was lost, and its read left the transaction's snapshot](bugs/nested-statement-anomalies.md)
 - [A checkpoint filled the disks of all three nodes, which then could not restart](bugs/checkpoint-space.md)
 - [A clone of a disk replaced a member that still served](bugs/clone-replaces-member.md)
+- [COMMIT in a serializable CALL ended every node of a pair](bugs/commit-in-serializable-call.md)
 - [After a takeover, an acknowledged commit still held its locks](bugs/committed-locks-after-takeover.md)
 - [Concatenating text and an integer was refused in an index or a generated column](bugs/concatenation-not-immutable.md)
 - [Concurrent index builds, concurrent drops and VALIDATE CONSTRAINT blocked writers](bugs/concurrent-ddl-blocks-writers.md)
@@ -258,6 +256,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The independent check put no time bound on a request that can wait for a lock](bugs/lock-waits-without-time-bound.md)
 - [A locking SELECT omitted the rows that its own WITH query wrote](bugs/locking-select-omits-rows-of-own-write.md)
 - [pg_advisory_unlock and ROLLBACK TO kept locks that PostgreSQL releases](bugs/locks-released-late.md)
+- [Health checks, protocol 3.2 and some Unicode passwords failed at login](bugs/login-differences.md)
 - [Four slow expressions blocked every larger statement of other sessions](bugs/long-jobs-block-other-sessions.md)
 - [A serializable lookup by a secondary key deadlocks with an update of that key](bugs/lookup-deadlocks-with-key-update.md)
 - [Open: a lossy machine with a member and etcd's leader stalls statements for up to 7 s](bugs/lossy-etcd-leader.md)
@@ -272,16 +271,16 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Moving an invalid view of 0.1.0 to a schema changed the defaults and views of other tables](bugs/moved-invalid-view-changes-definitions.md)
 - [A time in MSK was an hour late in the hour that Moscow skipped in 2011](bugs/msk-in-skipped-hour.md)
 - [The nodes' corrections of the directory renamed healthy pairs](bugs/name-claims-rename-healthy-pairs.md)
+- [A column of type name lost its collation](bugs/name-column-collation.md)
 - [A name with 33 million parts stalled all sessions for 3 s](bugs/name-with-millions-of-parts.md)
 - [After a restore of a snapshot that an earlier release wrote, a name served its former database](bugs/names-in-earlier-snapshots.md)
 - [The text of a nested record stalled all sessions for 3 to 6 s](bugs/nested-record-text-doubles.md)
+- [A function's update was lost, and its read left the transaction's snapshot](bugs/nested-statement-anomalies.md)
 - [A cascade deleted rows that a NO ACTION key protects](bugs/no-action-after-cascades.md)
 - [NULLIF converted a date or a timestamp to the other argument's type](bugs/nullif-converts-time.md)
 - [COPY and arrays did not accept the names of regclass, regtype and regnamespace](bugs/object-names-in-copy-and-arrays.md)
 - [A faulty machine could become the only member, and then two healthy nodes could not serve](bugs/only-member-window.md)
 - [COPY accepted parameters](bugs/open-session-differences.md)
-- [A column of type name lost its collation](bugs/name-column-collation.md)
-- [Open: COPY accepts parameters](bugs/open-session-differences.md)
 - [After a restore of etcd, a name served a deleted or another database, or the nodes exited](bugs/outdated-directory-names.md)
 - [CREATE TABLE AS refused parameters, and a function call one of type void](bugs/parameters-refused.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)
