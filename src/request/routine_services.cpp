@@ -125,6 +125,7 @@ void StatementScope::add_channel(std::string_view channel, std::int64_t batch_nu
 }
 
 void StatementScope::remove_channel(std::string_view channel) {
+  access_.abandon_write_list();
   std::erase_if(edit_settings().assigned.channels,
                 [&](const auto& entry) { return channel.empty() || entry.first == channel; });
 }
