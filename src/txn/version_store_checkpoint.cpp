@@ -67,6 +67,17 @@ void prepend_prepared_transaction(Scheduler& scheduler, const PreparedTransactio
   prepend_bytes(encode_value<PreparedHeader>(transaction));
 }
 
+void restore_prepared_transaction(Scheduler& scheduler, ChunkedDecoder& decoder,
+                                  PreparedTransactionTable& table) {
+  const auto header = decoder.read_value<PreparedHeader>();
+  table.insert_transaction(header);
+  const auto chunk_count = decoder.read_value<std::size_t>();
+  for (std::size_t index = 0; index < chunk_count; ++index) {
+    table.store_locks({header.holder_id, index, decoder.read_value<std::string_view>()});
+    scheduler.yield_if_due();
+  }
+}
+
 // Removes the prefix from `checkpoint`, and returns the version.
 int remove_version_prefix(std::string_view& checkpoint) {
   const bool is_version_3 = checkpoint.starts_with(kVersion3Prefix);
@@ -131,31 +142,23 @@ bool VersionStore::has_slots(std::string_view checkpoint) {
   return remove_version_prefix(checkpoint) >= 3;
 }
 
-void VersionStore::restore_outcome_state(ChunkedDecoder& decoder) {
-  auto outcomes = decoder.read_value<OutcomeState>();
-  last_timestamp_ = outcomes.last_timestamp;
-  transaction_ids_ = TransactionIdTable(std::move(outcomes.transaction_ids));
-  for (std::uint64_t count = outcomes.prepared_count; count > 0; --count) {
-    const auto header = decoder.read_value<PreparedHeader>();
-    prepared_.insert_transaction(header);
-    const auto chunk_count = decoder.read_value<std::size_t>();
-    for (std::size_t index = 0; index < chunk_count; ++index) {
-      prepared_.store_locks({header.holder_id, index, decoder.read_value<std::string_view>()});
-      scheduler_.yield_if_due();
-    }
-  }
-}
-
 void VersionStore::restore_checkpoint(std::string_view checkpoint) {
   const int version = remove_version_prefix(checkpoint);
   ChunkedDecoder decoder(
       checkpoint, [this](std::size_t min_size) { return pages_.take_opened_metadata(min_size); });
   state_ = decoder.read_value<ScalarState>();
-  if (version >= 2) restore_outcome_state(decoder);
+  OutcomeState outcomes;
+  if (version >= 2) {
+    outcomes = decoder.read_value<OutcomeState>();
+    last_timestamp_ = outcomes.last_timestamp;
+    transaction_ids_ = TransactionIdTable(std::move(outcomes.transaction_ids));
+  }
   if (version >= 3) {
     for (const auto& [name, slot] : decoder.read_value<std::map<std::string, std::string>>())
       slots_.store_slot(name, slot);
   }
+  for (std::uint64_t count = outcomes.prepared_count; count > 0; --count)
+    restore_prepared_transaction(scheduler_, decoder, prepared_);
   restored_sequence_ = get_published_sequence();
   WriteSetList write_sets;
   while (!decoder.is_at_end()) {
