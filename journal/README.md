@@ -171,6 +171,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Consecutive array subscripts were applied one after the other](bugs/chained-array-subscripts.md)
 - [ROLLBACK AND CHAIN kept the READ ONLY of a savepoint](bugs/chained-rollback-read-only.md)
 - [A checkpoint filled the disks of all three nodes, which then could not restart](bugs/checkpoint-space.md)
+- [No node could read a checkpoint with a slot and a prepared transaction](bugs/checkpoint-with-slot-and-prepared-transaction.md)
 - [A clone of a disk replaced a member that still served](bugs/clone-replaces-member.md)
 - [COMMIT in a serializable CALL ended every node of a pair](bugs/commit-in-serializable-call.md)
 - [After a takeover, an acknowledged commit still held its locks](bugs/committed-locks-after-takeover.md)

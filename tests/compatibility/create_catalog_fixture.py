@@ -24,6 +24,22 @@ def run_archive_command(cluster, *arguments):
     assert result.returncode == 0, result.stderr
 
 
+def enable_archive(cluster):
+    archive_directory = cluster.directory / "archive"
+    archive_directory.mkdir()
+    run_archive_command(cluster, "enable", "--url", archive_directory.as_uri())
+    return archive_directory
+
+
+def store_archive(cluster, archive_directory, output_directory):
+    """Wait until the archive has every commit, and disable it."""
+    cluster.open_connection().execute("SELECT pg_create_restore_point('fixture')")
+    status_arguments = "archive", "status", "--url", archive_directory.as_uri()
+    wait_until(lambda: "fixture" in run_holdfast(*status_arguments).stdout)
+    run_archive_command(cluster, "disable")
+    shutil.make_archive(str(output_directory / "archive"), "xztar", archive_directory)
+
+
 def write_fixture(cluster, output_directory):
     create_schema(cluster, "checkpointed")
     cluster.restart_with_node_options(checkpoint_interval="1h", log_level="debug")
@@ -31,20 +47,14 @@ def write_fixture(cluster, output_directory):
     # Each of the four processes takes a checkpoint after its first write.
     cluster.open_connection().execute("CREATE TABLE first_write ()")
     wait_until(lambda: sum(count_checkpoints(cluster)) == 4)
-    archive_directory = cluster.directory / "archive"
-    archive_directory.mkdir()
-    run_archive_command(cluster, "enable", "--url", archive_directory.as_uri())
+    archive_directory = enable_archive(cluster)
     checkpoint_counts = count_checkpoints(cluster)
     create_schema(cluster, "logged")
     probes = (read_sql("catalog_probes") + read_sql("feature_probes")).splitlines()
     results = fetch_probe_results(cluster.open_connection(), "logged", probes)
     assert fetch_probe_results(cluster.open_connection(), "checkpointed", probes) == results
     write_json(output_directory / "expected.json", results)
-    cluster.open_connection().execute("SELECT pg_create_restore_point('fixture')")
-    status_arguments = "archive", "status", "--url", archive_directory.as_uri()
-    wait_until(lambda: "fixture" in run_holdfast(*status_arguments).stdout)
-    run_archive_command(cluster, "disable")
-    shutil.make_archive(str(output_directory / "archive"), "xztar", archive_directory)
+    store_archive(cluster, archive_directory, output_directory)
     archive_backup(cluster, output_directory)
     nodes = cluster.fetch_pair().nodes
     kill_nodes(cluster, nodes)
@@ -53,4 +63,4 @@ def write_fixture(cluster, output_directory):
 
 
 if __name__ == "__main__":
-    run_writer(write_fixture, __doc__, spare_count=1)
+    run_writer(write_fixture, __doc__, spares=1)

@@ -85,16 +85,16 @@ def write_fixtures(cluster, output_directory):
     store_cluster(cluster, output_directory)
 
 
-def run_writer(write_files, usage, spare_count):
+def run_writer(write_files, usage, **options):
     if len(sys.argv) != 3:
         sys.exit(usage)
     output_directory = Path(sys.argv[1])
     output_directory.mkdir(parents=True)
-    options = {"spares": spare_count, "port_range": make_port_range(int(sys.argv[2]))}
+    options["port_range"] = make_port_range(int(sys.argv[2]))
     with tempfile.TemporaryDirectory() as directory:
         with run_cluster(Path(directory), buffer_pool="16MB", **options) as cluster:
             write_files(cluster, output_directory)
 
 
 if __name__ == "__main__":
-    run_writer(write_fixtures, __doc__, spare_count=0)
+    run_writer(write_fixtures, __doc__, spares=0)

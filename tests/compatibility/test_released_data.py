@@ -1,23 +1,16 @@
 """Opens the data directories, etcd records and backups that released versions wrote."""
 
 import json
-import lzma
-import shutil
 
 import psycopg
 import pytest
 from node_tools import kill_and_restart
 from dump_tools import DumpTools, read_contents
 from postgres_server import BINARY_DIRECTORY, run_postgres
-from released_cluster import (
-    CLUSTER_OPTIONS,
-    RELEASE_DIRECTORIES,
-    has_record_in_etcd,
-    install_released_cluster,
-)
+from released_cluster import RELEASE_DIRECTORIES, has_record_in_etcd
 from released_data import COMPATIBILITY_DIRECTORY, fetch_probe_results, fetch_query_results
 from session_client import SessionClient
-from stored_cluster import install_stored_cluster
+from stored_cluster import open_data_directories, restore_archive, restore_backup
 
 INDEXED_EXPRESSIONS = [
     ("customers", "lower(email)"),
@@ -38,27 +31,6 @@ SQLSTATES_BY_STATEMENT = {
     "SELECT * FROM uncommitted": "42P01",
     "SELECT * FROM dropped": "42P01",
 }
-
-
-def open_data_directories(create_cluster, release_directory, tmp_path):
-    if has_record_in_etcd(release_directory):
-        records = json.loads((release_directory / "etcd.json").read_text())
-        cluster = install_released_cluster(create_cluster, release_directory, records)
-    else:
-        cluster = install_stored_cluster(create_cluster, release_directory)
-    cluster.start_processes()
-    return cluster
-
-
-def restore_backup(create_cluster, release_directory, tmp_path):
-    path = tmp_path / "backup"
-    path.write_bytes(lzma.decompress((release_directory / "backup.xz").read_bytes()))
-    return create_cluster(**CLUSTER_OPTIONS, backups=[path])
-
-
-def restore_archive(create_cluster, release_directory, tmp_path):
-    shutil.unpack_archive(release_directory / "archive.tar.xz", tmp_path)
-    return create_cluster(**CLUSTER_OPTIONS, arguments=[f"--from-archive={tmp_path.as_uri()}"])
 
 
 def check_expression_indexes(connection):
@@ -174,6 +146,9 @@ def check_clerk_privileges(cluster, schema):
         ("0.3.0", open_data_directories),
         ("0.3.0", restore_backup),
         ("0.3.0", restore_archive),
+        ("38efb546", open_data_directories),
+        ("38efb546", restore_backup),
+        ("38efb546", restore_archive),
     ],
 )
 def test_released_catalog_keeps_its_behaviour(create_cluster, tmp_path, release, open_cluster):

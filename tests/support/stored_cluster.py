@@ -4,11 +4,17 @@ This is the fixture format since 0.3.0. released_cluster.py opens that of earlie
 """
 
 import json
+import lzma
 import re
 import shutil
 import tarfile
 
-from released_cluster import CLUSTER_OPTIONS, compute_digest
+from released_cluster import (
+    CLUSTER_OPTIONS,
+    compute_digest,
+    has_record_in_etcd,
+    install_released_cluster,
+)
 
 VOTER_SLOT_SIZE = 32 << 10
 RESOURCE_ID_PATTERN = re.compile(rb'("(?:directory|socket|address|hardware)_id":)\d+')
@@ -16,7 +22,7 @@ RESOURCE_ID_PATTERN = re.compile(rb'("(?:directory|socket|address|hardware)_id":
 
 def make_port_range(first_port):
     """Stored records contain addresses, so each fixture has its own ports below PORT_RANGE."""
-    return range(first_port, first_port + 12)
+    return range(first_port, first_port + 20)
 
 
 def store_cluster(cluster, output_directory):
@@ -45,7 +51,11 @@ def release_member_resources(voter_path):
 def install_stored_cluster(create_cluster, fixture_directory):
     """Return a stopped cluster with the stored data and new secrets."""
     settings = json.loads((fixture_directory / "cluster.json").read_text())
-    options = {"spares": settings["spare_count"], "port_range": make_port_range(settings["port"])}
+    options = {
+        "pairs": settings["pair_count"],
+        "spares": settings["spare_count"],
+        "port_range": make_port_range(settings["port"]),
+    }
     cluster = create_cluster(**CLUSTER_OPTIONS | options)
     cluster.stop_processes()
     shutil.rmtree(cluster.directory / "data")
@@ -56,3 +66,24 @@ def install_stored_cluster(create_cluster, fixture_directory):
     for path in cluster.directory.glob("data/*/voter-*"):
         release_member_resources(path)
     return cluster
+
+
+def open_data_directories(create_cluster, release_directory, tmp_path):
+    if has_record_in_etcd(release_directory):
+        records = json.loads((release_directory / "etcd.json").read_text())
+        cluster = install_released_cluster(create_cluster, release_directory, records)
+    else:
+        cluster = install_stored_cluster(create_cluster, release_directory)
+    cluster.start_processes()
+    return cluster
+
+
+def restore_backup(create_cluster, release_directory, tmp_path):
+    path = tmp_path / "backup"
+    path.write_bytes(lzma.decompress((release_directory / "backup.xz").read_bytes()))
+    return create_cluster(**CLUSTER_OPTIONS, backups=[path])
+
+
+def restore_archive(create_cluster, release_directory, tmp_path):
+    shutil.unpack_archive(release_directory / "archive.tar.xz", tmp_path)
+    return create_cluster(**CLUSTER_OPTIONS, arguments=[f"--from-archive={tmp_path.as_uri()}"])

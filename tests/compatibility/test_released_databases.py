@@ -1,0 +1,37 @@
+"""Opens the distributed database that a release stored, and its backup."""
+
+import json
+import shutil
+
+import pytest
+from distributed_database import make_cluster_options
+from postgres_tools import query_value
+from released_data import COMPATIBILITY_DIRECTORY, fetch_query_results
+from stored_cluster import open_data_directories
+
+FIXTURE_DIRECTORY = COMPATIBILITY_DIRECTORY / "databases/38efb546"
+
+
+def restore_backups(create_cluster, fixture_directory, tmp_path):
+    shutil.unpack_archive(fixture_directory / "backups.tar.xz", tmp_path)
+    backups = sorted(tmp_path.glob("*.backup"))
+    return create_cluster(**make_cluster_options(2, spares=0, backups=backups))
+
+
+@pytest.mark.parametrize("open_cluster", [open_data_directories, restore_backups])
+def test_released_database_is_complete(create_cluster, tmp_path, open_cluster):
+    expected_results = json.loads((FIXTURE_DIRECTORY / "expected.json").read_text())
+    cluster = open_cluster(create_cluster, FIXTURE_DIRECTORY, tmp_path)
+    with cluster.open_connection(dbname="rail") as connection:
+        assert fetch_query_results(connection, expected_results) == expected_results
+
+        connection.execute("ALTER TABLE tickets ADD price int DEFAULT 10")
+        connection.execute("CREATE TABLE refunds AS SELECT 1 AS id")
+        connection.execute("INSERT INTO tickets (service_id) SELECT service_id FROM tickets")
+        connection.execute("INSERT INTO visits SELECT * FROM visits")
+        row = connection.execute(
+            "SELECT count(DISTINCT number), sum(price) FROM tickets"
+        ).fetchone()
+        assert row == (12, 120)
+        assert query_value(connection, "SELECT count(*) FROM visits") == 12
+        assert query_value(connection, "SELECT count(*) FROM refunds") == 1
