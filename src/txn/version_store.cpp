@@ -387,10 +387,17 @@ void VersionStore::abort_transaction(SessionId session_id) {
   if (needs_abort_record(session_id)) emit_record(AbortRecord{session_id});
 }
 
+WallTime VersionStore::read_commit_clock() const {
+  EventLoop& loop = scheduler_.get_loop();
+  const WallTime now = loop.get_wall_time();
+  if (!clock_limit_) return now;
+  return std::min(now, clock_limit_->first + (loop.get_time() - clock_limit_->second));
+}
+
 void VersionStore::append_timestamp() {
   if (timestamp_lsn_ != writer_->get_lsn() || last_timestamp_ <= timestamp_floor_.load()) {
     emit_record(TimestampRecord{std::max(
-        scheduler_.get_loop().get_wall_time() - clock_lead_,
+        read_commit_clock(),
         std::max(last_timestamp_, timestamp_floor_.load()) + std::chrono::microseconds(1))});
   }
   writer_->require_sync();

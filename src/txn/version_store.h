@@ -104,8 +104,10 @@ class VersionStore {
   // restore of every pair to one time has all of it or none.
   [[nodiscard]] WallTime get_last_timestamp() const { return load_relaxed(last_timestamp_); }
   void keep_timestamps_after(WallTime time);
-  // Timestamps follow this node's wall clock, less `lead`.
-  void set_clock_lead(Duration lead) { clock_lead_ = lead; }
+  // Returns the clock that timestamps follow: this node's wall clock, unless it exceeds the limit.
+  [[nodiscard]] WallTime read_commit_clock() const;
+  // The limit was `wall_time` at `time`. It advances with the monotonic clock, which no step moves.
+  void set_clock_limit(WallTime wall_time, TimePoint time) { clock_limit_ = {wall_time, time}; }
   void publish_commits(Lsn lsn);
   void start_epoch(const EpochStartRecord& record);
   // Must directly follow the start of a recovery epoch.
@@ -249,7 +251,7 @@ class VersionStore {
   WallTime last_timestamp_;
   std::atomic<WallTime> timestamp_floor_;
   Lsn timestamp_lsn_{};  // Of this epoch's last frame that has a TimestampRecord.
-  Duration clock_lead_{};
+  std::optional<std::pair<WallTime, TimePoint>> clock_limit_;
   TransactionIdTable transaction_ids_;
   PreparedTransactionTable prepared_;
   SlotTable slots_;

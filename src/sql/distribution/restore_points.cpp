@@ -34,8 +34,8 @@ WallTime choose_restore_time(std::optional<std::string> name, ExecutionContext& 
 
 WallTime read_clock(const ClockRead& read, ExecutionContext& context) {
   context.access.assert_write_thread();
-  return std::max({read.origin_time, context.loop.get_wall_time(),
-                   context.access.get_manager().versions.get_last_timestamp()});
+  const VersionStore& versions = context.access.get_manager().versions;
+  return std::max({read.origin_time, versions.read_commit_clock(), versions.get_last_timestamp()});
 }
 
 void run_operation(const ClockAdvance& advance, ExecutionContext& context) {

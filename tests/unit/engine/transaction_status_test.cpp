@@ -157,7 +157,8 @@ TEST_F(TimestampTest, FollowsTheEarlierClockButNeverDecreases) {
   EXPECT_LE(first_timestamp, pair.loop.get_wall_time());
 
   restart_all_nodes();
-  pair.get_primary().get_versions().set_clock_lead(60s);
+  pair.get_primary().get_versions().set_clock_limit(pair.loop.get_wall_time() - 60s,
+                                                    pair.loop.get_time());
   EXPECT_EQ(commit_transaction(), first_timestamp + 1us);
   pair.loop.run_for(100s);
   const WallTime later_time = pair.loop.get_wall_time();
