@@ -85,6 +85,7 @@ class LockClient {
     if (std::exchange(has_skipped_claim_, false)) task_.abandon_write_list();
   }
 
+  [[nodiscard]] Duration get_lock_timeout() const { return lock_timeout_; }
   // Counts the lock requests of the statement that had to wait.
   [[nodiscard]] std::uint64_t get_lock_wait_count() const { return lock_wait_count_; }
   // Like lock_key(), but stays in the queue only briefly at a time, so that later requests pass.
