@@ -145,15 +145,32 @@ struct Sites {
            other->get_record().is_site_follower(local.get_record().pair_id);
   }
 
+  // Returns whether the local pair is the source and stays it. Otherwise it is a replica
+  // afterwards.
+  bool wait_for_lasting_role() {
+    const SiteSettings site = *local.get_record().site;
+    if (site.role == SiteRole::kSource &&
+        !(fetch_other_statuses() && other->get_record().site->source_epoch > site.source_epoch))
+      return true;
+    if (!local.get_record().is_replica()) {
+      local.wait_until("this site has stopped serving, as an earlier command has requested",
+                       kStepTimeout, [&] { return local.get_record().is_replica(); });
+    }
+    return false;
+  }
+
   SitePair local;
   std::optional<SitePair> other;
   std::string name;
 };
 
-void promote_pair(SitePair& pair, Position required_position, Epoch other_site_epoch) {
+void promote_pair(SitePair& pair, Position required_position, Epoch other_site_epoch,
+                  Epoch source_epoch) {
   pair.change_record(SiteRoleChange{SiteRole::kPromoting, pair.get_record().site->source_epoch,
-                                    required_position, other_site_epoch});
+                                    required_position, other_site_epoch, source_epoch});
   pair.wait_until("the promoted pair is in sync", kStepTimeout, [&] {
+    if (pair.get_record().has_site_role(SiteRole::kReplica))
+      throw std::runtime_error("the other site has been promoted meanwhile");
     const ReplicaStatus* primary = pair.find_primary();
     return primary != nullptr && primary->is_in_sync;
   });
@@ -172,7 +189,7 @@ void switch_sites(Sites& sites) {
   SitePair& local = sites.local;
   SitePair& other = *sites.other;
   const auto start_time = Clock::now();
-  if (!local.get_record().is_replica())
+  if (sites.wait_for_lasting_role())
     return fmt::print("pair {} is already the source\n", sites.name);
   if (!sites.fetch_other_statuses()) {
     throw std::runtime_error(
@@ -207,7 +224,8 @@ void switch_sites(Sites& sites) {
     };
     return std::ranges::count_if(local.get_statuses(), has_position) >= 2;
   });
-  promote_pair(local, demotion.get_published_position(), demotion.epoch);
+  promote_pair(local, demotion.get_published_position(), demotion.epoch,
+               get_successor(source_epoch));
   fmt::print("pair {} is the source after {:.1f} s, with every commit; the other site follows it\n",
              sites.name, std::chrono::duration<double>(Clock::now() - start_time).count());
 }
@@ -218,10 +236,33 @@ std::string describe_loss(const ReplicaStatus& node) {
                      archive::format_commit_time(node.last_commit_time));
 }
 
+Epoch choose_forced_source_epoch(const Sites& sites) {
+  SiteSettings site = *sites.local.get_record().site;
+  if (const std::optional<SiteSettings>& other = sites.other->get_record().site) {
+    site.other_source_epoch =
+        std::max({site.other_source_epoch, other->source_epoch, other->next_source_epoch});
+  }
+  return choose_source_epoch(site, std::chrono::floor<Duration>(std::chrono::system_clock::now()));
+}
+
+// The other site may have been promoted while this one was lost, and would depose it on its return.
+void confirm_source(Sites& sites, bool is_forced) {
+  if (sites.fetch_other_statuses() && sites.other->get_record().has_site_role(SiteRole::kReplica))
+    return fmt::print("pair {} is already the source\n", sites.name);
+  fmt::print(
+      "Pair {} is already the source. If the other site was promoted unnoticed, {} its commits "
+      "since then MAY BE LOST.\n",
+      sites.name, is_forced ? "this one stays the source, and" : "--force overrules that, and");
+  if (!is_forced) return;
+  sites.local.change_record(
+      SiteRoleChange{.role = SiteRole::kSource,
+                     .source_epoch = sites.local.get_record().site->source_epoch,
+                     .next_source_epoch = choose_forced_source_epoch(sites)});
+}
+
 void promote_site(Sites& sites, bool is_forced) {
   SitePair& local = sites.local;
-  if (!local.get_record().is_replica())
-    return fmt::print("pair {} is already the source\n", sites.name);
+  if (sites.wait_for_lasting_role()) return confirm_source(sites, is_forced);
   const bool has_answered = sites.fetch_other_statuses();
   const Configuration& other_record = sites.other->get_record();
   if (has_answered &&
@@ -244,12 +285,19 @@ void promote_site(Sites& sites, bool is_forced) {
         "The other site may still acknowledge commits. Stop it or its applications, and then add "
         "--force.\n");
   }
-  promote_pair(local, {}, other_record.epoch);
+  promote_pair(local, {}, other_record.epoch, choose_forced_source_epoch(sites));
   fmt::print("pair {} is the source\n", sites.name);
 }
 
 void detach_site(Sites& sites) {
-  sites.local.change_record(SiteDetachment{});
+  SitePair& local = sites.local;
+  local.change_record(SiteDetachment{});
+  // A node stops sending its log at the first tick after it has learned of the change.
+  local.wait_until("the nodes have the new record", kStepTimeout, [&] {
+    return std::ranges::none_of(local.get_statuses(), [](const ReplicaStatus& node) {
+      return node.record->site.has_value();
+    });
+  });
   fmt::print("pair {} has no replica; delete or promote that pair at the other site\n", sites.name);
 }
 

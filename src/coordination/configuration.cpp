@@ -51,7 +51,9 @@ Json format_site(const SiteSettings& site) {
           {"source_epoch", site.source_epoch},
           {"other_site_epoch", site.other_site_epoch},
           {"required_epoch", site.required_position.epoch},
-          {"required_lsn", site.required_position.lsn}};
+          {"required_lsn", site.required_position.lsn},
+          {"next_source_epoch", site.next_source_epoch},
+          {"other_source_epoch", site.other_source_epoch}};
 }
 
 SiteSettings parse_site(const Json& json) {
@@ -64,7 +66,9 @@ SiteSettings parse_site(const Json& json) {
           json.at("addresses").get<std::vector<std::string>>(),
           json.at("source_epoch"),
           json.at("other_site_epoch"),
-          {json.at("required_epoch"), json.at("required_lsn")}};
+          {json.at("required_epoch"), json.at("required_lsn")},
+          json.value("next_source_epoch", Epoch{}),
+          json.value("other_source_epoch", Epoch{})};
 }
 
 Configuration parse_roles(const Json& json) {

@@ -66,10 +66,13 @@ struct SiteSettings {
   SiteRole role = SiteRole::kSource;
   PairId pair_id{};                    // Of the other pair; 0 until a new replica is attached.
   std::vector<std::string> addresses;  // The peer addresses of its data nodes.
-  // In which this pair last became the source, or 0. Of two sources, the later one stays.
+  // Ranks the last command that made this pair the source, or is 0. Of two sources, that with the
+  // higher one stays. See choose_source_epoch().
   Epoch source_epoch{};
   Epoch other_site_epoch{};    // One that the other pair is known to have reached.
   Position required_position;  // With kPromoting: the last commit of the former source, if known.
+  Epoch next_source_epoch{};   // With kPromoting: what `source_epoch` becomes. 0: the new epoch.
+  Epoch other_source_epoch{};  // The highest `source_epoch` that the other pair has shown.
 
   friend bool operator==(const SiteSettings&, const SiteSettings&) = default;
 };

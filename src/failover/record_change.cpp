@@ -49,14 +49,18 @@ void detach_site(Configuration& record) {
 void change_site_role(Configuration& record, const SiteRoleChange& change) {
   if (!record.site) refuse_change(record, "it has no other site");
   SiteSettings& site = *record.site;
-  if (change.role == SiteRole::kPromoting && site.source_epoch > change.source_epoch) return;
+  if (change.role != SiteRole::kDraining && site.source_epoch > change.source_epoch) return;
   if (site.source_epoch != change.source_epoch) refuse_change(record, "it was promoted meanwhile");
   if (change.role == SiteRole::kDraining) {
     if (site.role == SiteRole::kSource) site.role = change.role;
+  } else if (change.role == SiteRole::kSource) {
+    if (site.role != SiteRole::kSource) refuse_change(record, "it is no longer the source");
+    site.source_epoch = std::max(site.source_epoch, change.next_source_epoch);
   } else if (change.role == SiteRole::kPromoting && record.is_replica()) {
     site.role = change.role;
     site.required_position = change.required_position;
     site.other_site_epoch = std::max(site.other_site_epoch, change.other_site_epoch);
+    site.next_source_epoch = std::max(site.next_source_epoch, change.next_source_epoch);
   } else {
     refuse_change(record, "it is not a replica");
   }

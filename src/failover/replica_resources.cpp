@@ -161,6 +161,7 @@ void ReplicaResources::handle_tick(Lsn needed_lsn, const Configuration& record) 
   if (primary_) primary_->handle_tick();
   if (receiver_) receiver_->handle_tick();
   if (site_receiver_) site_receiver_->handle_tick();
+  if (!record.site) source_->close_replica_connections();
   source_->handle_tick();
   std::optional<WalRetentionSlot> archive_slot;
   if (record.archive && !record.is_replica()) {
@@ -181,10 +182,7 @@ void ReplicaResources::handle_tick(Lsn needed_lsn, const Configuration& record) 
 LogDescription ReplicaResources::describe_log() const {
   LogDescription description = has_log() ? data_->get_log().get_description() : LogDescription{};
   description.condition = condition_;
-  if (has_log() && data_->get_state() != nullptr) {
-    description.published_lsn =
-        std::max(description.published_lsn, data_->get_state()->get_published_lsn());
-  }
+  if (has_log()) description.published_lsn = data_->get_published_lsn();
   return description;
 }
 

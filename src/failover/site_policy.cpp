@@ -120,9 +120,16 @@ Configuration make_promoted_configuration(const Configuration& current, const Me
                 random);
   next.published_epoch = log.history.get_position(next.published_lsn).epoch;
   next.site->role = SiteRole::kSource;
-  next.site->source_epoch = next.epoch;
+  const Epoch source_epoch = std::exchange(next.site->next_source_epoch, {});
+  next.site->source_epoch = source_epoch != Epoch{} ? source_epoch : next.epoch;
   next.site->required_position = {};
   return next;
+}
+
+Epoch choose_source_epoch(const SiteSettings& site, WallTime time) {
+  const Epoch known_epoch = std::max(site.source_epoch, site.other_source_epoch);
+  const auto microsecond_count = std::max<std::int64_t>(time.time_since_epoch().count(), 0);
+  return std::max(get_successor(get_successor(known_epoch)), static_cast<Epoch>(microsecond_count));
 }
 
 bool has_synced_position(const LogDescription& log, Position position) {
@@ -151,8 +158,15 @@ Configuration apply_other_site(Configuration record, const Configuration& other_
     site.addresses = std::move(addresses);
     site.other_site_epoch = other_record.epoch;
   }
+  site.other_source_epoch = std::max(site.other_source_epoch, other_record.site->source_epoch);
   if (!record.is_replica() && other_record.site->source_epoch > site.source_epoch)
     site.role = SiteRole::kSuperseded;
+  if (site.next_source_epoch != Epoch{} &&
+      other_record.site->source_epoch > site.next_source_epoch) {
+    site.role = SiteRole::kReplica;
+    site.next_source_epoch = {};
+    site.required_position = {};
+  }
   return record;
 }
 

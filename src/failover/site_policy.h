@@ -44,13 +44,19 @@ Configuration make_promoted_configuration(const Configuration& current, const Me
                                           const LogDescription& log, Position start_position,
                                           Random& random);
 
+// Returns the `source_epoch` for a forced promotion of the pair with `site`, at `time`. It exceeds
+// what the other pair can get from a switchover, which is the successor of this pair's. So only two
+// forced promotions that do not know of each other are ordered by their times.
+Epoch choose_source_epoch(const SiteSettings& site, WallTime time);
+
 bool has_synced_position(const LogDescription& log, Position position);
 
 // Returns the peer addresses of the data nodes of `record`, sorted.
 std::vector<std::string> list_site_addresses(const Configuration& record);
 
 // Returns `record` with what `other_record`, that of its other site, shows: the addresses of that
-// pair, and whether it has been promoted in place of this one.
+// pair, and whether it has been promoted in place of this one, which also ends an earlier
+// promotion.
 Configuration apply_other_site(Configuration record, const Configuration& other_record);
 
 }  // namespace holdfast

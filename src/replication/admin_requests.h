@@ -58,13 +58,15 @@ struct SiteAttachment {
 // Only for a source.
 struct SiteDetachment {};
 
-// Starts draining a source, or promoting a replica. The other fields are those of SiteSettings. It
-// fails if `source_epoch` differs, so that a delayed request has no effect.
+// Starts draining a source or promoting a replica, or with kSource gives a source its
+// `next_source_epoch` at once. The other fields are those of SiteSettings. It fails if
+// `source_epoch` differs, so that a delayed request has no effect.
 struct SiteRoleChange {
   SiteRole role = SiteRole::kDraining;
   Epoch source_epoch{};
   Position required_position;
   Epoch other_site_epoch{};
+  Epoch next_source_epoch{};
 };
 
 using RecordChange = std::variant<PairRename, PairDeletion, VoterChange, ArchiveChange,

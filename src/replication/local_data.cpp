@@ -196,6 +196,15 @@ void LocalData::wait_until_applied() {
   apply_queue_changed_.wait_until([&] { return apply_queue_.empty(); });
 }
 
+void LocalData::advance_published_lsn(Lsn lsn) {
+  source_published_lsn_ = std::max(source_published_lsn_, std::min(lsn, log_->get_end_lsn()));
+}
+
+Lsn LocalData::get_published_lsn() const {
+  return std::max({source_published_lsn_, log_->get_description().published_lsn,
+                   state_ ? state_->get_published_lsn() : Lsn{}});
+}
+
 void LocalData::advance_stable_lsn(Lsn lsn) {
   stable_lsn_ = std::max(stable_lsn_, std::min(lsn, log_->get_end_lsn()));
   checkpoints_->set_stable_lsn(std::min(stable_lsn_, log_->get_durable_lsn()));

@@ -46,6 +46,8 @@ class LocalData {
   void wait_until_applied();
   // Notes that no later epoch can truncate this log up to `lsn`.
   void advance_stable_lsn(Lsn lsn);
+  // Notes what the source of a replica has published, before the frame that shows it arrives.
+  void advance_published_lsn(Lsn lsn);
 
   void handle_tick();
 
@@ -69,6 +71,8 @@ class LocalData {
   [[nodiscard]] Lsn get_applied_lsn() const { return applied_position_.lsn; }
   [[nodiscard]] Epoch get_applied_epoch() const { return applied_position_.epoch; }
   [[nodiscard]] Lsn get_stable_lsn() const { return stable_lsn_; }
+  // Returns the LSN up to which the commit records that are not void are known to be published.
+  [[nodiscard]] Lsn get_published_lsn() const;
   [[nodiscard]] std::uint64_t get_stream_byte_count() const { return stream_byte_count_; }
   // Returns whether the state has the volatile records, and no queued frame will discard them.
   [[nodiscard]] bool has_volatile_state() const;
@@ -100,6 +104,7 @@ class LocalData {
   bool has_opened_slots_ = false;  // In that metadata.
   Position applied_position_;
   Lsn stable_lsn_{};
+  Lsn source_published_lsn_{};
   Lsn last_durable_only_lsn_{};
   std::uint64_t stream_byte_count_ = 0;
   std::deque<QueuedFrame> apply_queue_;

@@ -45,6 +45,7 @@ void SiteFeed::handle_acknowledgement(const SiteAcknowledgement& acknowledgement
     const LogDescription& log = data_.get_log().get_description();
     const Position start = acknowledgement.end_position;
     if (start.lsn < log.base_lsn || !log.contains_position(start)) return close_connection();
+    sent_position_ = start;
     entry_task_ = context_.scheduler.start_task([this, start] { send_entries(start.lsn); });
     residency_task_ = context_.scheduler.start_task([this] { send_residency_reports(); });
   }
@@ -53,32 +54,49 @@ void SiteFeed::handle_acknowledgement(const SiteAcknowledgement& acknowledgement
   acknowledged_.notify_all();
 }
 
-// A node that has restarted knows no stable LSN until its pair has a primary.
-Lsn SiteFeed::get_stable_lsn() const {
-  return std::max(data_.get_stable_lsn(), data_.get_log().get_description().published_lsn);
+Lsn SiteFeed::get_sendable_lsn() const {
+  // A node that has restarted knows no stable LSN until its pair has a primary.
+  const Lsn stable_lsn =
+      std::max(data_.get_stable_lsn(), data_.get_log().get_description().published_lsn);
+  if (!context_.log_complete_time || !data_.has_volatile_state()) return stable_lsn;
+  // The node is about to learn the outcome of a pending commit, which then travels with its record.
+  const std::optional<Lsn> pending_lsn = data_.get_state()->get_oldest_pending_commit();
+  return std::min(stable_lsn,
+                  pending_lsn ? get_predecessor(*pending_lsn) : data_.get_applied_lsn());
+}
+
+Lsn SiteFeed::get_sent_published_lsn() const {
+  const Lsn lsn = data_.get_published_lsn();
+  if (lsn <= sent_position_.lsn) return lsn;
+  // The start of a later epoch, which the follower lacks, may void its last commit records.
+  const Epoch epoch = data_.get_log().get_description().history.get_position(lsn).epoch;
+  return epoch == sent_position_.epoch ? sent_position_.lsn : Lsn{};
 }
 
 void SiteFeed::send_entries(Lsn start_lsn) try {
   WalReader reader(data_.get_log().get_wal(), start_lsn);
   std::string next_frame;  // Read, but not stable yet.
-  Lsn next_lsn{};
+  Position next_position;
   while (is_open()) {
     wait_for_window();
     std::vector<std::string> frames;
     std::size_t size = 0;
+    Position end_position = sent_position_;
     for (; size < kBatchSize; context_.scheduler.yield_if_due()) {
       if (next_frame.empty()) {
         const std::optional<WalEntry> entry = reader.read_entry();
         if (!entry && reader.is_overtaken()) return close_connection();
         if (!entry) break;
-        next_lsn = entry->position.lsn;
+        next_position = entry->position;
         append_frame(next_frame,
                      {{.position = entry->position, .requires_sync = true, .is_durable_only = true},
                       entry->payload});
       }
-      if (next_lsn > get_stable_lsn()) break;
+      if (next_position.lsn > get_sendable_lsn()) break;
+      end_position = next_position;
       size += frames.emplace_back(std::exchange(next_frame, {})).size();
     }
+    sent_position_ = end_position;
     const bool is_at_end = size < kBatchSize;
     send_batch({.frames = {frames.begin(), frames.end()}, .is_at_end = is_at_end});
     is_at_end ? ticked_.wait_for_notification() : context_.scheduler.yield_now();
@@ -137,6 +155,7 @@ void SiteFeed::wait_for_window() {
 }
 
 void SiteFeed::send_batch(SiteBatch batch) {
+  batch.published_lsn = get_sent_published_lsn();
   batch.log_complete_time = context_.log_complete_time;
   const std::string message = encode_value(batch);
   channel_->send_message(message);

@@ -12,8 +12,8 @@ namespace holdfast {
 // Sends a node's WAL, and the leaves in its buffer pool, to one node of a replica pair. Nothing
 // waits for that follower.
 //
-// Invariant: it sends only stable frames, which no takeover truncates. The follower publishes a
-// commit record only when a later frame does, so a refused commit never appears there.
+// Invariant: it sends only stable frames, which no takeover truncates. A promotion keeps a commit
+// record only if a later frame or its batch shows its publication, so no refused commit appears.
 class SiteFeed {
  public:
   // Precondition: a SiteOffer has been sent on `channel`.
@@ -30,12 +30,14 @@ class SiteFeed {
   void send_residency_report();
   void wait_for_window();
   void send_batch(SiteBatch batch);
-  [[nodiscard]] Lsn get_stable_lsn() const;
+  [[nodiscard]] Lsn get_sendable_lsn() const;
+  [[nodiscard]] Lsn get_sent_published_lsn() const;
 
   NodeContext& context_;
   LocalData& data_;
   std::unique_ptr<PeerChannel> channel_;
   std::optional<SiteAcknowledgement> progress_;
+  Position sent_position_;  // The end of the follower's log, once it has every batch.
   std::uint64_t sent_byte_count_ = 0;
   bool has_sent_since_tick_ = false;
   Signal ticked_{context_.scheduler};

@@ -33,6 +33,8 @@ struct SiteAcknowledgement {
 struct SiteBatch {
   std::vector<std::string_view> frames;  // Durable-only.
   std::string_view residency_records;
+  // The commit records up to here that the frames so far have not voided were published.
+  Lsn published_lsn{};
   bool is_at_end = false;  // The source has no further frame that may leave its pair.
   std::optional<WallTime> log_complete_time;  // The source's; see NodeContext.
 };

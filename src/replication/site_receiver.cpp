@@ -58,6 +58,7 @@ void SiteReceiver::receive_batch(std::string_view message) {
   const auto batch = decode_value<SiteBatch>(message);
   for (const std::string_view bytes : batch.frames) data_.receive_frame(bytes);
   data_.advance_stable_lsn(data_.get_log().get_end_lsn());
+  data_.advance_published_lsn(batch.published_lsn);
   data_.get_cache_warmer().apply_records(batch.residency_records);
   if (batch.is_at_end) {
     complete_time_ = batch.log_complete_time;

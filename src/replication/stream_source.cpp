@@ -150,7 +150,7 @@ void StreamSource::handle_tick() {
 void StreamSource::close_connections() {
   for (const auto& [node_name, feed] : feeds_) feed->close_connection();
   for (const auto& [node_name, copy] : copies_) copy->close_connection();
-  for (SiteFeed& feed : site_feeds_) feed.close_connection();
+  close_replica_connections();
 }
 
 Duration StreamSource::get_mirror_silence() const {

@@ -30,6 +30,9 @@ class StreamSource {
   void accept_replica(std::unique_ptr<PeerChannel> channel) {
     site_feeds_.emplace_back(context_, data_, std::move(channel));
   }
+  void close_replica_connections() {
+    for (SiteFeed& feed : site_feeds_) feed.close_connection();
+  }
   // Returns the bytes of a backup that are ready, and starts it if it is new. Throws
   // std::runtime_error if it has failed or cannot start.
   BackupPiece take_backup_piece(const BackupRequest& request);

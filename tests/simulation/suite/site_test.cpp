@@ -64,9 +64,13 @@ class SiteTest : public SalesFixture {
     EXPECT_TRUE(world.clock.run_until([&] { return !task.is_active(); }, seconds(30)));
   }
 
-  bool promote_site(SimulatedPair& pair, Position required_position = {}) {
+  // Without a `source_epoch`, the promotion is forced.
+  bool promote_site(SimulatedPair& pair, Position required_position = {}, Epoch source_epoch = {}) {
+    if (source_epoch == Epoch{})
+      source_epoch =
+          choose_source_epoch(*get_record(pair).site, world.scheduler.get_loop().get_wall_time());
     change_record(pair, SiteRoleChange{SiteRole::kPromoting, get_record(pair).site->source_epoch,
-                                       required_position});
+                                       required_position, Epoch{}, source_epoch});
     return wait_until([&] { return pair.is_healthy(); });
   }
 
@@ -81,7 +85,8 @@ class SiteTest : public SalesFixture {
              return get_record(source).is_replica() &&
                     std::ranges::any_of(replica.nodes, has_last_commit);
            }) &&
-           promote_site(replica, get_record(source).get_published_position());
+           promote_site(replica, get_record(source).get_published_position(),
+                        get_successor(get_record(source).site->source_epoch));
   }
 
   QueryResult run_query_on(const SimulatedPair& pair, const std::string& text) {
