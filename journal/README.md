@@ -194,6 +194,8 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A cycle of views could not be dropped, and blocked DDL on other tables](bugs/cycle-of-views.md)
 - [One damaged page on the only member stopped all commits, although the page was still cached](bugs/damaged-page-on-only-member.md)
 - [A node that needed a data copy exited at every restart if its disk was over half full](bugs/data-copy-space.md)
+- [DDL listed a hierarchy, or resolved an expression, before it had the locks](bugs/ddl-resolved-before-locks.md)
+- [DDL in a routine replaced the trees of a running statement, and pending events kept old row formats](bugs/ddl-under-running-statements.md)
 - [After a change of the option `user`, default privileges failed, applied to nobody, or reached the wrong role](bugs/default-privileges-after-rename.md)
 - [Deferred checks before a takeover counted as waiting for a standby](bugs/deferred-checks-shorten-commit-wait.md)
 - [A default or a view could name a sequence that was being dropped or renamed](bugs/definition-names-dropped-relation.md)
@@ -266,6 +268,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A member with packet loss kept its role, or became the only member](bugs/lossy-member-wins.md)
 - [After slow answers of etcd, one lost request kept a healthy member from acting for seconds](bugs/lost-etcd-check.md)
 - [The majority read for a lease ignored a member with a late name, and failed on a lagging one](bugs/majority-read-misses-members.md)
+- [A materialized view was accepted as a partition or as a foreign key's target](bugs/materialized-view-as-table.md)
 - [`11:59:59.9999999 PM` was stored as noon](bugs/meridiem-after-rounding.md)
 - [`10:00 PM-05:30` had another value than in PostgreSQL](bugs/meridiem-before-offset.md)
 - [Most of PostgreSQL's zone abbreviations were invalid input](bugs/missing-zone-abbreviations.md)
@@ -282,6 +285,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [COPY and arrays did not accept the names of regclass, regtype and regnamespace](bugs/object-names-in-copy-and-arrays.md)
 - [A faulty machine could become the only member, and then two healthy nodes could not serve](bugs/only-member-window.md)
 - [COPY accepted parameters](bugs/open-session-differences.md)
+- [Orphans committed under a valid foreign key on partitions, or after a large serializable read](bugs/orphans-under-partitioned-foreign-key.md)
 - [After a restore of etcd, a name served a deleted or another database, or the nodes exited](bugs/outdated-directory-names.md)
 - [CREATE TABLE AS refused parameters, and a function call one of type void](bugs/parameters-refused.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)

@@ -44,8 +44,10 @@ void add_ancestor_references(WritePlan& plan, CatalogReader& catalog) {
   for (const TablePtr& ancestor : list_partition_ancestors(*plan.table, catalog)) {
     for (const ForeignKeyReference& reference : ancestor->referencing_foreign_keys) {
       const TablePtr owner = get_related_table(catalog, plan.table, reference.table_id);
-      const auto key =
-          std::make_shared<ForeignKeyDefinition>(*owner->find_foreign_key(reference.constraint_id));
+      const ForeignKeyDefinition* definition = owner->find_foreign_key(reference.constraint_id);
+      // Concurrent DDL has dropped it, so the plan is replaced once it has its locks.
+      if (definition == nullptr) continue;
+      const auto key = std::make_shared<ForeignKeyDefinition>(*definition);
       for (ColumnNumber& number : key->referenced_columns)
         number = plan.table->get_column(ancestor->get_column(number).name).number;
       plan.referencing_foreign_keys.push_back({key.get(), owner, plan.table, key});

@@ -5,6 +5,7 @@
 
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_keys.h"
+#include "sql/catalog/partitions.h"
 #include "txn/index_build_lock.h"
 #include "txn/transaction_handle.h"
 
@@ -38,6 +39,16 @@ void clear_descriptive_fields(TableDefinition& table) {
   for (ForeignKeyDefinition& key : table.foreign_keys) key.comment.clear();
 }
 
+// The write plan of a partition enforces the foreign keys that reference the tables above it.
+bool has_written_partition(const TableDefinition& table, DataAccess& access,
+                           absl::FunctionRef<bool(ObjectId)> is_written) {
+  if (!table.is_partitioned()) return false;
+  CatalogReader catalog(access, ReadMode::kSnapshot);
+  return std::ranges::any_of(
+      list_hierarchy(std::make_shared<const TableDefinition>(table), catalog), is_written,
+      &TableDefinition::id);
+}
+
 bool is_table_change_harmless(std::string_view old_value, std::string_view latest_value,
                               DataAccess& access, absl::FunctionRef<bool(ObjectId)> is_written) {
   auto old_definition = decode_catalog_entry<StoredDefinition>(old_value);
@@ -59,7 +70,8 @@ bool is_table_change_harmless(std::string_view old_value, std::string_view lates
     remove_additions(latest->columns, old->columns);
     remove_additions(latest->indexes, old->indexes);
     remove_additions(latest->foreign_keys, old->foreign_keys);
-    latest->referencing_foreign_keys = old->referencing_foreign_keys;
+    if (!has_written_partition(*old, access, is_written))
+      latest->referencing_foreign_keys = old->referencing_foreign_keys;
     latest->checks = old->checks;
   }
   clear_descriptive_fields(*old);

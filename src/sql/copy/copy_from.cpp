@@ -16,6 +16,7 @@
 #include "sql/ddl/index_rebuild.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/index_catch_up.h"
+#include "sql/executor/object_use_scope.h"
 #include "sql/executor/table_writer.h"
 #include "sql/functions/large_values.h"
 #include "sql/types/interval.h"
@@ -383,6 +384,8 @@ std::uint64_t load_copy_piece(ast::CopyFrom statement, std::string& state, std::
   ForeignKeyEnforcer foreign_keys(runtime);
   foreign_keys.defer_self_references();
   const WritePlanPtr plan = open_table(statement, context);
+  ObjectUseScope written_tables(context);
+  written_tables.add_written_tables(*plan);
   TableWriter writer(plan, runtime, &foreign_keys);
   TriggerQueue& triggers = foreign_keys.get_triggers();
   request_commit_action(*plan->table, context.access);

@@ -2,12 +2,16 @@
 
 #include <fmt/format.h>
 
+#include "sql/binder/definition_binder.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/generated_names.h"
+#include "sql/ddl/pending_checks.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/temporary_objects.h"
 #include "sql/distribution/distributed_tables.h"
+#include "sql/executor/fixed_snapshot.h"
 #include "sql/migration/catalog_migration.h"
+#include "txn/system_trees.h"
 
 namespace holdfast::sql {
 
@@ -59,6 +63,33 @@ void CatalogEditor::bind_under_locks(
   read_catalog_under_locks(context_, use_catalog, [](ObjectId) { return true; });
 }
 
+void CatalogEditor::resolve_under_locks(
+    absl::FunctionRef<TreeDependencies(const BindingContext&)> resolve) {
+  do {
+    lock_dependencies(resolve(open_binding_context()));
+  } while (!reader_.value().get_read_set().is_current(get_access(), ReadMode::kLatest));
+}
+
+StoredExpression CatalogEditor::define_locked_expression(const ast::Expression& expression,
+                                                         const ExpressionOptions& options) {
+  StoredExpression stored;
+  resolve_under_locks([&](const BindingContext& context) {
+    stored = define_expression(expression, options, context);
+    return collect_dependencies(stored, kNoObject);
+  });
+  return stored;
+}
+
+void CatalogEditor::lock_dependencies(const TreeDependencies& dependencies) const {
+  std::set<ObjectId> relation_ids = dependencies.relation_ids;
+  for (const auto& [id, number] : dependencies.columns) relation_ids.insert(id);
+  for (const ObjectId id : relation_ids) {
+    if (id >= kFirstUserTree) lock_table(get_access(), id, LockMode::kAccessShare);
+  }
+  for (const ObjectId id : dependencies.enum_ids)
+    lock_referenced_entry(get_access(), make_enum_key(id));
+}
+
 std::optional<RelationEntry> CatalogEditor::lock_relation(const ast::RelationName& name,
                                                           LockMode mode, WaitPolicy policy) {
   open_reader().check_schema_usage(name.schema);
@@ -93,15 +124,23 @@ std::optional<RelationEntry> CatalogEditor::lock_existing_relation(const ast::Re
   return std::nullopt;
 }
 
-void CatalogEditor::reject_if_in_use(TreeId id, std::string_view command_name,
-                                     std::string_view name) const {
-  if (std::ranges::count(context_.cursor_object_ids, id) == 0) return;
-  throw SqlException(
-      {.sqlstate = sqlstate::kObjectInUse,
-       .message = fmt::format(
-           "cannot {} \"{}\" because it is being used by active queries in this session",
-           command_name, name),
-       .hint = "Close the cursors that read it first."});
+std::vector<TablePtr> CatalogEditor::lock_hierarchy(ObjectId root_id, LockMode mode) {
+  flush_changes();
+  std::vector<ObjectId> ids = {root_id};
+  std::set<ObjectId> listed_ids;
+  std::vector<TablePtr> tables;
+  while (tables.size() < ids.size()) {
+    const ObjectId id = ids[tables.size()];
+    lock_table(get_access(), id, mode);
+    const TablePtr table = CatalogReader(get_access(), ReadMode::kLatest).find_table(id);
+    if (!table) throw_concurrent_change(fmt::format("the relation with OID {}", to_integer(id)));
+    for (const ChildTable& child : table->children) {
+      if (listed_ids.insert(child.id).second) ids.push_back(child.id);
+    }
+    tables.push_back(table);
+  }
+  get_access().get_reader().refresh_snapshot();
+  return tables;
 }
 
 StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
@@ -119,8 +158,7 @@ StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
       access.get_reader().read_entry(kCatalogTree, key, ReadMode::kLocking);
   const std::string value(entry ? entry->value : "");
   // The migration makes an entry newer without changing it.
-  if (!entry || (entry->is_newer_than_snapshot &&
-                 context_.concurrency_mode == ConcurrencyMode::kTransactionSnapshot &&
+  if (!entry || (entry->is_newer_than_snapshot && has_fixed_snapshot(context_) &&
                  !is_converted_value(access, key, value))) {
     throw_concurrent_change(fmt::format("the relation with OID {}", to_integer(id)));
   }
@@ -128,6 +166,8 @@ StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
   std::visit([this](const auto& definition) { check_restriction(definition.schema); },
              edited.definition);
   edited.derived_entries = derive_entries(edited.definition);
+  if (const auto* table = std::get_if<TableDefinition>(&edited.definition))
+    edited_tables_.add_table(*table);
   return definitions_by_id_.emplace(id, std::move(edited)).first->second.definition;
 }
 
@@ -140,6 +180,12 @@ SequenceDefinition& CatalogEditor::edit_sequence(ObjectId id, LockMode mode) {
 }
 
 TableDefinition& CatalogEditor::edit_table(const ast::RelationName& name, LockMode mode) {
+  TableDefinition& table = edit_stored_relation(name, mode);
+  if (table.is_materialized_view()) throw_wrong_kind(name.name, RelationKind::kTable);
+  return table;
+}
+
+TableDefinition& CatalogEditor::edit_stored_relation(const ast::RelationName& name, LockMode mode) {
   const std::optional<RelationEntry> entry = lock_existing_relation(name, mode);
   if (entry->kind != RelationKind::kTable) throw_wrong_kind(name.name, RelationKind::kTable);
   return edit_table(entry->id, mode);
@@ -306,6 +352,20 @@ void CatalogEditor::check_edited_tables() {
   }
 }
 
+void CatalogEditor::check_table_change(const EditedDefinition& edited,
+                                       CatalogReader& catalog) const {
+  const auto& table = std::get<TableDefinition>(edited.definition);
+  // A routine that the statement has called may have stored a change that this one would undo.
+  const std::optional<Entry> entry = get_access().get_reader().read_entry(
+      kCatalogTree, make_definition_key(table.id), ReadMode::kCurrent);
+  if (!entry || entry->value != edited.stored_value) throw_object_in_use("alter table", table.name);
+  const auto old_table =
+      std::get<TableDefinition>(decode_catalog_entry<StoredDefinition>(edited.stored_value));
+  used_objects_.check_table_change(old_table, table);
+  reject_pending_events(old_table, table, get_access());
+  check_row_type_change(old_table, table, catalog);
+}
+
 void CatalogEditor::flush_changes() {
   for (auto& [id, edited] : definitions_by_id_) {
     if (edited.is_removed) continue;
@@ -316,11 +376,8 @@ void CatalogEditor::flush_changes() {
     CatalogReader catalog(get_access(), ReadMode::kLatest);
     if (table != nullptr && !context_.session.get_temporary_schema().name.empty())
       check_persistence(*table, catalog);
-    if (table != nullptr && !edited.stored_value.empty()) {
-      check_row_type_change(
-          std::get<TableDefinition>(decode_catalog_entry<StoredDefinition>(edited.stored_value)),
-          *table, catalog);
-    }
+    if (table != nullptr && !edited.stored_value.empty()) check_table_change(edited, catalog);
+    if (table != nullptr) edited_tables_.add_table(*table);
     get_access().get_writer().put_entry(kCatalogTree, make_definition_key(id), value);
     update_derived_entries(edited, derive_entries(edited.definition));
     edited.stored_value = std::move(value);

@@ -8,6 +8,9 @@
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/catalog_reader.h"
 #include "sql/catalog/standard_functions.h"
+#include "sql/ddl/used_objects.h"
+#include "sql/executor/object_use_scope.h"
+#include "sql/resolved/dependencies.h"
 
 namespace holdfast::sql {
 
@@ -17,6 +20,10 @@ namespace holdfast::sql {
 // Editing a definition locks its catalog entry, so two transactions never edit the same one, even
 // under table locks that do not conflict. Under a transaction snapshot, editing a definition that
 // changed after the snapshot throws 40001.
+//
+// Storing a definition throws 55006 if the change would invalidate an unfinished statement of the
+// session, or a deferred trigger event. The edited tables are in use for the DDL of the routines
+// that this statement calls.
 class CatalogEditor {
  public:
   // Only bind_under_locks() passes `parameters` on.
@@ -32,6 +39,13 @@ class CatalogEditor {
   }
   // Flushes the changes, then calls read_catalog_under_locks().
   void bind_under_locks(const std::function<void(const BindingContext&)>& bind_and_lock);
+  // Calls `resolve`, and locks the relations and enum types that it returns against DDL. Repeats
+  // that if the catalog has changed meanwhile.
+  void resolve_under_locks(absl::FunctionRef<TreeDependencies(const BindingContext&)> resolve);
+  // define_expression() through resolve_under_locks().
+  StoredExpression define_locked_expression(const ast::Expression& expression,
+                                            const ExpressionOptions& options);
+  void lock_dependencies(const TreeDependencies& dependencies) const;
 
   // From now on, lock_relation() throws 42501 unless the role has one of `privileges`.
   void require_any_privilege(std::optional<PrivilegeSet> privileges) {
@@ -48,14 +62,21 @@ class CatalogEditor {
   std::optional<RelationEntry> lock_existing_relation(const ast::RelationName& name, LockMode mode,
                                                       bool if_exists = false);
 
-  // Throws 55006 if an open cursor of the session reads `id`, a table or the tree of an index.
-  void reject_if_in_use(TreeId id, std::string_view command_name, std::string_view name) const;
+  // Like list_hierarchy(), but locks each table in `mode` before it reads its children.
+  std::vector<TablePtr> lock_hierarchy(ObjectId root_id, LockMode mode);
+
+  // Reports what flush_changes() would, before the statement's other errors and its work.
+  void reject_if_in_use(TreeId id, std::string_view command_name, std::string_view name) const {
+    used_objects_.reject_if_in_use(id, command_name, name);
+  }
 
   // These lock the object in `mode`. They throw 40001 if it was dropped during the wait.
   TableDefinition& edit_table(ObjectId id, LockMode mode = LockMode::kAccessExclusive);
   SequenceDefinition& edit_sequence(ObjectId id, LockMode mode = LockMode::kAccessExclusive);
-  // Throws 42P01 or 42809 unless `name` is a stored table.
+  // These throw 42P01 or 42809 unless `name` is a stored table. The second also accepts a
+  // materialized view.
   TableDefinition& edit_table(const ast::RelationName& name, LockMode mode);
+  TableDefinition& edit_stored_relation(const ast::RelationName& name, LockMode mode);
 
   // Adds the first schema of the search path unless `name` has one, and locks the schema against
   // DROP SCHEMA. Throws 3F000 or 42501. The following functions need a name with a schema.
@@ -91,6 +112,8 @@ class CatalogEditor {
   void flush_changes();
   // Flushes the changes, and applies check_distribution_rules() to each edited table.
   void check_edited_tables();
+  // Lets routines change the edited tables. Precondition: the last change has been flushed.
+  void release_edited_tables() { edited_tables_.release_objects(); }
 
   // Blocks DDL on the referenced object, which could not see the uncommitted `dependency`.
   void lock_referenced_object(const DependencyEntry& dependency) const;
@@ -106,12 +129,15 @@ class CatalogEditor {
   };
 
   void update_derived_entries(EditedDefinition& edited, CatalogValues entries) const;
+  void check_table_change(const EditedDefinition& edited, CatalogReader& catalog) const;
   StoredDefinition& edit_definition(ObjectId id, LockMode mode);
   ObjectId register_relation(const ast::RelationName& name, RelationKind kind);
   void check_restriction(std::string_view schema) const;
 
   ExecutionContext& context_;
   ParameterValues parameters_;
+  const UsedObjects used_objects_{context_};
+  ObjectUseScope edited_tables_{context_};
   std::optional<PrivilegeSet> required_privileges_;
   std::optional<SqlError> denial_;
   bool sends_notices_ = true;

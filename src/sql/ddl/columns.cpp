@@ -104,7 +104,7 @@ void set_column_default(CatalogEditor& editor, ColumnDefinition& column,
       column.domain_id == kNoObject)
     return;
   column.default_expression =
-      define_expression(*expression, make_default_options(column), editor.open_binding_context());
+      editor.define_locked_expression(*expression, make_default_options(column));
   column.default_id = editor.get_access().get_writer().allocate_id();
 }
 

@@ -33,10 +33,10 @@ void add_check(CatalogEditor& editor, TableDefinition& table, const ast::Constra
   }
   const ExpressionOptions options{
       .construct = "check constraints", .table = &table, .target_type = TypeId::kBool};
-  const BindingContext context = editor.open_binding_context();
-  check.expression = define_expression(condition, options, context);
+  check.expression = editor.define_locked_expression(condition, options);
   check.referenced_columns =
-      bind_stored_expression(check.expression, options, context).referenced_columns;
+      bind_stored_expression(check.expression, options, editor.open_binding_context())
+          .referenced_columns;
   if (check.name.empty()) {
     std::vector<std::string> column_names;
     if (check.referenced_columns.size() == 1) {
@@ -149,6 +149,9 @@ void add_foreign_key(CatalogEditor& editor, TableDefinition& table,
   const auto& declaration = std::get<ast::ForeignKeyConstraint>(constraint.node);
   TableDefinition& referenced_table =
       editor.edit_table(declaration.referenced_table, LockMode::kShareRowExclusive);
+  // The writers of a partition enforce the key too, and do not lock the partitioned table.
+  if (referenced_table.is_partitioned())
+    editor.lock_hierarchy(referenced_table.id, LockMode::kShareRowExclusive);
   ForeignKeyDefinition key{
       .id = editor.get_access().get_writer().allocate_id(),
       .name = constraint.name.empty()
@@ -193,6 +196,13 @@ int get_creation_rank(const ast::Constraint* constraint) {
 bool has_common_column(const std::vector<ColumnNumber>& left,
                        const std::vector<ColumnNumber>& right) {
   return std::ranges::find_first_of(left, right) != left.end();
+}
+
+void check_converted_key(CatalogEditor& editor, const TableDefinition& owner,
+                         const ForeignKeyDefinition& key) {
+  // A stored check holds values of the old type.
+  reject_pending_checks(key, "change the type of a column", editor.get_access());
+  check_foreign_key_types(owner, editor.edit_table(key.referenced_table_id), key);
 }
 
 }  // namespace
@@ -271,10 +281,18 @@ void revalidate_column_constraints(CatalogEditor& editor, const TableDefinition&
       validate_check(editor, table, check);
     }
   }
+  // A later action of the statement may validate one of these.
+  for (const ForeignKeyDefinition& key : table.foreign_keys) {
+    if (has_common_column(key.columns, numbers)) check_converted_key(editor, table, key);
+  }
+  // Constraints that are not validated must still bind with the new type.
+  bind_write_plan(std::make_shared<const TableDefinition>(table), editor.open_binding_context());
+}
+
+void revalidate_foreign_keys(CatalogEditor& editor, const TableDefinition& table,
+                             const std::vector<ColumnNumber>& numbers) {
   const auto revalidate_key = [&](const TableDefinition& owner, const ForeignKeyDefinition& key) {
-    // A stored check holds values of the old type.
-    reject_pending_checks(key, fmt::format("ALTER TABLE \"{}\"", table.name), editor.get_access());
-    check_foreign_key_types(owner, editor.edit_table(key.referenced_table_id), key);
+    check_converted_key(editor, owner, key);
     if (key.is_validated) validate_foreign_key(editor, owner, key);
   };
   for (const ForeignKeyDefinition& key : table.foreign_keys) {
@@ -285,8 +303,6 @@ void revalidate_column_constraints(CatalogEditor& editor, const TableDefinition&
     const ForeignKeyDefinition& key = *owner.find_foreign_key(reference.constraint_id);
     if (has_common_column(key.referenced_columns, numbers)) revalidate_key(owner, key);
   }
-  // Constraints that are not validated must still bind with the new type.
-  bind_write_plan(std::make_shared<const TableDefinition>(table), editor.open_binding_context());
 }
 
 void throw_undefined_constraint(const TableDefinition& table, std::string_view name) {

@@ -15,9 +15,13 @@ void validate_constraint(CatalogEditor& editor, TableDefinition& table, const st
 void rename_constraint(CatalogEditor& editor, TableDefinition& table, const std::string& old_name,
                        const std::string& new_name);
 
-// Checks the CHECK and foreign key constraints that involve columns whose types have changed.
+// These two follow a conversion of the columns `numbers`. The first checks the rows against the
+// CHECK constraints, and the types of the table's foreign keys. The second validates the foreign
+// keys in both directions.
 void revalidate_column_constraints(CatalogEditor& editor, const TableDefinition& table,
                                    const std::vector<ColumnNumber>& numbers);
+void revalidate_foreign_keys(CatalogEditor& editor, const TableDefinition& table,
+                             const std::vector<ColumnNumber>& numbers);
 
 // Throws 42704.
 [[noreturn]] void throw_undefined_constraint(const TableDefinition& table, std::string_view name);

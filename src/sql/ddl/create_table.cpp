@@ -11,6 +11,7 @@
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/definition_cloning.h"
 #include "sql/ddl/generated_columns.h"
+#include "sql/ddl/index_rebuild.h"
 #include "sql/ddl/inheritance.h"
 #include "sql/ddl/partition_ddl.h"
 #include "sql/ddl/table_data.h"
@@ -23,7 +24,6 @@
 #include "sql/resolved/dependencies.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/types/type_info.h"
-#include "txn/system_trees.h"
 
 namespace holdfast::sql {
 namespace {
@@ -44,9 +44,7 @@ ViewQuery define_locked_query(CatalogEditor& editor, const ast::Query& query) {
   ViewQuery definition;
   editor.bind_under_locks([&](const BindingContext& context) {
     definition = define_view_query(query, context);
-    for (const ObjectId id : collect_dependencies(definition.query).relation_ids) {
-      if (id >= kFirstUserTree) lock_table(editor.get_access(), id, LockMode::kAccessShare);
-    }
+    editor.lock_dependencies(collect_dependencies(definition.query));
   });
   return definition;
 }
@@ -179,7 +177,7 @@ std::optional<std::uint64_t> create_table_as(CatalogEditor& editor,
 }
 
 void refresh_view(CatalogEditor& editor, const ast::RefreshView& statement) {
-  TableDefinition& view = editor.edit_table(
+  TableDefinition& view = editor.edit_stored_relation(
       statement.name, statement.is_concurrent ? LockMode::kExclusive : LockMode::kAccessExclusive);
   if (!view.is_materialized_view()) throw_wrong_kind(view.name, RelationKind::kMaterializedView);
   editor.reject_if_in_use(view.id, "REFRESH MATERIALIZED VIEW", view.name);
@@ -194,6 +192,8 @@ void refresh_view(CatalogEditor& editor, const ast::RefreshView& statement) {
   } else {
     delete_all_rows(editor, view);
   }
+  // Otherwise the insertion would edit the view through a second editor.
+  if (statement.has_data) rebuild_outdated_objects(editor, view);
   const ast::QueryPtr query = parse_query(
       format_resolved_query(view.view_query, view, {editor.open_reader(), editor.get_context()}));
   // Without its query, the view is a table that a statement can write.

@@ -318,6 +318,7 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
   grant_on_created_relations(editor);
   editor.flush_changes();
   if (context.distribution != nullptr) editor.check_edited_tables();
+  editor.release_edited_tables();
   fire_event_triggers(editor, statement, {kCommandEndEvent, get_command_tag(statement)});
   return result;
 }

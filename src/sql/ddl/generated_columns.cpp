@@ -31,8 +31,8 @@ ExpressionOptions make_binding_options(const TableDefinition& table, ColumnNumbe
 void add_generation(CatalogEditor& editor, TableDefinition& table, ColumnNumber number,
                     const ast::Expression& expression) {
   ColumnDefinition& column = table.get_column(number);
-  column.generation_expression = define_expression(expression, make_binding_options(table, number),
-                                                   editor.open_binding_context());
+  column.generation_expression =
+      editor.define_locked_expression(expression, make_binding_options(table, number));
   column.default_id = editor.get_access().get_writer().allocate_id();
   for (const auto& [table_id, input_number] :
        collect_dependencies(column.generation_expression, table.id).columns) {

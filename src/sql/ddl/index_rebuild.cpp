@@ -130,24 +130,27 @@ void rebuild_outdated_indexes(std::span<const ObjectId> table_ids, ExecutionCont
     const TablePtr latest_table = editor.open_reader().find_table(table_id);
     if (latest_table == nullptr || !has_outdated_object(*latest_table)) continue;
     // This mode conflicts with itself, so two writers cannot deadlock by upgrading it.
-    TableDefinition& table = editor.edit_table(table_id, LockMode::kShareRowExclusive);
-    for (IndexDefinition& index : table.indexes) {
-      if (!is_index_outdated(index)) continue;
-      try {
-        rebuild_index(editor, table, index);
-      } catch (SqlException& exception) {
-        SqlError& error = exception.get_error();
-        error.context = fmt::format("rebuilding the outdated index \"{}\"", index.name);
-        if (error.sqlstate.code.starts_with("2"))
-          error.hint = "Drop the index, correct its definition or the rows, and create it again.";
-        throw;
-      }
-    }
-    for (CheckDefinition& check : table.checks) {
-      if (check.needs_revalidation) upgrade_check(editor, table, check);
-    }
-    editor.flush_changes();
+    rebuild_outdated_objects(editor, editor.edit_table(table_id, LockMode::kShareRowExclusive));
   }
+}
+
+void rebuild_outdated_objects(CatalogEditor& editor, TableDefinition& table) {
+  for (IndexDefinition& index : table.indexes) {
+    if (!is_index_outdated(index)) continue;
+    try {
+      rebuild_index(editor, table, index);
+    } catch (SqlException& exception) {
+      SqlError& error = exception.get_error();
+      error.context = fmt::format("rebuilding the outdated index \"{}\"", index.name);
+      if (error.sqlstate.code.starts_with("2"))
+        error.hint = "Drop the index, correct its definition or the rows, and create it again.";
+      throw;
+    }
+  }
+  for (CheckDefinition& check : table.checks) {
+    if (check.needs_revalidation) upgrade_check(editor, table, check);
+  }
+  editor.flush_changes();
 }
 
 }  // namespace holdfast::sql

@@ -13,5 +13,7 @@ namespace holdfast::sql {
 // unique index whose keys are no longer distinct keeps its meaning through COLLATE "C", with a
 // warning, and so does a CHECK that rows no longer pass.
 void rebuild_outdated_indexes(std::span<const ObjectId> table_ids, ExecutionContext& context);
+// The same for a table that `editor` has edited.
+void rebuild_outdated_objects(CatalogEditor& editor, TableDefinition& table);
 
 }  // namespace holdfast::sql

@@ -13,6 +13,7 @@
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/partition_ddl.h"
 #include "sql/ddl/table_data.h"
+#include "sql/executor/fixed_snapshot.h"
 #include "sql/parser/parser.h"
 #include "sql/resolved/deparser.h"
 #include "sql/resolved/tree_encoding.h"
@@ -74,8 +75,8 @@ IndexDefinition define_index(CatalogEditor& editor, const TableDefinition& table
     index.keys.back().clauses = statement.key_clauses[key_index];
   }
   if (statement.predicate) {
-    index.predicate = define_expression(*statement.predicate, make_predicate_options(table),
-                                        editor.open_binding_context());
+    index.predicate =
+        editor.define_locked_expression(*statement.predicate, make_predicate_options(table));
   }
   // PostgreSQL would not restore such a hash index.
   if (index.method == IndexMethod::kHash &&
@@ -174,10 +175,10 @@ void add_index(CatalogEditor& editor, TableDefinition& table, IndexDefinition in
 
 IndexKey make_index_key(CatalogEditor& editor, const TableDefinition& table,
                         const ast::SortItem& item) {
-  IndexKey key{.expression = define_expression(*item.expression, make_key_options(table),
-                                               editor.open_binding_context()),
-               .is_descending = item.is_descending,
-               .is_nulls_first = item.is_nulls_first};
+  IndexKey key{
+      .expression = editor.define_locked_expression(*item.expression, make_key_options(table)),
+      .is_descending = item.is_descending,
+      .is_nulls_first = item.is_nulls_first};
   const ResolvedPtr tree = decode_expression(key.expression);
   if (const auto* column = tree->find_node<resolved::Column>()) {
     key.column_number = column->number;
@@ -188,9 +189,8 @@ IndexKey make_index_key(CatalogEditor& editor, const TableDefinition& table,
 
 void create_index(CatalogEditor& editor, const ast::CreateIndex& statement) {
   // Later queries on a transaction snapshot would find rows in the index that the table lacks.
-  const bool is_concurrent = statement.is_concurrent && editor.get_context().concurrency_mode !=
-                                                            ConcurrencyMode::kTransactionSnapshot;
-  TableDefinition& table = editor.edit_table(
+  const bool is_concurrent = statement.is_concurrent && !has_fixed_snapshot(editor.get_context());
+  TableDefinition& table = editor.edit_stored_relation(
       statement.table, is_concurrent ? LockMode::kShareUpdateExclusive : LockMode::kShare);
   editor.reject_if_in_use(table.id, "CREATE INDEX", table.name);
   if (editor.is_creation_skipped({table.schema, statement.name}, statement.if_not_exists)) return;
@@ -207,15 +207,13 @@ void rebuild_indexes(CatalogEditor& editor, const ast::Reindex& statement) {
       *editor.lock_existing_relation(statement.name, LockMode::kAccessExclusive);
   if (entry.kind != statement.kind) throw_wrong_kind(entry.name, statement.kind);
   std::set<ObjectId> index_ids = {entry.id};
-  CatalogReader& catalog = editor.open_reader();
-  for (const TablePtr& member : list_hierarchy(catalog.find_table(entry.table_id), catalog)) {
+  for (const TablePtr& member : editor.lock_hierarchy(entry.table_id, LockMode::kAccessExclusive)) {
     TableDefinition& table = editor.edit_table(member->id);
     for (IndexDefinition& index : table.indexes) {
       const bool is_selected = entry.kind == RelationKind::kTable || index.id == entry.id ||
                                index_ids.contains(index.parent_index_id);
       if (index.is_primary || !is_selected) continue;
       index_ids.insert(index.id);
-      editor.reject_if_in_use(index.tree_id, "REINDEX", index.name);
       editor.get_access().get_writer().drop_id(
           std::exchange(index.tree_id, editor.get_access().get_writer().allocate_id()));
       build_index(editor, table, index.id);

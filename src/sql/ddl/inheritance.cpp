@@ -330,18 +330,24 @@ class ChildActionBuilder {
   std::vector<ast::AlterTableAction> actions_;
 };
 
-void run_actions_recursively(CatalogEditor& editor, TableDefinition& table,
-                             std::span<const ast::AlterTableAction> actions, bool is_only) {
+// By table id: the columns whose values or types an ALTER TABLE has changed.
+using ConvertedColumns = std::map<ObjectId, std::vector<ColumnNumber>>;
+
+void alter_descendants(CatalogEditor& editor, TableDefinition& table,
+                       std::span<const ast::AlterTableAction> actions, bool is_only,
+                       ConvertedColumns& converted_columns) {
   check_stack_depth();
   for (const ast::AlterTableAction& action : actions) reject_partition_key_change(table, action);
   const TableDefinition old_table = table;
-  run_table_actions(editor, table, actions);
+  if (std::vector<ColumnNumber> numbers = run_table_actions(editor, table, actions);
+      !numbers.empty())
+    converted_columns[table.id] = std::move(numbers);
   for (const ChildTable& link : old_table.children) {
     TableDefinition& child = editor.edit_table(link.id);
     const std::vector<ast::AlterTableAction> child_actions =
         ChildActionBuilder(editor, old_table, table, child).build_actions(actions);
     const std::size_t old_column_count = child.columns.size();
-    if (!is_only) run_actions_recursively(editor, child, child_actions, is_only);
+    if (!is_only) alter_descendants(editor, child, child_actions, is_only, converted_columns);
     for (ColumnDefinition& column : std::span(child.columns).subspan(old_column_count))
       column.is_only_inherited = true;
     for (const ast::AlterTableAction& action : child_actions) {
@@ -355,6 +361,15 @@ void run_actions_recursively(CatalogEditor& editor, TableDefinition& table,
     check_child_columns(table, child);
   }
   propagate_constraints(editor, old_table, table, is_only);
+}
+
+void run_actions_recursively(CatalogEditor& editor, TableDefinition& table,
+                             std::span<const ast::AlterTableAction> actions, bool is_only) {
+  ConvertedColumns converted_columns;
+  alter_descendants(editor, table, actions, is_only, converted_columns);
+  // A foreign key can reference a partitioned table, so all partitions are converted first.
+  for (const auto& [id, numbers] : converted_columns)
+    revalidate_foreign_keys(editor, editor.edit_table(id), numbers);
 }
 
 // Drops the defaults of the partitions that depend on the identity sequence of `column_name`.
@@ -443,12 +458,11 @@ bool are_indexes_alike(CatalogEditor& editor, const TableDefinition& table,
 
 void link_child(CatalogEditor& editor, TableDefinition& parent, TableDefinition& child,
                 PartitionBound bound, MissingChecks missing_checks) {
-  CatalogReader& catalog = editor.open_reader();
   if (std::ranges::count(child.parent_ids, parent.id) > 0) {
     throw_formatted_error(sqlstate::kDuplicateTable,
                           "relation \"{}\" would be inherited from more than once", parent.name);
   }
-  if (std::ranges::count(list_hierarchy(catalog.find_table(child.id), catalog), parent.id,
+  if (std::ranges::count(editor.lock_hierarchy(child.id, LockMode::kAccessExclusive), parent.id,
                          &TableDefinition::id) > 0) {
     throw_sql_error(sqlstate::kDuplicateTable, "circular inheritance not allowed");
   }
@@ -514,8 +528,7 @@ std::vector<TableDefinition*> edit_renamed_hierarchy(CatalogEditor& editor, Tabl
   const CheckDefinition* check = find_check(table, statement.old_name);
   if (!is_column && (check == nullptr || check->is_no_inherit)) return {&table};
   if (statement.relation.is_only && !table.children.empty()) throw_missing_recursion(table);
-  CatalogReader& catalog = editor.open_reader();
-  const std::vector<TablePtr> members = list_hierarchy(catalog.find_table(table.id), catalog);
+  const std::vector<TablePtr> members = editor.lock_hierarchy(table.id, LockMode::kAccessExclusive);
   std::vector<TableDefinition*> tables;
   for (const TablePtr& member : members) {
     const auto renamed_parent_count = std::ranges::count_if(member->parent_ids, [&](ObjectId id) {

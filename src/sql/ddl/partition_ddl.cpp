@@ -125,9 +125,9 @@ void check_bound_is_free(CatalogEditor& editor, const TableDefinition& table,
 
 // Throws 23514 if a row of the partition `id`, or of one below it, is outside its bounds.
 void validate_partition(CatalogEditor& editor, ObjectId id) {
-  editor.edit_table(id);
-  CatalogReader& catalog = editor.open_reader();
-  for (const TablePtr& member : list_hierarchy(catalog.find_table(id), catalog)) {
+  for (const TablePtr& member : editor.lock_hierarchy(id, LockMode::kAccessExclusive)) {
+    // Its bounds change, although its own definition may not.
+    editor.reject_if_in_use(member->id, "change the partition bounds of", member->name);
     const auto table = std::make_shared<const TableDefinition>(editor.edit_table(member->id));
     TableScanner scanner = open_table_scanner(editor, *table);
     if (!scanner.read_next()) continue;
@@ -271,8 +271,14 @@ void change_hierarchy(CatalogEditor& editor, const ast::ChangeHierarchy& stateme
     return attach_index(editor, *entry, statement.other_relation);
   if (statement.action == kAttach && !statement.bound)
     throw_wrong_kind(entry->name, RelationKind::kIndex);
-  TableDefinition& table = editor.edit_table(statement.relation, LockMode::kAccessExclusive);
-  TableDefinition& other = editor.edit_table(statement.other_relation, LockMode::kAccessExclusive);
+  // An earlier release may have linked a materialized view.
+  const auto edit_member = [&](const ast::RelationName& name) -> TableDefinition& {
+    return statement.action == kDetach || statement.action == kDisinherit
+               ? editor.edit_stored_relation(name, LockMode::kAccessExclusive)
+               : editor.edit_table(name, LockMode::kAccessExclusive);
+  };
+  TableDefinition& table = edit_member(statement.relation);
+  TableDefinition& other = edit_member(statement.other_relation);
   editor.reject_if_in_use(table.id, "ALTER TABLE", table.name);
   switch (statement.action) {
     case kAttach:

@@ -170,8 +170,7 @@ class PublicationEditor {
   void change_tables(const ast::PublishedTable& entry) {
     const RelationEntry relation =
         *editor_.lock_existing_relation(entry.name, LockMode::kShareUpdateExclusive);
-    CatalogReader& catalog = editor_.open_reader();
-    const TablePtr root = catalog.find_table(relation.id);
+    const TablePtr root = editor_.open_reader().find_table(relation.id);
     if (!root || !is_publishable(*root)) {
       throw_formatted_error(
           sqlstate::kInvalidParameterValue,
@@ -180,7 +179,8 @@ class PublicationEditor {
     }
     const bool has_descendants = !entry.name.is_only && !root->is_partitioned();
     for (const TablePtr& table :
-         has_descendants ? list_hierarchy(root, catalog) : std::vector{root}) {
+         has_descendants ? editor_.lock_hierarchy(root->id, LockMode::kShareUpdateExclusive)
+                         : std::vector{root}) {
       statement_.action == kRemove ? remove_table(edit_table(table->id), entry)
                                    : add_table(edit_table(table->id), entry);
     }

@@ -73,9 +73,8 @@ void add_parameter(CatalogEditor& editor, RoutineDefinition& routine,
   if (declaration.default_value) {
     if (!is_input) throw_invalid_definition("only input parameters can have default values");
     if (is_polymorphic_type(type)) throw_unsupported("a default for a polymorphic parameter");
-    parameter.default_expression = define_expression(
-        *declaration.default_value, {.construct = "DEFAULT expressions", .target_type = type},
-        editor.open_binding_context());
+    parameter.default_expression = editor.define_locked_expression(
+        *declaration.default_value, {.construct = "DEFAULT expressions", .target_type = type});
   }
   routine.parameters.push_back(std::move(parameter));
   if (routine.parameters.size() > kMaxParameterCount ||

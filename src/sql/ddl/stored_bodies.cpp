@@ -54,9 +54,13 @@ std::vector<StoredQuery> define_routine_body(CatalogEditor& editor,
   const ScopedAssignment<VariableSource*> use_parameters(editor.get_context().variables,
                                                          &parameters);
   std::vector<StoredQuery> body;
-  for (const ast::QueryPtr& statement : statements)
-    body.push_back(
-        encode_query(resolve_query(*statement, {}, editor.open_binding_context()).query));
+  for (const ast::QueryPtr& statement : statements) {
+    StoredQuery& query = body.emplace_back();
+    editor.resolve_under_locks([&](const BindingContext& context) {
+      query = encode_query(resolve_query(*statement, {}, context).query);
+      return collect_dependencies(query);
+    });
+  }
   return body;
 }
 

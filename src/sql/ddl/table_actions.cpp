@@ -70,7 +70,7 @@ class ActionRunner {
   ActionRunner(CatalogEditor& editor, TableDefinition& table)
       : editor_(editor), table_(table), old_table_(table) {}
 
-  void run_actions(std::span<const ast::AlterTableAction> actions) {
+  std::vector<ColumnNumber> run_actions(std::span<const ast::AlterTableAction> actions) {
     for (const ast::AlterTableAction& action : actions) {
       if (const auto* change = std::get_if<ast::SetColumnType>(&action))
         prepare_conversion(*change);
@@ -90,6 +90,7 @@ class ActionRunner {
       dependents->redefine_expressions();
       convert_rows();
     }
+    return converted_columns_;
   }
 
   void operator()(const ast::AddColumn& action) {
@@ -350,9 +351,9 @@ class ActionRunner {
 
 }  // namespace
 
-void run_table_actions(CatalogEditor& editor, TableDefinition& table,
-                       std::span<const ast::AlterTableAction> actions) {
-  ActionRunner(editor, table).run_actions(actions);
+std::vector<ColumnNumber> run_table_actions(CatalogEditor& editor, TableDefinition& table,
+                                            std::span<const ast::AlterTableAction> actions) {
+  return ActionRunner(editor, table).run_actions(actions);
 }
 
 }  // namespace holdfast::sql

@@ -8,11 +8,13 @@
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/ddl/index_rebuild.h"
+#include "sql/ddl/pending_checks.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/sorted_feeds.h"
 #include "sql/ddl/writer_throttle.h"
 #include "sql/distribution/distributed_tables.h"
 #include "sql/executor/constraint_errors.h"
+#include "sql/executor/fixed_snapshot.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/run_plan.h"
 #include "sql/executor/table_scanner.h"
@@ -39,7 +41,7 @@ std::uint64_t count_snapshot_rows(DataAccess& access, const TableDefinition& tab
 // Makes the statement's writes readable, and checks that a transaction snapshot is not outdated.
 void prepare_scan(CatalogEditor& editor, const TableDefinition& table) {
   editor.flush_changes();
-  if (editor.get_context().concurrency_mode != ConcurrencyMode::kTransactionSnapshot) return;
+  if (!has_fixed_snapshot(editor.get_context())) return;
   std::uint64_t row_count = 0;
   bool has_newer_row = false;
   Scanner scanner(editor.get_access().get_reader(), table.tree_id, {}, ScanDirection::kForward,
@@ -280,6 +282,8 @@ void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, Tabl
     throw_not_distributable("filling a column of a copied table with volatile values",
                             "Add the column without a default, and fill it with UPDATE.");
   }
+  for (const ColumnConversion& conversion : conversions)
+    reject_pending_key_removals(table, {&conversion.number, 1}, editor.get_access());
   replace_trees(editor.get_access(), table);
   std::vector<Slot> slots;
   for (ColumnDefinition& column : table.columns) {

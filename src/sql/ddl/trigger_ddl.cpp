@@ -152,11 +152,14 @@ void change_rule(CatalogEditor& editor, const TableDefinition& table, std::vecto
 StoredQuery define_policy_query(CatalogEditor& editor, const TableDefinition& table,
                                 const ast::ExpressionPtr& condition) {
   const ast::FromItem item{ast::TableReference{{table.schema, table.name}}};
-  return define_view_query(
-             {.body = ast::Select{.from = {std::make_shared<const ast::FromItem>(item)},
-                                  .where = condition}},
-             editor.open_binding_context())
-      .query;
+  const ast::Query query{.body = ast::Select{.from = {std::make_shared<const ast::FromItem>(item)},
+                                             .where = condition}};
+  StoredQuery stored;
+  editor.resolve_under_locks([&](const BindingContext& context) {
+    stored = define_view_query(query, context).query;
+    return collect_dependencies(stored);
+  });
+  return stored;
 }
 
 void update_partitions(CatalogEditor& editor, const TableDefinition& table) {
@@ -249,6 +252,7 @@ void create_trigger(CatalogEditor& editor, const ast::CreateTrigger& statement) 
       (statement.events & to_integer(TriggerEvent::kTruncate)) != 0)
     throw_not_distributable("a TRUNCATE trigger");  // Each pair would fire it.
   TableDefinition& table = *edit_relation(editor, statement.table, LockMode::kShareRowExclusive);
+  if (table.is_materialized_view()) throw_wrong_kind(table.name, RelationKind::kTable);
   RowWriter& writer = editor.get_access().get_writer();
   TriggerDefinition trigger{.id = writer.allocate_id(),
                             .name = statement.name,
@@ -268,10 +272,9 @@ void create_trigger(CatalogEditor& editor, const ast::CreateTrigger& statement) 
     TriggerRows variables(rows, trigger);
     const ScopedAssignment<VariableSource*> use_variables(editor.get_context().variables,
                                                           &variables);
-    trigger.condition = define_expression(
+    trigger.condition = editor.define_locked_expression(
         *statement.condition,
-        {.construct = "trigger WHEN conditions", .table = &rows, .target_type = TypeId::kBool},
-        editor.open_binding_context());
+        {.construct = "trigger WHEN conditions", .table = &rows, .target_type = TypeId::kBool});
     if (trigger.timing == TriggerTiming::kBefore) {
       reject_generated_values(*decode_expression(trigger.condition), table,
                               rows.get_column("new").number);
@@ -345,7 +348,8 @@ void enable_table_rules(CatalogEditor& editor, const ast::EnableTableRules& stat
                     affects_readers ? LockMode::kAccessExclusive : LockMode::kShareRowExclusive,
                     statement.if_exists);
   if (table == nullptr) return;
-  if (table->kind != RelationKind::kTable) throw_wrong_kind(table->name, RelationKind::kTable);
+  if (table->kind != RelationKind::kTable || table->is_materialized_view())
+    throw_wrong_kind(table->name, RelationKind::kTable);
   reject_pending_checks(*table, "ALTER TABLE", editor.get_access());
   if (statement.disables_foreign_keys &&
       !(table->foreign_keys.empty() && table->referencing_foreign_keys.empty()))

@@ -18,14 +18,12 @@ void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
     return std::ranges::count(tables, &table) != 0;
   };
   for (const ast::RelationName& name : statement.tables) {
-    const ObjectId id = editor.edit_table(name, LockMode::kAccessExclusive).id;
-    CatalogReader& catalog = editor.open_reader();
-    const TablePtr root = catalog.find_table(id);
-    if (root->is_materialized_view()) throw_wrong_kind(root->name, RelationKind::kTable);
-    if (name.is_only && root->is_partitioned())
+    TableDefinition& root = editor.edit_table(name, LockMode::kAccessExclusive);
+    if (name.is_only && root.is_partitioned())
       throw_sql_error(sqlstate::kWrongObjectType, "cannot truncate only a partitioned table");
-    for (const TablePtr& member :
-         name.is_only ? std::vector{root} : list_hierarchy(root, catalog)) {
+    if (!is_listed(root)) tables.push_back(&root);
+    if (name.is_only) continue;
+    for (const TablePtr& member : editor.lock_hierarchy(root.id, LockMode::kAccessExclusive)) {
       TableDefinition& table = editor.edit_table(member->id);
       if (!is_listed(table)) tables.push_back(&table);
     }
@@ -54,7 +52,7 @@ void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
   const auto fire_triggers = [&](TriggerTiming timing) {
     editor.flush_changes();
     for (const TableDefinition* table : tables)
-      fire_truncate_triggers(*table, timing, tables, editor.get_context());
+      fire_truncate_triggers(*table, timing, editor.get_context());
   };
   fire_triggers(TriggerTiming::kBefore);
   log_truncation(tables, {{}, statement.is_cascade, statement.is_restart_identity},

@@ -30,8 +30,8 @@ TypeDependents::TypeDependents(CatalogEditor& editor, TableDefinition& table,
 
 void TypeDependents::redefine_expressions() {
   for (const PrintedExpression& printed : expressions_) {
-    *printed.expression = define_expression(*parse_expression(printed.text), printed.options,
-                                            editor_.open_binding_context());
+    *printed.expression =
+        editor_.define_locked_expression(*parse_expression(printed.text), printed.options);
   }
   for (IndexDefinition* index : indexes_) resolve_index_types(editor_, table_, *index);
 }

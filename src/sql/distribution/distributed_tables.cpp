@@ -83,9 +83,8 @@ void distribute_table(CatalogEditor& editor, const TableDefinition& root,
                     fmt::format("table \"{}\" is already distributed", root.name));
   }
   const ShardMap map = lock_shard_map(editor.get_context(), LockMode::kAccessShare);
-  CatalogReader& catalog = editor.open_reader();
   std::vector<TableDefinition*> tables;
-  for (const TablePtr& member : list_hierarchy(catalog.find_table(root.id), catalog)) {
+  for (const TablePtr& member : editor.lock_hierarchy(root.id, LockMode::kAccessExclusive)) {
     TableDefinition& table = *tables.emplace_back(&editor.edit_table(member->id));
     table.shard_column = table.get_column(root.get_column(shard_column).name).number;
   }

@@ -11,8 +11,10 @@
 #include "sql/catalog/standard_functions.h"
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/exclusion_check.h"
+#include "sql/executor/fixed_snapshot.h"
 #include "sql/executor/foreign_key_lookup.h"
 #include "sql/executor/index_catch_up.h"
+#include "sql/executor/object_use_scope.h"
 #include "sql/executor/row_locking.h"
 #include "sql/executor/table_scanner.h"
 #include "sql/executor/table_writer.h"
@@ -134,7 +136,8 @@ struct ForeignKeyEnforcer::OpenTable {
   TablePtr definition;
   RowFormat format;
   CatalogReadSet read_set;
-  std::unique_ptr<TableWriter> writer;  // For referential actions.
+  WritePlanPtr write_plan;  // These two are for referential actions.
+  std::unique_ptr<TableWriter> writer;
   std::uint64_t locked_statement_number = 0;
   bool has_caught_up = false;  // In that statement.
   LockMode lock_mode = LockMode::kAccessShare;
@@ -260,6 +263,8 @@ void ForeignKeyEnforcer::check_index_entry(const ForeignKeyCheck& check) {
 }
 
 void ForeignKeyEnforcer::finish_statement() {
+  // The queued events and actions hold rows and keys of the tables that earlier actions wrote.
+  ObjectUseScope written_tables(runtime_.get_context());
   triggers_.queue_statement_events();
   if (pending_actions_.get_row_count() + pending_checks_.get_row_count() > 0) {
     runtime_.get_access().advance_command();
@@ -270,7 +275,7 @@ void ForeignKeyEnforcer::finish_statement() {
         ++statement_number_;
         runtime_.get_access().advance_command();
       }
-      run_action(decode_value<ForeignKeyCheck>(pending_actions_.get_row(index)));
+      run_action(decode_value<ForeignKeyCheck>(pending_actions_.get_row(index)), written_tables);
       triggers_.queue_statement_events();
     }
     for (std::size_t index = 0; index < pending_checks_.get_row_count(); ++index) {
@@ -323,9 +328,9 @@ std::optional<ForeignKeyEnforcer::Constraint> ForeignKeyEnforcer::open_constrain
 TableWriter& ForeignKeyEnforcer::get_writer(OpenTable& table) {
   if (!table.writer) {
     CatalogReader reader(runtime_.get_access(), ReadMode::kLatest);
-    WritePlanPtr plan = bind_write_plan(table.definition,
-                                        {get_function_registry(), reader, runtime_.get_context()});
-    table.writer = std::make_unique<TableWriter>(std::move(plan), runtime_, this);
+    table.write_plan = bind_write_plan(table.definition,
+                                       {get_function_registry(), reader, runtime_.get_context()});
+    table.writer = std::make_unique<TableWriter>(table.write_plan, runtime_, this);
     table.read_set.merge_entries(reader.get_read_set());
   }
   return *table.writer;
@@ -362,7 +367,7 @@ bool ForeignKeyEnforcer::lock_reference(const TableDefinition& table,
                              });
 }
 
-void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check) {
+void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check, ObjectUseScope& written_tables) {
   if (check.kind == ForeignKeyCheck::Kind::kReferencingRow) return run_check(check);
   std::optional<Constraint> constraint = open_constraint(check, LockMode::kRowShare);
   if (!constraint) return;
@@ -380,6 +385,7 @@ void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check) {
   const Row new_key = is_update ? read_key(subject, foreign_key) : Row();
   const bool deletes_rows = action == ReferentialAction::kCascade && !is_update;
   TableWriter& writer = get_writer(*writable->referencing);
+  written_tables.add_written_tables(*writable->referencing->write_plan);
   const auto compute_new_value = [&](std::size_t index) -> Value {
     if (action == ReferentialAction::kSetNull) return {};
     const ColumnNumber number = foreign_key.columns[index];
@@ -507,8 +513,7 @@ void ForeignKeyEnforcer::validate_table(const TableDefinition& table,
   // transaction may have a referenced row that was deleted before the key was added.
   access.get_reader().keep_snapshot();
   access.get_reader().refresh_snapshot();
-  const bool has_old_snapshot =
-      runtime_.get_context().concurrency_mode == ConcurrencyMode::kTransactionSnapshot;
+  const bool has_old_snapshot = has_fixed_snapshot(runtime_.get_context());
   const ReadMode mode = has_old_snapshot ? ReadMode::kLatest : ReadMode::kSnapshot;
   std::vector<RowDecoder::Target> targets;
   for (const ColumnNumber number : std::set(foreign_key.columns.begin(), foreign_key.columns.end()))

@@ -21,6 +21,7 @@
 
 namespace holdfast::sql {
 
+class ObjectUseScope;
 class TableWriter;
 
 // Collects the foreign key work of a statement's writes, and performs it at the statement's end.
@@ -77,7 +78,7 @@ class ForeignKeyEnforcer {
                           std::span<const Value> new_row);
   void schedule_check(const ForeignKeyDefinition& foreign_key, const ForeignKeyCheck& check,
                       RowBuffer& queue);
-  void run_action(const ForeignKeyCheck& check);
+  void run_action(const ForeignKeyCheck& check, ObjectUseScope& written_tables);
   void check_index_entry(const ForeignKeyCheck& check);
   void check_referencing_row(const Constraint& constraint, const ForeignKeyCheck& check);
   void check_removed_key(const Constraint& constraint, const ForeignKeyCheck& check);

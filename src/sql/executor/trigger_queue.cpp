@@ -1,7 +1,6 @@
 #include "sql/executor/trigger_queue.h"
 
 #include "common/encoding.h"
-#include "common/scoped_assignment.h"
 #include "sql/binder/expression_analysis.h"
 #include "sql/distribution/row_forwarding.h"
 #include "sql/resolved/row_types.h"
@@ -326,15 +325,11 @@ void fire_deferred_trigger(const ForeignKeyCheck& event, ExecutionContext& conte
 }
 
 void fire_truncate_triggers(const TableDefinition& table, TriggerTiming timing,
-                            std::span<TableDefinition* const> truncated_tables,
                             ExecutionContext& context) {
   for (const TriggerDefinition& trigger : table.triggers) {
     if (!is_trigger_enabled(trigger.state, context.session.get_replication_role()) ||
         trigger.timing != timing || !trigger.has_event(TriggerEvent::kTruncate))
       continue;
-    std::vector<TreeId> used_ids;
-    std::ranges::transform(truncated_tables, std::back_inserter(used_ids), &TableDefinition::id);
-    const ScopedAssignment<std::span<const TreeId>> use_ids(context.cursor_object_ids, used_ids);
     context.get_routines().call_trigger({table, trigger, TriggerEvent::kTruncate}, context);
   }
 }

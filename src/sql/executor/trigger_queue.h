@@ -87,9 +87,7 @@ class TriggerQueue {
 // Fires the trigger of a ForeignKeyCheck::Kind::kTriggerEvent, unless it has been dropped.
 void fire_deferred_trigger(const ForeignKeyCheck& event, ExecutionContext& context);
 
-// The triggers cannot run DDL on the `truncated_tables`.
 void fire_truncate_triggers(const TableDefinition& table, TriggerTiming timing,
-                            std::span<TableDefinition* const> truncated_tables,
                             ExecutionContext& context);
 
 // Throws 27000.
