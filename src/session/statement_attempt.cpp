@@ -75,8 +75,10 @@ AttemptEffects& StatementAttempt::get_effects() {
 
 void StatementAttempt::mirror_snapshot(DataAccess& access) {
   // The first attempt's snapshot stays mirrored, so that each restart knows if it has another one.
-  if (inherited_snapshot_sequence_ || !access.get_reader().has_own_snapshot()) return;
   const CommitSequence sequence = access.get_reader().get_snapshot_sequence();
+  if (inherited_snapshot_sequence_ || session_.transaction->snapshot_sequence ||
+      sequence == CommitSequence{})
+    return;
   if (WriteList* list = access.find_write_list()) {
     list->edit_header().mirrored_snapshot = sequence;
   } else if (access.is_on_write_thread()) {  // Otherwise the plan locks no row.

@@ -18,11 +18,11 @@ void NestedView::start_statement() {
                access_.get_snapshot_pin(),
                list != nullptr && list->validates_snapshot_reads()};
   }
-  if (mode_ == Mode::kFixed) {
-    // Two-phase locking has no snapshot, but takes one for SKIP LOCKED.
-    if (caller_->snapshot_sequence != SnapshotReader::kNoSnapshot) reader.owns_snapshot_ = false;
-    return;
-  }
+  // A transaction's first statement owns the snapshot, which the routine's DDL would refresh.
+  // Two-phase locking has no snapshot, but takes one for SKIP LOCKED.
+  if (mode_ != Mode::kLatest && caller_->snapshot_sequence != SnapshotReader::kNoSnapshot)
+    reader.owns_snapshot_ = false;
+  if (mode_ == Mode::kFixed) return;
   access_.advance_command();
   if (mode_ == Mode::kOwnWrites) return;
   reader.owns_snapshot_ = true;
