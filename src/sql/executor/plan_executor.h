@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -33,6 +34,12 @@ struct ScanPart {
   std::size_t scan_index = 0;  // In list_divided_scans().
   KeyRange range;
   std::optional<std::vector<std::string>> row_keys;  // From an index search. They replace `range`.
+};
+
+// Tells the rows that a statement's own operators have written from those that its routines have.
+struct WrittenRows {
+  bool has_writing_routine = false;  // Otherwise `keys` stays empty.
+  std::set<std::pair<TreeId, std::string>> keys;
 };
 
 // The operators, slots and buffers that run one plan. It runs one execution at a time, and can be
@@ -75,6 +82,7 @@ class PlanExecutor final : private SubqueryEvaluator {
   [[nodiscard]] Evaluator& get_evaluator() { return evaluator_; }
   [[nodiscard]] ForeignKeyEnforcer& get_foreign_keys() { return foreign_keys_; }
   [[nodiscard]] UnlockedReadSet& get_unlocked_reads() { return unlocked_reads_; }
+  [[nodiscard]] WrittenRows& get_written_rows() { return written_rows_; }
   [[nodiscard]] CteBuffer& get_cte(std::uint32_t index) { return ctes_[index]; }
   [[nodiscard]] RowStore& get_work_table(std::uint32_t index) { return work_tables_[index]; }
   [[nodiscard]] bool is_helper() const { return part_ != nullptr; }
@@ -107,6 +115,7 @@ class PlanExecutor final : private SubqueryEvaluator {
   Evaluator evaluator_;
   ForeignKeyEnforcer foreign_keys_;
   UnlockedReadSet unlocked_reads_{runtime_};
+  WrittenRows written_rows_;
   std::vector<CteBuffer> ctes_;
   std::vector<RowStore> work_tables_;
   std::vector<std::unique_ptr<SubqueryRunner>> subqueries_;  // Null for an unused one.

@@ -17,7 +17,7 @@ class WriteOperator : public NodeOperator<Node> {
  public:
   void finish_execution() override {
     writer_.clear_values();
-    written_keys_.clear();
+    written_rows_.keys.clear();
   }
   // A statement that writes runs to its end in one step.
   void serialize_state(OperatorState& /*state*/) override { HOLDFAST_UNREACHABLE(); }
@@ -34,8 +34,10 @@ class WriteOperator : public NodeOperator<Node> {
         can_repeat_rows_(has_other_writer_ ||
                          (!std::is_same_v<Node, InsertNode> &&
                           !std::holds_alternative<ScanNode>(node.input->operation))),
-        has_writing_routine_(node.write_plan->may_change_rows_early ||
-                             executor.get_plan().effects.calls_volatile_routine) {}
+        written_rows_(executor.get_written_rows()) {
+    written_rows_.has_writing_routine |= node.write_plan->may_change_rows_early ||
+                                         executor.get_plan().effects.calls_volatile_routine;
+  }
 
   void list_assigned_columns(const std::vector<ColumnAssignment>& assignments) {
     for (const ColumnAssignment& assignment : assignments)
@@ -60,14 +62,14 @@ class WriteOperator : public NodeOperator<Node> {
   // Returns whether the statement has updated or deleted the locked row `key` since it was read.
   // Any expression may run a data-modifying CTE, so none is evaluated between this and the write.
   bool is_row_written(std::string_view key) {
-    if (!has_writing_routine_) return can_repeat_rows_ && writer_.is_row_written(key);
-    if (!writer_.is_row_written(key)) {
-      if (can_repeat_rows_ && !has_other_writer_ && written_keys_.emplace(key).second)
-        this->runtime_.charge_memory(key.size() + 2 * sizeof(std::string));
-      return false;
-    }
-    if (!has_other_writer_ && !written_keys_.contains(key)) throw_row_changed_by_routine();
-    return true;
+    if (!written_rows_.has_writing_routine) return can_repeat_rows_ && writer_.is_row_written(key);
+    const bool is_written = writer_.is_row_written(key);
+    if (!is_written && !can_repeat_rows_) return false;
+    const TreeId tree_id = writer_.find_row_table(key).tree_id;
+    const bool is_new = written_rows_.keys.emplace(tree_id, key).second;
+    if (is_new && is_written) throw_row_changed_by_routine();
+    if (is_new) this->runtime_.charge_memory(key.size() + 2 * sizeof(std::string));
+    return is_written;
   }
 
   // Precondition: TableWriter::prepare_write() has accepted `row`. Returns true.
@@ -114,10 +116,7 @@ class WriteOperator : public NodeOperator<Node> {
 
   const bool has_other_writer_;
   const bool can_repeat_rows_;
-  const bool has_writing_routine_;
-
- private:
-  std::set<std::string, std::less<>> written_keys_;  // Tells repetitions from a routine's writes.
+  WrittenRows& written_rows_;
 };
 
 // Fires the INSTEAD OF triggers of a view.
@@ -126,7 +125,9 @@ class ViewWriteOperator final : public NodeOperator<InsertNode> {
   ViewWriteOperator(const InsertNode& node, PlanExecutor& executor)
       : NodeOperator(node, executor),
         input_(executor.build_operator(*node.input)),
-        triggers_(executor.get_foreign_keys().get_triggers()) {}
+        triggers_(executor.get_foreign_keys().get_triggers()) {
+    executor.get_written_rows().has_writing_routine = true;
+  }
 
   void start_rows() override {
     triggers_.start_statement(node_.write_plan, *node_.replaced_event, node_.assigned_columns);
@@ -337,9 +338,9 @@ class DeleteOperator final : public WriteOperator<DeleteNode> {
   // and would deadlock with this statement.
   [[nodiscard]] bool can_defer_erasures() const {
     const StatementPlan& plan = executor_.get_plan();
-    return !has_other_writer_ && !has_writing_routine_ && !plan.effects.calls_routine &&
-           !plan.effects.uses_shared_state && !node_.write_plan->has_triggers &&
-           plan.command == CommandKind::kDelete &&
+    return !has_other_writer_ && !written_rows_.has_writing_routine &&
+           !plan.effects.calls_routine && !plan.effects.uses_shared_state &&
+           !node_.write_plan->has_triggers && plan.command == CommandKind::kDelete &&
            node_.write_plan->referencing_foreign_keys.empty() &&
            std::ranges::none_of(table_.indexes, &IndexDefinition::has_exclusion);
   }
