@@ -198,6 +198,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [DDL in a routine replaced the trees of a running statement, and pending events kept old row formats](bugs/ddl-under-running-statements.md)
 - [After a change of the option `user`, default privileges failed, applied to nobody, or reached the wrong role](bugs/default-privileges-after-rename.md)
 - [Deferred checks before a takeover counted as waiting for a standby](bugs/deferred-checks-shorten-commit-wait.md)
+- [Deferred triggers ran inside the commit step, after its validation](bugs/deferred-triggers-after-validation.md)
 - [A default or a view could name a sequence that was being dropped or renamed](bugs/definition-names-dropped-relation.md)
 - [`pair delete` without `--force` ended open transactions while the primary was paused](bugs/delete-assumes-no-sessions.md)
 - [Open: a deleted pair cannot be promoted while another pair has its name](bugs/deleted-pair-beside-successor.md)
@@ -289,12 +290,14 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a restore of etcd, a name served a deleted or another database, or the nodes exited](bugs/outdated-directory-names.md)
 - [CREATE TABLE AS refused parameters, and a function call one of type void](bugs/parameters-refused.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)
+- [A procedure that had committed was reported as rolled back](bugs/partial-reply-hides-commit.md)
 - [The cache of patterns kept 2.5 GB after 31 small statements](bugs/pattern-cache-omits-captures.md)
 - [A member that was paused 95% of the time was replaced late, or never](bugs/paused-member-replaced-late.md)
 - [A locking cursor evaluated expressions too often](bugs/paused-query-repeats-expressions.md)
 - [Three kinds of condition on a join view or EXCEPT still scanned and locked a whole table](bugs/prefilters-without-indexes.md)
 - [Prepared statements resolved 'now' to 1970, and kept literals of a former column type](bugs/prepared-literals-rewritten.md)
 - [pgjdbc's ROLLBACK was refused for lack of memory](bugs/prepared-rollback-refused.md)
+- [A transaction that was prepared after SET ROLE belonged to the login role](bugs/prepared-transaction-owner.md)
 - [A primary that had lost the gateways and etcd kept its role](bugs/primary-without-gateways-and-etcd.md)
 - [Locks and ON CONFLICT needed other privileges than in PostgreSQL](bugs/privileges-of-locks-and-upserts.md)
 - [A promoted spare that could not reach etcd renewed the lease of the pair that it replaced](bugs/promoted-spare-renews-lease.md)
@@ -335,6 +338,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [On low disks, one ROLLBACK made all nodes reload their data, and every session ended](bugs/rollback-reloads-all-nodes.md)
 - [A request that had committed was answered with "rolled back"](bugs/rollback-reported-for-committed-request.md)
 - [A default that rounded past the last timestamp made its table unreadable](bugs/rounded-default-blocks-table.md)
+- [A routine's LOCK TABLE or DDL replaced a REPEATABLE READ snapshot](bugs/routine-replaces-transaction-snapshot.md)
 - [A routine's statement that met DDL was skipped, yet reported success](bugs/routine-write-lost-beside-ddl.md)
 - [A row's identity was only its primary key](bugs/row-identity.md)
 - [A stored value whose text exceeded 64 MiB could not be read or dumped](bugs/row-text-over-value-limit.md)
@@ -343,6 +347,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Adjacent comments or operators kept the parser busy for hours](bugs/scanner-is-quadratic.md)
 - [A gateway's second cut, or a lossy gateway's cut beside a healthy one, stalled for over 6 s](bugs/second-gateway-cut.md)
 - [A second ALTER COLUMN TYPE kept the cast that the first one wrote](bugs/second-type-change-keeps-cast.md)
+- [COMMIT did not sync a sequence call whose savepoint was rolled back](bugs/sequence-call-in-rolled-back-savepoint.md)
 - [DDL on a sequence did not wait for callers of nextval, and the wrong readers locked it](bugs/sequence-functions-take-no-lock.md)
 - [ORDER BY did not decide the order of a serializable query's row locks](bugs/serializable-locks-in-scan-order.md)
 - [Allowing lost sessions turned off checks that do not depend on them](bugs/session-loss-allowance-too-wide.md)
@@ -386,6 +391,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Long keys in descending order made a tree too tall, and a rollback then aborted every node](bugs/tree-height.md)
 - [One DELETE of large rows passed both memory limits](bugs/undo-of-large-rows.md)
 - [A retired or replaced node was admitted, and then stopped the pair](bugs/unlisted-node-is-admitted.md)
+- [After a takeover, the retry of a failed snapshot phase took no locks](bugs/unmirrored-session-flags.md)
 - [A GRANT or DDL on another object aborted REPEATABLE READ transactions](bugs/unrelated-ddl-aborts-snapshot-writers.md)
 - [Two fault tests were changed for races that nobody had reproduced](bugs/unreplayed-test-races.md)
 - [One name in `etcd_endpoints` that did not resolve stopped every start and every command](bugs/unresolved-etcd-endpoint.md)
@@ -404,6 +410,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Volatile outputs ran for unfetched rows, and not for those that OFFSET skips](bugs/volatile-outputs-of-unfetched-rows.md)
 - [Without a spare, a healthy primary waited 1.75 s, and could lose its role to a cut-off standby](bugs/wait-without-a-spare.md)
 - [A concurrent index build that only waited counted as the cause of silent primaries](bugs/waiting-index-build-counts-as-stall.md)
+- [Beside a writing WITH query, a write skipped a row that a function had changed](bugs/write-beside-cte-skips-changed-row.md)
 - [Three kinds of statement wrote into an outdated index, which a former primary then took for current](bugs/writes-into-outdated-index.md)
 - [A zero-based array sorted after the one-based array of its elements](bugs/zero-based-array-sorts-last.md)
 - [Three spellings of a stored time with a zone name changed their values](bugs/zone-literal-spellings.md)

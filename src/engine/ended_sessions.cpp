@@ -13,6 +13,12 @@ SqlError make_unknown_outcome_error() {
           .hint = "Reconnect, and check whether the transaction committed before repeating it."};
 }
 
+SqlError make_partial_commit_error() {
+  return {.sqlstate = sqlstate::kTransactionResolutionUnknown,
+          .message = "session ended after this request had committed some or all of its work",
+          .hint = "Reconnect, and check what has committed before repeating it."};
+}
+
 }  // namespace
 
 OrphanRequest make_orphan_request(ClientId client_id, const Request& request) {
@@ -20,7 +26,9 @@ OrphanRequest make_orphan_request(ClientId client_id, const Request& request) {
           .token = request.token,
           .sequence_number = request.sequence_number,
           .known_commit_lsn = request.known_commit_lsn,
-          .decision_evidence = find_decision_evidence(request.payload)};
+          .decision_evidence = find_decision_evidence(request.payload),
+          .first_number = request.payload.empty() ? get_successor(request.acknowledged_number)
+                                                  : request.sequence_number};
 }
 
 SqlError make_termination_error() {
@@ -69,15 +77,19 @@ void EndedSessions::answer_requests() {
     std::optional<CommitOutcome> outcome = find_commit_outcome(transactions_, token_hash);
     const bool has_committed = outcome && outcome->sequence_number == request.sequence_number;
     if (has_committed) reply.payload = std::move(outcome->reply);
+    const bool has_committed_earlier = outcome &&
+                                       outcome->sequence_number >= request.first_number &&
+                                       outcome->sequence_number < request.sequence_number;
     // A session's later commit replaces the outcome of an earlier one.
     const bool is_outcome_known =
         outcome ? outcome->sequence_number <= request.sequence_number
                 : retention_.covers_request(token_hash, request.known_commit_lsn);
     const bool is_rolled_back = is_outcome_known && !may_end_prepared_transaction(request);
     reply.payload += make_fatal_payload(request.is_terminated ? make_termination_error()
-                                        : has_committed  ? make_lost_session_after_commit_error()
-                                        : is_rolled_back ? make_lost_session_error()
-                                                         : make_unknown_outcome_error());
+                                        : has_committed ? make_lost_session_after_commit_error()
+                                        : has_committed_earlier ? make_partial_commit_error()
+                                        : is_rolled_back        ? make_lost_session_error()
+                                                                : make_unknown_outcome_error());
     host_.send_message(request.client_id, std::move(reply), host_.get_record_writer().get_lsn());
     transactions_.scheduler.yield_if_due();
   }

@@ -17,6 +17,8 @@ struct OrphanRequest {
   Lsn known_commit_lsn;
   bool is_terminated = false;  // By pg_terminate_backend().
   DecisionEvidence decision_evidence = DecisionEvidence::kNone;
+  // The request whose partial reply it continues, or else `sequence_number`.
+  SequenceNumber first_number = sequence_number;
 };
 
 OrphanRequest make_orphan_request(ClientId client_id, const Request& request);

@@ -35,8 +35,10 @@ bool ends_with_ready_for_query(std::string_view payload) {
                                  .ends_with(kIdleReadyForQuery.substr(0, postgres::kHeaderSize));
 }
 
+// A procedure or a DO block may have run COMMIT.
 bool is_durable_command(std::string_view tag) {
-  return tag == "COMMIT" || tag == "PREPARE TRANSACTION" || tag.ends_with(" PREPARED");
+  return tag == "COMMIT" || tag == "PREPARE TRANSACTION" || tag.ends_with(" PREPARED") ||
+         tag == "CALL" || tag == "DO";
 }
 
 bool starts_with_lost_session_error(std::string_view payload) {
@@ -75,6 +77,8 @@ void SessionConnection::resume_connection(ConnectionSet& owner, FileDescriptor d
 
 void SessionConnection::restore_session(const SavedSession& saved, std::string_view input) {
   state_ = saved.conversation;
+  // The handle does not tell which request a partial reply belongs to.
+  state_.has_commit_in_batch |= state_.has_partial_reply;
   if (ClientSession* session = session_.find_pair_session()) {
     request_offset_ = find_journal()->get_checkpoint().input.start_offset;
     is_request_copy_data_ = saved.is_request_copy_data;

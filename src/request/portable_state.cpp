@@ -172,10 +172,12 @@ class StateImporter {
       // The branch lacks a savepoint that was created after it last ran.
       if (const Savepoint* savepoint = session_.savepoints.find(*own_branch.rolled_back_serial)) {
         session_.handle->reserve_writes(savepoint->first_write_id);
+        block_.keep_sequence_changes();
       }
     }
     if (context.transaction.block_state == BlockState::kIdle) return;
     context.transaction.restarted_write_size = session_.transaction->restarted_write_size;
+    context.transaction.has_changed_sequence = session_.transaction->has_changed_sequence;
     context.transaction.snapshot_sequence = session_.transaction->snapshot_sequence;
     session_.transaction.edit() = std::move(context.transaction);
 

@@ -107,6 +107,11 @@ class RequestRunner {
   void forget_suspended_statement();
   void deliver_notifications();
   void finish_ready_for_query();
+  // Returns whether the step repeats that of an earlier primary, and the transaction needs no
+  // further write. Its commit record may then exist, so only CommitCoordinator may fail it.
+  bool is_commit_inherited();
+  // Runs the deferred checks and triggers, and ON COMMIT. Returns false if there are none.
+  bool run_deferred_checks();
   void validate_unlocked_reads();
   // Returns false if there are none.
   bool commit_writes();
@@ -152,6 +157,7 @@ class RequestRunner {
   std::optional<std::string> running_portal_name_;  // An error closes this portal.
   std::optional<std::string> running_cursor_name_;  // And fails this one, which a FETCH advances.
   std::string materialized_cursor_name_;            // The latest one of this commit.
+  bool has_run_deferred_checks_ = false;            // Of this commit.
   std::optional<RegenerableRows> regenerable_rows_;
   StatementPointer timed_statement_;
   std::optional<std::uint64_t> timed_row_count_;

@@ -5,6 +5,7 @@
 #include "request/audit_log.h"
 #include "request/statement_scope.h"
 #include "request/string_staging.h"
+#include "request/transaction_block.h"
 #include "sql/parser/sql_text.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/type_info.h"
@@ -57,10 +58,14 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
     if (session.distribution) session.distribution->roll_back_operations(operation_mark_);
     access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
       TransactionManager& manager = access.get_manager();
-      if (!session.transaction->keeps_every_lock())
-        return manager.roll_back_to_savepoint(session.id, first_write_id_, first_released_number_);
-      manager.versions.reserve_writes(session.id, first_write_id_);
-      manager.locks.cancel_wait(session.id);
+      if (session.transaction->keeps_every_lock()) {
+        manager.versions.reserve_writes(session.id, first_write_id_);
+        manager.locks.cancel_wait(session.id);
+      } else {
+        manager.roll_back_to_savepoint(session.id, first_write_id_, first_released_number_);
+      }
+      if (scope_.has_changed_sequence_ || session.transaction->has_changed_sequence)
+        require_commit_record(manager, session.id);
     });
     scope_.changed_settings_ = std::move(settings_);
     scope_.update_format_settings();

@@ -9,7 +9,7 @@ sql::SnapshotReadSet::Phase get_snapshot_phase(const Session& session, bool is_r
   const TransactionState& transaction = *session.transaction;
   if (transaction.is_in_snapshot_phase()) return kActive;
   const bool is_available = is_read_only && !transaction.needs_read_locks &&
-                            !session.has_failed_snapshot_phase &&
+                            !*session.has_failed_snapshot_phase &&
                             session.unlocked_reads.get_slots().empty();
   return is_available ? kAvailable : kUnavailable;
 }
@@ -24,7 +24,7 @@ void end_snapshot_phase_if_needed(SessionEnvironment& environment, Session& sess
     batches.emplace_back(slot.value);
   StatementScope scope(environment, session, StatementScope::Purpose::kQuery);
   if (!sql::lock_snapshot_reads(batches, scope.get_context().access)) {
-    session.has_failed_snapshot_phase = true;
+    session.has_failed_snapshot_phase.edit() = true;
     throw SqlException(
         {.sqlstate = sqlstate::kSerializationFailure,
          .message = "could not serialize access due to a concurrent change of rows that were read",

@@ -51,8 +51,8 @@ class StatementScope final : private sql::SessionServices {
   // Returns a portal for each cursor that a routine has left open. Suspends.
   std::map<std::string, Portal> make_cursor_portals();
 
-  // Throws 0A000 if a change of the settings would outlast the transaction. The step that commits
-  // cannot apply it, because a new primary does not repeat the triggers of a logged commit.
+  // Throws 0A000 if a change of the settings would outlast the transaction. For the triggers that
+  // fire at its commit.
   void check_only_local_changes() const;
 
   // These two are called after the step's last suspension. The second does both of the others.
@@ -153,6 +153,7 @@ class StatementScope final : private sql::SessionServices {
   bool is_read_only_query_ = false;
   std::unique_ptr<Settings> changed_settings_;
   std::optional<SequenceValues> changed_sequences_;
+  bool has_changed_sequence_ = false;  // See TransactionState.
   // These two describe the start of the last write list, if that belongs to a routine.
   std::optional<SequenceValues> saved_sequences_;
   std::optional<std::size_t> saved_read_count_;

@@ -112,10 +112,21 @@ void TransactionBlock::undo_since_savepoint(std::uint64_t serial) {
   const WriteId first_write_id = session_.savepoints.find(serial)->first_write_id;
   if (session_.transaction->keeps_every_lock()) {
     session_.handle->reserve_writes(first_write_id);
-    return;
+  } else {
+    session_.handle->roll_back_to_savepoint(first_write_id,
+                                            session_.transaction->get_savepoint_number(serial));
   }
-  session_.handle->roll_back_to_savepoint(first_write_id,
-                                          session_.transaction->get_savepoint_number(serial));
+  keep_sequence_changes();
+}
+
+void TransactionBlock::keep_sequence_changes() {
+  if (session_.transaction->has_changed_sequence && session_.handle->get_summary().has_writes)
+    session_.handle->post_effect(&require_commit_record);
+}
+
+void require_commit_record(TransactionManager& manager, SessionId session_id) {
+  if (!manager.versions.needs_commit_record(session_id))
+    manager.versions.open_write_set(session_id, {});
 }
 
 void TransactionBlock::finish_branches(Decision decision) {
@@ -124,7 +135,7 @@ void TransactionBlock::finish_branches(Decision decision) {
 
 void TransactionBlock::finish_commit(bool is_chained) {
   finish_branches(Decision::kCommit);
-  if (session_.transaction->needs_read_locks) session_.has_failed_snapshot_phase = false;
+  if (session_.transaction->needs_read_locks) session_.has_failed_snapshot_phase.reset();
   // Only locks and reserved write sets are left.
   session_.handle->roll_back_transaction();
   if (!session_.settings->assigned.local_values.empty()) {

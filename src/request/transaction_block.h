@@ -29,6 +29,8 @@ class TransactionBlock {
   void create_savepoint(const std::string& name);
   void release_savepoint(const std::string& name);
   void roll_back_to_savepoint(const std::string& name);
+  // Follows a rollback to a savepoint, which may have removed the transaction's last write set.
+  void keep_sequence_changes();
 
   // Precondition: the transaction's writes, if any, are published.
   void finish_commit(bool is_chained);
@@ -65,5 +67,8 @@ class TransactionBlock {
 
   Session& session_;
 };
+
+// Makes the session's commit write a record, and so sync the counters. For the write thread.
+void require_commit_record(TransactionManager& manager, SessionId session_id);
 
 }  // namespace holdfast

@@ -25,18 +25,6 @@ void reject_new_held_cursors(const Session& session) {
   }
 }
 
-// A prepared transaction would keep its locks on objects that must be dropped with the session.
-void reject_temporary_objects(SessionEnvironment& environment, Session& session) {
-  if (session.settings->assigned.temporary_schema.name.empty()) return;
-  StatementScope scope(environment, session, StatementScope::Purpose::kDescription);
-  const sql::ExecutionContext& context = scope.get_context();
-  context.access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
-    if (!sql::has_locked_temporary_object(context)) return;
-    throw_sql_error(sqlstate::kFeatureNotSupported,
-                    "cannot PREPARE a transaction that has operated on temporary objects");
-  });
-}
-
 bool has_decision_keywords(std::string_view text) {
   const std::string lower_text = absl::AsciiStrToLower(std::string(text));
   const auto has_word = [&](std::string_view word) {
@@ -53,10 +41,10 @@ void request_prepare(SessionEnvironment& environment, Session& session,
   reject_new_held_cursors(session);
   // Another branch of the transaction may write.
   end_snapshot_phase_if_needed(environment, session, /*is_read_only=*/false);
-  reject_temporary_objects(environment, session);
+  StatementScope scope(environment, session, StatementScope::Purpose::kDescription);
   const PreparedDescription description{
       .global_id = command.global_id,
-      .owner_id = session.identity->role_id,
+      .owner_id = scope.get_context().role_id,
       .prepare_time = environment.scheduler.get_loop().get_wall_time()};
   TransactionHandle& handle = *session.handle;
   handle.call_write_thread([&](Interrupts&) {
@@ -65,6 +53,22 @@ void request_prepare(SessionEnvironment& environment, Session& session,
 } catch (const SqlException&) {
   TransactionBlock(environment, session).roll_back(/*is_chained=*/false);
   throw;
+}
+
+void reject_unpreparable_work(const sql::ExecutionContext& context, bool has_notified) {
+  DataAccess& access = context.access;
+  access.assert_write_thread();
+  const PreparedTransaction* transaction =
+      access.get_manager().versions.get_prepared_transactions().find_by_session(
+          access.get_session_id());
+  if (transaction == nullptr || transaction->state != PreparedState::kPreparing) return;
+  // A prepared transaction would keep its locks on objects that must be dropped with the session.
+  if (!context.session.get_temporary_schema().name.empty() &&
+      sql::has_locked_temporary_object(context)) {
+    throw_sql_error(sqlstate::kFeatureNotSupported,
+                    "cannot PREPARE a transaction that has operated on temporary objects");
+  }
+  if (has_notified) throw_unsupported("PREPARE TRANSACTION after NOTIFY");
 }
 
 void request_decision(SessionEnvironment& environment, Session& session,

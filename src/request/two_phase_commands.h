@@ -14,6 +14,10 @@ namespace holdfast {
 void request_prepare(SessionEnvironment& environment, Session& session,
                      const sql::PrepareTransactionCommand& command);
 
+// For the commit step, on the write thread. Throws 0A000 if the transaction is being prepared and
+// has notified or used a temporary object, which its deferred triggers may also have done.
+void reject_unpreparable_work(const sql::ExecutionContext& context, bool has_notified);
+
 // Precondition: the command is the whole of the session's transaction.
 void request_decision(SessionEnvironment& environment, Session& session,
                       const sql::FinishPreparedCommand& command);

@@ -140,7 +140,6 @@ void Session::drop_primary_state() {
   has_direct_request = false;
   request_age = {};
   is_regenerating_reply = false;
-  is_terminated = false;
 }
 
 void Session::check_object_count(std::size_t count, std::string_view description) {

@@ -152,8 +152,6 @@ struct Session : SessionState {
   // These two belong to the members of ReplicationState.
   std::shared_ptr<logical::Sender> sender;
   std::optional<Snapshot> exported_snapshot_pin;
-  // Since its last commit of a transaction that needed locks.
-  bool has_failed_snapshot_phase = false;
   // The portals that the transaction has opened, each with the pin of its snapshot.
   std::map<std::string, std::optional<Snapshot>, std::less<>> transaction_portals;
 
@@ -185,10 +183,9 @@ struct Session : SessionState {
   ParsedScript parsed_script;
   std::set<std::string> prepared_channels;  // That its last prepared branch has notified.
   bool is_known_listener = false;
-  bool has_ended = false;              // The write thread will remove the session.
-  Duration request_age{};              // Of the latest request, when it arrived at this node.
-  bool is_regenerating_reply = false;  // The task will answer a repeated request.
-  bool is_terminated = false;  // By pg_terminate_backend(). It only selects the final error.
+  bool has_ended = false;                // The write thread will remove the session.
+  Duration request_age{};                // Of the latest request, when it arrived at this node.
+  bool is_regenerating_reply = false;    // The task will answer a repeated request.
   bool has_unsent_notification = false;  // The unfinished reply has one for another pair.
   std::uint64_t known_context_hash = 0;  // Of the context that the gateway has, or 0.
   Duration queue_entry_time{};           // Of `task`, on the worker's QueueClock.

@@ -52,8 +52,9 @@ struct IdleStatement {
 };
 
 struct Attachment {
-  ClientId client_id;       // Sent the latest request, and gets the replies.
-  bool is_closing = false;  // The session ends as soon as no commit record is pending.
+  ClientId client_id;          // Sent the latest request, and gets the replies.
+  bool is_closing = false;     // The session ends as soon as no commit record is pending.
+  bool is_terminated = false;  // By pg_terminate_backend(). It only selects the final error.
   // Identifies the latest CancelRequests, which may be repeated. Oldest first.
   std::vector<std::pair<ClientId, CallId>> cancel_calls;
   SequenceNumber cancelled_number{};         // A request that was cancelled before it started.
@@ -77,6 +78,8 @@ struct TransactionState {
   // Under two-phase locking: it has written or locked rows, and so cannot be serialized at a
   // snapshot.
   bool needs_read_locks = false;
+  // It has called nextval or setval, which no rollback undoes and its commit makes durable.
+  bool has_changed_sequence = false;
   // Both are fixed by the first query, except that two-phase locking has a snapshot only in its
   // snapshot phase.
   std::optional<sql::ConcurrencyMode> concurrency_mode;
@@ -227,7 +230,7 @@ struct SessionState {
         visit(state.notification_position);
     visit(state.routing), visit(state.call_results);
     visit(state.row_segments), visit(state.unlocked_reads), visit(state.snapshot_reads);
-    visit(state.replication), visit(state.staged_strings);
+    visit(state.has_failed_snapshot_phase), visit(state.replication), visit(state.staged_strings);
   }
 
   // An estimate for the parts that can be large. The maps count as they were last mirrored.
@@ -261,6 +264,8 @@ struct SessionState {
   MirroredMap<std::uint64_t, std::string> unlocked_reads;
   // Likewise. See sql/executor/snapshot_reads.h.
   MirroredMap<std::uint64_t, std::string> snapshot_reads;
+  // Since its last commit of a transaction that needed locks.
+  Mirrored<bool> has_failed_snapshot_phase;
   Mirrored<SequenceValues> sequences;
   MirroredMap<std::pair<std::string, LockMode>, std::uint64_t> advisory_lock_counts;
   Mirrored<IdleStatement> idle_statement;

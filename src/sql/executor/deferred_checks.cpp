@@ -24,13 +24,16 @@ std::string make_mode_key(DataAccess& access, ObjectId constraint_id) {
   return make_prefix(access, EntryKind::kMode) + encode_value(constraint_id);
 }
 
+Scanner open_scanner(DataAccess& access, EntryKind kind) {
+  return {access.get_reader(), kDeferredCheckTree, make_prefix_range(make_prefix(access, kind)),
+          ScanDirection::kForward, ReadMode::kLatest};
+}
+
 // Calls `visit(key, value)` for each of the transaction's entries of `kind`.
 template <typename Visitor>
 void visit_entries(DataAccess& access, EntryKind kind, Visitor visit) {
   if (!access.get_writer().has_written_tree(kDeferredCheckTree)) return;
-  Scanner scanner(access.get_reader(), kDeferredCheckTree,
-                  make_prefix_range(make_prefix(access, kind)), ScanDirection::kForward,
-                  ReadMode::kLatest);
+  Scanner scanner = open_scanner(access, kind);
   while (const Entry* entry = scanner.read_next())
     visit(std::string(entry->key), std::string(entry->value));
 }
@@ -243,6 +246,14 @@ void set_constraint_modes(const ast::SetConstraints& statement, ExecutionContext
     access.get_writer().put_entry(kDeferredCheckTree, make_mode_key(access, id),
                                   encode_value(statement.is_deferred));
   }
+}
+
+bool has_deferred_work(DataAccess& access) {
+  using enum EntryKind;
+  return access.get_writer().has_written_tree(kDeferredCheckTree) &&
+         std::ranges::any_of(std::array{kCheck, kMode, kCommitAction}, [&](EntryKind kind) {
+           return open_scanner(access, kind).read_next() != nullptr;
+         });
 }
 
 void run_deferred_checks(ExecutionContext& context) {

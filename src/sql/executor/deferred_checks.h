@@ -61,6 +61,8 @@ std::vector<ObjectId> take_commit_actions(DataAccess& access);
 // SET CONSTRAINTS.
 void set_constraint_modes(const ast::SetConstraints& statement, ExecutionContext& context);
 
+// Returns whether the transaction has a stored check, a mode or a commit action.
+bool has_deferred_work(DataAccess& access);
 // Runs all stored checks, and erases the transaction's entries.
 void run_deferred_checks(ExecutionContext& context);
 
