@@ -218,6 +218,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Open: after etcd has lost its data, a failure or restart of the spare stops the pair](bugs/empty-etcd-stops-pair.md)
 - [Expressions were merged or kept apart by their shape alone](bugs/equal-expressions.md)
 - [Adding an etcd member after a double failure stopped the promoted pair](bugs/etcd-member-after-forced-cluster.md)
+- [An exiting primary stored a commit in etcd that never existed](bugs/exiting-primary-witnesses-false-commit.md)
 - [After a failed FETCH, the cursor continued behind rows that the client had discarded](bugs/failed-fetch-skips-rows.md)
 - [An operand that always fails showed whether a view hides a matching row](bugs/failing-operand-reveals-hidden-row.md)
 - [A gateway's credentials could stop a pair with one false notice](bugs/false-witness-stops-pair.md)
@@ -255,6 +256,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A session or old row of over 32 MiB kept every restarted node out of the pair](bugs/large-session-blocks-rejoin.md)
 - [A checkpoint's undo was read a page at a time, and held three times](bugs/large-undo-in-checkpoints.md)
 - [A late answer from etcd extended the lease, so a replaced pair acknowledged commits](bugs/late-etcd-answer-extends-lease.md)
+- [A voter that returned late lost the evidence of a missing commit](bugs/late-voter-loses-witnessed-commit.md)
 - [With a long `failure_timeout`, the loss of etcd alone stopped a pair](bugs/lease-with-long-failure-timeout.md)
 - [LIMIT and OFFSET on two sides of a parenthesis were refused](bugs/limit-around-parenthesis-refused.md)
 - [The independent check put no time bound on a request that can wait for a lock](bugs/lock-waits-without-time-bound.md)
@@ -303,6 +305,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A promoted spare that could not reach etcd renewed the lease of the pair that it replaced](bugs/promoted-spare-renews-lease.md)
 - [A forced promotion dropped or revived the last commits of a log, and reported no loss](bugs/promotion-misjudges-last-commits.md)
 - [After the loss of etcd's data, `promote` missed an earlier promotion and reported no loss](bugs/promotion-misses-earlier-promotion.md)
+- [`promote` reported lost commits as kept](bugs/promotion-report-overstates.md)
 - [After a restore of etcd, promoting one member published a refused commit](bugs/promotion-trusts-restored-record.md)
 - [The purge waited behind scans of whole tables, until every write failed with 53200](bugs/purge-behind-scans.md)
 - [After a ROLLBACK on a low disk, DROP and TRUNCATE returned no space](bugs/purge-waits-before-a-drop.md)

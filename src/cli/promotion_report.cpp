@@ -56,7 +56,7 @@ std::string describe_record(const Configuration& record) {
                                    format_position(record.start_position))
                      : fmt::format("{} is the only member, and the last commit is at LSN {}",
                                    record.primary.node_name, to_integer(record.published_lsn));
-  return fmt::format("Record of epoch {}, written {}: {}.", to_integer(record.epoch),
+  return fmt::format("Record of epoch {}, as of {}: {}.", to_integer(record.epoch),
                      format_wall_time(record.write_time), members);
 }
 

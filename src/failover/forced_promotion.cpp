@@ -128,6 +128,8 @@ struct Evidence {
   std::vector<WitnessedCommit> commits;  // From list_witnessed_commits().
   bool is_record_plausible = false;      // No log and no witness contradicts the newest record.
   bool is_record_current = false;        // Moreover, a quorum shows that no later epoch was chosen.
+  // At most one node that may have been a member shows no log. A commit is in two logs.
+  bool shows_every_commit = false;
 };
 
 // Returns the epoch in which the members of `record` write their logs.
@@ -135,8 +137,8 @@ Epoch get_log_epoch(const Configuration& record) {
   return record.standby ? record.start_position.epoch : record.epoch;
 }
 
-// Short of a forced promotion, only the members of `record` could have started a later epoch, and
-// their logs would show it.
+// Their logs do not exclude a later epoch: an admission starts none in a log, and a member may lose
+// power before it has synced the start of the epoch that it proposed.
 bool has_all_members(const std::vector<PeerStatus>& nodes, const Configuration& record) {
   const std::optional<Member>& mirror = record.get_mirror();
   return find_node(nodes, record.primary.node_name) != nullptr &&
@@ -192,6 +194,36 @@ bool has_quorum_without_later_epoch(const Configuration& record, const Inspectio
          });
 }
 
+// Returns the nodes that may be members under the newest record, or under a later one.
+std::set<std::string> list_possible_members(const Evidence& evidence, const PromotionInput& input) {
+  const Configuration& record = evidence.records.front();
+  std::set<std::string> node_names;
+  const auto add_data_nodes = [&](const Configuration& source) {
+    for (const Voter& voter : source.voters) {
+      if (!voter.is_arbiter) node_names.insert(voter.node_name);
+    }
+  };
+  add_data_nodes(record);
+  for (const NodeInspection& inspection : input.inspections) {
+    const std::optional<Configuration>& accepted = inspection.accepted_record;
+    if (accepted && accepted->get_id() > record.get_id()) add_data_nodes(*accepted);
+  }
+  if (!evidence.is_record_current)
+    node_names.insert(input.possible_node_names.begin(), input.possible_node_names.end());
+  return node_names;
+}
+
+// A node of the pool that answers without data has not joined the pair.
+std::ptrdiff_t count_missing_logs(const Evidence& evidence, const PromotionInput& input) {
+  return std::ranges::count_if(list_possible_members(evidence, input), [&](const auto& node_name) {
+    if (find_node(evidence.nodes, node_name) != nullptr) return false;
+    const NodeInspection* inspection = find_inspection(input.inspections, node_name);
+    return inspection == nullptr || evidence.records.front().has_data_node(node_name) ||
+           inspection->status.log.condition == DataCondition::kCorrupt ||
+           inspection->status.log.condition == DataCondition::kLogOnly;
+  });
+}
+
 Evidence collect_evidence(const PromotionInput& input) {
   Evidence evidence{.records = list_records(input)};
   Configuration& record = evidence.records.front();
@@ -202,6 +234,7 @@ Evidence collect_evidence(const PromotionInput& input) {
   evidence.is_record_plausible = is_record_plausible(evidence);
   evidence.is_record_current =
       evidence.is_record_plausible && has_quorum_without_later_epoch(record, input.inspections);
+  evidence.shows_every_commit = count_missing_logs(evidence, input) <= 1;
   return evidence;
 }
 
@@ -225,10 +258,10 @@ LossRisk assess_loss_risk(const Evidence& evidence, const LogDescription& log) {
   if (record.standby ? log.end_position < record.start_position
                      : !covers_published_commits(log, record))
     return LossRisk::kBeforeRecord;
-  if (!evidence.is_record_current && !has_all_members(evidence.nodes, record))
+  if (evidence.is_record_current && !record.standby) return LossRisk::kNone;
+  if (!evidence.is_record_current &&
+      !(has_all_members(evidence.nodes, record) && evidence.shows_every_commit))
     return LossRisk::kAfterRecord;
-  if (!record.standby)
-    return evidence.is_record_current ? LossRisk::kNone : LossRisk::kOnlyIfDiskIsOld;
   return covers_member_log(evidence.nodes, log, record) ? LossRisk::kOnlyIfDiskIsOld
                                                         : LossRisk::kAfterRecord;
 }
@@ -295,21 +328,7 @@ std::vector<Position> list_commits_after(Lsn confirmed_lsn, const NodeInspection
 
 std::vector<std::string> list_unfenced_nodes(const Evidence& evidence,
                                              const PromotionInput& input) {
-  const Configuration& record = evidence.records.front();
-  std::set<std::string> node_names;
-  const auto add_data_nodes = [&](const Configuration& source) {
-    for (const Voter& voter : source.voters) {
-      if (!voter.is_arbiter) node_names.insert(voter.node_name);
-    }
-  };
-  add_data_nodes(record);
-  for (const NodeInspection& inspection : input.inspections) {
-    const std::optional<Configuration>& accepted = inspection.accepted_record;
-    if (accepted && accepted->get_id() > record.get_id()) add_data_nodes(*accepted);
-  }
-  if (!evidence.is_record_current &&
-      !(evidence.is_record_plausible && has_all_members(evidence.nodes, record)))
-    node_names.insert(input.possible_node_names.begin(), input.possible_node_names.end());
+  std::set<std::string> node_names = list_possible_members(evidence, input);
   std::erase_if(node_names, [&](const std::string& node_name) {
     return find_inspection(input.inspections, node_name) != nullptr ||
            std::ranges::count(input.fenced_node_names, node_name) > 0;

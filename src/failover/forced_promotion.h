@@ -58,7 +58,7 @@ struct PromotionInput {
 enum class LossRisk : std::uint8_t {
   kNone,
   kOnlyIfDiskIsOld,  // It covers the log of a last member.
-  kAfterRecord,      // Those acknowledged after the record was written.
+  kAfterRecord,      // Those acknowledged after the record's `write_time`.
   kBeforeRecord,     // Also earlier ones: the log does not reach the record's position.
   kUnknown,          // No record matches the logs.
 };

@@ -32,6 +32,23 @@ void LocalVoter::adopt_record(const Configuration& record) {
   handlers_.on_record_changed();
 }
 
+void LocalVoter::advance_last_commit(Position position, const EpochHistory& history) {
+  const Position last_commit = get_last_commit();
+  if (position.epoch < last_commit.epoch) return;
+  if (position.epoch > last_commit.epoch) {
+    // A replica follows the other site, whichever commits it had as a source.
+    const Configuration& record = get_state().record;
+    const LogDescription log{.history = history, .end_position = position};
+    if (!record.is_replica() && is_binding({record.data_id, last_commit}, record) &&
+        log.lacks_position(last_commit)) {
+      return;
+    }
+  }
+  if (position.epoch > last_commit.epoch || commit_history_.epoch_starts.empty())
+    commit_history_ = history;
+  store_.advance_last_commit(position);
+}
+
 void LocalVoter::sync_state() {
   const std::uint64_t sequence_number = store_.get_current().sequence_number;
   store_.request_sync();
@@ -67,7 +84,7 @@ void LocalVoter::handle_request(Sender& sender, const VoterRequest& request) {
   sender.request_time = context_.loop.get_time();
   sender.delay_time = sender.request_time - request.time_since_delay;
   if (request.record) adopt_record(*request.record);
-  store_.advance_last_commit(request.last_commit);
+  advance_last_commit(request.last_commit, request.commit_history);
   if (request.syncs_last_commit && has_record()) {
     sender.awaited_commit = request.last_commit;
     store_.include_last_commit();

@@ -15,7 +15,10 @@ namespace holdfast {
 
 // This node as a voter of one pair: it applies requests to the stored state, and answers them.
 //
-// Invariant: a Vote leaves only with a state that is synced.
+// Invariants:
+// - A Vote leaves only with a state that is synced.
+// - The last commit is replaced only by one whose history contains it, unless a forced promotion
+//   has given it up. The voter may be the only witness of a commit that the pair lacks.
 class LocalVoter {
  public:
   struct Handlers {
@@ -28,6 +31,8 @@ class LocalVoter {
   [[nodiscard]] VoterStore& get_store() { return store_; }
   [[nodiscard]] const VoterState& get_state() const { return store_.get_current().state; }
   [[nodiscard]] Position get_last_commit() const { return store_.get_current().last_commit; }
+  // Empty, or the history of a log that has the epoch of the last commit.
+  [[nodiscard]] const EpochHistory& get_commit_history() const { return commit_history_; }
   [[nodiscard]] bool is_disk_working() const { return store_.is_disk_working(); }
   [[nodiscard]] bool has_record() const { return get_state().record.pair_id != PairId{}; }
 
@@ -39,6 +44,9 @@ class LocalVoter {
 
   // See apply_record(). Throws DecodeError if `record` is invalid or of another pair.
   void adopt_record(const Configuration& record);
+  // `position` is published, and `history` is empty or that of a log with its epoch. Cheap enough
+  // for every commit.
+  void advance_last_commit(Position position, const EpochHistory& history);
   // Suspends until the current state is on disk.
   void sync_state();
 
@@ -70,6 +78,7 @@ class LocalVoter {
   NodeContext& context_;
   PairId pair_id_;
   Handlers handlers_;
+  EpochHistory commit_history_;
   Sender own_sender_;
   std::list<Sender> senders_;
   TimePoint next_progress_time_;

@@ -45,6 +45,7 @@ struct Observation {
   bool is_recovery_confirmed = false;     // See RecoveryConfirmation.
   bool is_witness_pending = false;        // See Replica::set_witness_pending().
   std::optional<Member> detached_member;  // See PairRegister::get_detached_member().
+  Position voter_commit;                  // See LocalVoter::get_last_commit().
   std::vector<PeerStatus> live_peers;
   Duration uptime{};
   Duration site_role_duration{};  // Since this node learned of the record's site role.

@@ -190,7 +190,11 @@ bool PairRegister::propose_records(const SuccessorFunction& make_successor, Time
 // Any id that a voter has reported is safe to name: it precedes all votes on the next successor.
 Configuration PairRegister::complete_successor(Configuration successor) const {
   successor.version = get_record().version + 1;
-  successor.write_time = std::chrono::floor<std::chrono::seconds>(context_.loop.get_wall_time());
+  // `holdfast promote` reports that `start_position` covers the commits before this time.
+  if (successor.epoch != get_record().epoch ||
+      successor.start_position != get_record().start_position) {
+    successor.write_time = std::chrono::floor<std::chrono::seconds>(context_.loop.get_wall_time());
+  }
   const VoterConditions conditions = list_reachable_voters(context_.timeouts.voter_silence);
   for (Voter& voter : successor.voters) {
     if (!conditions.contains(voter.node_name)) continue;
@@ -240,6 +244,7 @@ void PairRegister::run_ballot(Configuration successor, TimePoint deadline) {
 VoterRequest PairRegister::make_request() const {
   VoterRequest request{.record_id = get_record().get_id(),
                        .last_commit = voter_.get_last_commit(),
+                       .commit_history = voter_.get_commit_history(),
                        .send_time = context_.loop.get_time()};
   if (is_ballot_running_) {
     if (VoteRequest vote_request = proposer_.get_request();

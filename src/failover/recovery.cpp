@@ -129,6 +129,12 @@ Transition select_catch_up(const Observation& observation, const PeerStatus& sou
       log.has_diverged_commits(source.log)) {
     return refuse_source(source, log.get_published_position());
   }
+  // The log may have the last copy of a commit, without the record of its publication.
+  if (const Position commit = observation.voter_commit;
+      is_binding({log.data_id, commit}, configuration) && log.contains_position(commit) &&
+      log.find_common_lsn(source.log) < commit.lsn && source.log.lacks_position(commit)) {
+    return refuse_source(source, commit);
+  }
   if (const auto commit = find_bypassed_commit(log, observation.self.member.node_name, source.log);
       commit && is_binding(*commit, configuration)) {
     return refuse_source(source, commit->position);

@@ -137,7 +137,8 @@ Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaO
           })),
       controller_requests_{.policy = std::move(environment.role_policy)} {
   context_.on_commit_published = [this](Position position) {
-    register_.get_voter().get_store().advance_last_commit(position);
+    const LocalLog& log = resources_.get_data()->get_log();
+    register_.get_voter().advance_last_commit(position, log.get_description().history);
   };
   context_.request_witness = [this](WitnessRequest kind) {
     return register_.request_witness(kind);
@@ -479,7 +480,7 @@ void Replica::Implementation::handle_tick() {
 void Replica::Implementation::share_commits_and_promotions() {
   const DataId data_id = register_.get_record().data_id;
   if (const LogDescription log = resources_.describe_log(); log.data_id == data_id)
-    context_.on_commit_published(log.get_published_position());
+    register_.get_voter().advance_last_commit(log.get_published_position(), log.history);
   if (const Epoch forced_epoch = witnesses_.get_forced_epoch(); forced_epoch != Epoch{})
     clients_.set_last_promotion(sign_promotion_notice(options_.node_secret, data_id, forced_epoch));
 }
@@ -575,7 +576,7 @@ void Replica::Implementation::stop_node(const std::string& message) {
 }
 
 ReplicaStatus Replica::Implementation::get_status() const {
-  if (!controller_) return {.activity = "stopped"};
+  if (!controller_) return {.activity = "stopped", .log = resources_.describe_log()};
   ReplicaStatus status{.activity = controller_->get_activity(),
                        .operator_action = controller_->get_operator_action(),
                        .epoch = register_.get_epoch(),

@@ -102,6 +102,7 @@ Observation RoleController::observe_node() const {
           .is_recovery_confirmed = register_.are_disks_confirmed(),
           .is_witness_pending = requests_.is_witness_pending,
           .detached_member = register_.get_detached_member(),
+          .voter_commit = register_.get_voter().get_last_commit(),
           .live_peers = peers_.get_live_statuses(),
           .uptime = context_.loop.get_time() - creation_time_,
           .site_role_duration = context_.loop.get_time() - site_role_time_,

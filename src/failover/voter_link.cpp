@@ -39,6 +39,7 @@ PeerRequest VoterLink::start_attempt(PairId pair_id) {
 void VoterLink::send_request(VoterRequest request, const Configuration& record) {
   if (!is_established() || !last_reply_) return;
   if (last_reply_->record_id < record.get_id()) request.record = record;
+  if (last_reply_->last_commit.epoch >= request.last_commit.epoch) request.commit_history = {};
   request.time_since_delay = context_.loop.get_time() - delay_time_;
   subscription_.send_message(encode_value(request));
 }

@@ -10,6 +10,7 @@
 
 #include "common/event_loop.h"
 #include "failover/membership_protocol.h"
+#include "replication/epoch_history.h"
 
 namespace holdfast {
 
@@ -20,6 +21,8 @@ struct VoterRequest {
   std::optional<Configuration> record;  // That record, unless the voter has reported it.
   std::optional<VoteRequest> vote_request;
   Position last_commit;
+  // See LocalVoter::get_commit_history(). Empty unless the voter has reported an earlier epoch.
+  EpochHistory commit_history;
   bool syncs_last_commit = false;
   TimePoint send_time;
   Duration time_since_delay{};  // On this link; see PeerLatency.

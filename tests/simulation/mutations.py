@@ -278,6 +278,9 @@ MUTATIONS = {
     "a voter answers only with a synced state": [
         (VOTER, "synced = store_.get_synced();", "synced = store_.get_current();")
     ],
+    "a voter keeps a commit that a later history lacks": [
+        (VOTER, "log.lacks_position(last_commit)", "false")
+    ],
     "a voter rejects a clone": [(VOTER, "if (voter == nullptr ||", "if (true ||")],
     "the primary names the new id of a rebooted voter": [
         (MAINTAINER, "register_.has_discontinuous_voter()", "false")

@@ -231,6 +231,64 @@ TEST_P(OldDisksTest, LateSpareKeepsItsCommitsAndStopsThePrimary) {
   EXPECT_THAT(list_sales(), ElementsAre(1, 2));
 }
 
+// The commit of the new history has a higher epoch than the one that the late voter has seen.
+TEST_P(OldDisksTest, LateArbiterKeepsItsWitnessedCommitThroughReboots) {
+  SimulatedNode& witness = *cluster.pair.arbiters.front();
+  cluster.world.etcd.is_down = true;
+  spare->kill_process();
+  commit_sale(2);
+  run_monitored(seconds(2));
+  old_disks[&witness] = witness.disk_content;
+  restore_other_voters();
+  restore_disk(*spare);
+  for (SimulatedNode* node : cluster.pair.list_voters()) {
+    if (node != &witness) node->start_process();
+  }
+  commit_sale(3);
+
+  witness.start_process();
+  expect_wait_for_operator(witness.get_name() + " has seen");
+  for (SimulatedNode* node : cluster.pair.list_voters()) node->cut_power();
+  cluster.start_nodes();
+  expect_wait_for_operator(witness.get_name() + " has seen");
+  EXPECT_TRUE(force_promotion().lost_commit);
+  commit_sale(4);
+}
+
+TEST_P(OldDisksTest, LateArbiterAdvancesToTheCommitsOfLaterEpochs) {
+  SimulatedNode& witness = *cluster.pair.arbiters.front();
+  witness.cut_power();
+  primary->kill_process();
+  commit_sale(2);
+  cluster.start_nodes();
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  primary = cluster.pair.find_node(Role::kPrimary);
+  standby = cluster.pair.find_node(Role::kStandby);
+  spare = cluster.pair.find_node(Role::kSpare);
+  run_monitored(seconds(2));
+  for (SimulatedNode* node : cluster.pair.list_voters()) old_disks[node] = node->disk_content;
+  cluster.world.etcd.is_down = true;
+  commit_sale(3);
+  run_monitored(seconds(2));
+  old_disks[&witness] = witness.disk_content;
+  restore_other_voters();
+  restore_disk(*spare);
+  cluster.start_nodes();
+  expect_wait_for_operator(witness.get_name() + " has seen");
+}
+
+TEST_P(OldDisksTest, ChangeOfVotersKeepsTheTimeOfTheStartPosition) {
+  const Configuration record = get_configuration();
+  run_monitored(seconds(2));
+  commit_sale(2);
+  cluster.pair.arbiters.front()->cut_power();
+  cluster.start_nodes();
+  run_monitored(seconds(1));
+  ASSERT_GT(get_configuration().version, record.version);
+  EXPECT_EQ(get_configuration().start_position, record.start_position);
+  EXPECT_EQ(get_configuration().write_time, record.write_time);
+}
+
 TEST_P(OldDisksTest, OperatorChoosesBetweenTwoHistoriesWithCommits) {
   commit_and_restore_voters();
   recover_without_spare();

@@ -192,6 +192,35 @@ TEST_F(ForcedPromotionTest, NeedsSilentNodesOfThePoolFencedUnlessTheRecordIsCurr
   EXPECT_TRUE(make_plan().is_executable());
 }
 
+// Two silent nodes may have formed a pair, of which the log of the last member shows nothing.
+TEST_F(ForcedPromotionTest, LogsOfTheLastMembersProveNothingBesideTwoMissingLogs) {
+  struct TestCase {
+    std::string name;
+    std::vector<NodeInspection> inspections;
+    std::vector<std::string> pool_node_names;
+    LossRisk expected_risk;
+  };
+  const NodeInspection only_member = make_node("a", eviction, 4, 95);
+  NodeInspection erased_node = make_voter("b", eviction);
+  erased_node.status.log.condition = DataCondition::kEmpty;
+  const std::vector members{make_node("a", pair), make_node("b", pair)};
+  using enum LossRisk;
+  const std::vector<TestCase> test_cases = {
+      {"only member", {only_member}, {}, kAfterRecord},
+      {"only member and an erased node", {only_member, erased_node}, {}, kAfterRecord},
+      {"only member and another log", {only_member, make_node("b", pair)}, {}, kOnlyIfDiskIsOld},
+      {"both members", members, {}, kOnlyIfDiskIsOld},
+      {"both members and a silent node of the pool", members, {"d"}, kAfterRecord},
+  };
+  for (const TestCase& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    input.inspections = test_case.inspections;
+    input.possible_node_names = test_case.pool_node_names;
+    EXPECT_EQ(make_plan().loss_risk, test_case.expected_risk);
+    EXPECT_EQ(make_plan().unfenced_node_names, test_case.pool_node_names);
+  }
+}
+
 TEST_F(ForcedPromotionTest, GivesAVoteOnlyToTheNodesThatAnswer) {
   const PromotionPlan plan = make_plan();
   ASSERT_EQ(plan.record.voters.size(), pair.voters.size());
