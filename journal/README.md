@@ -241,6 +241,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The privilege functions refused WITH GRANT OPTION](bugs/grant-option-in-privilege-functions.md)
 - [Errors still revealed the rows that a view hides](bugs/hidden-row-errors.md)
 - [The READ COMMITTED recheck skipped subqueries, outer joins and sorted outputs](bugs/incomplete-recheck.md)
+- [A REVOKE was incomplete or named the wrong role, and any role could block it](bugs/incomplete-revocations.md)
 - [CREATE INDEX CONCURRENTLY did not end beside fast writers](bugs/index-build-beside-fast-writers.md)
 - [A primary with other time zone data corrupted an index on a local date](bugs/index-on-other-time-zone-rules.md)
 - [The rebuild of an index after a tzdata update dropped range locks, and a seat was sold twice](bugs/index-rebuild-drops-range-locks.md)
@@ -270,6 +271,8 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One gateway host with packet loss caused a handover every few seconds](bugs/lossy-gateway-handovers.md)
 - [A member with packet loss kept its role, or became the only member](bugs/lossy-member-wins.md)
 - [After slow answers of etcd, one lost request kept a healthy member from acting for seconds](bugs/lost-etcd-check.md)
+- [A session without a valid role could change the defaults of all roles](bugs/lost-role-changes-all-defaults.md)
+- [An administrator's REFRESH or REINDEX ran the owner's functions as SUPERUSER](bugs/maintenance-runs-as-administrator.md)
 - [The majority read for a lease ignored a member with a late name, and failed on a lagging one](bugs/majority-read-misses-members.md)
 - [A materialized view was accepted as a partition or as a foreign key's target](bugs/materialized-view-as-table.md)
 - [`11:59:59.9999999 PM` was stored as noon](bugs/meridiem-after-rounding.md)
@@ -290,12 +293,14 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [COPY accepted parameters](bugs/open-session-differences.md)
 - [Orphans committed under a valid foreign key on partitions, or after a large serializable read](bugs/orphans-under-partitioned-foreign-key.md)
 - [After a restore of etcd, a name served a deleted or another database, or the nodes exited](bugs/outdated-directory-names.md)
+- [The schema owner could replace a cast between built-in types](bugs/owner-replaces-builtin-cast.md)
 - [CREATE TABLE AS refused parameters, and a function call one of type void](bugs/parameters-refused.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)
 - [A procedure that had committed was reported as rolled back](bugs/partial-reply-hides-commit.md)
 - [The cache of patterns kept 2.5 GB after 31 small statements](bugs/pattern-cache-omits-captures.md)
 - [A member that was paused 95% of the time was replaced late, or never](bugs/paused-member-replaced-late.md)
 - [A locking cursor evaluated expressions too often](bugs/paused-query-repeats-expressions.md)
+- [Conditions, errors, `pg_locks` and EXPLAIN showed rows that a policy hides](bugs/policies-reveal-hidden-values.md)
 - [Three kinds of condition on a join view or EXCEPT still scanned and locked a whole table](bugs/prefilters-without-indexes.md)
 - [Prepared statements resolved 'now' to 1970, and kept literals of a former column type](bugs/prepared-literals-rewritten.md)
 - [pgjdbc's ROLLBACK was refused for lack of memory](bugs/prepared-rollback-refused.md)
@@ -311,6 +316,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a ROLLBACK on a low disk, DROP and TRUNCATE returned no space](bugs/purge-waits-before-a-drop.md)
 - [Quadratic planner steps did not yield, and the primary aborted](bugs/quadratic-planning.md)
 - [The independent check accepted any delay before a waiter entered its queue](bugs/queue-entry-not-checked.md)
+- [`row_number()` with a frame offset crashed the primary](bugs/ranking-function-locates-frame.md)
 - [A pair that was deleted or renamed during its creation left a record under the old name](bugs/record-of-released-name.md)
 - [A recursive CTE accepted another type modifier in its recursive term](bugs/recursive-cte-type-modifier.md)
 - [A regclass[] literal in a default or a CHECK did not follow a rename](bugs/regclass-array-follows-rename.md)
@@ -363,6 +369,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [JSON paths with repeated keys, logarithms near 1, and two valid expressions that were refused](bugs/small-function-differences.md)
 - [Many small statements took a node past its documented size](bugs/small-statements-exceed-resident-bound.md)
 - [Beside DDL, a snapshot saw a row that its own cascade had deleted, or lost its enum type](bugs/snapshot-beside-ddl.md)
+- [A snapshot kept a revoked membership or BYPASSRLS](bugs/snapshot-keeps-row-security-access.md)
 - [A snapshot reader lost its privileges on a replaced view](bugs/snapshot-reader-privileges.md)
 - [A spare host handed its role back to a node whose disk was full](bugs/spare-host-resigns-to-full-node.md)
 - [A rejoining spare filled its disk, and then exited at every start](bugs/spare-outgrows-its-disk.md)
@@ -395,11 +402,13 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One DELETE of large rows passed both memory limits](bugs/undo-of-large-rows.md)
 - [A retired or replaced node was admitted, and then stopped the pair](bugs/unlisted-node-is-admitted.md)
 - [After a takeover, the retry of a failed snapshot phase took no locks](bugs/unmirrored-session-flags.md)
+- [An unread CTE with an outer column crashed several pairs at once](bugs/unread-cte-in-fragment.md)
 - [A GRANT or DDL on another object aborted REPEATABLE READ transactions](bugs/unrelated-ddl-aborts-snapshot-writers.md)
 - [Two fault tests were changed for races that nobody had reproduced](bugs/unreplayed-test-races.md)
 - [One name in `etcd_endpoints` that did not resolve stopped every start and every command](bugs/unresolved-etcd-endpoint.md)
 - [Two nodes with failed disks took turns in a pair, and kept a healthy node of the pool out](bugs/unusable-nodes-take-turns.md)
 - [An unused WITH query needed privileges](bugs/unused-with-query-needs-privileges.md)
+- [The upgrade turned a grant for locking into write access](bugs/upgrade-makes-views-writable.md)
 - [The upgrade could hand a pair to a pool node of the old release](bugs/upgrade-takes-old-pool-node.md)
 - [ON CONFLICT looped for ever, dropped a row, or lost the row that it met](bugs/upsert-conflicts.md)
 - [SUBSTRING FOR a parameter and three catalog queries were refused](bugs/valid-calls-refused.md)

@@ -4,6 +4,10 @@
 
 #include <fmt/core.h>
 
+#include <optional>
+#include <stdexcept>
+#include <variant>
+
 #include "request/replication_steps.h"
 #include "request/statement_log.h"
 #include "request/string_staging.h"
@@ -22,6 +26,21 @@ constexpr std::size_t kMaxSpareBufferCapacity = std::size_t{32} << 10;
 
 SqlError make_timeout_error() {
   return {sqlstate::kQueryCanceled, "canceling statement due to statement timeout"};
+}
+
+// Called in a handler for `exception`. A worker thread changes shared state only through calls and
+// effects, so its failed bounds or type check costs only the statement. During a commit, an error
+// could report a false outcome.
+SqlError convert_defect(const std::exception& exception, const Session& session) {
+  const bool is_failed_check =
+      dynamic_cast<const std::logic_error*>(&exception) != nullptr ||
+      dynamic_cast<const std::bad_optional_access*>(&exception) != nullptr ||
+      dynamic_cast<const std::bad_variant_access*>(&exception) != nullptr;
+  if (!is_failed_check || !session.handle->get_link().has_thread() ||
+      session.progress->phase == Phase::kCommit)
+    handle_unexpected_exception(exception);
+  return {.sqlstate = sqlstate::kInternalError,
+          .message = fmt::format("internal error: {}", exception.what())};
 }
 
 }  // namespace
@@ -102,7 +121,7 @@ void RequestRunner::run_request() {
     } catch (SqlException& exception) {
       error = std::make_unique<SqlError>(std::move(exception.get_error()));
     } catch (const std::exception& exception) {
-      handle_unexpected_exception(exception);
+      error = std::make_unique<SqlError>(convert_defect(exception, session_));
     }
     if (error) {
       session_.distribution ? handle_routed_error(std::move(*error))

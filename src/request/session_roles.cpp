@@ -28,8 +28,7 @@ std::optional<SqlError> StatementScope::apply_role_settings() {
     const bool is_session_user = setting == sql::kSessionUserSetting;
     const std::string name = *get_present_settings().find_value(setting);
     if (name == (is_session_user ? "" : "none")) continue;
-    context_.role_id = sql::kNoObject;
-    context_.user_name = *role_names_.insert(name).first;
+    context_.role_id = sql::kNoObject;  // After an error, the statement has no privilege.
     std::optional<sql::RoleDefinition> selected = context_.authorizer.find_role(catalog, name);
     if (!selected)
       return SqlError{sqlstate::kInvalidParameterValue,
@@ -42,6 +41,7 @@ std::optional<SqlError> StatementScope::apply_role_settings() {
     }
     role = std::move(*selected);
     context_.role_id = role.id;
+    context_.user_name = *role_names_.insert(name).first;
     if (is_session_user) context_.session_user_name = context_.user_name;
   }
   return std::nullopt;

@@ -127,6 +127,7 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax,
     if (!has_only_harmless_changes(plan.get_read_set(), context, is_written))
       throw_concurrent_definition_change();
     check_all_privileges(context, plan.get_plan().required_privileges);
+    reject_outdated_policies(plan, context);
     return true;
   }
   return false;

@@ -104,6 +104,8 @@ ExpressionPtr build_resolved_call(BinderState& state, const ResolvedExpression& 
 
 ExpressionPtr build_accumulation(BinderState& state, const RoutineDefinition& aggregate,
                                  ExpressionList inputs) {
+  if (!aggregate.is_executable_by_public)
+    state.statement.required_privileges[aggregate.id] |= kExecutePrivilege;
   const RoutinePtr transition = get_called_routine({aggregate.function_id}, state.context.catalog);
   std::vector<TypeId> input_types;
   std::ranges::transform(inputs, std::back_inserter(input_types), &Expression::type_id);

@@ -1,5 +1,7 @@
 #include "sql/binder/row_security.h"
 
+#include <array>
+
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/expression_lowering.h"
 #include "sql/catalog/authorizer.h"
@@ -31,6 +33,37 @@ ExpressionPtr lower_policy(Scope& scope, const SecuredRow& row, const StoredQuer
   return condition;
 }
 
+std::optional<std::vector<RoleId>> find_policy_roles(const TableDefinition& table, bool is_in_view,
+                                                     CatalogReader& catalog,
+                                                     const ExecutionContext& context) {
+  if (!table.has_row_security) return std::nullopt;
+  const Authorizer& authorizer = context.authorizer;
+  const Authorization authorization =
+      read_authorization(catalog, is_in_view ? authorizer.get_schema_owner(catalog)
+                                             : authorizer.get_current_role(catalog, context));
+  if (!authorization.is_restricted_by_policies(table)) return std::nullopt;
+  return authorization.role_ids;
+}
+
+bool applies_to_any(const PolicyDefinition& policy, const std::vector<RoleId>& role_ids) {
+  return policy.role_ids.empty() ||
+         std::ranges::find_first_of(policy.role_ids, role_ids) != policy.role_ids.end();
+}
+
+// Returns nothing if the table is absent, or if the role may use all its rows.
+std::optional<std::vector<PolicyDefinition>> list_applied_policies(
+    ObjectId table_id, bool is_in_view, CatalogReader& catalog, const ExecutionContext& context) {
+  const TablePtr table = catalog.find_table(table_id);
+  const auto role_ids =
+      table ? find_policy_roles(*table, is_in_view, catalog, context) : std::nullopt;
+  if (!role_ids) return std::nullopt;
+  std::vector<PolicyDefinition> policies;
+  for (const PolicyDefinition& policy : table->policies) {
+    if (applies_to_any(policy, *role_ids)) policies.push_back(policy);
+  }
+  return policies;
+}
+
 }  // namespace
 
 std::optional<std::vector<RoleId>> find_restricted_roles(const TableDefinition& table,
@@ -38,34 +71,27 @@ std::optional<std::vector<RoleId>> find_restricted_roles(const TableDefinition& 
                                                          const BindingContext& context) {
   if (!table.has_row_security) return std::nullopt;
   const ExecutionContext& execution = context.execution;
-  CatalogReader& catalog = context.catalog;
-  catalog.record_row_security(execution);
-  const std::string name(is_in_view ? execution.authorizer.get_schema_owner(catalog).name
-                                    : execution.user_name);
-  RoleDefinition role = execution.authorizer.find_role(catalog, name).value_or(RoleDefinition{});
-  if (!is_in_view && role.id != execution.role_id) role = {};  // The session's role was dropped.
-  const Authorization authorization = read_authorization(catalog, role);
-  if (authorization.bypasses_row_security || (authorization.is_owner && !table.forces_row_security))
-    return std::nullopt;
-  if (execution.session.get_setting("row_security") != "off") return authorization.role_ids;
+  context.catalog.record_row_security(execution);
+  auto role_ids = find_policy_roles(table, is_in_view, context.catalog, execution);
+  if (!role_ids || execution.session.get_setting("row_security") != "off") return role_ids;
   throw_formatted_error(sqlstate::kInsufficientPrivilege,
                         "query would be affected by row-level security policy for table \"{}\"",
                         table.name);
 }
 
 bool has_newer_policies(ObjectId table_id, ExecutionContext& context) {
-  CatalogReader catalog(context, ReadMode::kLatest);
-  const TablePtr latest = catalog.find_table(table_id);
-  if (latest == nullptr || !find_restricted_roles(*latest, /*is_in_view=*/false,
-                                                  {get_function_registry(), catalog, context}))
-    return false;
-  const TablePtr old = CatalogReader(context).find_table(table_id);
+  CatalogReader latest_catalog(context, ReadMode::kLatest);
+  CatalogReader old_catalog(context);
+  if (old_catalog.find_table(table_id) == nullptr) return false;
   const auto is_same_rule = [](const PolicyDefinition& left, const PolicyDefinition& right) {
-    return left.id == right.id && left.role_ids == right.role_ids && left.filter == right.filter;
+    return left.id == right.id && left.filter == right.filter && left.check == right.check;
   };
-  return old != nullptr &&
-         (!old->has_row_security || old->forces_row_security != latest->forces_row_security ||
-          !std::ranges::equal(old->policies, latest->policies, is_same_rule));
+  return std::ranges::any_of(std::array{false, true}, [&](bool is_in_view) {
+    const auto latest = list_applied_policies(table_id, is_in_view, latest_catalog, context);
+    if (!latest) return false;
+    const auto old = list_applied_policies(table_id, is_in_view, old_catalog, context);
+    return !old || !std::ranges::equal(*old, *latest, is_same_rule);
+  });
 }
 
 ExpressionPtr lower_policies(Scope& scope, const SecuredRow& row, PolicyCommand command,
@@ -77,8 +103,7 @@ ExpressionPtr lower_policies(Scope& scope, const SecuredRow& row, PolicyCommand 
                                    ? policy.check
                                    : policy.filter;
     if (query.is_empty() || (policy.command != command && policy.command != PolicyCommand::kAll) ||
-        (!policy.role_ids.empty() &&
-         std::ranges::find_first_of(policy.role_ids, row.role_ids) == policy.role_ids.end()))
+        !applies_to_any(policy, row.role_ids))
       continue;
     (policy.is_restrictive ? restrictions : permissions).push_back(lower_policy(scope, row, query));
   }

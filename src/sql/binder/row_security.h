@@ -12,8 +12,8 @@ std::optional<std::vector<RoleId>> find_restricted_roles(const TableDefinition& 
                                                          bool is_in_view,
                                                          const BindingContext& context);
 
-// Returns whether the latest policies of a table restrict the statement's role, and are not those
-// of its snapshot.
+// Returns whether the latest policies of a table restrict the statement's role or the owner of
+// views, and are not those that apply in its snapshot.
 bool has_newer_policies(ObjectId table_id, ExecutionContext& context);
 
 // A row that policies test. `values` is parallel to the table's columns.

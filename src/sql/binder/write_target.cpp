@@ -98,7 +98,8 @@ bool is_updatable(const TableDefinition& relation, ColumnNumber column_number,
   for (const TableDefinition* table = &relation; table != nullptr; table = source.get()) {
     if (table->kind != RelationKind::kView)
       return table->kind == RelationKind::kTable && !table->is_materialized_view();
-    if (table->view_query.refusal || !view_ids.insert(table->id).second) break;
+    if (table->view_query.refusal || table->is_read_only_view || !view_ids.insert(table->id).second)
+      break;
     const ResolvedQueryPtr query = decode_query(table->view_query);
     if (!is_simple_selection(*query)) break;
     if (column_number != 0) {
@@ -126,6 +127,14 @@ WriteTarget::WriteTarget(Scope& scope)
         std::ranges::any_of(table_->triggers, replaces_write))
       break;
     if (table_->view_query.refusal) throw_refusal(*table_->view_query.refusal);
+    if (table_->is_read_only_view) {
+      throw SqlException(
+          {.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
+           .message =
+               fmt::format("cannot {} the rows of \"{}\"", get_event_name(event_), table_->name),
+           .detail = "Its privileges were granted by a release in which views were read-only.",
+           .hint = "Revoke those that should permit no write, and run CREATE OR REPLACE VIEW."});
+    }
     const bool is_new_view = table_->kind == RelationKind::kView &&
                              std::ranges::count(views_, table_, &View::definition) == 0;
     if (is_new_view)

@@ -95,14 +95,19 @@ bool is_member_of(CatalogReader& catalog, const RoleDefinition& member, RoleId r
                                                        role_id, &RoleDefinition::id) > 0;
 }
 
-bool has_admin_option(CatalogReader& catalog, const RoleDefinition& member, RoleId role_id) {
+std::optional<RoleId> find_admin_option_holder(CatalogReader& catalog, const RoleDefinition& member,
+                                               RoleId role_id) {
   for (const RoleDefinition& role :
        list_granted_roles(catalog, member, MembershipPath::kInherited)) {
     for (const RoleMembership& membership : role.memberships) {
-      if (membership.role_id == role_id && membership.has_admin_option) return true;
+      if (membership.role_id == role_id && membership.has_admin_option) return role.id;
     }
   }
-  return member.is_administrator;
+  return std::nullopt;
+}
+
+bool has_admin_option(CatalogReader& catalog, const RoleDefinition& member, RoleId role_id) {
+  return member.is_administrator || find_admin_option_holder(catalog, member, role_id);
 }
 
 Authorization read_authorization(CatalogReader& catalog, const RoleDefinition& role) {
@@ -210,6 +215,32 @@ bool has_any_privilege(const ExecutionContext& context, ObjectId relation_id,
          is_own_temporary_relation(context, relation_id);
 }
 
+bool can_see_all_rows(const ExecutionContext& context, const TableDefinition& table) {
+  return has_any_privilege(context, table.id, kSelectPrivilege) &&
+         !(table.has_row_security &&
+           context.authorizer.get_authorization(context)->is_restricted_by_policies(table));
+}
+
+OwnerRoleScope::OwnerRoleScope(ExecutionContext& context, const TableDefinition& table)
+    : context_(context),
+      role_id_(context.role_id),
+      user_name_(context.user_name),
+      was_security_definer_(context.is_security_definer) {
+  if (!is_temporary_schema(table.schema) && is_owner(context)) {
+    CatalogReader catalog(context.access, ReadMode::kLatest);
+    RoleDefinition owner = context.authorizer.get_schema_owner(catalog);
+    context.role_id = owner.id;
+    context.user_name = owner_name_ = std::move(owner.name);
+  }
+  context.is_security_definer = true;
+}
+
+OwnerRoleScope::~OwnerRoleScope() {
+  context_.role_id = role_id_;
+  context_.user_name = user_name_;
+  context_.is_security_definer = was_security_definer_;
+}
+
 void check_any_privilege(const ExecutionContext& context, ObjectId relation_id,
                          PrivilegeSet privileges) {
   if (!has_any_privilege(context, relation_id, privileges)) {
@@ -227,8 +258,14 @@ void check_all_privileges(const ExecutionContext& context, const RequiredPrivile
       continue;
     if ((required_privileges & ~authorization->get_privileges_on_any_column(relation_id)) != 0 ||
         !can_use_columns(*authorization, relation_id, used_columns, context.access)) {
+      CatalogReader catalog(context.access, ReadMode::kLatest);
+      if (const RoutinePtr routine = catalog.find_stored_routine(relation_id)) {
+        throw_sql_error(sqlstate::kInsufficientPrivilege,
+                        fmt::format("permission denied for {} {}", get_kind_name(routine->kind),
+                                    routine->name));
+      }
       // A role does not keep all its privileges on dropped relations; see change_privileges().
-      if (!CatalogReader(context.access, ReadMode::kLatest).find_relation(relation_id)) {
+      if (!catalog.find_relation(relation_id)) {
         throw_sql_error(sqlstate::kSerializationFailure,
                         "could not check the privileges on a concurrently dropped relation");
       }

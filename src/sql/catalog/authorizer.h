@@ -30,6 +30,10 @@ struct Authorization {
   [[nodiscard]] PrivilegeSet get_column_privileges(ObjectPart column) const;
   [[nodiscard]] PrivilegeSet get_privileges_on_any_column(ObjectId relation_id) const;
   [[nodiscard]] PrivilegeSet get_grant_options(ObjectPart part) const;
+  [[nodiscard]] bool is_restricted_by_policies(const TableDefinition& table) const {
+    return table.has_row_security && !bypasses_row_security &&
+           (!is_owner || table.forces_row_security);
+  }
 };
 
 inline bool is_usable_by_public(const SchemaDefinition& schema) {
@@ -45,6 +49,9 @@ std::vector<RoleDefinition> list_granted_roles(CatalogReader& catalog, const Rol
 bool is_member_of(CatalogReader& catalog, const RoleDefinition& member, RoleId role_id,
                   MembershipPath path);
 bool has_admin_option(CatalogReader& catalog, const RoleDefinition& member, RoleId role_id);
+// Returns the role that has ADMIN OPTION for `role_id`: `member`, or one from which it inherits.
+std::optional<RoleId> find_admin_option_holder(CatalogReader& catalog, const RoleDefinition& member,
+                                               RoleId role_id);
 
 Authorization read_authorization(CatalogReader& catalog, const RoleDefinition& role);
 
@@ -90,5 +97,24 @@ bool has_any_privilege(const ExecutionContext& context, ObjectId relation_id,
 void check_any_privilege(const ExecutionContext& context, ObjectId relation_id,
                          PrivilegeSet privileges);
 void check_all_privileges(const ExecutionContext& context, const RequiredPrivileges& requirements);
+// Decides whether an error, a statistic or a lock may show values of the rows of `table`.
+bool can_see_all_rows(const ExecutionContext& context, const TableDefinition& table);
+
+// Runs the expressions that the owner has stored in `table` with the owner's role instead of an
+// administrator's, and prevents SET ROLE. A role that is no owner gains nothing.
+class OwnerRoleScope {
+ public:
+  OwnerRoleScope(ExecutionContext& context, const TableDefinition& table);
+  OwnerRoleScope(const OwnerRoleScope&) = delete;
+  OwnerRoleScope& operator=(const OwnerRoleScope&) = delete;
+  ~OwnerRoleScope();
+
+ private:
+  ExecutionContext& context_;
+  RoleId role_id_;
+  std::string_view user_name_;
+  bool was_security_definer_;
+  std::string owner_name_;
+};
 
 }  // namespace holdfast::sql

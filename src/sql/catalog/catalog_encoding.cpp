@@ -231,6 +231,7 @@ constexpr std::tuple kNumberedFields<TableDefinition>{
     Field{61, &TableDefinition::replica_identity},
     Field{62, &TableDefinition::replica_identity_index_id},
     Field{63, &TableDefinition::is_being_populated},
+    Field{70, &TableDefinition::is_read_only_view},
 };
 
 template <>
@@ -333,6 +334,7 @@ constexpr std::tuple kNumberedFields<RoleMembership>{
     Field{2, &RoleMembership::role_name},
     Field{3, &RoleMembership::inherits_privileges},
     Field{4, &RoleMembership::has_admin_option},
+    Field{5, &RoleMembership::grantor_id},
 };
 
 template <>

@@ -294,6 +294,8 @@ struct TableDefinition {
   bool is_unpopulated = false;  // A materialized view WITH NO DATA.
   CommitAction commit_action = CommitAction::kNone;
   bool is_being_populated = false;  // A materialized view, which has no `view_query` meanwhile.
+  // A view whose write privileges were granted by a release in which they permitted no write.
+  bool is_read_only_view = false;
 
   [[nodiscard]] bool is_materialized_view() const {
     return kind == RelationKind::kTable && !view_query.is_empty();
@@ -402,6 +404,7 @@ struct RoleMembership {
   std::string role_name;
   bool inherits_privileges = true;
   bool has_admin_option = false;
+  RoleId grantor_id{};  // The role whose ADMIN OPTION this depends on, or 0 for an administrator.
 };
 
 struct RoleDefinition {

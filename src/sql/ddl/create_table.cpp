@@ -5,6 +5,7 @@
 #include "common/scoped_assignment.h"
 #include "sql/binder/definition_binder.h"
 #include "sql/binder/write_target.h"
+#include "sql/catalog/authorizer.h"
 #include "sql/catalog/range_types.h"
 #include "sql/catalog/view_options.h"
 #include "sql/ddl/columns.h"
@@ -181,6 +182,7 @@ void refresh_view(CatalogEditor& editor, const ast::RefreshView& statement) {
       statement.name, statement.is_concurrent ? LockMode::kExclusive : LockMode::kAccessExclusive);
   if (!view.is_materialized_view()) throw_wrong_kind(view.name, RelationKind::kMaterializedView);
   editor.reject_if_in_use(view.id, "REFRESH MATERIALIZED VIEW", view.name);
+  const OwnerRoleScope owner_role(editor.get_context(), view);
   if (!statement.is_concurrent) {
     replace_trees(editor.get_access(), view);
   } else if (view.is_unpopulated || !statement.has_data ||
@@ -242,6 +244,7 @@ void create_view(CatalogEditor& editor, const ast::CreateView& statement) {
     view.get_column(column.number) = column;
   }
   view.view_query = std::move(definition.query);
+  view.is_read_only_view = false;
   view.storage_parameters = statement.options;
   check_relation_options(view);
 }

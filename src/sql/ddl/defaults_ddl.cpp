@@ -35,7 +35,7 @@ void store_defaults(CatalogEditor& editor, const DefaultPrivileges& defaults) {
 RoleId authorize_role(CatalogEditor& editor, const std::optional<ast::RoleName>& name) {
   const ExecutionContext& context = editor.get_context();
   const RoleId id = name ? get_role(editor, *name).id : kAllRoles;
-  if (id == context.role_id || is_administrator(context)) return id;
+  if ((name && id == context.role_id) || is_administrator(context)) return id;
   throw SqlException({.sqlstate = sqlstate::kInsufficientPrivilege,
                       .message = fmt::format("permission denied to change the defaults of {}",
                                              name ? "another role" : "all roles"),

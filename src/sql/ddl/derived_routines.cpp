@@ -2,12 +2,14 @@
 
 #include <fmt/ranges.h>
 
+#include "sql/catalog/authorizer.h"
 #include "sql/catalog/routines.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/routine_entries.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/functions/value_conversion.h"
 #include "sql/types/type_info.h"
+#include "sql/types/user_type.h"
 #include "sql/types/value_errors.h"
 
 namespace holdfast::sql {
@@ -120,6 +122,13 @@ void resolve_implementation(CatalogEditor& editor, const ast::CreateRoutine& sta
 
 void change_cast_routine(CatalogEditor& editor, const ast::ChangeCast& statement,
                          TypeId source_type, TypeId target_type) {
+  // Such a cast would run the owner's function in every statement of an administrator.
+  if (!is_user_type(source_type) && !is_user_type(target_type) &&
+      !is_administrator(editor.get_context())) {
+    throw SqlException({.sqlstate = sqlstate::kInsufficientPrivilege,
+                        .message = "permission denied to change a cast between built-in types",
+                        .detail = "Only a role with SUPERUSER may do that."});
+  }
   RoutineDefinition cast{.schema = std::string(kCatalogSchema),
                          .name = make_cast_name(source_type),
                          .kind = RoutineKind::kCast,

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "sql/binder/definition_binder.h"
+#include "sql/catalog/authorizer.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/ddl/table_data.h"
 #include "sql/resolved/tree_encoding.h"
@@ -135,6 +136,7 @@ void rebuild_outdated_indexes(std::span<const ObjectId> table_ids, ExecutionCont
 }
 
 void rebuild_outdated_objects(CatalogEditor& editor, TableDefinition& table) {
+  const OwnerRoleScope owner_role(editor.get_context(), table);
   for (IndexDefinition& index : table.indexes) {
     if (!is_index_outdated(index)) continue;
     try {

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <set>
+#include <utility>
+
 #include "common/background_job.h"
 #include "protocol/scram.h"
 #include "sql/catalog/authorizer.h"
@@ -23,8 +26,14 @@ std::string choose_salt(const ExecutionContext& context) {
 constexpr std::size_t kMaxPasswordSize = 1024;
 constexpr std::size_t kMd5HashSize = 35;
 
-std::string_view resolve_name(const CatalogEditor& editor, const ast::RoleName& name) {
-  return name ? *name : editor.get_context().user_name;
+// A role changes its own password under this lock alone, so that it blocks no change of others.
+void lock_role(CatalogEditor& editor, std::string_view name) {
+  editor.get_access().get_locks().lock_key(kCatalogTree, make_role_key(name), LockMode::kForUpdate);
+}
+
+void write_role(CatalogEditor& editor, const RoleDefinition& role) {
+  editor.get_access().get_writer().put_entry(kCatalogTree, make_role_key(role.name),
+                                             encode_catalog_entry(role));
 }
 
 // It can never be locked out, and all nodes must agree on it before there is a catalog.
@@ -75,51 +84,103 @@ void apply_attributes(RoleDefinition& role, const ast::RoleAttributes& attribute
   if (attributes.password) role.verifier = make_stored_verifier(*attributes.password, context);
 }
 
-void check_admin_option(CatalogEditor& editor, const RoleDefinition& role) {
+// Returns the RoleMembership::grantor_id of the statement's grants of `role`. Throws 42501 if it
+// may not grant that role.
+RoleId select_grantor(CatalogEditor& editor, const RoleDefinition& role) {
   const ExecutionContext& context = editor.get_context();
   CatalogReader& catalog = editor.open_reader();
-  const RoleDefinition grantor = context.authorizer.get_current_role(catalog, context);
-  if (role.is_administrator ? grantor.is_administrator
-                            : has_admin_option(catalog, grantor, role.id))
-    return;
+  const RoleDefinition current_role = context.authorizer.get_current_role(catalog, context);
+  if (current_role.is_administrator) return kNoObject;
+  if (const auto holder_id = find_admin_option_holder(catalog, current_role, role.id);
+      holder_id && !role.is_administrator)
+    return *holder_id;
   throw_formatted_error(sqlstate::kInsufficientPrivilege,
                         "permission denied to grant or revoke role \"{}\"", role.name);
 }
 
-void change_membership(CatalogEditor& editor, const ast::GrantRole& statement,
-                       const RoleDefinition& role, RoleDefinition member) {
-  if (!statement.is_revoke &&
-      std::ranges::count(list_granted_roles(editor.open_reader(), role, MembershipPath::kAny),
+// A role has one membership for each grantor.
+void grant_membership(CatalogEditor& editor, const RoleDefinition& role, RoleDefinition& member,
+                      const RoleMembership& grant) {
+  if (std::ranges::count(list_granted_roles(editor.open_reader(), role, MembershipPath::kAny),
                          member.id, &RoleDefinition::id) > 0) {
     throw_formatted_error(sqlstate::kInvalidGrantOperation, R"(role "{}" is a member of role "{}")",
                           role.name, member.name);
   }
-  if (member.id == kInitialRoleId) return;  // An administrator can use every role.
-  auto membership = std::ranges::find(member.memberships, role.id, &RoleMembership::role_id);
-  if (!statement.is_revoke) {
-    if (membership == member.memberships.end())
-      membership =
-          member.memberships.insert(membership, {role.id, role.name, !member.is_noinherit});
-    membership->has_admin_option |= statement.has_admin_option;
-  } else if (membership == member.memberships.end()) {
-    editor.get_context().session.send_notice(
-        "WARNING", {sqlstate::kWarning,
-                    fmt::format(R"(role "{}" has not been granted membership in role "{}")",
-                                member.name, role.name)});
-  } else if (statement.has_admin_option) {
-    membership->has_admin_option = false;
-  } else {
-    member.memberships.erase(membership);
-  }
-  store_role(editor, member);
+  const auto membership = std::ranges::find_if(member.memberships, [&](const auto& entry) {
+    return entry.role_id == role.id && entry.grantor_id == grant.grantor_id;
+  });
+  if (membership == member.memberships.end()) return member.memberships.push_back(grant);
+  membership->has_admin_option |= grant.has_admin_option;
 }
 
-// Ends the memberships in `role`. Throws 2BP01 if it has granted a privilege on a relation.
+// An administrator revokes the memberships of every grantor.
+void revoke_membership(CatalogEditor& editor, const ast::GrantRole& statement,
+                       const RoleDefinition& role, RoleDefinition& member, RoleId grantor_id) {
+  const auto is_revoked = [&](const RoleMembership& entry) {
+    return entry.role_id == role.id && (grantor_id == kNoObject || entry.grantor_id == grantor_id);
+  };
+  if (std::ranges::none_of(member.memberships, is_revoked) && member.id != kInitialRoleId) {
+    editor.get_context().session.send_notice(
+        "WARNING",
+        {sqlstate::kWarning,
+         fmt::format(R"(role "{}" has not been granted membership in role "{}"{})", member.name,
+                     role.name, grantor_id == kNoObject ? "" : " by the current role")});
+  }
+  if (!statement.has_admin_option) std::erase_if(member.memberships, is_revoked);
+  for (RoleMembership& entry : member.memberships) entry.has_admin_option &= !is_revoked(entry);
+}
+
+// Ends the memberships in `role` to which no chain of ADMIN OPTION leads from an administrator.
+void revoke_dependent_memberships(CatalogEditor& editor, const RoleDefinition& role,
+                                  bool is_cascade) {
+  std::vector<RoleDefinition> members = editor.open_reader().list_roles();
+  std::set<RoleId> grantor_ids = {kNoObject};
+  const auto permits_grants = [&](const RoleMembership& entry) {
+    return entry.role_id == role.id && entry.has_admin_option &&
+           grantor_ids.contains(entry.grantor_id);
+  };
+  for (std::size_t count = 0; std::exchange(count, grantor_ids.size()) != grantor_ids.size();) {
+    editor.get_access().check_interrupts();
+    for (const RoleDefinition& member : members) {
+      if (std::ranges::any_of(member.memberships, permits_grants)) grantor_ids.insert(member.id);
+    }
+  }
+  const auto is_dependent = [&](const RoleMembership& entry) {
+    return entry.role_id == role.id && !grantor_ids.contains(entry.grantor_id);
+  };
+  for (RoleDefinition& member : members) {
+    if (std::erase_if(member.memberships, is_dependent) == 0) continue;
+    if (!is_cascade) {
+      throw SqlException({.sqlstate = sqlstate::kDependentObjectsStillExist,
+                          .message = "dependent privileges exist",
+                          .hint = "Use CASCADE to revoke them too."});
+    }
+    store_role(editor, member);
+  }
+}
+
+void check_no_policy_names_role(CatalogEditor& editor, const RoleDefinition& role) {
+  for (const TablePtr& table : editor.open_reader().list_tables()) {
+    for (const PolicyDefinition& policy : table->policies) {
+      if (std::ranges::count(policy.role_ids, role.id) == 0) continue;
+      throw_formatted_error(
+          sqlstate::kDependentObjectsStillExist,
+          R"(role "{}" cannot be dropped because policy "{}" on table "{}" applies to it)",
+          role.name, policy.name, table->name);
+    }
+  }
+}
+
+// Ends the memberships in `role`. Throws 2BP01 if it has granted a privilege or a membership.
 void remove_role_references(CatalogEditor& editor, const RoleDefinition& role) {
   for (RoleDefinition& other : editor.open_reader().list_roles()) {
-    for (const PrivilegeGrant& grant : other.grants) {
-      if (grant.grantor_id != role.id || !is_existing_object(editor.open_reader(), grant.object_id))
-        continue;
+    const auto is_granted_by_role = [&](const PrivilegeGrant& grant) {
+      return grant.grantor_id == role.id &&
+             is_existing_object(editor.open_reader(), grant.object_id);
+    };
+    if (std::ranges::any_of(other.grants, is_granted_by_role) ||
+        (other.id != role.id &&
+         std::ranges::count(other.memberships, role.id, &RoleMembership::grantor_id) > 0)) {
       throw_formatted_error(
           sqlstate::kDependentObjectsStillExist,
           R"(role "{}" cannot be dropped because it has granted privileges to "{}")", role.name,
@@ -133,9 +194,17 @@ void remove_role_references(CatalogEditor& editor, const RoleDefinition& role) {
 
 }  // namespace
 
-void store_role(CatalogEditor& editor, const RoleDefinition& role) {
-  editor.get_access().get_writer().put_entry(kCatalogTree, make_role_key(role.name),
-                                             encode_catalog_entry(role));
+std::string_view resolve_role_name(const ExecutionContext& context, const ast::RoleName& name) {
+  if (!name) return context.user_name;
+  return *name == ast::kSessionUserName ? context.session_user_name : *name;
+}
+
+void store_role(CatalogEditor& editor, RoleDefinition role) {
+  lock_role(editor, role.name);
+  // The role may have changed its password since the caller's read.
+  if (const auto latest = editor.open_reader().find_role(role.name))
+    role.verifier = latest->verifier;
+  write_role(editor, role);
 }
 
 void lock_roles(CatalogEditor& editor) {
@@ -144,7 +213,8 @@ void lock_roles(CatalogEditor& editor) {
 }
 
 RoleDefinition get_role(CatalogEditor& editor, const ast::RoleName& name) {
-  return editor.get_context().authorizer.get_role(editor.open_reader(), resolve_name(editor, name));
+  return editor.get_context().authorizer.get_role(editor.open_reader(),
+                                                  resolve_role_name(editor.get_context(), name));
 }
 
 RoleDefinition get_grantee(CatalogEditor& editor, const ast::RoleName& name) {
@@ -161,7 +231,7 @@ void check_database_name(const ExecutionContext& context, std::string_view name)
 bool is_own_password_change(const ast::AlterRole& statement, const ExecutionContext& context) {
   CatalogReader catalog(context.access, ReadMode::kLatest);
   return statement.attributes == ast::RoleAttributes{.password = statement.attributes.password} &&
-         statement.name.value_or(std::string(context.user_name)) ==
+         resolve_role_name(context, statement.name) ==
              context.authorizer.get_current_role(catalog, context).name;
 }
 
@@ -184,11 +254,16 @@ void create_role(CatalogEditor& editor, const ast::CreateRole& statement) {
 }
 
 void alter_role(CatalogEditor& editor, const ast::AlterRole& statement) {
-  lock_roles(editor);
+  const ExecutionContext& context = editor.get_context();
+  if (!is_own_password_change(statement, context)) lock_roles(editor);
+  lock_role(editor, resolve_role_name(context, statement.name));
+  // Meanwhile the name may have passed to another role.
+  if (!is_own_password_change(statement, context) && !is_administrator(context))
+    throw_concurrent_change("a role");
   RoleDefinition role = get_role(editor, statement.name);
   reject_initial_role(role);
-  apply_attributes(role, statement.attributes, editor.get_context());
-  store_role(editor, role);
+  apply_attributes(role, statement.attributes, context);
+  write_role(editor, role);
 }
 
 void drop_roles(CatalogEditor& editor, const ast::DropRole& statement) {
@@ -211,6 +286,7 @@ void drop_roles(CatalogEditor& editor, const ast::DropRole& statement) {
                                   role.name),
            .hint = "Run ALTER SCHEMA public OWNER TO another role first."});
     }
+    check_no_policy_names_role(editor, role);
     remove_role_references(editor, role);
     drop_role_defaults(editor, role);
     editor.get_access().get_writer().erase_entry(kCatalogTree, make_role_key(role.name));
@@ -219,15 +295,26 @@ void drop_roles(CatalogEditor& editor, const ast::DropRole& statement) {
 
 void change_memberships(CatalogEditor& editor, const ast::GrantRole& statement) {
   for (const ast::RoleName& name : statement.roles) {
-    if (resolve_name(editor, name).starts_with("pg_") && name != kMonitorRoleName)
+    if (resolve_role_name(editor.get_context(), name).starts_with("pg_") &&
+        name != kMonitorRoleName)
       throw_unsupported("the predefined role " + *name);
-    check_admin_option(editor, get_role(editor, name));  // A refused statement takes no lock.
+    select_grantor(editor, get_role(editor, name));  // A refused statement takes no lock.
     lock_roles(editor);
-    check_admin_option(editor, get_role(editor, name));
+    const RoleDefinition role = get_role(editor, name);
+    const RoleId grantor_id = select_grantor(editor, role);
     for (const ast::RoleName& member_name : statement.members) {
-      const RoleDefinition role = get_role(editor, name);
-      change_membership(editor, statement, role, get_role(editor, member_name));
+      RoleDefinition member = get_role(editor, member_name);
+      if (statement.is_revoke) {
+        revoke_membership(editor, statement, role, member, grantor_id);
+      } else {
+        grant_membership(
+            editor, role, member,
+            {role.id, role.name, !member.is_noinherit, statement.has_admin_option, grantor_id});
+      }
+      // An administrator can use every role.
+      if (member.id != kInitialRoleId) store_role(editor, member);
     }
+    if (statement.is_revoke) revoke_dependent_memberships(editor, role, statement.is_cascade);
   }
 }
 
@@ -250,7 +337,7 @@ void warn_about_new_owners(CatalogEditor& editor, const std::vector<ast::RoleNam
   const ExecutionContext& context = editor.get_context();
   for (const ast::RoleName& name : names) {
     const RoleDefinition owner = context.authorizer.get_schema_owner(editor.open_reader());
-    if (resolve_name(editor, name) == owner.name) continue;
+    if (resolve_role_name(editor.get_context(), name) == owner.name) continue;
     context.session.send_notice(
         "WARNING", {.sqlstate = sqlstate::kWarning,
                     .message = fmt::format("OWNER TO has no effect: every object belongs to "

@@ -14,7 +14,9 @@ RoleDefinition get_grantee(CatalogEditor& editor, const ast::RoleName& name);
 // Throws 3D000 unless `name` is that of the pair.
 void check_database_name(const ExecutionContext& context, std::string_view name);
 // Precondition: lock_roles() has been called.
-void store_role(CatalogEditor& editor, const RoleDefinition& role);
+void store_role(CatalogEditor& editor, RoleDefinition role);
+// Replaces CURRENT_USER and SESSION_USER.
+std::string_view resolve_role_name(const ExecutionContext& context, const ast::RoleName& name);
 // Returns whether `statement` changes only the password of the statement's role.
 bool is_own_password_change(const ast::AlterRole& statement, const ExecutionContext& context);
 

@@ -143,6 +143,10 @@ void apply_options(const ExecutionContext& context, RoutineDefinition& routine,
   if (options.row_estimate && !routine.returns_set)
     throw_sql_error(sqlstate::kInvalidParameterValue,
                     "ROWS is not applicable when function does not return a set");
+  if (options.is_leakproof.value_or(false) && !is_administrator(context)) {
+    throw_sql_error(sqlstate::kInsufficientPrivilege,
+                    "only a role with SUPERUSER can define a leakproof function");
+  }
   routine.volatility = options.volatility.value_or(routine.volatility);
   routine.is_strict = options.is_strict.value_or(routine.is_strict);
   routine.is_security_definer = options.is_security_definer.value_or(routine.is_security_definer);
@@ -321,8 +325,15 @@ void drop_routines(CatalogEditor& editor, const ast::DropRoutine& statement) {
 std::vector<ObjectId> list_granted_routines(CatalogEditor& editor, const ast::Grant& statement) {
   std::vector<ObjectId> ids;
   ids.reserve(statement.routines.size());
-  for (const ast::RoutineName& name : statement.routines) {
+  const auto get_granted_kind = [](RoutineKind kind) {
+    return kind == RoutineKind::kAggregate ? RoutineKind::kFunction : kind;
+  };
+  for (ast::RoutineName name : statement.routines) {
+    const std::optional<RoutineKind> kind = name.kind;
+    if (kind == RoutineKind::kFunction) name.kind.reset();
     const RoutinePtr routine = find_named_routine(editor.open_reader(), name, /*if_exists=*/false);
+    if (kind && kind != get_granted_kind(routine->kind))
+      throw_formatted_error(sqlstate::kWrongObjectType, "{} is not a function", name.name.name);
     if (routine->language != RoutineLanguage::kInternal) {
       ids.push_back(routine->id);
     } else if (statement.is_revoke) {
@@ -331,8 +342,8 @@ std::vector<ObjectId> list_granted_routines(CatalogEditor& editor, const ast::Gr
   }
   for (const std::string& schema : statement.container_names) {
     for (const RoutinePtr& routine : editor.open_reader().list_stored_routines()) {
-      if (routine->schema == schema &&
-          statement.routine_kind.value_or(routine->kind) == routine->kind)
+      const RoutineKind kind = get_granted_kind(routine->kind);
+      if (routine->schema == schema && statement.routine_kind.value_or(kind) == kind)
         ids.push_back(routine->id);
     }
   }

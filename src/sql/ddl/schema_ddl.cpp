@@ -23,7 +23,7 @@ void store_schema(CatalogEditor& editor, const SchemaDefinition& schema) {
 }
 
 void create_schema(CatalogEditor& editor, const ast::CreateSchema& statement) {
-  const std::string name = statement.name.value_or(std::string(editor.get_context().user_name));
+  const std::string name(resolve_role_name(editor.get_context(), statement.name));
   if (name.starts_with("pg_")) {
     throw SqlException({.sqlstate = sqlstate::kReservedName,
                         .message = fmt::format("unacceptable schema name \"{}\"", name),

@@ -8,6 +8,7 @@
 #include "sql/catalog/routines.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/pending_checks.h"
+#include "sql/ddl/role_ddl.h"
 #include "sql/distribution/distribution_context.h"
 #include "sql/resolved/row_types.h"
 #include "sql/resolved/tree_encoding.h"
@@ -303,7 +304,6 @@ void create_trigger(CatalogEditor& editor, const ast::CreateTrigger& statement) 
 }
 
 void define_policy(CatalogEditor& editor, const ast::DefinePolicy& statement) {
-  const ExecutionContext& context = editor.get_context();
   TableDefinition& table = editor.edit_table(statement.table, LockMode::kAccessExclusive);
   PolicyDefinition policy =
       statement.is_alter
@@ -320,8 +320,7 @@ void define_policy(CatalogEditor& editor, const ast::DefinePolicy& statement) {
   if (!statement.roles.empty()) policy.role_ids.clear();
   if (std::ranges::count(statement.roles, ast::RoleName(kPublicRoleName)) == 0) {
     for (const ast::RoleName& name : statement.roles)
-      policy.role_ids.push_back(name ? context.authorizer.get_role(editor.open_reader(), *name).id
-                                     : context.role_id);
+      policy.role_ids.push_back(get_role(editor, name).id);
   }
   insert_rule(table.policies, std::move(policy), "policy", table);
 }

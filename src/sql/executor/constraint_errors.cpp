@@ -25,13 +25,13 @@ std::string describe_failing_row(const TableDefinition& table, std::span<const V
     if (text.size() > kMaxFieldSize) text = std::string(truncate_utf8(text, kMaxFieldSize)) + "...";
     fields.push_back(std::move(text));
   }
-  if (!has_any_privilege(context, table.id, kSelectPrivilege)) return {};
+  if (!can_see_all_rows(context, table)) return {};
   return fmt::format("Failing row contains ({}).", fmt::join(fields, ", "));
 }
 
 std::string describe_key(const TableDefinition& table, std::span<const std::string_view> names,
                          std::span<const std::string> texts, const ExecutionContext& context) {
-  if (!has_any_privilege(context, table.id, kSelectPrivilege)) return "Key";
+  if (!can_see_all_rows(context, table)) return "Key";
   return fmt::format("Key ({})=({})", fmt::join(names, ", "), fmt::join(texts, ", "));
 }
 

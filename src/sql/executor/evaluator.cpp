@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/fiber.h"
+#include "common/scoped_assignment.h"
 #include "sql/functions/large_values.h"
 #include "sql/planner/prefilters.h"
 #include "sql/types/comparison.h"
@@ -24,6 +25,10 @@ bool is_execution_constant(const Expression& expression) {
 
 // See kErrorGuardFunction.
 Value evaluate_guarded_condition(Evaluator& evaluator, const Expression& condition) {
+  // A routine in a subquery could show the row. Without a runner, its call is a data error.
+  RoutineRunner*& routines = evaluator.get_runtime().get_context().routines;
+  const ScopedAssignment runner(routines,
+                                condition.has_subquery && condition.has_slot ? nullptr : routines);
   try {
     return evaluator.evaluate_expression(condition);
   } catch (const SqlException& exception) {
@@ -35,10 +40,11 @@ Value evaluate_guarded_condition(Evaluator& evaluator, const Expression& conditi
 }  // namespace
 
 bool is_data_error(const SqlException& exception) {
-  constexpr auto kDataErrorClasses =
-      std::to_array<std::string_view>({"0A", "21", "22", "3D", "3F", "42", "54"});
+  // These concern the session, the transaction or the node. A routine can invent further classes.
+  constexpr auto kOtherClasses =
+      std::to_array<std::string_view>({"08", "25", "40", "53", "55", "57", "58", "72", "HF", "XX"});
   const std::string_view code = exception.get_error().sqlstate.code;
-  return std::ranges::count(kDataErrorClasses, code.substr(0, 2)) > 0;
+  return std::ranges::count(kOtherClasses, code.substr(0, 2)) == 0;
 }
 
 void Evaluator::load_table_row(std::span<const Value> row) {

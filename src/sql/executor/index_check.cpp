@@ -86,8 +86,13 @@ Value check_table(std::int64_t oid, const CallContext& call) {
   if (relation->kind != RelationKind::kTable)
     throw_wrong_kind(relation->name, RelationKind::kTable);
   check_any_privilege(context, relation->id, kSelectPrivilege);
-  const WritePlanPtr plan = bind_write_plan(catalog.find_table(relation->id),
-                                            {get_function_registry(), catalog, context});
+  const TablePtr table = catalog.find_table(relation->id);
+  if (!can_see_all_rows(context, *table) && !is_owner(context)) {
+    throw_sql_error(sqlstate::kInsufficientPrivilege,
+                    fmt::format(R"(row-level security hides rows of table "{}")", table->name));
+  }
+  const OwnerRoleScope owner_role(context, *table);
+  const WritePlanPtr plan = bind_write_plan(table, {get_function_registry(), catalog, context});
   return Value::from_integer(TableChecker(plan, context).check_table());
 }
 

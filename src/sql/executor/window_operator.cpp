@@ -257,10 +257,12 @@ class WindowFunction {
       return Value::from_float(
           divisor == 0 ? 0 : static_cast<double>(dividend) / static_cast<double>(divisor));
     };
-    const RowRange frame = locate_frame(position);
+    // Locating a frame reads other rows, which are kept only if reads_rows().
     switch (call_.kind) {
-      case Kind::kAggregate:
+      case Kind::kAggregate: {
+        const RowRange frame = locate_frame(position);
         return aggregate_frame({count_rows_(frame.begin), count_rows_(frame.end)}, position);
+      }
       case Kind::kRowNumber:
         return Value::from_integer(position.row_index + 1);
       case Kind::kRank:
@@ -278,11 +280,11 @@ class WindowFunction {
       case Kind::kLead:
         return read_shifted_value(position, 1);
       case Kind::kFirstValue:
-        return read_frame_value(position, frame, 0);
+        return read_frame_value(position, locate_frame(position), 0);
       case Kind::kLastValue:
-        return read_last_value(position, frame);
+        return read_last_value(position, locate_frame(position));
       case Kind::kNthValue:
-        return read_nth_value(position, frame);
+        return read_nth_value(position, locate_frame(position));
     }
     HOLDFAST_UNREACHABLE();
   }

@@ -91,6 +91,16 @@ EnumDefinition convert_enum(const released::Enum& source) {
   return definition;
 }
 
+bool has_write_grant(ObjectId relation_id, const ReleasedEntries& entries) {
+  const auto can_write = [&](const CatalogValues::value_type& entry) {
+    auto role = decode_value<released::Role>(entry.second);
+    return (role.privileges[relation_id] &
+            (kInsertPrivilege | kUpdatePrivilege | kDeletePrivilege)) != 0;
+  };
+  return std::ranges::any_of(entries.list_entries(std::string{to_integer(CatalogKeyKind::kRole)}),
+                             can_write);
+}
+
 }  // namespace
 
 std::string convert_entry_value(CatalogKeyKind kind, std::string_view released_value) {
@@ -210,6 +220,8 @@ TableDefinition convert_table_structure(const released::Table& source,
     table.referencing_foreign_keys.push_back({reference.table_id, reference.constraint_id});
   }
   update_not_null_names(table);
+  table.is_read_only_view =
+      source.kind == RelationKind::kView && has_write_grant(source.id, entries);
   return table;
 }
 

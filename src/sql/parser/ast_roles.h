@@ -10,6 +10,8 @@ namespace holdfast::sql::ast {
 
 // Absent for CURRENT_USER and its synonyms. PUBLIC is the name "public", which no role can have.
 using RoleName = std::optional<std::string>;
+// Stands for SESSION_USER. No identifier is empty.
+inline constexpr std::string_view kSessionUserName = "";  // NOLINT(*-redundant-string-init)
 
 // An attribute that the statement does not name is absent.
 struct RoleAttributes {
@@ -30,6 +32,7 @@ struct GrantRole {
   bool has_admin_option = false;  // REVOKE then removes only that.
   std::vector<RoleName> roles;
   std::vector<RoleName> members;
+  bool is_cascade = false;
 };
 
 struct CreateRole {

@@ -18,4 +18,13 @@ void add_call_effects(const Expression& expression, PlanEffects& effects) {
   for (const ExpressionPtr& argument : expression.arguments) add_call_effects(*argument, effects);
 }
 
+bool may_pass_row_to_routine(const Expression& expression) {
+  check_stack_depth();
+  if (!expression.has_slot) return false;
+  return (expression.function != nullptr && is_routine_caller(*expression.function)) ||
+         std::ranges::any_of(expression.arguments, [](const ExpressionPtr& argument) {
+           return may_pass_row_to_routine(*argument);
+         });
+}
+
 }  // namespace holdfast::sql

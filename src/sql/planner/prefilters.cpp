@@ -4,6 +4,7 @@
 
 #include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/planner/call_effects.h"
 #include "sql/planner/condition_order.h"
 
 namespace holdfast::sql {
@@ -26,7 +27,7 @@ ExpressionPtr make_prefilter(const ExpressionPtr& condition,
     if (condition->kind == ExpressionKind::kAnd) return make_condition(operands);
     return has_omission ? nullptr : make_or(operands);
   }
-  if (!is_usable(*condition)) return nullptr;
+  if (!is_usable(*condition) || may_pass_row_to_routine(*condition)) return nullptr;
   return can_fail_on_row(*condition) ? make_error_guard(condition) : condition;
 }
 

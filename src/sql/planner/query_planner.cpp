@@ -125,7 +125,8 @@ class QueryPlanner {
     if (are_generators_late) add_generators();
     add_limit();
     std::visit([this](const auto& node) { add_write(node); }, query_.write);
-    if (!query_.correlated_ctes.empty()) {
+    // A fragment of a distributed query reads no CTE, so its statement has none.
+    if (!query_.correlated_ctes.empty() && !state_.statement.ctes.empty()) {
       ResetCtesNode node{.input = path_.plan};
       for (const BoundCtePtr& cte : query_.correlated_ctes) node.cte_indexes.push_back(cte->index);
       path_ = attach_plan(path_, std::move(node));

@@ -211,6 +211,7 @@ RoutinePtr find_declared_operator(const ResolverState& state, const ast::Relatio
 
 ResolvedPtr try_call_declared_operator(ResolverState& state, const ast::OperatorCall& node,
                                        const ResolvedList& operands, ast::Location location) {
+  state.context.catalog.check_schema_usage(node.schema);
   const RoutinePtr routine =
       find_declared_operator(state, {node.schema, node.name}, get_types(operands));
   if (!routine) return nullptr;

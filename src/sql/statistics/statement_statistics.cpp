@@ -5,6 +5,7 @@
 
 #include "sql/catalog/authorizer.h"
 #include "sql/executor/row_locking.h"
+#include "sql/planner/call_effects.h"
 #include "sql/planner/planner.h"
 
 namespace holdfast::sql {
@@ -49,8 +50,7 @@ ExpressionList list_key_values(const ScanNode& scan) {
 // A plan that depends on such rows would tell the role about their values.
 bool has_secret_rows(const TableDefinition& table, HiddenRows hidden_rows,
                      ExecutionContext& context) {
-  return hidden_rows != HiddenRows::kNone &&
-         !has_any_privilege(context, table.id, kSelectPrivilege);
+  return hidden_rows != HiddenRows::kNone && !can_see_all_rows(context, table);
 }
 
 }  // namespace
@@ -91,7 +91,9 @@ std::unique_ptr<StatementStatistics::Evaluation> StatementStatistics::prepare_ev
     return nullptr;
   };
   for (const ExpressionPtr& expression : expressions) {
-    if (expression != nullptr) rewrite_expression(expression, inspect_node);
+    if (expression == nullptr) continue;
+    if (may_pass_row_to_routine(*expression)) return nullptr;
+    rewrite_expression(expression, inspect_node);
   }
   if (!has_all_values) return nullptr;
   auto evaluation = std::make_unique<Evaluation>(context_, slot_count, values.size());

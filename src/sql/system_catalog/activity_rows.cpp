@@ -73,8 +73,7 @@ class LockDescriber {
     for (const TablePtr& table : scan.catalog.list_tables()) {
       if (table->kind != RelationKind::kTable) continue;
       // A key holds the values of a row.
-      const bool shows_keys = scan.is_column_used("key") &&
-                              has_any_privilege(scan.context, table->id, kSelectPrivilege);
+      const bool shows_keys = scan.is_column_used("key") && can_see_all_rows(scan.context, *table);
       Tree& row_tree = trees_[table->tree_id] = {.relation_id = table->id};
       if (shows_keys) row_tree.key_columns = {{"row id", TypeId::kInt8, {}}};
       for (const IndexDefinition& index : table->indexes) {

@@ -71,10 +71,11 @@ void generate_users(VirtualScan& scan) {
 void generate_pg_auth_members(VirtualScan& scan) {
   for (const RoleDefinition& member : scan.context.authorizer.list_roles(scan.catalog)) {
     for (const RoleMembership& membership : member.memberships) {
-      scan.emit_row({{"roleid", membership.role_id},
-                     {"member", member.id},
-                     {"grantor", kInitialRoleId},
-                     {"admin_option", membership.has_admin_option}});
+      scan.emit_row(
+          {{"roleid", membership.role_id},
+           {"member", member.id},
+           {"grantor", membership.grantor_id != kNoObject ? membership.grantor_id : kInitialRoleId},
+           {"admin_option", membership.has_admin_option}});
     }
   }
 }

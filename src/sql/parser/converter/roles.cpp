@@ -119,6 +119,7 @@ ast::SetSessionDefault convert_session_default(const VariableSetStmt& statement,
 ast::RoleName Converter::convert_role_name(const RoleSpec& role) {
   if (role.roletype == ROLESPEC_CSTRING) return role.rolename;
   if (role.roletype == ROLESPEC_PUBLIC) return "public";
+  if (role.roletype == ROLESPEC_SESSION_USER) return std::string(ast::kSessionUserName);
   return std::nullopt;
 }
 
@@ -170,7 +171,8 @@ std::optional<ast::DdlStatement> Converter::convert_role_statement(const Node& n
       reject_feature_if(statement.grantor != nullptr, "GRANTED BY");
       ast::GrantRole grant{.is_revoke = !statement.is_grant,
                            .has_admin_option = statement.admin_opt,
-                           .members = convert_role_names(statement.grantee_roles)};
+                           .members = convert_role_names(statement.grantee_roles),
+                           .is_cascade = statement.behavior == DROP_CASCADE};
       for (const AccessPriv* role : get_elements<AccessPriv>(statement.granted_roles)) {
         if (role->cols != nullptr)
           throw_sql_error(sqlstate::kInvalidGrantOperation,

@@ -1,0 +1,14 @@
+# A REVOKE was incomplete or named the wrong role, and any role could block it
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `REVOKE` kept the memberships that a role had granted, and skipped aggregates. An operator needed no USAGE. `SESSION_USER` named
+the current role. `DROP ROLE` left a policy without roles. An open change of one's own password blocked every change of roles.
+
+**Cause.** A membership had no grantor, and the others lacked their checks. All changes of roles shared one lock.
+
+**Fix.** A role has a membership for each grantor, and those to which no chain of `ADMIN OPTION` leads need CASCADE. Stored memberships count as
+granted by an administrator. A change of the own password locks only that role, and `store_role` keeps the latest verifier. A statement that changes
+that same role still waits, and holds the shared lock meanwhile.
+
+**Test.** `tests/sql/scripts/granted_memberships.18.sql` and `tests/sql/test_privilege_escalation.py`.

@@ -1,0 +1,53 @@
+-- A membership depends on the ADMIN OPTION of its grantor.
+CREATE ROLE staff;
+CREATE ROLE lead;
+CREATE ROLE deputy;
+CREATE ROLE trainee;
+CREATE ROLE veteran;
+GRANT staff TO lead WITH ADMIN OPTION;
+GRANT staff TO veteran;
+SET ROLE lead;
+GRANT staff TO deputy WITH ADMIN OPTION;
+GRANT staff TO veteran;
+SET ROLE deputy;
+GRANT staff TO trainee;
+REVOKE staff FROM veteran;
+RESET ROLE;
+CREATE VIEW members AS SELECT pg_get_userbyid(member) AS member, CASE WHEN grantor > 10 THEN pg_get_userbyid(grantor) END AS grantor, admin_option FROM pg_auth_members WHERE pg_get_userbyid(roleid) = 'staff';
+SELECT * FROM members ORDER BY 1, 2;
+REVOKE staff FROM lead;
+REVOKE ADMIN OPTION FOR staff FROM lead;
+DROP ROLE deputy;
+REVOKE ADMIN OPTION FOR staff FROM lead CASCADE;
+SELECT * FROM members ORDER BY 1, 2;
+SELECT pg_has_role('trainee', 'staff', 'member'), pg_has_role('veteran', 'staff', 'member');
+-- A policy keeps its role from being dropped.
+CREATE TABLE rosters (name text);
+CREATE POLICY trains ON rosters TO trainee USING (true);
+DROP ROLE trainee;
+DROP POLICY trains ON rosters;
+DROP ROLE trainee;
+-- SESSION_USER is not the role of SET ROLE.
+GRANT SELECT, INSERT ON rosters TO staff WITH GRANT OPTION;
+SET SESSION AUTHORIZATION veteran;
+SET ROLE staff;
+GRANT INSERT ON rosters TO SESSION_USER;
+ALTER ROLE SESSION_USER SET work_mem = '1MB';
+RESET ROLE;
+RESET SESSION AUTHORIZATION;
+REVOKE staff FROM veteran;
+SELECT has_table_privilege('veteran', 'rosters', 'insert'), has_table_privilege('veteran', 'rosters', 'select');
+-- Aggregates and operators have the privileges of functions.
+CREATE SCHEMA private;
+CREATE FUNCTION private.add(int, int) RETURNS int LANGUAGE sql AS 'SELECT $1 + $2';
+CREATE OPERATOR private.### (LEFTARG = int, RIGHTARG = int, FUNCTION = private.add);
+CREATE AGGREGATE total(int) (SFUNC = private.add, STYPE = int);
+REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION total(int) TO lead;
+SET ROLE veteran;
+SELECT 1 OPERATOR(private.###) 2;
+SELECT total(n) FROM generate_series(1, 3) n;
+SELECT total(n) OVER () FROM generate_series(1, 3) n;
+SET ROLE lead;
+SELECT total(n) FROM generate_series(1, 3) n;
+RESET ROLE;

@@ -1,0 +1,106 @@
+"""No role gains a right that it was not given, or blocks the changes of other roles."""
+
+import pytest
+from postgres_tools import query_column, query_value, start_call
+from psycopg.errors import InsufficientPrivilege
+
+SCHEMA = """
+CREATE USER app PASSWORD 'app';
+CREATE USER deployer PASSWORD 'deployer';
+CREATE ROLE staff;
+ALTER SCHEMA public OWNER TO deployer;
+CREATE TABLE seats (seat int PRIMARY KEY);
+INSERT INTO seats VALUES (1);
+CREATE FUNCTION report_role(seat int) RETURNS int LANGUAGE plpgsql IMMUTABLE
+    AS $$ BEGIN RAISE NOTICE '%', current_user; RETURN seat; END $$;
+CREATE INDEX reporting_index ON seats (report_role(seat));
+CREATE MATERIALIZED VIEW reports AS SELECT report_role(seat) FROM seats;
+CREATE UNIQUE INDEX ON reports (report_role);
+"""
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(spares=0)
+
+
+@pytest.fixture
+def administrator(cluster):
+    with cluster.open_connection() as connection:
+        connection.execute(SCHEMA)
+        yield connection
+
+
+def log_in(cluster, name, **parameters):
+    return cluster.open_connection(user=name, password=name, **parameters)
+
+
+def test_session_that_has_lost_its_role_changes_no_defaults(cluster, administrator):
+    administrator.execute("GRANT staff TO app")
+    with log_in(cluster, "app") as app:
+        app.execute("SET ROLE staff")
+        administrator.execute("REVOKE staff FROM app")
+        for target in ["ROLE ALL", "DATABASE pair1"]:
+            with pytest.raises(InsufficientPrivilege):
+                app.execute(f"ALTER {target} SET default_transaction_read_only = on")
+    assert query_value(administrator, "SELECT count(*) FROM pg_db_role_setting") == 0
+
+
+def test_role_option_does_not_choose_the_current_user(cluster, administrator):
+    with log_in(cluster, "app", options="-c role=deployer") as app:
+        assert query_value(app, "SELECT current_user") == "app"
+
+
+def test_maintenance_runs_stored_expressions_as_the_owner(administrator):
+    role_names = set()
+    administrator.add_notice_handler(lambda notice: role_names.add(notice.message_primary))
+    own_name = query_value(administrator, "SELECT current_user")
+    for statement in [
+        "REFRESH MATERIALIZED VIEW reports",
+        "REFRESH MATERIALIZED VIEW CONCURRENTLY reports",
+        "SELECT holdfast_check_table('seats')",
+    ]:
+        role_names.clear()
+        administrator.execute(statement)
+        assert (statement, role_names) == (statement, {"deployer"})
+        assert query_value(administrator, "SELECT current_user") == own_name
+
+
+def test_refresh_cannot_return_to_the_administrators_role(administrator):
+    administrator.execute(
+        """CREATE MATERIALIZED VIEW escapes AS SELECT set_config('role', 'none', true)
+           WITH NO DATA"""
+    )
+    with pytest.raises(InsufficientPrivilege):
+        administrator.execute("REFRESH MATERIALIZED VIEW escapes")
+
+
+def test_owner_changes_only_the_casts_of_its_types(cluster, administrator):
+    administrator.execute("CREATE CAST (date AS int) WITH INOUT")
+    with log_in(cluster, "deployer") as deployer:
+        deployer.execute(
+            """CREATE TYPE pair AS (a int, b int); CREATE DOMAIN day AS date;
+               CREATE FUNCTION name_day(date) RETURNS text LANGUAGE sql RETURN 'day';
+               CREATE FUNCTION add_pair(pair) RETURNS int LANGUAGE sql AS 'SELECT $1.a + $1.b';
+               CREATE CAST (pair AS int) WITH FUNCTION add_pair(pair)"""
+        )
+        for statement in [
+            "CREATE CAST (date AS text) WITH FUNCTION name_day(date)",
+            "CREATE CAST (day AS text) WITH FUNCTION name_day(date)",
+            "DROP CAST (date AS int)",
+            "ALTER FUNCTION name_day LEAKPROOF",
+        ]:
+            with pytest.raises(InsufficientPrivilege):
+                deployer.execute(statement)
+
+
+def test_open_password_change_blocks_only_its_own_role(cluster, administrator):
+    administrator.execute("SET lock_timeout = '30s'")
+    with log_in(cluster, "app") as app:
+        app.execute("BEGIN; ALTER ROLE app PASSWORD 'changed'")
+        administrator.execute("CREATE ROLE other; REVOKE ALL ON seats FROM staff")
+        grant = start_call(administrator.execute, "GRANT SELECT ON seats TO app")
+        app.execute("COMMIT")
+        grant.result()
+    with cluster.open_connection(user="app", password="changed") as app:
+        assert query_column(app, "TABLE seats") == [1]
