@@ -1,6 +1,7 @@
 #include "txn/version_store.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -13,6 +14,20 @@
 #include "storage/disk_space.h"
 
 namespace holdfast {
+namespace {
+
+// A statement that runs again on a later pair of a distributed database allocates the same ids.
+// Returns the write set of an undone attempt whose cleanup would drop `id`, or null.
+WriteSet* find_undone_owner(const TransactionTable& table, WriteId end_id, TreeId id) {
+  WriteSet* owner = nullptr;
+  table.visit_write_sets(end_id, [&](const std::shared_ptr<WriteSet>& write_set) {
+    if (write_set->is_undone() && std::ranges::count(write_set->allocated_ids, id) > 0)
+      owner = write_set.get();
+  });
+  return owner;
+}
+
+}  // namespace
 
 VersionStore::VersionStore(Scheduler& scheduler, PageStore& pages,
                            const MemoryBudget& memory_budget, std::string_view checkpoint)
@@ -58,8 +73,19 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
             if (!skipped_ids_.contains(append.write_id)) apply_append(append);
           },
           [&](const AllocateIdRecord& allocation) {
-            edit_write_set(allocation.write_id).allocated_ids.push_back(allocation.id);
-            if (allocation.id >= state_.next_id) state_.next_id = get_successor(allocation.id);
+            if (allocation.id >= state_.next_id) {
+              state_.next_id = get_successor(allocation.id);
+            } else if (WriteSet* owner =
+                           find_undone_owner(table_, state_.next_write_id, allocation.id)) {
+              // Each node's cleaner has its own pace, so the cleanup of this id happens now.
+              table_.capture_write_set(*owner);
+              std::erase(owner->allocated_ids, allocation.id);
+              apply_counter({allocation.id, std::nullopt});
+              pages_.drop_tree(allocation.id);
+            }
+            // Without a write set, the record only skips ids.
+            if (allocation.write_id != WriteId{})
+              edit_write_set(allocation.write_id).allocated_ids.push_back(allocation.id);
           },
           [&](const DropIdRecord& drop) {
             edit_write_set(drop.write_id).dropped_ids.push_back(drop.id);
@@ -315,6 +341,11 @@ void VersionStore::allocate_id(WriteId write_id, TreeId id) {
   if (id < kFirstUserTree) {
     throw_sql_error(sqlstate::kProgramLimitExceeded,
                     "out of object ids: copy the database to a new pair with pg_dump");
+  }
+  if (id < state_.next_id && (pages_.get_entry_count(id) > 0 || get_counter(id)) &&
+      find_undone_owner(table_, state_.next_write_id, id) == nullptr) {
+    throw_sql_error(sqlstate::kDataCorrupted,
+                    fmt::format("object id {} is already in use", to_integer(id)));
   }
   emit_record(AllocateIdRecord{write_id, id});
 }
