@@ -31,6 +31,25 @@ bool starts_with_error(std::string_view payload, SqlState state) {
 
 }  // namespace
 
+std::string make_unsent_request_payload(std::string_view end_payload) {
+  while (!end_payload.empty()) {
+    const std::string_view rest = end_payload;
+    const postgres::BackendMessage message = postgres::take_backend_message(end_payload);
+    if (!end_payload.empty() || message.type != postgres::BackendType::kErrorResponse) continue;
+    if (postgres::decode_error(message.body).sqlstate !=
+        sqlstate::kTransactionResolutionUnknown.code)
+      return std::string(rest);
+  }
+  std::string payload;
+  postgres::append_error(payload,
+                         {.sqlstate = sqlstate::kSessionLost,
+                          .message = "the session was lost on one pair of the database",
+                          .detail = "Its open transaction, if any, was rolled back.",
+                          .hint = "Connect again, and retry the transaction."},
+                         postgres::Severity::kFatal);
+  return payload;
+}
+
 void BranchSession::set_client(PairClient& client) {
   session_.emplace(client, static_cast<SessionObserver&>(*this));
   end_timer_.reset();
@@ -124,13 +143,17 @@ void BranchSession::handle_open_reply(const OpenReply& reply) {
 
 void BranchSession::handle_reply(ReplyStatus status, std::string_view payload) {
   if (status == ReplyStatus::kSessionEnded || status == ReplyStatus::kRejected) {
+    const bool answers_notification = !queue_.empty() && queue_.front().use != ReplyUse::kReported;
+    std::string end_payload =
+        answers_notification ? make_unsent_request_payload(payload) : std::string(payload);
     session_->close_session();
-    // The request of a lost session has had no lasting effect.
-    if (is_replaceable_ && !queue_.empty() && starts_with_error(payload, sqlstate::kSessionLost)) {
+    // The request of a lost session has had no lasting effect, or is a repeatable notification.
+    if (is_replaceable_ && !queue_.empty() &&
+        starts_with_error(end_payload, sqlstate::kSessionLost)) {
       send_first_request();
       return observer_->handle_branch_change();
     }
-    return report_end(std::string(payload));
+    return report_end(std::move(end_payload));
   }
   is_replaceable_ = false;
   ReplyUse use = ReplyUse::kReported;
@@ -139,14 +162,14 @@ void BranchSession::handle_reply(ReplyStatus status, std::string_view payload) {
     queue_.erase(queue_.begin());
     if (!queue_.empty()) send_first_request();
   }
-  if (use != ReplyUse::kReported) return observer_->handle_branch_change();
+  if (use == ReplyUse::kDropped) return observer_->handle_branch_change();
   observer_->handle_branch_reply(*this, status, payload);
 }
 
 // The observer may destroy this session, so it gets a copy of the payload.
 void BranchSession::report_end(std::string payload) {  // NOLINT(*-unnecessary-value-param)
   unlink();
-  end_payload_ = payload;
+  end_payload_ = make_unsent_request_payload(payload);
   queue_.clear();
   observer_->handle_branch_reply(*this, ReplyStatus::kSessionEnded, payload);
 }

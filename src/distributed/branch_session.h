@@ -36,6 +36,10 @@ struct BranchLogin {
   SessionList opening_sessions;
 };
 
+// A session's `end_payload` describes the outcome of its last request, and may start with the reply
+// of a commit. Returns the payload for any other request: a fatal error, which claims no commit.
+std::string make_unsent_request_payload(std::string_view end_payload);
+
 class BranchObserver {
  public:
   virtual ~BranchObserver() = default;
@@ -55,7 +59,8 @@ class BranchObserver {
 // at its first request, and sends its requests in order.
 class BranchSession final : public LoginHook, private SessionObserver {
  public:
-  enum class ReplyUse : std::uint8_t { kReported, kDropped };
+  // kDroppable is like kReported until drop_last_reply().
+  enum class ReplyUse : std::uint8_t { kReported, kDropped, kDroppable };
 
   // `login` must outlive the session. Without `client`, its requests wait for set_client().
   BranchSession(EventLoop& loop, PairClient* client, PairIndex pair, BranchLogin& login)
@@ -90,6 +95,11 @@ class BranchSession final : public LoginHook, private SessionObserver {
   }
   // Makes the reply to the last request reach the observer.
   void report_last_reply() { queue_.back().use = ReplyUse::kReported; }
+  // Keeps the reply to the last request from the observer, if that is kDroppable and unanswered.
+  void drop_last_reply() {
+    if (!queue_.empty() && queue_.back().use == ReplyUse::kDroppable)
+      queue_.back().use = ReplyUse::kDropped;
+  }
 
   // See session_image.cpp, which must cover every member.
   [[nodiscard]] BranchImage make_image(const ProfilePointer& connection_profile) const;
@@ -138,7 +148,7 @@ class BranchSession final : public LoginHook, private SessionObserver {
   ProfilePointer profile_;
   // The first one is in progress. A plain request to an open, idle session bypasses the queue.
   std::vector<QueuedRequest> queue_;
-  std::string end_payload_;
+  std::string end_payload_;  // For later requests, none of which runs.
   std::unique_ptr<Timer> end_timer_;
 };
 

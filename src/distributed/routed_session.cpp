@@ -47,6 +47,7 @@ RoutedSession::~RoutedSession() {
 }
 
 void RoutedSession::close_session() {
+  for (const auto& branch : branches_) branch->drop_last_reply();
   for (auto& branch : std::exchange(branches_, {})) database_.close_session(std::move(branch));
   active_ = nullptr;
   has_request_ = false;
@@ -156,7 +157,7 @@ void RoutedSession::cancel_request() {
   if (!is_open()) return;
   is_cancelled_ = true;
   if (!call_) return active_->cancel_request();
-  if (call_->mode == CallMode::kNotificationBeforeReply) return;
+  if (call_->holds_reply()) return;
   for (const PairIndex pair : call_->unanswered_pairs) get_branch(pair).cancel_request();
 }
 
@@ -167,10 +168,14 @@ void RoutedSession::handle_branch_change() {
 
 void RoutedSession::handle_branch_reply(BranchSession& branch, ReplyStatus status,
                                         std::string_view payload) {
+  run_observed_change([&] { dispatch_branch_reply(branch, status, payload); });
+}
+
+void RoutedSession::run_observed_change(absl::FunctionRef<void()> change) {
   bool is_destroyed = false;
   is_destroyed_ = &is_destroyed;
   record_change();
-  dispatch_branch_reply(branch, status, payload);
+  change();
   if (is_destroyed) return;
   is_destroyed_ = nullptr;
   if (change_ != Change::kNone) observer_.handle_session_change();
@@ -184,7 +189,7 @@ void RoutedSession::dispatch_branch_reply(BranchSession& branch, ReplyStatus sta
     handle_active_reply(status, payload);
   } else if (!call_ && !redirect_ && (&branch == active_ || !has_request_)) {
     // Otherwise the request may still commit. The session reports its end again at its next use.
-    report_end(payload);
+    report_end(&branch == active_ ? std::string(payload) : make_unsent_request_payload(payload));
   }
 }
 
@@ -196,7 +201,7 @@ void RoutedSession::handle_active_reply(ReplyStatus status, std::string_view pay
   if (is_cancelled_ && has_error(output)) is_cancelled_ = false;
   for (Directive& directive : directives) apply_directive(directive);
   if (redirect_) status = ReplyStatus::kPartial;
-  if (call_ && call_->mode == CallMode::kNotificationBeforeReply) {
+  if (call_ && call_->holds_reply()) {
     call_->held_status = status;
     call_->held_output = output;
     return;
@@ -244,12 +249,13 @@ void RoutedSession::start_call(const BranchCall& call) {
   append_routing_input(messages, WorkInput{call.work});
   const bool is_awaited = call.mode != CallMode::kNotification;
   if (is_awaited && !call_) call_ = std::make_unique<PendingCall>(*this, call.mode);
-  if (call.mode == CallMode::kVote) call_->vote_timer.start_after(kVoteTimeout);
+  const ReplyUse use = !is_awaited            ? ReplyUse::kDropped
+                       : call_->holds_reply() ? ReplyUse::kDroppable
+                                              : ReplyUse::kReported;
   for (const auto& [pair, keeps_session] : call.targets) {
     // Any session can end a prepared branch.
     if (!keeps_session && get_branch(pair).has_ended()) remove_branch(pair);
-    get_branch(pair).send_request(profile_, call.context, messages,
-                                  is_awaited ? ReplyUse::kReported : ReplyUse::kDropped);
+    get_branch(pair).send_request(profile_, call.context, messages, use);
     if (is_awaited) {
       call_->unanswered_pairs.push_back(pair);
       if (keeps_session) call_->outputs.try_emplace(pair);
@@ -278,21 +284,53 @@ void RoutedSession::handle_call_reply(BranchSession& branch, ReplyStatus status,
   if (call_->unanswered_pairs.empty()) finish_call();
 }
 
+void RoutedSession::handle_call_timer() {
+  if (call_->mode == CallMode::kVote) return expire_votes();
+  if (call_->mode == CallMode::kDecisionBeforeReply &&
+      sample_outages().size() < call_->unanswered_pairs.size())
+    return;
+  run_observed_change([this] {
+    drop_call_replies();
+    finish_call();
+  });
+}
+
+std::vector<PairIndex> RoutedSession::sample_outages() {
+  call_->timer.start_after(kOutageSampleInterval);
+  const TimePoint now = database_.get_loop().get_time();
+  std::vector<PairIndex> pairs;
+  for (const PairIndex pair : call_->unanswered_pairs) {
+    if (database_.is_pair_serving(pair)) {
+      call_->outage_start_times.erase(pair);
+    } else if (now >=
+               call_->outage_start_times.try_emplace(pair, now).first->second + kVoteTimeout) {
+      pairs.push_back(pair);
+    }
+  }
+  return pairs;
+}
+
 // A pair with a primary refuses the vote itself, unless it is still checking constraints.
 void RoutedSession::expire_votes() {
-  call_->vote_timer.start_after(kVoteTimeout / 50);
-  for (const PairIndex pair : call_->unanswered_pairs) {
-    if (database_.is_pair_serving(pair)) continue;
+  const std::vector<PairIndex> pairs = sample_outages();
+  for (const PairIndex pair : pairs) {
     get_branch(pair).abandon_session(
         {sqlstate::kSessionLost,
          fmt::format("no primary answered within {} ms",
                      std::chrono::ceil<std::chrono::milliseconds>(kVoteTimeout).count())});
   }
-  handle_branch_change();
+  if (!pairs.empty()) handle_branch_change();
+}
+
+void RoutedSession::drop_call_replies() {
+  for (const PairIndex pair : std::exchange(call_->unanswered_pairs, {})) {
+    get_branch(pair).drop_last_reply();
+    if (!call_->outputs.contains(pair)) database_.release_session(remove_branch(pair));
+  }
 }
 
 void RoutedSession::finish_call() {
-  if (call_->mode == CallMode::kNotificationBeforeReply) {
+  if (call_->holds_reply()) {
     const std::unique_ptr<PendingCall> call = std::move(call_);
     deliver_reply(call->held_status, call->held_output);
   } else if (has_request_) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <memory>
 #include <optional>
@@ -65,6 +67,8 @@ class RoutedSession final : private BranchObserver {
   [[nodiscard]] std::size_t get_collected_size() const { return call_ ? call_->output_size : 0; }
 
  private:
+  static constexpr Duration kOutageSampleInterval = kVoteTimeout / 50;
+
   struct PendingRedirect {
     PairIndex pair;
     bool keeps_session;
@@ -75,14 +79,21 @@ class RoutedSession final : private BranchObserver {
   struct PendingCall {
     PendingCall(RoutedSession& owner, CallMode call_mode)
         : mode(call_mode),
-          vote_timer(owner.database_.get_loop(), [&owner] { owner.expire_votes(); }) {}
+          timer(owner.database_.get_loop(), [&owner] { owner.handle_call_timer(); }) {
+      if (mode == CallMode::kVote || mode == CallMode::kDecisionBeforeReply)
+        timer.start_after(kOutageSampleInterval);
+      if (mode == CallMode::kReleaseBeforeReply) timer.start_after(kReleaseTimeout);
+    }
+
+    [[nodiscard]] bool holds_reply() const { return mode >= CallMode::kNotificationBeforeReply; }
 
     CallMode mode;
     std::map<PairIndex, std::string> outputs;  // Of the sessions that the connection keeps.
     std::size_t output_size = 0;
     std::vector<PairIndex> unanswered_pairs;
-    Timer vote_timer;
-    // The reply that waits for a kNotificationBeforeReply.
+    std::map<PairIndex, TimePoint> outage_start_times;  // Of the unanswered pairs.
+    Timer timer;
+    // The reply that waits for the notification.
     ReplyStatus held_status{};
     std::string held_output;
   };
@@ -92,13 +103,20 @@ class RoutedSession final : private BranchObserver {
   void handle_branch_change() override;
   void handle_branch_hint() override { observer_.handle_notification_hint(); }
   void handle_pair_removal(BranchSession& branch) override;
+  // `change` may pass a reply to the observer, which may destroy this session.
+  void run_observed_change(absl::FunctionRef<void()> change);
   void dispatch_branch_reply(BranchSession& branch, ReplyStatus status, std::string_view payload);
   void record_change() { change_ = std::max(change_, Change::kProgress); }
   void handle_active_reply(ReplyStatus status, std::string_view payload);
   void apply_directive(Directive& directive);
   void start_call(const BranchCall& call);
   void handle_call_reply(BranchSession& branch, ReplyStatus status, std::string_view payload);
+  void handle_call_timer();
+  // Returns the unanswered pairs that have had no primary for kVoteTimeout.
+  std::vector<PairIndex> sample_outages();
   void expire_votes();
+  // Leaves the unanswered notifications to their sessions.
+  void drop_call_replies();
   void finish_call();
   void continue_request();
   void deliver_reply(ReplyStatus status, std::string_view output);
@@ -116,7 +134,7 @@ class RoutedSession final : private BranchObserver {
   BranchSession* active_ = nullptr;
   bool has_request_ = false;
   Change change_ = Change::kLoginAndProgress;
-  bool* is_destroyed_ = nullptr;  // During handle_branch_reply().
+  bool* is_destroyed_ = nullptr;  // During run_observed_change().
   bool is_movable_ = false;       // See MovableNotice.
   bool is_cancelled_ = false;     // Each pair that continues the request gets the cancel.
   std::size_t request_size_ = 0;

@@ -101,12 +101,15 @@ struct Redirect {
 
 enum class CallMode : std::uint8_t {
   kAwaited,  // The sender gets the results.
-  kVote,     // Likewise, but a pair that has no primary after kVoteTimeout gives an error.
+  kVote,     // Likewise, but a pair that has no primary for kVoteTimeout gives an error.
   kNotification,
   kNotificationBeforeReply,  // The application gets the reply only after the pairs have answered.
+  kDecisionBeforeReply,      // Likewise, except for a pair that has no primary for kVoteTimeout.
+  kReleaseBeforeReply,       // Likewise, but at the latest after kReleaseTimeout.
 };
 
 inline constexpr Duration kVoteTimeout = std::chrono::seconds(5);
+inline constexpr Duration kReleaseTimeout = std::chrono::seconds(1);
 
 struct CallTarget {
   PairIndex pair;

@@ -155,7 +155,6 @@ RoutedSession::RoutedSession(DatabaseClient& database, SessionObserver& observer
     call_->unanswered_pairs = call->unanswered_pairs;
     call_->held_status = call->held_status;
     call_->held_output = call->held_output;
-    if (call->mode == CallMode::kVote) call_->vote_timer.start_after(kVoteTimeout);
   }
   if (image.is_cancelled) cancel_request();
 }

@@ -1,1 +1,1 @@
-holdfast_add_test(distributed holdfast_distributed)
+holdfast_add_test(distributed holdfast_distributed holdfast_replication)
