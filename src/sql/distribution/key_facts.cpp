@@ -66,6 +66,11 @@ bool commutes_with_key_filter(const BoundQuery& query) {
   return !query.has_limit() && query.windows.empty() && !query.is_distinct_on && !query.has_write();
 }
 
+// Such a query returns a row even if no row of FROM satisfies its conditions.
+bool is_scalar_aggregation(const BoundQuery& query) {
+  return query.is_aggregated && query.group_keys.empty();
+}
+
 }  // namespace
 
 std::optional<KeyExpression> find_key(const ExpressionPtr& value, const KeyFacts& facts) {
@@ -88,10 +93,16 @@ void KeyFactWalker::walk_statement(const KeyFacts& facts) {
 }
 
 void KeyFactWalker::walk_query(BoundQuery& query, KeyFacts facts) {
+  const auto walk_expression = [&](ExpressionPtr& value) { walk_subqueries(*value, facts); };
+  // The conditions prove nothing about what is evaluated without a row that satisfies them.
+  if (is_scalar_aggregation(query)) visit_post_grouping_expressions(query, walk_expression);
+  for (ExpressionPtr* bound : {&query.limit, &query.offset}) {
+    if (*bound) walk_expression(*bound);
+  }
   add_row_facts(query, facts);
   if (visitor_.visit_query) visitor_.visit_query(query, facts);
   walk_relation(*query.from, facts);
-  visit_expressions(query, [&](ExpressionPtr& value) { walk_subqueries(*value, facts); });
+  visit_expressions(query, walk_expression);
 }
 
 // A subquery of a derived table has been visited already, with the facts of that level.
@@ -191,7 +202,7 @@ void KeyFactWalker::add_row_facts(const Relation& relation, KeyFacts& facts) {
   check_stack_depth();
   access_.check_interrupts();
   if (const auto* derived = std::get_if<QueryRelation>(&relation.node)) {
-    add_row_facts(*derived->query, facts);
+    if (!is_scalar_aggregation(*derived->query)) add_row_facts(*derived->query, facts);
     for (std::size_t index = 0; index < derived->slots.size(); ++index) {
       assign_slot(derived->slots[index], derived->query->outputs[index], facts);
     }
