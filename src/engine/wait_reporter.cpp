@@ -65,10 +65,17 @@ TransactionRank WaitReporter::find_rank(SessionId session_id) const {
   if (session == nullptr) return {};
   using enum VictimClass;
   const VictimClass victim_class = load_relaxed(session->has_distributed_ddl) ? kDdl : kOrdinary;
-  return {is_changing_shard_map(transactions_.locks.get_state(), session_id) ? kMapChange
-                                                                             : victim_class,
-          load_relaxed(session->transaction_start_time),
-          load_relaxed(session->global_transaction_id)};
+  TransactionRank rank{victim_class, load_relaxed(session->transaction_start_time),
+                       load_relaxed(session->global_transaction_id)};
+  if (rank.id == GlobalTransactionId{}) rank.id = load_relaxed(session->lock_owner_id);
+  if (is_changing_shard_map(transactions_.locks.get_state(), session_id)) {
+    rank.victim_class = kMapChange;
+    // It must be the victim even in its first step, before it has reached another pair.
+    Digest digest;
+    digest.add_values(membership_.member.own_pair, session_id, rank.start_time);
+    if (rank.id == GlobalTransactionId{}) rank.id = GlobalTransactionId{digest.get_hash()};
+  }
+  return rank;
 }
 
 void WaitReporter::collect_waits() {
@@ -81,8 +88,13 @@ void WaitReporter::collect_waits() {
   for (const SessionId session_id : locks.list_waiting_sessions()) {
     const Waiter* waiter = locks.find_waiter(session_id);
     if (waiter == nullptr || waiter->enqueue_time > cutoff_time) continue;
-    if (const TransactionRank rank = find_rank(session_id); rank.id != GlobalTransactionId{}) {
-      follow_waits(*waiter, rank);
+    TransactionRank rank = find_rank(session_id);
+    if (rank.id != GlobalTransactionId{}) follow_waits(*waiter, rank);
+    // The connection's session-level locks on the first pair are released only after this wait.
+    if (const Session* session = sessions_.find_by_id(session_id)) {
+      const GlobalTransactionId id = load_relaxed(session->lock_owner_id);
+      if (id != GlobalTransactionId{} && std::exchange(rank.id, id) != id)
+        follow_waits(*waiter, rank);
     }
     transactions_.scheduler.yield_if_due();
   }
@@ -153,7 +165,8 @@ bool WaitReporter::send_report() {
     const WaitOrigin& origin = origins_.at(index);
     const LocalWait wait = origin.queue_wait.value_or(origin.first_wait);
     const Waiter* waiter = transactions_.locks.get_state().find_waiter(wait.session_id);
-    if (waiter != nullptr && waiter->ticket == wait.ticket && waiter->grant_signal != nullptr) {
+    if (waiter != nullptr && waiter->ticket == wait.ticket && waiter->grant_signal != nullptr &&
+        waiter->deadlock.empty()) {
       transactions_.locks.break_cycle({{wait.session_id, origin.queue_wait.has_value()}});
     }
   }

@@ -62,8 +62,9 @@ void append_operation(std::vector<sql::RemoteOperation>& operations,
   const auto* batch = std::get_if<sql::RowBatch>(&operation);
   auto* last_batch = operations.empty() ? nullptr : std::get_if<sql::RowBatch>(&operations.back());
   if (batch != nullptr && last_batch != nullptr &&
-      batch->statement_number == last_batch->statement_number) {
+      batch->nesting_depth == last_batch->nesting_depth && !last_batch->ends_statement) {
     last_batch->changes += batch->changes;
+    last_batch->ends_statement = batch->ends_statement;
   } else {
     operations.push_back(operation);
   }
@@ -74,7 +75,25 @@ bool may_write(const AddressedOperation& entry) {
   return statement == nullptr || statement->kind != sql::RepeatedStatement::Kind::kRead;
 }
 
+// A prepared branch hides its writes, and any branch keeps its locks.
+CallMode choose_finish_mode(const RoutingState& routing, Decision decision) {
+  if (decision == Decision::kRollback) return CallMode::kReleaseBeforeReply;
+  if (routing.prepared_name.empty()) return CallMode::kNotification;  // The votes have committed.
+  // A statement reads the catalog without waiting for a prepared branch.
+  return routing.has_ddl ? CallMode::kNotificationBeforeReply : CallMode::kDecisionBeforeReply;
+}
+
 }  // namespace
+
+bool needs_prepare(const Session& session) {
+  if (session.handle->get_summary().has_writes) return true;
+  const auto is_read_at_commit = [&](const auto& entry) {
+    return session.portals.find(entry.first)->is_held && entry.second.value.view;
+  };
+  return !session.transaction->has_global_snapshot &&
+         (!session.unlocked_reads.get_slots().empty() ||
+          std::ranges::any_of(session.portal_positions.get_slots(), is_read_at_commit));
+}
 
 std::vector<PairIndex> BranchCoordinator::list_participants() const {
   std::vector<PairIndex> pairs;
@@ -84,11 +103,38 @@ std::vector<PairIndex> BranchCoordinator::list_participants() const {
   return pairs;
 }
 
+bool BranchCoordinator::needs_votes() const {
+  return !list_participants().empty() || has_writes_under_remote_locks();
+}
+
+bool BranchCoordinator::is_any_prepare_needed() const {
+  return session_.handle->get_summary().has_writes ||
+         std::ranges::any_of(session_.routing->branches, &RemoteBranch::needs_prepare);
+}
+
+bool BranchCoordinator::has_writes_under_remote_locks() const {
+  const RoutingState& routing = *session_.routing;
+  return routing.lock_owner_id != GlobalTransactionId{} && !routing.branches.empty() &&
+         routing.branches.front().pair == kFirstPair &&
+         routing.branches.front().has_session_state && is_any_prepare_needed();
+}
+
 void BranchCoordinator::assign_transaction_id() {
   while (session_.routing->transaction_id == GlobalTransactionId{}) {
     session_.routing.edit().transaction_id =
         environment_.random.generate_value<GlobalTransactionId>();
   }
+}
+
+void BranchCoordinator::update_lock_owner_id() {
+  if (session_.distribution->get_own_pair() != kFirstPair) return;
+  GlobalTransactionId& id = session_.routing.edit().lock_owner_id;
+  if (session_.advisory_lock_counts.get_slots().empty()) {
+    id = {};
+    return;
+  }
+  while (id == GlobalTransactionId{})
+    id = environment_.random.generate_value<GlobalTransactionId>();
 }
 
 RemoteBranch& BranchCoordinator::edit_branch(PairIndex pair) {
@@ -128,11 +174,12 @@ void BranchCoordinator::redirect_request(const sql::DistributionContext::Destina
       .is_in_transaction = has_run_statement && (summary.has_locks || summary.has_writes ||
                                                  session_.transaction->has_global_snapshot ||
                                                  !session_.portal_positions.get_slots().empty()),
-      .has_writes = has_run_statement && summary.has_writes,
+      .needs_prepare = has_run_statement && needs_prepare(session_),
       .has_session_state = keeps_script || has_session_state(session_)};
   const bool keeps_session = own_branch.is_in_transaction || own_branch.has_session_state;
   if (keeps_session) edit_branch(own_branch.pair) = own_branch;
   if (own_branch.is_in_transaction) assign_transaction_id();
+  update_lock_owner_id();
   const std::string context = export_context(session_);
   append_directive(session_.reply.get_output(), Redirect{destination.pair, keeps_session, context,
                                                          messages, destination.shards});
@@ -187,7 +234,7 @@ void BranchCoordinator::send_operations(const std::vector<AddressedOperation>& o
     for (const CallTarget& target : targets) {
       RemoteBranch& branch = edit_branch(target.pair);
       branch.is_in_transaction = true;
-      branch.has_writes |= has_writes;
+      branch.needs_prepare |= has_writes;
       branch.rolled_back_serial.reset();
     }
   }
@@ -208,11 +255,9 @@ void BranchCoordinator::request_snapshot_stage(const SnapshotWork& work) {
 
 void BranchCoordinator::request_votes() {
   VoteWork work;
-  if (session_.handle->get_summary().has_writes ||
-      std::ranges::any_of(session_.routing->branches, &RemoteBranch::has_writes)) {
-    CommitReference& reference =
-        work.reference.emplace(CommitReference{.coordinator = session_.distribution->get_own_pair(),
-                                               .global_id = session_.routing->transaction_id});
+  if (is_any_prepare_needed()) {
+    CommitReference& reference = work.reference.emplace(
+        CommitReference{.coordinator = session_.distribution->get_own_pair()});
     // From here on, a branch that asks is told to wait, and not that the transaction has aborted.
     session_.handle->call_write_thread([&](Interrupts& interrupts) {
       TransactionManager& manager = session_.handle->get_link().get_manager();
@@ -221,16 +266,19 @@ void BranchCoordinator::request_votes() {
       reference.transaction_id = versions.assign_transaction_id(session_.id);
       reference.history_id = versions.get_transaction_ids().get_state().history_id;
     });
+    assign_transaction_id();
+    reference.global_id = session_.routing->transaction_id;
     session_.routing.edit().prepared_name = reference.format_name();
   }
   session_.routing.edit().awaited_calls = AwaitedCalls::kVotes;
   const std::string context = export_context(session_);
+  if (has_writes_under_remote_locks()) edit_branch(kFirstPair).is_in_transaction = true;
   BranchCall call{.mode = CallMode::kVote, .context = context};
   for (const PairIndex pair : list_participants()) call.targets.push_back({pair});
   append_call(std::move(call), work);
 }
 
-std::vector<std::string_view> BranchCoordinator::read_answers() const {
+std::vector<std::string_view> BranchCoordinator::read_answers() {
   std::string_view payload = *session_.call_results;
   const auto input = decode_routing_input(postgres::take_frontend_message(payload).body);
   const auto* results = std::get_if<ResultsInput>(&input);
@@ -238,17 +286,24 @@ std::vector<std::string_view> BranchCoordinator::read_answers() const {
     throw_sql_error(sqlstate::kProtocolViolation, "expected the results of other pairs");
   }
   std::vector<std::string_view> answers;
+  const AwaitedCalls calls = session_.routing->awaited_calls;
+  std::optional<std::pair<PairIndex, std::string_view>> first_error;
   for (auto [pair, output] : results->results) {
     while (!output.empty()) {
       const auto [type, body] = postgres::take_backend_message(output);
       if (type == postgres::BackendType::kErrorResponse) {
-        throw_branch_error(pair, postgres::decode_error(body));
+        first_error = first_error.value_or(std::pair(pair, body));
       }
-      if (const auto answer = type == kDirectiveType ? decode_work_answer(body) : std::nullopt) {
-        answers.push_back(make_signer(session_).verify_message(SignedKind::kAnswer, *answer));
-      }
+      const auto answer = type == kDirectiveType ? decode_work_answer(body) : std::nullopt;
+      if (!answer) continue;
+      answers.push_back(make_signer(session_).verify_message(SignedKind::kAnswer, *answer));
+      // Even a query writes if one of its functions does.
+      if (calls == AwaitedCalls::kRows && Decoder(answers.back()).read_value<bool>())
+        edit_branch(pair).needs_prepare = true;
     }
   }
+  if (first_error)
+    throw_branch_error(first_error->first, postgres::decode_error(first_error->second));
   return answers;
 }
 
@@ -262,10 +317,7 @@ void BranchCoordinator::roll_back_to_savepoint(std::uint64_t serial) {
 void BranchCoordinator::finish_branches(Decision decision) {
   if (session_.routing->transaction_id == GlobalTransactionId{}) return;
   RoutingState& routing = session_.routing.edit();
-  // A statement reads the catalog without waiting for a prepared branch.
-  BranchCall call{.mode = routing.has_ddl && decision == Decision::kCommit
-                              ? CallMode::kNotificationBeforeReply
-                              : CallMode::kNotification};
+  BranchCall call{.mode = choose_finish_mode(routing, decision)};
   std::vector<RemoteBranch> kept_branches;
   for (const RemoteBranch& branch : routing.branches) {
     if (branch.is_in_transaction) call.targets.push_back({branch.pair, branch.has_session_state});
@@ -281,6 +333,7 @@ void BranchCoordinator::finish_branches(Decision decision) {
     session_.has_unsent_notification = true;
   }
   routing = {.branches = std::move(kept_branches),
+             .lock_owner_id = routing.lock_owner_id,
              .is_called = routing.is_called,
              .is_voting = routing.is_voting,
              .is_profile_changed = routing.is_profile_changed};

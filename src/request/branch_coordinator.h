@@ -8,6 +8,9 @@
 
 namespace holdfast {
 
+// Returns RemoteBranch::needs_prepare of the session's own branch.
+bool needs_prepare(const Session& session);
+
 // The active session's dealings with the other pairs of a distributed database. Its functions
 // append directives to the step's output, and none suspends unless stated.
 class BranchCoordinator {
@@ -17,6 +20,9 @@ class BranchCoordinator {
 
   // The other pairs of the transaction.
   [[nodiscard]] std::vector<PairIndex> list_participants() const;
+
+  // Returns whether a commit needs request_votes().
+  [[nodiscard]] bool needs_votes() const;
 
   // Continues the request at `destination`, from the start of the unfinished step, whose writes the
   // caller has undone. This session stays a branch if `has_run_statement` in the transaction left
@@ -30,14 +36,18 @@ class BranchCoordinator {
   void request_votes();  // Suspends before it changes the session.
   // Returns the WorkAnswers among the results. Throws the first error, which refers to
   // SessionState::call_results.
-  [[nodiscard]] std::vector<std::string_view> read_answers() const;
+  [[nodiscard]] std::vector<std::string_view> read_answers();
 
   void roll_back_to_savepoint(std::uint64_t serial);
   // Ends the transaction on the other pairs.
   void finish_branches(Decision decision);
 
  private:
+  [[nodiscard]] bool is_any_prepare_needed() const;
+  // The commit must then prove that the connection still has its advisory locks.
+  [[nodiscard]] bool has_writes_under_remote_locks() const;
   void assign_transaction_id();
+  void update_lock_owner_id();
   RemoteBranch& edit_branch(PairIndex pair);
   void append_call(BranchCall call, const BranchWork& work);
 

@@ -1,5 +1,6 @@
 #include "request/branch_work.h"
 
+#include "request/branch_coordinator.h"
 #include "request/script_window.h"
 #include "request/statement_scope.h"
 #include "request/transaction_block.h"
@@ -38,14 +39,19 @@ class WorkVisitor {
     StatementScope scope(environment_, session_, StatementScope::Purpose::kQuery);
     scope.get_context().statement_time = work.statement_time;
     scope.use_literal_analysis({.literal_analysis = work.literal_analysis});
-    const sql::OperationResult result =
+    sql::OperationResult result =
         environment_.sql.run_remote_operations(work.operations, scope.get_context());
     scope.finish_step();
+    result.needs_prepare = needs_prepare(session_);
     return send_answer(result);
   }
 
   WorkOutcome operator()(const VoteWork& work) {
     session_.routing.edit().is_voting = true;
+    if (!work.reference && needs_prepare(session_)) {
+      throw_sql_error(sqlstate::kInternalError,
+                      "a branch that must be prepared was asked to commit by itself");
+    }
     if (!work.reference) return WorkOutcome::kNeedsCommit;
     const PreparedDescription description{work.reference->format_name(), session_.identity->role_id,
                                           environment_.scheduler.get_loop().get_wall_time(),

@@ -30,6 +30,7 @@ struct SettingsImage {
   AssignedSettings assigned;
   SettingMap reported_values;
   bool has_unreported_changes;
+  std::vector<std::string> custom_names;  // Setting one adds it to the startup values.
 };
 
 struct ContextContent {
@@ -43,6 +44,7 @@ struct ContextContent {
   std::map<std::uint64_t, Savepoint> savepoints;
   GlobalTransactionId transaction_id;
   bool has_ddl;
+  GlobalTransactionId lock_owner_id;
 };
 
 SessionProfile make_profile(const SessionState& session) {
@@ -57,10 +59,19 @@ SessionProfile make_profile(const SessionState& session) {
   return profile;
 }
 
+bool is_custom_setting(const SettingMap::value_type& entry) {
+  return entry.first.find('.') != std::string::npos;
+}
+
 std::string encode_settings(const Settings& settings) {
   std::string bytes = encode_value(settings.assigned);
   append_encoded(bytes, settings.reported_values);
   append_encoded(bytes, settings.has_unreported_changes);
+  std::vector<std::string_view> custom_names;
+  for (const auto& entry : settings.startup_values) {
+    if (is_custom_setting(entry)) custom_names.push_back(entry.first);
+  }
+  append_encoded(bytes, custom_names);
   return bytes;
 }
 
@@ -72,7 +83,8 @@ std::string encode_context(const SessionState& session) {
                          .branches = session.routing->branches,
                          .transaction = *session.transaction,
                          .transaction_id = session.routing->transaction_id,
-                         .has_ddl = session.routing->has_ddl};
+                         .has_ddl = session.routing->has_ddl,
+                         .lock_owner_id = session.routing->lock_owner_id};
   if (const StatementPointer* source = session.statements.find("")) {
     content.unnamed_statement = **source;
   }
@@ -142,7 +154,7 @@ class StateImporter {
     }
     if (!context.branches.empty() || context.transaction_id != GlobalTransactionId{}) {
       session_.routing.edit() = {std::move(context.branches), context.transaction_id,
-                                 context.has_ddl};
+                                 context.has_ddl, context.lock_owner_id};
     }
   }
 
@@ -158,6 +170,11 @@ class StateImporter {
     if (bytes == encode_settings(*session_.settings)) return;
     auto image = decode_value<SettingsImage>(bytes);
     Settings& settings = session_.settings.edit();
+    std::erase_if(settings.startup_values, [&](const auto& entry) {
+      return is_custom_setting(entry) &&
+             !std::ranges::binary_search(image.custom_names, entry.first);
+    });
+    for (const std::string& name : image.custom_names) settings.startup_values.try_emplace(name);
     settings.restore_values(std::move(image.assigned));
     settings.reported_values = std::move(image.reported_values);
     settings.has_unreported_changes = image.has_unreported_changes;

@@ -67,6 +67,7 @@ void RequestRunner::run_routed_step() {
   distribution.start_step(/*is_redirected=*/routing.redirect_count > 0, routing.map_version);
   was_locking_ = session_.transaction->concurrency_mode == sql::ConcurrencyMode::kTwoPhaseLocking;
   distribution.is_committing = session_.progress->phase == Phase::kCommit;
+  distribution.is_copying = session_.copy_in->has_value();
   distribution.needs_global_snapshot = needs_global_snapshot(session_);
   distribution.has_global_snapshot = session_.transaction->has_global_snapshot;
   if (routing.timestamp_floor != WallTime{})
@@ -201,30 +202,30 @@ void RequestRunner::continue_snapshot() {
 
 bool RequestRunner::request_missing_votes() {
   BranchCoordinator coordinator(environment_, session_);
-  if (session_.routing->has_votes || coordinator.list_participants().empty()) return false;
+  if (session_.routing->has_votes || !coordinator.needs_votes()) return false;
   coordinator.request_votes();
   return true;
 }
 
 void RequestRunner::handle_routed_error(SqlError error) {
+  const bool is_redirect =
+      session_.distribution->is_signal(error.sqlstate) && error.sqlstate == sqlstate::kWrongPair;
   // The earlier redirects have followed an outdated map.
-  if (error.sqlstate == sqlstate::kWrongPair &&
+  if (is_redirect &&
       session_.distribution->get_destination().map_version > session_.routing->map_version) {
     session_.routing.edit().redirect_count = 0;
   }
-  if (error.sqlstate == sqlstate::kWrongPair &&
-      session_.routing->redirect_count == kMaxRedirectCount) {
+  if (is_redirect && session_.routing->redirect_count == kMaxRedirectCount) {
     error = {.sqlstate = sqlstate::kFeatureNotSupported,
              .message = "statement needs several pairs of the database",
              .detail =
                  "Its shard keys, its functions and its ON CONFLICT rows must agree on one "
                  "pair. DDL and advisory locks need the first pair.",
              .hint = "Run one statement for each key, in one transaction."};
-  } else if (error.sqlstate == sqlstate::kWrongPair &&
-             (session_.progress->phase == Phase::kCommit || *session_.copy_in)) {
+  } else if (is_redirect && (session_.progress->phase == Phase::kCommit || *session_.copy_in)) {
     error.sqlstate = sqlstate::kFeatureNotSupported;
   }
-  if (!is_routing_signal(error.sqlstate)) {
+  if (!session_.distribution->is_signal(error.sqlstate)) {
     handle_error(std::move(error));
     if (session_.routing->completion) session_.routing.edit().completion.reset();
     forget_step_route();
@@ -254,7 +255,9 @@ void RequestRunner::handle_routed_error(SqlError error) {
     coordinator.request_snapshot_stage({SnapshotStage::kPause});
   } else if (error.sqlstate == sqlstate::kRowsRequired) {
     coordinator.send_operations(session_.distribution->take_operations());
-    session_.routing.edit().awaited_calls = AwaitedCalls::kRows;
+    // The results of require_operation() go to its continuation instead.
+    if (session_.routing->continuation.empty())
+      session_.routing.edit().awaited_calls = AwaitedCalls::kRows;
   } else if (error.sqlstate == sqlstate::kWrongPair) {
     coordinator.redirect_request(
         session_.distribution->get_destination(),

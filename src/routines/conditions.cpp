@@ -134,8 +134,7 @@ std::vector<std::string_view> get_condition_codes(std::string_view name) {
 }
 
 bool is_error_handled(std::string_view handled_code, std::string_view raised_code) {
-  // Class HF moves a statement to another pair, and 57P01 ends the session.
-  if (raised_code.starts_with("HF") || raised_code == "57P01") return false;
+  if (raised_code == "57P01") return false;  // It ends the session.
   // OTHERS excludes query_canceled and assert_failure.
   if (handled_code.empty()) return raised_code != "57014" && raised_code != "P0004";
   return raised_code.starts_with(

@@ -2,6 +2,7 @@
 #include "routines/interpreter.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/catalog/user_types.h"
+#include "sql/distribution/distribution_context.h"
 #include "sql/types/value_errors.h"
 
 namespace holdfast::routines {
@@ -128,8 +129,10 @@ void Interpreter::handle_error(SqlError error) {
   error.position = 0;  // It is no position in the client's statement.
   if (!std::exchange(is_raising_again_, false)) append_context(error, describe_position());
   running_statement_ = nullptr;
-  // A cancel or a timeout stays raised, so no handler could run.
-  if (context_.access.get_interrupts().find_error() != nullptr)
+  // A cancel or a timeout stays raised, so no handler could run. A routing signal restarts the
+  // step.
+  if (context_.access.get_interrupts().find_error() != nullptr ||
+      (context_.distribution != nullptr && context_.distribution->is_signal(error.sqlstate)))
     throw SqlException(std::move(error));
   sql::name_error_types(error, context_);
   for (; !open_blocks_.empty(); open_blocks_.pop_back()) {

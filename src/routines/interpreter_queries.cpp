@@ -122,6 +122,7 @@ void Interpreter::run_session_command(const sql::SessionCommand& command) {
   if (set == nullptr || set->name.empty())
     throw_unsupported(fmt::format("{} in a routine", running_statement_->get_text()));
   context_.set_setting(set->name, set->value, set->is_local);
+  if (context_.distribution != nullptr) context_.distribution->recheck_shard_keys(context_);
 }
 
 void Interpreter::execute_operation(const RunQuery& run) {

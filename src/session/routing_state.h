@@ -16,7 +16,8 @@ namespace holdfast {
 struct RemoteBranch {
   PairIndex pair{};
   bool is_in_transaction = false;  // It may have locks, writes or cursors of the transaction.
-  bool has_writes = false;
+  // It may have writes, or its vote may take locks. No branch may then commit by itself.
+  bool needs_prepare = false;
   bool has_session_state = false;  // A cursor WITH HOLD, or a session-level advisory lock.
   // The earliest savepoint that has been rolled back to since the branch last ran. Two-phase
   // locking keeps every lock, so nobody can tell that it undoes its writes only when it runs again.
@@ -60,9 +61,12 @@ struct RoutingState {
   // Assigned when the transaction reaches its second pair.
   GlobalTransactionId transaction_id{};
   bool has_ddl = false;
+  // Set while the connection holds session-level advisory locks on the first pair and works on
+  // another. It stands for the connection in the WaitGraph.
+  GlobalTransactionId lock_owner_id{};
   AwaitedCalls awaited_calls = AwaitedCalls::kNone;
   std::optional<StatementCompletion> completion;
-  // In a commit: the name under which the branches are prepared. Empty if none has writes.
+  // In a commit: the name under which the branches are prepared. Empty if none needs that.
   std::string prepared_name;
   bool has_votes = false;
   std::uint8_t redirect_count = 0;  // Of the unfinished step.

@@ -114,6 +114,7 @@ void Session::update_measurements() {
   const bool is_idle = transaction->block_state == BlockState::kIdle;
   store_relaxed(transaction_start_time, is_idle ? WallTime::max() : transaction->start_time);
   store_relaxed(global_transaction_id, routing->transaction_id);
+  store_relaxed(lock_owner_id, routing->lock_owner_id);
   store_relaxed(has_distributed_ddl, routing->has_ddl);
 }
 

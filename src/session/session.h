@@ -162,7 +162,8 @@ struct Session : SessionState {
   MemoryCharge memory_charge;  // For the state as it was last mirrored.
   // Likewise. The maximum outside a transaction. The write thread reads it with load_relaxed().
   WallTime transaction_start_time = WallTime::max();
-  GlobalTransactionId global_transaction_id{};  // Likewise these two copies from `routing`.
+  GlobalTransactionId global_transaction_id{};  // Likewise these three copies from `routing`.
+  GlobalTransactionId lock_owner_id{};
   bool has_distributed_ddl = false;
 
   // On this node's clock: the start of the request in progress, or else the end of the last one.

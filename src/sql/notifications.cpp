@@ -58,6 +58,7 @@ void send_notification(std::string_view channel, std::string_view payload,
     if (context.is_read_only) throw_not_distributable("NOTIFY in a read-only transaction");
     if (distribution->get_own_pair() != kFirstPair) {
       access.abandon_write_list();
+      distribution->lock_pair_list(context);  // This pair must stay until it has committed.
       return distribution->add_operation(
           kFirstPair, ForwardedNotification{std::string(channel), std::string(payload)});
     }

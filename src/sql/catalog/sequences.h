@@ -25,4 +25,18 @@ std::int64_t advance_sequence(ObjectId id, ExecutionContext& context);
 void set_sequence_position(ObjectId id, std::int64_t value, bool is_called,
                            ExecutionContext& context);
 
+// The rest is for a distributed database, and for the write thread.
+
+struct SequenceAdvance;
+struct SequenceAssignment;
+
+// The increment decides which pair owns a value. So after its change, every pair continues from the
+// last value of all pairs. `sequence` has its new counters.
+void align_sequence_positions(const SequenceDefinition& sequence, std::int64_t old_increment,
+                              ExecutionContext& context);
+
+void run_operation(const SequenceAssignment& assignment, ExecutionContext& context);
+// The origin passes an advance that has had an effect on to every pair.
+void run_operation(const SequenceAdvance& advance, ExecutionContext& context);
+
 }  // namespace holdfast::sql

@@ -14,6 +14,7 @@
 #include "sql/copy/copy_reader.h"
 #include "sql/copy/input_advice.h"
 #include "sql/ddl/index_rebuild.h"
+#include "sql/distribution/row_forwarding.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/index_catch_up.h"
 #include "sql/executor/object_use_scope.h"
@@ -375,6 +376,8 @@ std::uint64_t load_copy_piece(ast::CopyFrom statement, std::string& state, std::
                               bool is_last, ExecutionContext& context) {
   CopyState copy_state = state.empty() ? CopyState{} : decode_value<CopyState>(state);
   if (!state.empty()) statement.table.schema = copy_state.schema;
+  // A pair that has left its database has an outdated catalog, and redirects the statement here.
+  if (context.distribution != nullptr) context.distribution->get_step_map(context);
   // Each piece may run on another primary, for which other indexes are outdated.
   read_catalog(context, [&](CatalogReader& catalog) {
     const TablePtr table = resolve_table(statement, catalog, context);
@@ -386,6 +389,7 @@ std::uint64_t load_copy_piece(ast::CopyFrom statement, std::string& state, std::
   const WritePlanPtr plan = open_table(statement, context);
   ObjectUseScope written_tables(context);
   written_tables.add_written_tables(*plan);
+  if (context.distribution != nullptr) route_copy_piece(*plan->table, is_last, context);
   TableWriter writer(plan, runtime, &foreign_keys);
   TriggerQueue& triggers = foreign_keys.get_triggers();
   request_commit_action(*plan->table, context.access);

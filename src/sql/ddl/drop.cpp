@@ -22,6 +22,7 @@
 #include "sql/ddl/routine_entries.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/ddl/table_data.h"
+#include "sql/distribution/lock_polling.h"
 #include "sql/parser/sql_text.h"
 #include "txn/table_lock_key.h"
 
@@ -427,15 +428,20 @@ std::optional<RelationEntry> lock_relation_with_backoff(CatalogEditor& editor,
   LockClient& locks = editor.get_access().get_locks();
   locks.release_provisional_lock();
   const std::string table_key = make_table_lock_key(entry->table_id);
+  const auto make_probe = [&](const std::string& key) {
+    return make_deadlock_probe(key, LockMode::kAccessExclusive, editor.get_context());
+  };
   if (can_drop_beside_writers(editor, *entry)) {
+    const std::string index_key = make_table_lock_key(entry->id);
     // The provisional lock lasts until the commit, which follows at once.
     if (!locks.wait_for_current_holders(kTableLockSpace, table_key, LockMode::kAccessExclusive,
-                                        [] {}))
-      locks.lock_key_with_backoff(kTableLockSpace, make_table_lock_key(entry->id),
-                                  LockMode::kAccessExclusive, [] {});
+                                        make_probe(table_key)))
+      locks.lock_key_with_backoff(kTableLockSpace, index_key, LockMode::kAccessExclusive,
+                                  make_probe(index_key));
     return editor.lock_relation(name, LockMode::kShareUpdateExclusive);
   }
-  locks.lock_key_with_backoff(kTableLockSpace, table_key, LockMode::kAccessExclusive, [] {});
+  locks.lock_key_with_backoff(kTableLockSpace, table_key, LockMode::kAccessExclusive,
+                              make_probe(table_key));
   entry = editor.lock_relation(name, LockMode::kAccessExclusive);
   locks.release_provisional_lock();
   return entry;

@@ -6,6 +6,7 @@
 #include "sql/ddl/inheritance.h"
 #include "sql/ddl/table_data.h"
 #include "sql/ddl/trigger_ddl.h"
+#include "sql/distribution/distribution_context.h"
 #include "sql/executor/hierarchy_writer.h"
 #include "sql/executor/table_scanner.h"
 #include "sql/resolved/dependencies.h"
@@ -33,9 +34,10 @@ Value evaluate_bound_value(CatalogEditor& editor, const TableDefinition& table, 
       .target_type = key.type_id,
       .target_modifier = key.column_number != 0 ? table.get_column(key.column_number).type_modifier
                                                 : kNoTypeModifier};
-  return evaluate_standalone_expression(
-      bind_standalone_expression(expression, options, editor.open_binding_context()),
-      editor.get_context());
+  ExecutionContext& context = editor.get_context();
+  const Value value = evaluate_standalone_expression(
+      bind_standalone_expression(expression, options, editor.open_binding_context()), context);
+  return context.distribution != nullptr ? context.distribution->choose_value(value) : value;
 }
 
 PartitionLimit make_limit(CatalogEditor& editor, const TableDefinition& table,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <limits>
+#include <utility>
 
 #include "sql/binder/definition_binder.h"
 #include "sql/catalog/sequences.h"
@@ -150,7 +151,8 @@ SequenceDefinition& edit_identity_sequence(CatalogEditor& editor, const TableDef
 void apply_sequence_options(CatalogEditor& editor, SequenceDefinition& sequence,
                             const ast::SequenceOptions& options) {
   const bool is_new = sequence.counter_id == kNoObject;
-  sequence.increment = options.increment.value_or(sequence.increment);
+  const std::int64_t old_increment =
+      std::exchange(sequence.increment, options.increment.value_or(sequence.increment));
   reject_option_if(sequence.increment == 0, "INCREMENT must not be zero");
   sequence.is_cyclic = options.is_cyclic.value_or(sequence.is_cyclic);
   apply_type_and_bounds(sequence, options, is_new, editor.open_reader());
@@ -171,6 +173,8 @@ void apply_sequence_options(CatalogEditor& editor, SequenceDefinition& sequence,
     const SequencePosition position = get_sequence_position(sequence, access);
     restart_sequence(access, sequence, position.value);
     if (position.is_called) access.get_writer().set_counter(sequence.counter_id, position.value);
+    if (editor.get_context().distribution != nullptr && sequence.increment != old_increment)
+      align_sequence_positions(sequence, old_increment, editor.get_context());
   }
   check_within_bounds(sequence, "RESTART", get_sequence_position(sequence, access).value);
 }

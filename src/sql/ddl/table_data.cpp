@@ -13,6 +13,7 @@
 #include "sql/ddl/sorted_feeds.h"
 #include "sql/ddl/writer_throttle.h"
 #include "sql/distribution/distributed_tables.h"
+#include "sql/distribution/lock_polling.h"
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/fixed_snapshot.h"
 #include "sql/executor/foreign_key_enforcer.h"
@@ -251,8 +252,13 @@ void build_index_concurrently(CatalogEditor& editor, const TableDefinition& tabl
   const auto stop_commits = [&] {
     const std::string key = make_table_lock_key(table.id);
     LockClient& locks = access.get_locks();
-    if (!can_use_gate)
-      return locks.lock_key_with_backoff(kTableLockSpace, key, LockMode::kShare, catch_up);
+    if (!can_use_gate) {
+      const auto probe_deadlock = make_deadlock_probe(key, LockMode::kShare, editor.get_context());
+      return locks.lock_key_with_backoff(kTableLockSpace, key, LockMode::kShare, [&] {
+        catch_up();
+        probe_deadlock();
+      });
+    }
     while (!locks.wait_for_current_holders(kTableLockSpace, key, LockMode::kShare, catch_up) &&
            !try_close_index_gate(access, {table.id, table.find_index(index_id)->tree_id})) {
     }

@@ -1,15 +1,22 @@
 #include "sql/distribution/distributed_execution.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
 #include "common/overloaded.h"
 #include "common/scoped_assignment.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/sequences.h"
+#include "sql/distribution/catalog_changes.h"
 #include "sql/distribution/distributed_tables.h"
 #include "sql/distribution/map_changes.h"
+#include "sql/distribution/object_ids.h"
 #include "sql/distribution/pair_changes.h"
 #include "sql/distribution/restore_points.h"
 #include "sql/distribution/row_forwarding.h"
 #include "sql/distribution/shard_move.h"
+#include "sql/nested_execution.h"
 #include "sql/notifications.h"
 #include "sql/types/storage_encoding.h"
 
@@ -49,7 +56,7 @@ bool reads_local_snapshot(const ExecutionContext& context) {
 void check_snapshot(const ExecutionContext& context) {
   if (reads_local_snapshot(context) && context.access.has_hidden_prepared_version()) {
     context.distribution->has_met_prepared_version = true;
-    DistributionContext::require_locks();
+    context.distribution->require_locks();
   }
 }
 
@@ -61,21 +68,27 @@ void check_route(const StatementRoute& route, const ExecutionContext& context) {
   }
   if (distribution.needs_global_snapshot && !distribution.has_global_snapshot) {
     distribution.lock_pair_list(context);
-    throw_sql_error(sqlstate::kSnapshotRequired, "statement needs a snapshot of every pair");
+    distribution.throw_signal(sqlstate::kSnapshotRequired,
+                              "statement needs a snapshot of every pair");
   }
   // A second run under locks would repeat the effects of its functions.
-  if (reads_local_snapshot(context) && route.is_volatile) {
-    DistributionContext::require_locks();
-  }
+  if (reads_local_snapshot(context) && route.is_volatile) distribution.require_locks();
 }
 
 ExecutionResult run_and_repeat(RepeatedStatement repetition, ExecutionContext& context,
                                absl::FunctionRef<ExecutionResult()> run_locally) {
   DistributionContext& distribution = *context.distribution;
   distribution.require_pair(kFirstPair);
-  distribution.lock_pair_list(context);
+  std::optional<CatalogChanges> changes;
+  if (distribution.lock_pair_list(context) && repetition.kind == Kind::kDdl &&
+      !context.is_read_only) {
+    repetition.choices.id_epoch =
+        context.access.run_on_write_thread([&] { return require_id_epoch(context); });
+    changes.emplace(context);
+  }
   const ScopedAssignment choices(distribution.ddl_choices, &repetition.choices);
   ExecutionResult result = run_locally();
+  if (changes) repetition.choices.catalog_hash = changes->compute_expected_hash();
   distribution.add_operation(std::move(repetition), context);
   return result;
 }
@@ -144,6 +157,8 @@ ExecutionResult SqlProcessor::execute_distributed(const Statement& statement,
     return execute_on_own_pair(statement, parameter_types, parameters, pause, context, sink);
   };
   const std::optional<Kind> kind = classify_utility(statement.data_->shape->syntax);
+  // A pair that has left its database has an outdated catalog, and redirects the statement here.
+  if (!has_query(statement.data_->shape->syntax)) distribution.get_step_map(context);
   if (kind && distribution.is_origin()) {
     const StatementCall call{statement, parameter_types, parameters};
     const auto run_on_all_pairs = [&] {
@@ -159,14 +174,12 @@ ExecutionResult SqlProcessor::execute_distributed(const Statement& statement,
     result = execute();
   } catch (const SqlException& exception) {
     const SqlState state = exception.get_error().sqlstate;
-    if (!is_routing_signal(state) && !state.code.starts_with("57")) check_snapshot(context);
+    if (!distribution.is_signal(state) && !state.code.starts_with("57")) check_snapshot(context);
     throw;
   }
   check_snapshot(context);
   // Once rows have been sent, the query could no longer start again.
-  if (result.state && reads_local_snapshot(context)) {
-    DistributionContext::require_locks();
-  }
+  if (result.state && reads_local_snapshot(context)) distribution.require_locks();
   return result;
 }
 
@@ -199,6 +212,11 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
           run_fragments(statement, repetition.parameter_types, parameters, context);
       return;
     }
+    std::optional<CatalogChanges> changes;
+    if (repetition.kind == Kind::kDdl) {
+      access.run_on_write_thread([&] { admit_object_ids(choices, context); });
+      changes.emplace(context);
+    }
     DiscardingSink sink;
     const ExecutionResult execution =
         execute_statement(statement, repetition.parameter_types, parameters, {}, context, sink);
@@ -207,16 +225,16 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
           "filling a column of a copied table with values that differ between pairs",
           "Add the column without a default, and fill it with UPDATE.");
     }
+    if (changes) changes->check_hash(choices.catalog_hash);
     if (repetition.kind == Kind::kWrite) result.row_count += execution.row_count.value_or(0);
   };
+  std::optional<RowBatchApplier> applier;
   const Overloaded dispatch_operation{
       repeat_statement,
       [&](const auto& operation) {
         access.run_on_write_thread([&] { run_operation(operation, context); });
       },
-      [&](const RowBatch& batch) {
-        access.run_on_write_thread([&] { apply_row_batch(batch, context, result); });
-      },
+      [&](const RowBatch& batch) { applier->apply_batch(batch); },
       [&](const ClockRead& read) {
         result.clock_time = access.run_on_write_thread([&] { return read_clock(read, context); });
       },
@@ -228,12 +246,26 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
       },
       [&](const SequenceAssignment& assignment) {
         const ScopedAssignment role(context.role_id, kInitialRoleId);  // The origin has checked.
-        set_sequence_position(assignment.sequence_id, assignment.position.value,
-                              assignment.position.is_called, context);
+        access.run_on_write_thread([&] { run_operation(assignment, context); });
       }};
-  for (const RemoteOperation& operation : operations) {
-    std::visit(dispatch_operation, operation);
-    access.advance_command();
+  const auto run_operations = [&] {
+    for (const RemoteOperation& operation : operations) {
+      std::visit(dispatch_operation, operation);
+      access.advance_command();
+    }
+  };
+  const auto is_row_batch = [](const RemoteOperation& operation) {
+    return std::holds_alternative<RowBatch>(operation);
+  };
+  if (std::ranges::none_of(operations, is_row_batch)) {
+    run_operations();
+  } else {
+    access.run_on_write_thread([&] {
+      const absl::Cleanup destroy_applier = [&] { applier.reset(); };
+      applier.emplace(context, result);
+      run_operations();
+      applier->finish_statements();
+    });
   }
   if (context.distribution->is_origin()) return result;
   for (auto& [pair, notification] : context.distribution->take_operations())

@@ -1,5 +1,6 @@
 #include "sql/distribution/distribution_context.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -7,16 +8,22 @@
 
 #include "common/digest.h"
 #include "distributed/routing_messages.h"
+#include "sql/distribution/object_ids.h"
+#include "sql/types/storage_encoding.h"
 #include "txn/shard_lock.h"
 
 namespace holdfast::sql {
 namespace {
 
-// Ids that only one pair has, as for a rebuilt index, must not equal a later choice of the first.
-constexpr TreeId kFirstLocalId{std::uint32_t{1} << 31};
-
 bool is_locking(const ExecutionContext& context) {
   return context.concurrency_mode == ConcurrencyMode::kTwoPhaseLocking;
+}
+
+std::uint32_t get_nesting_depth(const ExecutionContext& context) {
+  std::uint32_t depth = 0;
+  for (const ExecutionContext* level = context.caller; level != nullptr; level = level->caller)
+    ++depth;
+  return depth;
 }
 
 // The first pair is always active.
@@ -63,13 +70,17 @@ void DistributionContext::start_step(bool is_redirected, std::uint64_t min_map_v
   if (role_ == Role::kParticipant) role_ = Role::kOrigin;
   is_redirected_ = is_redirected;
   min_map_version_ = min_map_version;
-  has_step_map_ = is_changing_map = has_met_prepared_version = false;
+  has_step_map_ = is_changing_map = has_later_rows = has_met_prepared_version = false;
   may_change_map = true;
   pair_list_map_.reset();
   continuation_.clear();
   operations_.clear();
   first_open_index_ = row_change_size_ = 0;
   gathered_results_.reset();
+  thrown_signal_ = {};
+  batch_addresses_.clear();
+  key_checks_.clear();
+  unaligned_counter_ids.clear();
 }
 
 std::vector<PairIndex> DistributionContext::list_other_pairs() const {
@@ -155,13 +166,19 @@ void DistributionContext::require_owner(ShardNumber shard, const ShardMap& map) 
 void DistributionContext::require_destination(const Destination& destination) {
   if (destination.pair == own_pair_) return;
   destination_ = destination;
-  throw_sql_error(is_origin() ? sqlstate::kWrongPair : sqlstate::kFeatureNotSupported,
-                  "a routine or trigger needs another pair of the database, to which its statement "
-                  "cannot move");
+  constexpr const char* kMessage =
+      "a routine or trigger needs another pair of the database, to which its statement cannot move";
+  if (is_origin()) throw_signal(sqlstate::kWrongPair, kMessage);
+  throw_sql_error(sqlstate::kFeatureNotSupported, kMessage);
+}
+
+void DistributionContext::throw_signal(SqlState state, std::string message) {
+  thrown_signal_ = state;
+  throw_sql_error(state, std::move(message));
 }
 
 void DistributionContext::require_locks() {
-  throw_sql_error(sqlstate::kLocksRequired, "statement must run under two-phase locking");
+  throw_signal(sqlstate::kLocksRequired, "statement must run under two-phase locking");
 }
 
 std::span<const std::string_view> DistributionContext::require_rows(
@@ -171,7 +188,17 @@ std::span<const std::string_view> DistributionContext::require_rows(
   lock_pair_list(context);
   check_can_send();
   operations_ = {{std::nullopt, std::move(query)}};
-  throw_sql_error(sqlstate::kRowsRequired, "statement needs the rows of other pairs");
+  throw_signal(sqlstate::kRowsRequired, "statement needs the rows of other pairs");
+}
+
+void DistributionContext::require_operation(RemoteOperation operation,
+                                            const RemoteOperation& continuation,
+                                            const ExecutionContext& context) {
+  lock_pair_list(context);
+  check_can_send();
+  operations_ = {{std::nullopt, std::move(operation)}};
+  set_continuation(continuation);
+  throw_signal(sqlstate::kRowsRequired, "statement must follow an operation of the other pairs");
 }
 
 void DistributionContext::add_operation(RemoteOperation operation,
@@ -191,19 +218,57 @@ void DistributionContext::add_operation(PairIndex pair, RemoteOperation operatio
 }
 
 // The changes of one statement to different tables need no order.
-void DistributionContext::add_row_change(std::optional<PairIndex> pair, const RowChange& change) {
+void DistributionContext::add_row_change(std::optional<PairIndex> pair, const RowChange& change,
+                                         const ExecutionContext& context) {
   may_change_map = false;
   check_can_send();
+  const std::uint32_t depth = get_nesting_depth(context);
+  if (first_open_index_ < operations_.size() &&
+      std::get<RowBatch>(operations_.back().operation).nesting_depth != depth)
+    end_row_batches();
   const std::span open_batches = std::span(operations_).subspan(first_open_index_);
   const auto batch = std::ranges::find(open_batches, pair, &AddressedOperation::pair);
+  if (batch == open_batches.end()) batch_addresses_[depth].insert(pair);
   AddressedOperation& target =
       batch != open_batches.end()
           ? *batch
-          : operations_.emplace_back(AddressedOperation{pair, RowBatch{first_open_index_}});
+          : operations_.emplace_back(AddressedOperation{
+                pair, RowBatch{.nesting_depth = depth,
+                               .defers_self_references = has_later_rows && depth == 0}});
   std::string& changes = std::get<RowBatch>(target.operation).changes;
   const std::size_t earlier_size = changes.size();
   append_encoded(changes, change);
   check_transfer_size(row_change_size_ += changes.size() - earlier_size);
+}
+
+void DistributionContext::end_statement(const ExecutionContext& context) {
+  if (batch_addresses_.empty()) return;
+  const auto addresses = batch_addresses_.extract(get_nesting_depth(context));
+  if (!addresses) return;
+  for (const std::optional<PairIndex>& pair : addresses.mapped()) {
+    operations_.push_back(
+        {pair, RowBatch{.nesting_depth = addresses.key(), .ends_statement = true}});
+  }
+  end_row_batches();
+}
+
+void DistributionContext::set_key_check(const StatementPlan& plan, const ExecutionContext& context,
+                                        std::function<void(ExecutionContext&)> check) {
+  key_checks_[get_nesting_depth(context)] = {&plan, std::move(check)};
+}
+
+void DistributionContext::recheck_shard_keys(const ExecutionContext& context) {
+  if (key_checks_.empty()) return;
+  // The keys may call routines, which route their own statements and change settings.
+  auto checks = std::exchange(key_checks_, {});
+  const absl::Cleanup restore_checks = [&] { key_checks_ = std::move(checks); };
+  std::uint32_t depth = get_nesting_depth(context);
+  for (const ExecutionContext* level = &context; level != nullptr; level = level->caller) {
+    const auto entry = checks.find(depth--);
+    if (entry == checks.end() || entry->second.plan != level->running_plan) continue;
+    ExecutionContext level_context = *level;
+    entry->second.check(level_context);
+  }
 }
 
 template <typename Choice>
@@ -226,6 +291,16 @@ void DistributionContext::add_copied_value(std::string_view key, std::string_vie
 
 std::string DistributionContext::choose_salt(std::string random_salt) {
   return record_or_repeat(ddl_choices->password_salts, std::move(random_salt));
+}
+
+Value DistributionContext::choose_value(const Value& own_value) {
+  std::string own_bytes;
+  append_stored_value(own_bytes, own_value);
+  const std::string bytes = record_or_repeat(ddl_choices->values, std::move(own_bytes));
+  std::string_view input = bytes;
+  Value value;
+  read_stored_value(input, value);
+  return value;
 }
 
 TreeId DistributionContext::choose_id(TreeId next_id) {

@@ -3,7 +3,10 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstddef>
+#include <functional>
+#include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -62,6 +65,8 @@ class DistributionContext final : public IdSource {
   void start_step(bool is_redirected, std::uint64_t min_map_version);
   void become_participant() { role_ = Role::kParticipant; }
   [[nodiscard]] bool is_redirected() const { return is_redirected_; }
+  // Returns whether `state` is that of throw_signal(). A routine can raise the same codes.
+  [[nodiscard]] bool is_signal(SqlState state) const { return state == thrown_signal_; }
   // Describes the latest kWrongPair.
   [[nodiscard]] const Destination& get_destination() const { return destination_; }
   // Returns the other active pairs, or none unless the step has called lock_pair_list().
@@ -94,15 +99,22 @@ class DistributionContext final : public IdSource {
   // Returns true only if the transaction can rely on that.
   [[nodiscard]] bool is_only_pair(const ExecutionContext& context);
 
+  // Ends the step with the routing signal `state`, which no exception handler catches.
+  [[noreturn]] void throw_signal(SqlState state, std::string message);
   // Unless this is that pair, both throw kWrongPair, and the step starts again there.
   void require_pair(PairIndex pair) { require_destination({pair}); }
   void require_owner(ShardNumber shard, const ShardMap& map);
   // Throws kLocksRequired, and the step starts again under two-phase locking.
-  [[noreturn]] static void require_locks();
+  [[noreturn]] void require_locks();
   // Returns the other pairs' encoded OperationResults of `query`. The first time, it throws
   // kRowsRequired instead, and the step starts again once they have arrived.
   std::span<const std::string_view> require_rows(RemoteOperation query,
                                                  const ExecutionContext& context);
+  // Throws kRowsRequired. The step starts again once the other pairs have run `operation`, and this
+  // pair has run what they return and then `continuation`.
+  [[noreturn]] void require_operation(RemoteOperation operation,
+                                      const RemoteOperation& continuation,
+                                      const ExecutionContext& context);
   // For every other pair. Has no effect unless is_origin().
   void add_operation(RemoteOperation operation, const ExecutionContext& context);
   void add_operation(PairIndex pair, RemoteOperation operation);
@@ -112,16 +124,26 @@ class DistributionContext final : public IdSource {
     continuation_ = encode_value(operation);
   }
   // Precondition: without `pair`, lock_pair_list() has returned true.
-  void add_row_change(std::optional<PairIndex> pair, const RowChange& change);
+  void add_row_change(std::optional<PairIndex> pair, const RowChange& change,
+                      const ExecutionContext& context);
+  // Makes the other pairs check the foreign keys of the row changes of the statement of `context`.
+  void end_statement(const ExecutionContext& context);
   // A subtransaction passes the first result to the second function, to take back its operations.
   [[nodiscard]] std::size_t mark_operations() { return first_open_index_ = operations_.size(); }
   void roll_back_operations(std::size_t mark) { operations_.resize(first_open_index_ = mark); }
-  // Later row changes belong to another statement.
+  // Later row changes follow all present operations.
   void end_row_batches() { first_open_index_ = operations_.size(); }
+
+  // recheck_shard_keys() calls `check` for as long as `context` runs `plan`.
+  void set_key_check(const StatementPlan& plan, const ExecutionContext& context,
+                     std::function<void(ExecutionContext&)> check);
+  // Follows each change of a setting, on which the shard keys of running statements may depend.
+  void recheck_shard_keys(const ExecutionContext& context);
 
   [[nodiscard]] bool is_in_ddl() const { return ddl_choices != nullptr; }
   void add_copied_value(std::string_view key, std::string_view value) const;
   std::string choose_salt(std::string random_salt);
+  Value choose_value(const Value& own_value);
   TreeId choose_id(TreeId next_id) override;
 
   bool needs_global_snapshot = false;  // Both describe the transaction.
@@ -132,13 +154,22 @@ class DistributionContext final : public IdSource {
       false;                     // That caused the kLocksRequired, so a later snapshot may do.
   int snapshot_retry_count = 0;  // Of the unfinished step.
   bool is_committing = false;    // The step can then send no operation.
+  bool is_copying = false;       // The step continues a COPY, and cannot move to another pair.
+  bool has_later_rows = false;   // That COPY has further steps.
   bool is_changing_map = false;  // The step may then route nothing else.
   // The number of open exception blocks. They cannot catch the errors of other pairs.
   int subtransaction_depth = 0;
   // Set while DDL runs. The origin records its choices, and a participant repeats them.
   DdlChoices* ddl_choices = nullptr;
+  // Of sequences whose positions on the other pairs arrive only after this step.
+  std::vector<TreeId> unaligned_counter_ids;
 
  private:
+  struct KeyCheck {
+    const StatementPlan* plan = nullptr;
+    std::function<void(ExecutionContext&)> check;
+  };
+
   void require_destination(const Destination& destination);
   void check_can_send() const;
   void require_active_pair(const ShardMap& map);
@@ -148,6 +179,7 @@ class DistributionContext final : public IdSource {
   PairIndex own_pair_;
   Role role_;
   bool is_redirected_ = false;
+  SqlState thrown_signal_;
   Destination destination_;
   ShardMapReader map_reader_;
   std::uint64_t min_map_version_ = 0;
@@ -158,6 +190,9 @@ class DistributionContext final : public IdSource {
   std::vector<AddressedOperation> operations_;
   std::size_t first_open_index_ = 0;  // The operations from here on are RowBatches that may grow.
   std::size_t row_change_size_ = 0;
+  // Both are by nesting depth. The first has the pairs that have batches of the running statement.
+  std::map<std::uint32_t, std::set<std::optional<PairIndex>>> batch_addresses_;
+  std::map<std::uint32_t, KeyCheck> key_checks_;
   std::optional<std::vector<std::string_view>> gathered_results_;
 };
 

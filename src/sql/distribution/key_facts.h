@@ -24,7 +24,7 @@ class KeyFactWalker {
  public:
   struct Visitor {
     std::function<void(const TableRelation&, const KeyFacts&)> visit_table;
-    std::function<void(const BoundQuery&, const KeyFacts&)> visit_query;  // May be empty.
+    std::function<void(BoundQuery&, const KeyFacts&)> visit_query;  // May be empty.
     std::function<void()> visit_cte;  // For each reference to one. May be empty.
   };
 

@@ -5,8 +5,9 @@
 #include <algorithm>
 
 #include "sql/catalog/catalog_keys.h"
-#include "sql/catalog/sequences.h"
+#include "sql/catalog/catalog_reader.h"
 #include "sql/distribution/map_changes.h"
+#include "sql/distribution/object_ids.h"
 #include "txn/shard_lock.h"
 
 namespace holdfast::sql {
@@ -54,8 +55,7 @@ void add_counters(CopiedEntries& copied, CatalogReader& catalog, DataAccess& acc
     for (const TreeId id : {sequence->counter_id, sequence->pending_counter_id})
       copied.counters[id] = access.get_reader().get_counter(id);
   }
-  access.assert_write_thread();
-  copied.next_object_id = access.get_manager().versions.get_next_object_id();
+  add_id_state(copied, access);
 }
 
 // Returns whether the last tree of `copy` has no further entries.
@@ -149,10 +149,7 @@ void run_operation(const CopiedEntries& copied, ExecutionContext& context) {
     access.get_writer().put_entry(entry.tree_id, entry.key, entry.value);
   }
   for (const auto& [id, value] : copied.counters) access.get_writer().set_counter(id, value);
-  access.assert_write_thread();
-  if (copied.next_object_id)
-    access.get_manager().versions.allocate_id(access.get_writer().open_write_set(),
-                                              *copied.next_object_id);
+  if (copied.next_object_id) skip_object_ids(*copied.next_object_id, access);
 }
 
 void run_operation(PairCopy copy, ExecutionContext& context) {
@@ -183,19 +180,10 @@ void run_operation(const PairRemoval& /*removal*/, ExecutionContext& context) {
                                       LockMode::kAccessExclusive);
   for (const SequencePtr& sequence : catalog.list_sequences()) {
     if (const auto value = context.access.get_reader().get_counter(sequence->counter_id))
-      context.distribution->add_operation(kFirstPair, SequenceAdvance{sequence->id, *value});
+      context.distribution->add_operation(
+          kFirstPair, SequenceAdvance{sequence->counter_id, *value, sequence->increment > 0});
   }
   publish_removal(context.distribution->get_own_pair(), context);
-}
-
-void run_operation(const SequenceAdvance& advance, ExecutionContext& context) {
-  const SequenceDefinition sequence = read_sequence(advance.sequence_id, context.access);
-  const auto choose_later = [&](std::int64_t value) {
-    return sequence.increment > 0 ? std::max(value, advance.value) : std::min(value, advance.value);
-  };
-  RowWriter& writer = context.access.get_writer();
-  if (!writer.advance_counter(sequence.counter_id, choose_later))
-    writer.set_counter(sequence.counter_id, advance.value);
 }
 
 }  // namespace holdfast::sql

@@ -18,6 +18,5 @@ void run_operation(const PairListLock& lock, ExecutionContext& context);
 void run_operation(const CopiedEntries& copied, ExecutionContext& context);
 void run_operation(PairCopy copy, ExecutionContext& context);
 void run_operation(const PairRemoval& removal, ExecutionContext& context);
-void run_operation(const SequenceAdvance& advance, ExecutionContext& context);
 
 }  // namespace holdfast::sql

@@ -10,6 +10,7 @@
 #include "sql/binder/call_builder.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/distribution/key_facts.h"
+#include "sql/functions/routine_calls.h"
 #include "sql/types/storage_encoding.h"
 
 namespace holdfast::sql {
@@ -61,6 +62,39 @@ void collect_slot_references(const ExpressionPtr& expression,
   if (expression->kind == ExpressionKind::kSlot) references.emplace(expression->index, expression);
   for (const ExpressionPtr& argument : expression->arguments)
     collect_slot_references(argument, references);
+}
+
+// Returns whether `expression` calls the built-in function `name` or a routine of `volatility`.
+bool has_call(const Expression& expression, std::string_view name, Volatility volatility) {
+  if (expression.volatility == Volatility::kImmutable) return false;
+  check_stack_depth();
+  if (const Function* function = expression.function;
+      function != nullptr &&
+      (is_routine_caller(*function) ? function->volatility == volatility : function->name == name))
+    return true;
+  return std::ranges::any_of(expression.arguments, [&](const ExpressionPtr& argument) {
+    return has_call(*argument, name, volatility);
+  });
+}
+
+bool may_read_setting(BoundQuery& query) {
+  bool has_read = false;
+  visit_expressions(query, [&](ExpressionPtr& value) {
+    has_read |= has_call(*value, "current_setting", Volatility::kStable);
+  });
+  return has_read;
+}
+
+bool may_change_setting(BoundStatement& statement) {
+  bool has_change = false;
+  const auto visit_value = [&](ExpressionPtr& value) {
+    has_change |= has_call(*value, "set_config", Volatility::kVolatile);
+  };
+  visit_expressions(*statement.query, visit_value);
+  for (const BoundCtePtr& cte : statement.ctes) visit_expressions(*cte->query, visit_value);
+  for (const BoundSubquery& subquery : statement.subqueries)
+    visit_expressions(*subquery.query, visit_value);
+  return has_change;
 }
 
 // Returns a distributed table of which each row of `relation` has exactly one row.
@@ -164,6 +198,11 @@ class QuerySplitter {
         .visit_table =
             [&](const TableRelation& table, const KeyFacts& facts) {
               is_local &= table.table->tree_id != TreeId{} && has_key_of_row(table, facts);
+            },
+        .visit_query =
+            [&](BoundQuery& query, const KeyFacts&) {
+              // The fragments run first, with the settings of the statement's start.
+              is_local &= !may_change_setting_ || !may_read_setting(query);
             },
         .visit_cte = [&] { is_local = false; }};
     KeyFactWalker(statement_, binder_.context.execution.access, visitor)
@@ -274,6 +313,7 @@ class QuerySplitter {
 
   BinderState& binder_;
   BoundStatement& statement_;
+  bool may_change_setting_ = may_change_setting(statement_);
   std::vector<BoundQueryPtr> fragments_;
   std::set<std::uint32_t> split_subquery_indexes_;
 };

@@ -24,17 +24,23 @@ struct RowChange {
   std::string_view new_value;
 };
 
-// Its foreign keys are checked after its last change.
+// Consecutive changes of one statement. Those of the statements that it calls may lie between its
+// batches. Its foreign keys are checked after its last batch, or else after the last operation.
 struct RowBatch {
-  std::size_t statement_number = 0;  // A pair gets the batches of one statement as one.
-  std::string changes;               // Encoded RowChanges.
+  std::uint32_t nesting_depth = 0;
+  std::string changes;  // Encoded RowChanges.
+  bool ends_statement = false;
+  bool defers_self_references = false;  // See ForeignKeyEnforcer.
 };
 
 // What the first pair has chosen for a DDL statement, so that all pairs get equal catalogs.
 struct DdlChoices {
   std::vector<TreeId> object_ids;
+  std::int64_t id_epoch = 0;  // See object_ids.h.
   std::vector<std::string> password_salts;
+  std::vector<std::string> values;      // types/storage_encoding.h
   std::uint64_t copied_value_hash = 0;  // Of what it has stored in copied tables, for a comparison.
+  std::optional<std::uint64_t> catalog_hash;  // See catalog_changes.h. Absent: no comparison.
 };
 
 // A statement that each pair runs for its own catalog or rows.
@@ -65,6 +71,7 @@ struct TableDistribution {
 struct SequenceAssignment {
   ObjectId sequence_id{};
   SequencePosition position{};
+  bool may_move_back = true;
 };
 
 // For the first pair, which has all listeners.
@@ -75,6 +82,20 @@ struct ForwardedNotification {
 
 struct SequenceRead {
   ObjectId sequence_id{};
+};
+
+// Keeps the counter of a sequence at or beyond a value that another pair has returned.
+struct SequenceAdvance {
+  TreeId counter_id{};
+  std::int64_t value = 0;
+  bool is_ascending = true;
+};
+
+// See object_ids.h for these two.
+struct ObjectIdRead {};
+
+struct ObjectIdAdvance {
+  std::optional<TreeId> next_id;  // Absent: every pair has answered.
 };
 
 // See restore_points.h for these two.
@@ -134,24 +155,19 @@ struct PairCopy {
 // The continuation of a pair's removal, on that pair.
 struct PairRemoval {};
 
-// Keeps the position of a sequence at or beyond the last value of a removed pair.
-struct SequenceAdvance {
-  ObjectId sequence_id{};
-  std::int64_t value = 0;
-};
-
 using RemoteOperation =
     std::variant<RowBatch, RepeatedStatement, TableDistribution, SequenceAssignment, SequenceRead,
                  ForwardedNotification, ClockRead, ClockAdvance, MapReplacement, ShardReservation,
                  MovedRows, ShardTransfer, PairListLock, CopiedEntries, PairCopy, PairRemoval,
-                 SequenceAdvance>;
+                 SequenceAdvance, ObjectIdRead, ObjectIdAdvance>;
 
 struct OperationResult {
+  bool needs_prepare = false;   // See RemoteBranch. It is first, so that it can be decoded alone.
   std::uint64_t row_count = 0;  // What a RepeatedStatement adds to the count of its command tag.
   std::vector<std::string> fragment_rows;      // See SplitPlan::run_fragments().
   std::optional<SequenceAssignment> sequence;  // Answers a SequenceRead.
   std::optional<WallTime> clock_time;          // Answers a ClockRead.
-  // The origin routes these: notifications, and new rows of shards that have left by `map_version`.
+  // The origin runs or routes these, such as new rows of shards that have left by `map_version`.
   std::vector<RemoteOperation> returned_operations;
   std::uint64_t map_version = 0;
 };

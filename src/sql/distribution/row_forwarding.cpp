@@ -27,7 +27,14 @@ const ShardMap& lock_shard_if_owned(ShardNumber shard, const ExecutionContext& c
              : map;
 }
 
-void apply_copied_change(const RowChange& change, Row& new_row, TableWriter& writer,
+// The rows of a copied `table` without a primary key are in the order of their insertion if one
+// pair numbers them.
+void keep_insertion_order(const TableDefinition& table, DistributionContext& distribution) {
+  if (table.find_primary_key() == nullptr && distribution.is_origin() && !distribution.is_copying)
+    distribution.require_pair(kFirstPair);
+}
+
+void apply_copied_change(const RowChange& change, const Row& new_row, TableWriter& writer,
                          DataAccess& access) {
   const TableDefinition& table = writer.get_table();
   if (!change.old_key) return writer.insert_completed_row(*change.new_key, new_row);
@@ -43,13 +50,19 @@ void apply_copied_change(const RowChange& change, Row& new_row, TableWriter& wri
   Row old_row(table.columns.size());
   writer.get_row_format().decode_row(*change.old_key, entry->value, old_row);
   if (change.new_key) {
-    writer.update_row(*change.old_key, old_row, new_row, {});
+    writer.update_completed_row(*change.old_key, old_row, new_row);
   } else {
     writer.delete_row(*change.old_key, old_row);
   }
 }
 
 }  // namespace
+
+void route_copy_piece(const TableDefinition& table, bool is_last, ExecutionContext& context) {
+  DistributionContext& distribution = *context.distribution;
+  distribution.has_later_rows = !is_last;
+  if (table.shard_column == 0) keep_insertion_order(table, distribution);
+}
 
 bool route_insertion(const TableDefinition& table, std::span<const Value> row,
                      const RowChange& change, ExecutionContext& context) {
@@ -62,11 +75,21 @@ bool route_insertion(const TableDefinition& table, std::span<const Value> row,
     if (distribution.subtransaction_depth > 0 || !distribution.is_origin())
       distribution.require_owner(shard, map);
     context.access.abandon_write_list();
-    distribution.add_row_change(owner, change);
+    distribution.add_row_change(owner, change, context);
     return false;
   }
   forward_change(table, row, change, context);
   return true;
+}
+
+// Each pair has its own range of ids, so that no two rows have the same ctid. DDL fills each copy
+// of a copied table separately, with equal ids.
+std::int64_t make_row_id(const TableDefinition& table, std::int64_t row_number,
+                         const ExecutionContext& context) {
+  constexpr int kRowNumberBitCount = 48;
+  const DistributionContext& distribution = *context.distribution;
+  if (table.shard_column == 0 && distribution.is_in_ddl()) return row_number;
+  return (std::int64_t{to_integer(distribution.get_own_pair())} << kRowNumberBitCount) + row_number;
 }
 
 void require_row_owner(const TableDefinition& table, std::span<const Value> row,
@@ -99,10 +122,10 @@ void forward_change(const TableDefinition& table, std::span<const Value> new_row
       !table.referencing_foreign_keys.empty()) {
     throw_not_distributable("changing a referenced copied table in a block with EXCEPTION");
   }
-  // One pair numbers the rows of a table that has no primary key.
-  if (!change.old_key && table.find_primary_key() == nullptr) distribution.require_pair(kFirstPair);
+  if (!change.old_key) keep_insertion_order(table, distribution);
   context.access.abandon_write_list();
-  if (distribution.lock_pair_list(context)) distribution.add_row_change(std::nullopt, change);
+  if (distribution.lock_pair_list(context))
+    distribution.add_row_change(std::nullopt, change, context);
 }
 
 WritePlanPtr open_written_table(ObjectId table_id, ExecutionContext& context) {
@@ -141,36 +164,58 @@ void check_origin_has_fired_triggers(const WritePlan& plan, TriggerEvent event) 
       "Change the referencing rows first.");
 }
 
-void apply_row_batch(const RowBatch& batch, ExecutionContext& context, OperationResult& result) {
-  DistributionContext& distribution = *context.distribution;
-  const ScopedAssignment applying(context.is_applying_rows, true);
-  StatementRuntime runtime(context);
-  ForeignKeyEnforcer foreign_keys(runtime);
-  TableWriters writers(runtime, &foreign_keys);
-  RowBatch returned_batch{batch.statement_number};
-  for (Decoder decoder(batch.changes); !decoder.is_at_end(); runtime.check_interrupts()) {
+struct RowBatchApplier::OpenStatement {
+  explicit OpenStatement(ExecutionContext& context) : runtime(context) {}
+
+  StatementRuntime runtime;
+  ForeignKeyEnforcer foreign_keys{runtime};
+  TableWriters writers{runtime, &foreign_keys};
+};
+
+RowBatchApplier::RowBatchApplier(ExecutionContext& context, OperationResult& result)
+    : context_(context), result_(result) {}
+
+RowBatchApplier::~RowBatchApplier() = default;
+
+void RowBatchApplier::apply_batch(const RowBatch& batch) {
+  DistributionContext& distribution = *context_.distribution;
+  const ScopedAssignment applying(context_.is_applying_rows, true);
+  std::unique_ptr<OpenStatement>& statement = statements_by_depth_[batch.nesting_depth];
+  if (!statement) statement = std::make_unique<OpenStatement>(context_);
+  if (batch.defers_self_references) statement->foreign_keys.defer_self_references();
+  RowBatch returned_batch;
+  for (Decoder decoder(batch.changes); !decoder.is_at_end();
+       statement->runtime.check_interrupts()) {
     const auto change = decoder.read_value<RowChange>();
-    TableWriter& writer = writers.get_writer(change.table_id);
-    Row row = decode_new_row(change, writer);
+    TableWriter& writer = statement->writers.get_writer(change.table_id);
+    const Row row = decode_new_row(change, writer);
     if (writer.get_table().shard_column == 0) {
-      apply_copied_change(change, row, writer, context.access);
+      apply_copied_change(change, row, writer, context_.access);
       continue;
     }
     const ShardNumber shard = find_row_shard(writer.get_table(), row);
-    const ShardMap& map = distribution.lock_shard(shard, context);
+    const ShardMap& map = distribution.lock_shard(shard, context_);
     if (const PairIndex owner = map.get_owner(shard); owner == distribution.get_own_pair()) {
       writer.insert_completed_row({}, row);  // Each pair numbers its rows without a primary key.
     } else if (distribution.is_origin()) {
-      distribution.add_row_change(owner, change);
+      distribution.add_row_change(owner, change, context_);
     } else {
       append_encoded(returned_batch.changes, change);
-      result.map_version = map.version;
+      result_.map_version = map.version;
     }
   }
-  distribution.end_row_batches();
   if (!returned_batch.changes.empty())
-    result.returned_operations.emplace_back(std::move(returned_batch));
-  foreign_keys.finish_statement();
+    result_.returned_operations.emplace_back(std::move(returned_batch));
+  if (batch.ends_statement) finish_statement(batch.nesting_depth);
+}
+
+void RowBatchApplier::finish_statements() {
+  while (!statements_by_depth_.empty()) finish_statement(statements_by_depth_.rbegin()->first);
+}
+
+void RowBatchApplier::finish_statement(std::uint32_t nesting_depth) {
+  const ScopedAssignment applying(context_.is_applying_rows, true);
+  statements_by_depth_.extract(nesting_depth).mapped()->foreign_keys.finish_statement();
 }
 
 }  // namespace holdfast::sql

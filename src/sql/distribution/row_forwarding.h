@@ -4,6 +4,7 @@
 // table.
 
 #include <map>
+#include <memory>
 #include <span>
 
 #include "sql/distribution/distribution_context.h"
@@ -11,11 +12,17 @@
 
 namespace holdfast::sql {
 
-// For TableWriter. The precondition of these three is that `context` has a distribution.
+// Precedes each piece of a COPY into `table`. Only the first, which is empty, can change its pair.
+void route_copy_piece(const TableDefinition& table, bool is_last, ExecutionContext& context);
+
+// For TableWriter. The precondition of these four is that `context` has a distribution.
 
 // Returns whether the new `row` belongs on this pair. Otherwise it has been sent to its owner.
 [[nodiscard]] bool route_insertion(const TableDefinition& table, std::span<const Value> row,
                                    const RowChange& change, ExecutionContext& context);
+// Returns the id of a new row of a `table` without a primary key, given this pair's `row_number`.
+std::int64_t make_row_id(const TableDefinition& table, std::int64_t row_number,
+                         const ExecutionContext& context);
 // Precedes an insertion whose result depends on the existing rows.
 void require_row_owner(const TableDefinition& table, std::span<const Value> row,
                        ExecutionContext& context);
@@ -45,10 +52,31 @@ class TableWriters {
 // The values are NULL for a deletion.
 Row decode_new_row(const RowChange& change, const TableWriter& writer);
 
-// For a write within apply_row_batch(). Throws 0A000 if only this pair could fire its triggers.
+// For a write of a RowBatchApplier. Throws 0A000 if only this pair could fire its triggers.
 void check_origin_has_fired_triggers(const WritePlan& plan, TriggerEvent event);
 
+// Stores the RowBatches of one step. The origin has computed and checked each row, and has sent the
+// changes that its triggers and foreign key actions have made to copied tables. What remains are
+// the indexes, the references of each new row, and the actions on this pair's distributed rows.
+//
 // A participant returns the rows of other pairs' shards in `result`, and the origin forwards them.
-void apply_row_batch(const RowBatch& batch, ExecutionContext& context, OperationResult& result);
+class RowBatchApplier {
+ public:
+  RowBatchApplier(ExecutionContext& context, OperationResult& result);
+  ~RowBatchApplier();
+
+  void apply_batch(const RowBatch& batch);
+  // Follows the last batch.
+  void finish_statements();
+
+ private:
+  struct OpenStatement;
+
+  void finish_statement(std::uint32_t nesting_depth);
+
+  ExecutionContext& context_;
+  OperationResult& result_;
+  std::map<std::uint32_t, std::unique_ptr<OpenStatement>> statements_by_depth_;
+};
 
 }  // namespace holdfast::sql

@@ -146,6 +146,11 @@ std::vector<TablePtr> lock_distributed_tables(ExecutionContext& context) {
   return tables;
 }
 
+bool has_unvalidated_constraint(const TableDefinition& table) {
+  return !std::ranges::all_of(table.checks, &CheckDefinition::is_validated) ||
+         !std::ranges::all_of(table.foreign_keys, &ForeignKeyDefinition::is_validated);
+}
+
 void lock_shard_range(ShardRange shards, DataAccess& access) {
   access.get_locks().lock_range(
       kShardLockSpace,
@@ -216,8 +221,12 @@ ShardNumber start_shard_move(ShardAssignment move, ExecutionContext& context) {
 void run_operation(const ShardReservation& reservation, ExecutionContext& context) {
   lock_shard_map(context);
   lock_shard_range(reservation.shards, context.access);
-  // The deletion of a copied row could look for its referencing rows here first, and then there.
   for (const TablePtr& table : lock_distributed_tables(context)) {
+    // VALIDATE CONSTRAINT admits writers, and could scan the source after the move and this pair
+    // before it.
+    if (has_unvalidated_constraint(*table))
+      lock_table(context.access, table->id, LockMode::kShareUpdateExclusive);
+    // The deletion of a copied row could look for its referencing rows here first, and then there.
     for (const ForeignKeyDefinition& key : table->foreign_keys) {
       if (CatalogReader(context).find_table(key.referenced_table_id)->shard_column == 0)
         lock_table(context.access, key.referenced_table_id, LockMode::kShare);

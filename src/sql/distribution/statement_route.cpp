@@ -92,6 +92,53 @@ class KeyEvaluator {
   ExecutionContext& context_;
 };
 
+// Returns nothing if the shards of `keys` have several owners.
+std::optional<ShardList> find_key_shards(std::span<const KeyExpression> keys,
+                                         const KeyEvaluator& evaluator, const ShardMap& map) {
+  ShardList shards;
+  for (const KeyExpression& key : keys) {
+    const Value value = evaluator.evaluate_key(*key.value);
+    if (value.is_null()) continue;
+    for (const Value& element : key.is_array ? value.get_elements() : std::span(&value, 1)) {
+      if (element.is_null()) continue;
+      const ShardNumber shard = hash_shard_key(element);
+      if (!shards.empty() && shard == shards.back()) continue;
+      if (!shards.empty() && map.get_owner(shard) != map.get_owner(shards.back()))
+        return std::nullopt;
+      shards.push_back(shard);
+    }
+  }
+  return shards;
+}
+
+bool may_depend_on_setting(const KeyExpression& key) {
+  return key.value->kind != ExpressionKind::kConstant &&
+         key.value->kind != ExpressionKind::kParameter &&
+         key.value->volatility != Volatility::kImmutable;
+}
+
+// The statement evaluates its keys again, perhaps after one of its functions has changed a setting.
+void watch_keys(const StatementRoute& route, const StatementPlan& plan,
+                std::span<const Value> parameters, std::span<const Value> literals,
+                const ExecutionContext& context) {
+  const auto check_keys =
+      [&plan, keys = route.keys, parameters = Row(parameters.begin(), parameters.end()),
+       literals = Row(literals.begin(), literals.end())](ExecutionContext& statement_context) {
+        DistributionContext& distribution = *statement_context.distribution;
+        const auto is_own_shard = [&](ShardNumber shard) {
+          return distribution.lock_shard(shard, statement_context).get_owner(shard) ==
+                 distribution.get_own_pair();
+        };
+        const std::optional<ShardList> shards =
+            find_key_shards(keys, KeyEvaluator(plan, parameters, literals, statement_context),
+                            distribution.get_step_map(statement_context));
+        if (shards && std::ranges::all_of(*shards, is_own_shard)) return;
+        throw_not_distributable("changing a setting on which a shard key of the statement depends",
+                                "Change the setting in an earlier statement.");
+      };
+  context.distribution->set_key_check(plan, context, check_keys);
+}
+
 }  // namespace
 
 StatementRoute analyze_route(BoundStatement& statement, DataAccess& access) {
@@ -144,8 +191,7 @@ std::optional<ShardList> require_key_owner(const StatementRoute& route, const St
                                            std::span<const Value> literals,
                                            ExecutionContext& context) {
   DistributionContext& distribution = *context.distribution;
-  ShardList shards;
-  if (distribution.is_only_pair(context)) return shards;
+  if (distribution.is_only_pair(context)) return ShardList();
   // Locks on different copies of a row would not conflict.
   if (route.locks_copied_rows) {
     if (route.first_table) {
@@ -153,25 +199,17 @@ std::optional<ShardList> require_key_owner(const StatementRoute& route, const St
                               "Use FOR UPDATE OF, or a separate statement.");
     }
     distribution.require_pair(kFirstPair);
-    return shards;
+    return ShardList();
   }
   if (route.keyless_table) return std::nullopt;
   const KeyEvaluator evaluator(plan, parameters, literals, context);
   const ShardMap& map = distribution.get_step_map(context);
-  for (const KeyExpression& key : route.keys) {
-    const Value value = evaluator.evaluate_key(*key.value);
-    if (value.is_null()) continue;
-    for (const Value& element : key.is_array ? value.get_elements() : std::span(&value, 1)) {
-      if (element.is_null()) continue;
-      const ShardNumber shard = hash_shard_key(element);
-      if (!shards.empty() && shard == shards.back()) continue;
-      if (!shards.empty() && map.get_owner(shard) != map.get_owner(shards.back()))
-        return std::nullopt;
-      shards.push_back(shard);
-    }
-  }
-  if (!shards.empty()) {
-    distribution.require_owner(shards.front(), map);
+  std::optional<ShardList> shards = find_key_shards(route.keys, evaluator, map);
+  if (!shards) return std::nullopt;
+  if (std::ranges::any_of(route.keys, may_depend_on_setting))
+    watch_keys(route, plan, parameters, literals, context);
+  if (!shards->empty()) {
+    distribution.require_owner(shards->front(), map);
   } else if (!distribution.is_redirected() && context.caller == nullptr) {
     // These choices only save work, so they yield to a function that needs another pair.
     const Value key = route.inserted_key ? evaluator.evaluate_key(*route.inserted_key) : Value();

@@ -9,6 +9,7 @@
 #include "common/encoding.h"
 #include "sql/catalog/harmless_changes.h"
 #include "sql/catalog/standard_functions.h"
+#include "sql/distribution/distribution_context.h"
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/exclusion_check.h"
 #include "sql/executor/fixed_snapshot.h"
@@ -164,6 +165,10 @@ void ForeignKeyEnforcer::record_write(const WritePlan& plan, std::span<const Val
   const std::size_t previous_action_count = pending_actions_.get_row_count();
   if (!old_row.empty()) {
     for (const BoundForeignKey& foreign_key : plan.referencing_foreign_keys) {
+      // The origin has checked the rows of a copied table, and sends what its actions change.
+      if (runtime_.get_context().is_applying_rows &&
+          foreign_key.referencing_table->shard_column == 0)
+        continue;
       record_removed_key(foreign_key, old_row, new_row);
     }
   }
@@ -286,6 +291,8 @@ void ForeignKeyEnforcer::finish_statement() {
     revalidated_constraint_ids_.clear();
   }
   ++statement_number_;
+  if (const ExecutionContext& context = runtime_.get_context(); context.distribution != nullptr)
+    context.distribution->end_statement(context);
   triggers_.finish_statement();
 }
 

@@ -242,8 +242,13 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
     hierarchy_->update_row(key, old_row, new_row, assigned_columns);
     return queue_after_triggers(key, old_row, new_row);
   }
-  DataAccess& access = runtime_.get_access();
   complete_update(old_row, new_row, assigned_columns);
+  update_completed_row(key, old_row, new_row);
+}
+
+void TableWriter::update_completed_row(std::string_view key, std::span<const Value> old_row,
+                                       std::span<const Value> new_row) {
+  DataAccess& access = runtime_.get_access();
   encode_new_entries(new_row, key, old_row);
   if (ExecutionContext& context = runtime_.get_context(); context.distribution != nullptr)
     forward_change(get_table(), new_row, describe_change(key), context);
@@ -448,10 +453,13 @@ void TableWriter::encode_new_entries(std::span<const Value> row, std::string_vie
     row_entry.key = key;
   } else {
     RowWriter& writer = runtime_.get_access().get_writer();
-    const std::optional<std::int64_t> row_id =
+    const std::optional<std::int64_t> row_number =
         writer.advance_counter(tree_ids_[0], [](std::int64_t last_id) { return last_id + 1; });
-    if (!row_id) writer.set_counter(tree_ids_[0], 1);
-    append_key_value(row_entry.key, TypeId::kInt8, Value::from_integer(row_id.value_or(1)));
+    if (!row_number) writer.set_counter(tree_ids_[0], 1);
+    std::int64_t row_id = row_number.value_or(1);
+    if (const ExecutionContext& context = runtime_.get_context(); context.distribution != nullptr)
+      row_id = make_row_id(get_table(), row_id, context);
+    append_key_value(row_entry.key, TypeId::kInt8, Value::from_integer(row_id));
   }
   row_entry.value.clear();
   format_.append_value(row_entry.value, row);

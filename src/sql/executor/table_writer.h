@@ -89,9 +89,12 @@ class TableWriter {
   std::optional<Conflict> insert_row_unless_conflict(std::span<Value> row,
                                                      std::span<const std::size_t> arbiter_indexes,
                                                      ConflictUse use);
-  // Precondition of both: the row `key` is locked, and `old_row` is its latest version.
+  // Precondition of these three: the row `key` is locked, and `old_row` is its latest version.
   void update_row(std::string_view key, std::span<const Value> old_row, std::span<Value> new_row,
                   std::span<const ColumnNumber> assigned_columns);
+  // Stores a row that update_row() has completed and checked on another pair.
+  void update_completed_row(std::string_view key, std::span<const Value> old_row,
+                            std::span<const Value> new_row);
   // `erasures`, unless null, receives the entries in secondary indexes.
   void delete_row(std::string_view key, std::span<const Value> old_row,
                   ErasureBatch* erasures = nullptr);

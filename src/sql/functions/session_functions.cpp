@@ -85,6 +85,8 @@ Value set_setting(Arguments arguments, const CallContext& context) {
   if (!arguments[1].is_null()) value = arguments[1].get_string();
   context.execution->set_setting(arguments[0].get_string(), std::move(value),
                                  arguments[2].is_true());
+  if (DistributionContext* distribution = context.execution->distribution)
+    distribution->recheck_shard_keys(*context.execution);
   return get_setting(arguments.first(1), context);
 }
 

@@ -1,0 +1,15 @@
+#pragma once
+
+// Counters without a tree that only the pairs of a distributed database have. Their ids follow
+// those of system_trees.h.
+
+#include "common/ids.h"
+
+namespace holdfast {
+
+// See sql/distribution/object_ids.h for these three.
+inline constexpr TreeId kIdEpochCounter{96};  // The latest epoch in which the pair has got ids.
+inline constexpr TreeId kIdFloorCounter{97};  // The ids of other epochs are below it.
+inline constexpr TreeId kIdEndCounter{98};    // All ids that it has got are below it.
+
+}  // namespace holdfast
