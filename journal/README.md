@@ -155,6 +155,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a rename and a forced promotion, the replaced primary renewed its lease from an absent record](bugs/absent-record-renews-lease.md)
 - [A role with the name of the initial administrator was listed twice](bugs/administrator-listed-twice.md)
 - [`status` advised emptying the second copy of the data](bugs/advice-to-empty-the-second-copy.md)
+- [A condition below an aggregate made a statement skip pairs](bugs/aggregate-condition-selects-pair.md)
 - [A rolled-back ALTER SEQUENCE left the sequence behind values that it had issued](bugs/alter-sequence-rollback.md)
 - [ALTER TABLE ran each action to its end, in written order](bugs/alter-table-action-order.md)
 - [ALTER COLUMN TYPE dropped the implicit casts of columns in a CHECK or an index](bugs/altered-type-drops-operand-casts.md)
@@ -164,6 +165,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A slow backup filled the disk of its source](bugs/backup-fills-its-source.md)
 - [A backup from a deposed primary lacked acknowledged commits](bugs/backup-from-deposed-primary.md)
 - [A parameter in BETWEEN failed with 42P08 if the bounds had different types](bugs/between-parameter-type.md)
+- [Branches committed by themselves although one had writes or took locks](bugs/branch-commits-alone.md)
 - [A bulk write kept the healthy spare from being admitted, and commits were refused](bugs/bulk-writers-outrun-followers.md)
 - [One long step on a worker caused a takeover on each node in turn, and all three aborted](bugs/busy-worker-taken-for-silence.md)
 - [Many slow calls in one row aborted the primary](bugs/calls-in-one-row-never-yield.md)
@@ -174,6 +176,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [No node could read a checkpoint with a slot and a prepared transaction](bugs/checkpoint-with-slot-and-prepared-transaction.md)
 - [A clone of a disk replaced a member that still served](bugs/clone-replaces-member.md)
 - [COMMIT in a serializable CALL ended every node of a pair](bugs/commit-in-serializable-call.md)
+- [COMMIT returned while other pairs still held its locks](bugs/commit-returns-before-branches.md)
 - [After a takeover, an acknowledged commit still held its locks](bugs/committed-locks-after-takeover.md)
 - [Concatenating text and an integer was refused in an index or a generated column](bugs/concatenation-not-immutable.md)
 - [Concurrent index builds, concurrent drops and VALIDATE CONSTRAINT blocked writers](bugs/concurrent-ddl-blocks-writers.md)
@@ -207,6 +210,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Rollbacks to a savepoint kept undo that `total_memory_limit` did not count](bugs/discarded-undo-not-charged.md)
 - [Comparing a date after the year 294276 with a timestamp failed](bugs/distant-date-comparison-refused.md)
 - [A serializable ON CONFLICT DO NOTHING deadlocked with a one-row statement](bugs/do-nothing-locks-row-and-entry.md)
+- [The documented move to a distributed database changed rows](bugs/documented-move-fires-triggers.md)
 - [PostgreSQL's dump of jsonb_extract_path was refused](bugs/dumped-variadic-path.md)
 - [A dumped view's column took the new name of a renamed enum type](bugs/dumped-view-column-follows-enum.md)
 - [A dumped view could return a newer column under another name, or not be restored](bugs/dumped-view-sees-newer-columns.md)
@@ -216,6 +220,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Conditions and arguments ran on rows that should not have reached them](bugs/early-evaluation.md)
 - [An etcd member without its data voted, and a pair served without acknowledged commits](bugs/empty-etcd-member-votes.md)
 - [Open: after etcd has lost its data, a failure or restart of the spare stops the pair](bugs/empty-etcd-stops-pair.md)
+- [An ended custom setting was empty on one pair and unknown on the others](bugs/ended-setting-differs-between-pairs.md)
 - [Expressions were merged or kept apart by their shape alone](bugs/equal-expressions.md)
 - [Adding an etcd member after a double failure stopped the promoted pair](bugs/etcd-member-after-forced-cluster.md)
 - [An exiting primary stored a commit in etcd that never existed](bugs/exiting-primary-witnesses-false-commit.md)
@@ -223,9 +228,11 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An operand that always fails showed whether a view hides a matching row](bugs/failing-operand-reveals-hidden-row.md)
 - [A gateway's credentials could stop a pair with one false notice](bugs/false-witness-stops-pair.md)
 - [FETCH failed after a REVOKE](bugs/fetch-checks-privileges.md)
+- [After a restart or a forced promotion, the first pair chose ids that other pairs had](bugs/first-pair-reuses-object-ids.md)
 - [A float's cast to text was refused in an index](bugs/float-text-in-index.md)
 - [Deleting a referenced row left orphans if a referencing row moved during the scan](bugs/foreign-key-scan-missed-moved-rows.md)
 - [`format` refused a width that is given as an argument](bugs/format-width-argument.md)
+- [Other pairs executed forwarded rows again](bugs/forwarded-rows-executed-again.md)
 - [An exception in a built-in function aborted the node](bugs/function-exception-aborts-node.md)
 - [Functions in a cursor resolved names with the search path of its DECLARE](bugs/functions-ignore-later-search-path.md)
 - [The idle timeout ended a session that was sending a pipeline or reading a reply](bugs/gateway-activity-counted-as-idle.md)
@@ -270,14 +277,18 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A lossy gateway waited 6 s or more, although the primary heard no client](bugs/lossy-gateway-cut-off.md)
 - [One gateway host with packet loss caused a handover every few seconds](bugs/lossy-gateway-handovers.md)
 - [A member with packet loss kept its role, or became the only member](bugs/lossy-member-wins.md)
+- [A connection kept committing after it had lost its advisory lock](bugs/lost-advisory-lock-unnoticed.md)
+- [A COMMIT that never ran got the reply of an earlier one](bugs/lost-branch-answers-later-commit.md)
 - [After slow answers of etcd, one lost request kept a healthy member from acting for seconds](bugs/lost-etcd-check.md)
 - [A session without a valid role could change the defaults of all roles](bugs/lost-role-changes-all-defaults.md)
+- [A shard move or a drain failed an application's transaction](bugs/maintenance-fails-applications.md)
 - [An administrator's REFRESH or REINDEX ran the owner's functions as SUPERUSER](bugs/maintenance-runs-as-administrator.md)
 - [The majority read for a lease ignored a member with a late name, and failed on a lagging one](bugs/majority-read-misses-members.md)
 - [A materialized view was accepted as a partition or as a foreign key's target](bugs/materialized-view-as-table.md)
 - [`11:59:59.9999999 PM` was stored as noon](bugs/meridiem-after-rounding.md)
 - [`10:00 PM-05:30` had another value than in PostgreSQL](bugs/meridiem-before-offset.md)
 - [Most of PostgreSQL's zone abbreviations were invalid input](bugs/missing-zone-abbreviations.md)
+- [A shard move let a violated constraint become valid](bugs/move-escapes-validation.md)
 - [Moving an invalid view of 0.1.0 to a schema changed the defaults and views of other tables](bugs/moved-invalid-view-changes-definitions.md)
 - [A time in MSK was an hour late in the hour that Moscow skipped in 2011](bugs/msk-in-skipped-hour.md)
 - [The nodes' corrections of the directory renamed healthy pairs](bugs/name-claims-rename-healthy-pairs.md)
@@ -294,6 +305,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Orphans committed under a valid foreign key on partitions, or after a large serializable read](bugs/orphans-under-partitioned-foreign-key.md)
 - [After a restore of etcd, a name served a deleted or another database, or the nodes exited](bugs/outdated-directory-names.md)
 - [The schema owner could replace a cast between built-in types](bugs/owner-replaces-builtin-cast.md)
+- [Pairs gave equal ids to rows without a primary key](bugs/pairs-have-equal-row-ids.md)
+- [A new increment or setval made pairs return sequence values again](bugs/pairs-repeat-sequence-values.md)
+- [Concurrent DDL dropped a table on some pairs only](bugs/pairs-resolve-ddl-separately.md)
 - [CREATE TABLE AS refused parameters, and a function call one of type void](bugs/parameters-refused.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)
 - [A procedure that had committed was reported as rolled back](bugs/partial-reply-hides-commit.md)
@@ -316,6 +330,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a ROLLBACK on a low disk, DROP and TRUNCATE returned no space](bugs/purge-waits-before-a-drop.md)
 - [Quadratic planner steps did not yield, and the primary aborted](bugs/quadratic-planning.md)
 - [The independent check accepted any delay before a waiter entered its queue](bugs/queue-entry-not-checked.md)
+- [A routine's error code restarted its statement for ever](bugs/raised-code-taken-for-routing.md)
 - [`row_number()` with a frame offset crashed the primary](bugs/ranking-function-locates-frame.md)
 - [A pair that was deleted or renamed during its creation left a record under the old name](bugs/record-of-released-name.md)
 - [A recursive CTE accepted another type modifier in its recursive term](bugs/recursive-cte-type-modifier.md)
@@ -328,6 +343,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One failure during a rename left the pair without a primary, and a reused name ended nodes](bugs/rename-with-one-failure.md)
 - [After a restore of etcd, a pair that had been renamed and then deleted served under its first name](bugs/renamed-and-deleted-pair-returns.md)
 - [While etcd was down, a repair made a member give up its role](bugs/repair-without-etcd.md)
+- [A takeover during DDL dropped a table's rows on one pair](bugs/repeated-ddl-drops-its-trees.md)
 - [After a restore of etcd, two histories had the same epoch](bugs/repeated-epoch-after-restore.md)
 - [A subquery in the select list did not match the same one in GROUP BY or ORDER BY](bugs/repeated-subquery-key-refused.md)
 - [A table with 150,000 equal `UNIQUE` constraints aborted the primary](bugs/repeated-unique-is-quadratic.md)
@@ -363,6 +379,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Five small differences in a session's settings and state](bugs/session-state-differences.md)
 - [set_config was dropped, unseen or forgotten](bugs/set-config-effects.md)
 - [setval on another sequence changed lastval](bugs/setval-changes-lastval.md)
+- [A statement that changed a setting was routed by its old value](bugs/shard-key-follows-old-setting.md)
 - [Open: members on old disks resume without a commit if every witness is silent](bugs/silent-witnesses.md)
 - [With a slow etcd, a primary did not hand over](bugs/slow-etcd-handover.md)
 - [With a slow etcd, a takeover waited for three requests in a row](bugs/slow-etcd-takeover.md)
@@ -393,6 +410,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A syntax error repeated the password](bugs/syntax-error-repeats-password.md)
 - [PostgreSQL's dump of a view with a whole-row reference was refused](bugs/table-name-as-type.md)
 - [A query failed with 42P01 although its table always existed](bugs/table-replaced-during-binding.md)
+- [A short takeover aborted a COMMIT that had run for over 5 s](bugs/takeover-aborts-slow-vote.md)
 - [A takeover counted as idle time and as waiting for a standby, and lock_timeout started again](bugs/takeover-counted-against-timeouts.md)
 - [The time in `2024-01-15-10:30:00` was taken for a zone offset](bugs/time-after-hyphen.md)
 - [`SET TIME ZONE INTERVAL '2' HOUR` set an offset of two seconds](bugs/time-zone-interval-fields.md)
@@ -422,6 +440,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Volatile outputs ran for unfetched rows, and not for those that OFFSET skips](bugs/volatile-outputs-of-unfetched-rows.md)
 - [Without a spare, a healthy primary waited 1.75 s, and could lose its role to a cut-off standby](bugs/wait-without-a-spare.md)
 - [A concurrent index build that only waited counted as the cause of silent primaries](bugs/waiting-index-build-counts-as-stall.md)
+- [Deadlocks through a session lock or concurrent DDL were never found](bugs/waits-outside-the-wait-graph.md)
 - [Beside a writing WITH query, a write skipped a row that a function had changed](bugs/write-beside-cte-skips-changed-row.md)
 - [Three kinds of statement wrote into an outdated index, which a former primary then took for current](bugs/writes-into-outdated-index.md)
 - [A zero-based array sorted after the one-based array of its elements](bugs/zero-based-array-sorts-last.md)

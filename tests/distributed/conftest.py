@@ -16,6 +16,7 @@ def database(shared_cluster):
     database = Database(shared_cluster)
     yield database
     database.wait_until_unlocked()
+    database.check_pairs()
 
 
 @pytest.fixture(params=[None, 0], ids=["unnamed", "prepared"])

@@ -35,6 +35,7 @@ def database(movable_cluster):
     database = Database(movable_cluster)
     yield database
     database.wait_until_unlocked()
+    database.check_pairs()
 
 
 def add_options(cluster, arguments):

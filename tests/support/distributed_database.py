@@ -1,5 +1,7 @@
 """A local cluster whose pairs form the database `rail`."""
 
+from collections import Counter
+
 import psycopg
 from holdfast_tools.cluster import wait_until
 from postgres_tools import query_value
@@ -11,6 +13,19 @@ SCHEMA = """
     SELECT create_distributed_table('seats', 'service_id');
     INSERT INTO seats SELECT * FROM generate_series(1, 60) a, generate_series(1, 5) b"""
 SEAT_COUNT = 300
+CATALOG_QUERIES = [
+    """SELECT oid, relnamespace, relname, relkind, relowner, relacl::text,
+              pg_get_expr(relpartbound, oid), pg_get_indexdef(oid), holdfast_shard_key(oid)
+       FROM pg_class WHERE oid >= 16384""",
+    """SELECT attrelid, attnum, attname, atttypid, atttypmod, attnotnull
+       FROM pg_attribute WHERE attrelid >= 16384""",
+    "SELECT oid, pg_get_constraintdef(oid) FROM pg_constraint WHERE oid >= 16384",
+    "SELECT oid, tgname, tgenabled FROM pg_trigger",
+    "SELECT oid, proname, prosrc FROM pg_proc WHERE oid >= 16384",
+    "SELECT oid, nspname FROM pg_namespace",
+    "SELECT oid, rolname FROM pg_roles",
+    "SELECT * FROM pg_sequence",
+]
 
 
 def make_cluster_options(pair_count, **options):
@@ -26,6 +41,16 @@ def sell_seat(connection, key, owner, seat=1):
 def fetch_owners(connection, keys, seat=1):
     statement = "SELECT owner FROM seats WHERE service_id = %s AND seat = %s"
     return [connection.execute(statement, [key, seat]).fetchone()[0] for key in keys]
+
+
+def read_shared_state(connection):
+    """Return a pair's definitions and copied rows, by query. Also check all of its indexes."""
+    tables = connection.execute(
+        """SELECT oid::regclass::text, holdfast_shard_key(oid), holdfast_check_table(oid)
+           FROM pg_class WHERE relkind = 'r' AND oid >= 16384"""
+    )
+    row_queries = [f"SELECT t::text FROM {name} t" for name, key, _ in tables if key is None]
+    return {query: Counter(connection.execute(query)) for query in CATALOG_QUERIES + row_queries}
 
 
 class Database:
@@ -54,6 +79,14 @@ class Database:
 
     def query_each_pair(self, statement):
         return [self.query_pair(index, statement) for index in range(len(self.pair_uris))]
+
+    def check_pairs(self):
+        """Check that all pairs have equal definitions and copied tables, and valid indexes."""
+        states = []
+        for pair_index in range(len(self.pair_uris)):
+            with self.open_pair_connection(pair_index) as connection:
+                states.append(read_shared_state(connection))
+            assert states[-1] == states[0], f"pair {pair_index + 1} differs from the first"
 
     def wait_for_waiters(self, pair_index, waiter_count):
         statement = "SELECT count(*) FROM pg_locks WHERE NOT granted"
