@@ -175,6 +175,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A checkpoint filled the disks of all three nodes, which then could not restart](bugs/checkpoint-space.md)
 - [No node could read a checkpoint with a slot and a prepared transaction](bugs/checkpoint-with-slot-and-prepared-transaction.md)
 - [A clone of a disk replaced a member that still served](bugs/clone-replaces-member.md)
+- [A COMMIT before Terminate was dropped](bugs/commit-before-terminate-dropped.md)
 - [COMMIT in a serializable CALL ended every node of a pair](bugs/commit-in-serializable-call.md)
 - [COMMIT returned while other pairs still held its locks](bugs/commit-returns-before-branches.md)
 - [After a takeover, an acknowledged commit still held its locks](bugs/committed-locks-after-takeover.md)
@@ -225,6 +226,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Adding an etcd member after a double failure stopped the promoted pair](bugs/etcd-member-after-forced-cluster.md)
 - [An exiting primary stored a commit in etcd that never existed](bugs/exiting-primary-witnesses-false-commit.md)
 - [After a failed FETCH, the cursor continued behind rows that the client had discarded](bugs/failed-fetch-skips-rows.md)
+- [An upgrade to an address in use ended every connection](bugs/failed-gateway-start-ends-connections.md)
 - [An operand that always fails showed whether a view hides a matching row](bugs/failing-operand-reveals-hidden-row.md)
 - [A gateway's credentials could stop a pair with one false notice](bugs/false-witness-stops-pair.md)
 - [FETCH failed after a REVOKE](bugs/fetch-checks-privileges.md)
@@ -238,10 +240,13 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The idle timeout ended a session that was sending a pipeline or reading a reply](bugs/gateway-activity-counted-as-idle.md)
 - [A gateway authority with a second OU could certify nodes and administrators](bugs/gateway-authority-with-two-units.md)
 - [The gateway closed some connections too early, and others too late](bugs/gateway-closing-connections.md)
+- [A crash returned the gateway to a retired cluster secret](bugs/gateway-crash-restores-retired-secret.md)
 - [A gateway's death ends its open transactions (open)](bugs/gateway-death-ends-sessions.md)
 - [A gateway at its open file limit could not reconnect to a node](bugs/gateway-descriptor-limit.md)
 - [A process with the gateway's user could read a node's data through /proc](bugs/gateway-reads-node-data-through-proc.md)
 - [A gateway used several times its memory_limit](bugs/gateway-uncounted-memory.md)
+- [A stopping gateway deleted its successor's Unix socket](bugs/gateway-unlinks-socket-of-successor.md)
+- [SIGUSR2 restarted the old program after a symbolic link had changed](bugs/gateway-upgrade-ignores-symbolic-link.md)
 - [Two gateways that had each lost another member tied, and the sessions of one ended](bugs/gateways-tie.md)
 - [An unrelated UPDATE changed a generated column](bugs/generated-column-recomputed.md)
 - [The SQL generator never produced the statements behind many wrong answers](bugs/generator-missed-statement-kinds.md)
@@ -303,6 +308,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A faulty machine could become the only member, and then two healthy nodes could not serve](bugs/only-member-window.md)
 - [COPY accepted parameters](bugs/open-session-differences.md)
 - [Orphans committed under a valid foreign key on partitions, or after a large serializable read](bugs/orphans-under-partitioned-foreign-key.md)
+- [An outdated directory cache made a crash or upgrade close connections](bugs/outdated-directory-cache-ends-connections.md)
 - [After a restore of etcd, a name served a deleted or another database, or the nodes exited](bugs/outdated-directory-names.md)
 - [The schema owner could replace a cast between built-in types](bugs/owner-replaces-builtin-cast.md)
 - [Pairs gave equal ids to rows without a primary key](bugs/pairs-have-equal-row-ids.md)
@@ -314,6 +320,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The cache of patterns kept 2.5 GB after 31 small statements](bugs/pattern-cache-omits-captures.md)
 - [A member that was paused 95% of the time was replaced late, or never](bugs/paused-member-replaced-late.md)
 - [A locking cursor evaluated expressions too often](bugs/paused-query-repeats-expressions.md)
+- [A subscriber that did not read filled the gateway](bugs/paused-subscriber-fills-gateway.md)
 - [Conditions, errors, `pg_locks` and EXPLAIN showed rows that a policy hides](bugs/policies-reveal-hidden-values.md)
 - [Three kinds of condition on a join view or EXCEPT still scanned and locked a whole table](bugs/prefilters-without-indexes.md)
 - [Prepared statements resolved 'now' to 1970, and kept literals of a former column type](bugs/prepared-literals-rewritten.md)
@@ -363,6 +370,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [On low disks, one ROLLBACK made all nodes reload their data, and every session ended](bugs/rollback-reloads-all-nodes.md)
 - [A request that had committed was answered with "rolled back"](bugs/rollback-reported-for-committed-request.md)
 - [A default that rounded past the last timestamp made its table unreadable](bugs/rounded-default-blocks-table.md)
+- [A distributed connection stopped surviving crashes after one shortage of shared memory](bugs/routed-connection-loses-its-journal.md)
 - [A routine's LOCK TABLE or DDL replaced a REPEATABLE READ snapshot](bugs/routine-replaces-transaction-snapshot.md)
 - [A routine's statement that met DDL was skipped, yet reported success](bugs/routine-write-lost-beside-ddl.md)
 - [A row's identity was only its primary key](bugs/row-identity.md)
@@ -380,6 +388,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [set_config was dropped, unseen or forgotten](bugs/set-config-effects.md)
 - [setval on another sequence changed lastval](bugs/setval-changes-lastval.md)
 - [A statement that changed a setting was routed by its old value](bugs/shard-key-follows-old-setting.md)
+- [A SIGTERM just after SIGUSR2 skipped the drain](bugs/sigterm-during-gateway-upgrade.md)
 - [Open: members on old disks resume without a commit if every witness is silent](bugs/silent-witnesses.md)
 - [With a slow etcd, a primary did not hand over](bugs/slow-etcd-handover.md)
 - [With a slow etcd, a takeover waited for three requests in a row](bugs/slow-etcd-takeover.md)
@@ -426,12 +435,14 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One name in `etcd_endpoints` that did not resolve stopped every start and every command](bugs/unresolved-etcd-endpoint.md)
 - [Two nodes with failed disks took turns in a pair, and kept a healthy node of the pool out](bugs/unusable-nodes-take-turns.md)
 - [An unused WITH query needed privileges](bugs/unused-with-query-needs-privileges.md)
+- [An upgrade closed a connection that was logging in](bugs/upgrade-closes-connections-without-checkpoint.md)
 - [The upgrade turned a grant for locking into write access](bugs/upgrade-makes-views-writable.md)
 - [The upgrade could hand a pair to a pool node of the old release](bugs/upgrade-takes-old-pool-node.md)
 - [ON CONFLICT looped for ever, dropped a row, or lost the row that it met](bugs/upsert-conflicts.md)
 - [SUBSTRING FOR a parameter and three catalog queries were refused](bugs/valid-calls-refused.md)
 - [VALIDATE CONSTRAINT accepted a foreign key that a moving row violated](bugs/validation-misses-moved-row.md)
 - [VALUES had no column limit](bugs/values-without-column-limit.md)
+- [After an upgrade, the session of a vanished host kept its locks](bugs/vanished-host-after-gateway-upgrade.md)
 - [A lookup through a join view or EXCEPT scanned and locked whole tables](bugs/view-condition-scans.md)
 - [A view outlived the schema or the index in its literal, and every dump failed](bugs/view-literal-without-dependency.md)
 - [A cursor with `random()` and a small LIMIT stored a whole hash table](bugs/volatile-cursor-stores-hash-table.md)

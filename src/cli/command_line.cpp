@@ -56,9 +56,17 @@ void start_logging(const std::string& process_name, spdlog::level::level_enum le
 }
 
 // Returns in each serving process.
-void supervise_gateway(GatewayCommand& command) {
+void supervise_gateway(GatewayCommand& command,
+                       const std::function<ReloadedOptions()>& read_options) {
   set_logger(spdlog::stderr_logger_st("supervisor"), command.log_level);
-  command.options.shared_state = &start_serving_process();
+  command.options.shared_state = &start_serving_process([&] {
+    try {
+      apply_reload(read_options);
+    } catch (const std::exception& error) {
+      spdlog::debug("{}", error.what());  // The serving process reports it.
+    }
+  });
+  command.log_level = spdlog::get_level();
 }
 
 void run_command(const EtcdProxyCommand& command) { run_etcd_proxy(command.options); }
@@ -127,6 +135,7 @@ void add_server_command(CLI::App& parent, const std::string& name, const std::st
   const auto run_unless_check = [&parent, name, command, config_path, is_check] {
     if constexpr (std::is_same_v<Command, GatewayCommand>) {
       if (*is_check && is_upgrade_state_incompatible()) std::_Exit(kIncompatibleStateExitStatus);
+      if (*is_check && is_upgrade_check()) check_gateway_start(command->options);
     }
     if (*is_check) return;
     const ServerIdentity identity = get_identity(command->options);
@@ -134,7 +143,7 @@ void add_server_command(CLI::App& parent, const std::string& name, const std::st
       return read_options<Command>(*parent.get_subcommand(name), *config_path, identity);
     };
     FlagValues initial_values = read_again().values;
-    if constexpr (std::is_same_v<Command, GatewayCommand>) supervise_gateway(*command);
+    if constexpr (std::is_same_v<Command, GatewayCommand>) supervise_gateway(*command, read_again);
     start_logging(identity.process_name, command->log_level);
     const Reloader reloader(std::move(initial_values), read_again);
     run_command(*command);

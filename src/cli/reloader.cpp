@@ -36,6 +36,13 @@ void warn_of_expiry() {
 
 }  // namespace
 
+FlagValues apply_reload(const std::function<ReloadedOptions()>& read_options) {
+  ReloadedOptions options = read_options();
+  TlsContext::reload_all();
+  options.apply_changes();
+  return std::move(options.values);
+}
+
 void block_reload_signal() {
   const sigset_t signals = get_reload_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
@@ -56,14 +63,11 @@ void Reloader::wait_for_signals(const std::stop_token& stop_token) const {
 }
 
 void Reloader::reload_options() const try {
-  const ReloadedOptions options = read_options_();
-  TlsContext::reload_all();
   std::vector<std::string> ignored_keys;
-  for (const auto& [key, values] : options.values) {
+  for (const auto& [key, values] : apply_reload(read_options_)) {
     if (values != initial_values_.at(key) && std::ranges::count(kReloadedKeys, key) == 0)
       ignored_keys.push_back(key);
   }
-  options.apply_changes();
   if (!ignored_keys.empty())
     spdlog::warn("these changed options need a restart: {}", fmt::join(ignored_keys, ", "));
   spdlog::info("reloaded the secrets, the certificates and log_level");

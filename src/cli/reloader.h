@@ -14,11 +14,15 @@ struct ReloadedOptions {
   std::function<void()> apply_changes;  // Puts the secrets and the log level into effect.
 };
 
+// Puts the result of `read_options` into effect, and reads the TLS directories again. If either
+// throws, nothing changes. Returns the options' values.
+FlagValues apply_reload(const std::function<ReloadedOptions()>& read_options);
+
 // Blocks SIGHUP in the calling thread, and so in the threads that it starts later.
 void block_reload_signal();
 
-// For each SIGHUP, calls `read_options` and reads the TLS directories again, on a thread of its
-// own. If either throws, nothing changes. It also warns daily before a certificate expires.
+// Calls apply_reload() for each SIGHUP, on a thread of its own. It also warns daily before a
+// certificate expires.
 class Reloader {
  public:
   // Precondition: block_reload_signal() was called before any thread started.

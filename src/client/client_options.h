@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,7 @@ struct ClientOptions {
   ReassemblyBudget* reassembly_budget = nullptr;  // Null: no limit. Must outlive the client.
   // Clients whose process has ended. The primary closes their sessions without a grace period.
   std::vector<ClientId> ended_client_ids;
+  std::optional<ClientId> client_id;  // Absent: a random one.
 };
 
 }  // namespace holdfast

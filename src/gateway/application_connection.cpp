@@ -105,10 +105,15 @@ void ApplicationConnection::process_events(std::string_view bytes) {
   owner_.destroy_connection(*this);
 }
 
+bool ApplicationConnection::awaits_handover() const {
+  return owner_.get_handover_channel() && socket_ && socket_->get_tls_stream() == nullptr &&
+         supports_handover();
+}
+
 bool ApplicationConnection::is_drained() const {
   const DrainScope needed_scope =
       precedes_drain_ ? DrainScope::kEarlierConnections : DrainScope::kAllConnections;
-  if (owner_.get_drain_scope() < needed_scope || !is_idle()) return false;
+  if (owner_.get_drain_scope() < needed_scope || !is_idle() || awaits_handover()) return false;
   return (precedes_drain_ && has_been_used()) ||
          owner_.get_loop().get_time() - start_time_ >= kMinConnectionLifetime;
 }
@@ -242,8 +247,8 @@ void ConnectionSet::check_outputs() {
 void ConnectionSet::drain_connections(DrainScope scope) {
   drain_scope_ = scope;
   for (auto entry = connections_.begin(); entry != connections_.end();) {
-    if (ApplicationConnection& connection = *entry++; connection.is_drained())
-      connection.process_events();
+    ApplicationConnection& connection = *entry++;
+    if (connection.is_drained() || connection.awaits_handover()) connection.process_events();
   }
 }
 

@@ -41,6 +41,8 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   // Ends the phase and returns the socket's descriptor, if the next serving process can continue
   // it.
   virtual FileDescriptor release_to_successor() { return {}; }
+  // Returns whether the connection has missed the release, and is to follow the released ones.
+  [[nodiscard]] bool awaits_handover() const;
   // Returns whether the phase began before the gateway started to drain.
   [[nodiscard]] bool precedes_drain() const { return precedes_drain_; }
   // Returns whether the drain may end the connection now.
@@ -58,6 +60,8 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   virtual bool outlives_socket(std::string_view /*input*/) { return false; }
   // Returns whether ending the connection now would interrupt no login, request or transaction.
   [[nodiscard]] virtual bool is_idle() const { return false; }
+  // Returns whether this phase or the next passes the socket on; see connection_handover.h.
+  [[nodiscard]] virtual bool supports_handover() const { return false; }
   // Returns whether the application has had a reply since its login.
   [[nodiscard]] virtual bool has_been_used() const { return false; }
   // Returns the size of the unanswered request, or nothing if there is none.
@@ -149,6 +153,9 @@ class ConnectionSet {
   [[nodiscard]] bool has_logins() const;
   // Calls ApplicationConnection::release_to_successor() for each, and starts no further journal.
   std::vector<FileDescriptor> release_connections();
+  // The first argument of send_connection(), from the release on and while there is a successor.
+  [[nodiscard]] std::optional<int> get_handover_channel() const { return handover_channel_; }
+  void set_handover_channel(std::optional<int> channel) { handover_channel_ = channel; }
   // Null if sessions do not outlive the process.
   [[nodiscard]] JournalContext* get_journal_context() const { return journal_context_; }
   void set_journal_context(JournalContext& context) { journal_context_ = &context; }
@@ -170,6 +177,7 @@ class ConnectionSet {
   SystemEventLoop& loop_;
   BufferBudget& budget_;
   JournalContext* journal_context_ = nullptr;
+  std::optional<int> handover_channel_;
   DrainScope drain_scope_ = DrainScope::kNone;
   // Oldest first.
   boost::intrusive::list<ApplicationConnection> connections_;

@@ -68,7 +68,11 @@ std::optional<std::string_view> ConnectionJournal::receive_bytes() {
   ThreadState& thread = context_.thread;
   iovec buffer{thread.input.data(), thread.input.size()};
   prepare_call(thread.read, checkpoint_.input.end_offset, buffer);
-  if (recvmmsg(descriptor_, &thread.read.message, 1, 0, nullptr) < 0) return std::nullopt;
+  const auto read_message = [&] {
+    return recvmmsg(descriptor_, &thread.read.message, 1, 0, nullptr) >= 0;
+  };
+  // Unlike recv(), it reports a reset before the input that has preceded it, and only once.
+  if (!read_message() && (errno == EAGAIN || !read_message())) return std::nullopt;
   return std::string_view(thread.input.data(), thread.read.message.msg_len);
 }
 
@@ -90,9 +94,11 @@ void ConnectionJournal::record_input(std::string_view bytes) {
   append_bytes(checkpoint_.input, last_input_block_, bytes);
 }
 
-bool ConnectionJournal::record_routing(RoutedSession& session) {
-  const RoutedSession::Change change = session.take_change();
-  if (change == RoutedSession::Change::kNone) return checkpoint_.is_resumable;
+void ConnectionJournal::record_routing(RoutedSession& session) {
+  RoutedSession::Change change = session.take_change();
+  if (!checkpoint_.is_resumable) return;
+  if (checkpoint_.routing.get_size() == 0) change = RoutedSession::Change::kLoginAndProgress;
+  if (change == RoutedSession::Change::kNone) return;
   std::string& progress = context_.image_buffer;
   if (session.get_collected_size() <= kMaxCollectedSize) session.append_progress_image(progress);
   StreamRange& range = checkpoint_.routing;
@@ -108,7 +114,6 @@ bool ConnectionJournal::record_routing(RoutedSession& session) {
   append_bytes(range, last_routing_block_, progress);
   checkpoint_.progress_size = progress.size();
   clear_encode_buffer(progress);
-  return checkpoint_.is_resumable;
 }
 
 void ConnectionJournal::save_session(const SavedSession& session,
@@ -166,8 +171,12 @@ void ConnectionJournal::discard_blocks() {
 
 void ConnectionJournal::store_checkpoint() {
   if (mode_ == Mode::kResumable &&
-      checkpoint_.input.get_size() + checkpoint_.output.get_size() == 0)
-    checkpoint_.is_resumable = true;
+      checkpoint_.input.get_size() + checkpoint_.output.get_size() == 0 &&
+      !std::exchange(checkpoint_.is_resumable, true)) {
+    // The checkpoint of a RoutedSession stays incomplete until the next record_routing().
+    checkpoint_.routing = {};
+    checkpoint_.progress_size = 0;
+  }
   checkpoint_number_ = checkpoint_number_ % 2 + 1;
   slot_.checkpoints.at(checkpoint_number_ - 1) = checkpoint_;
   slot_.checkpoint_number.store(checkpoint_number_, std::memory_order_release);

@@ -52,8 +52,14 @@ class ConnectionJournal final : public SocketRecorder {
   }
   // Also marks the connection as being served, until save_session().
   void record_input(std::string_view bytes);
-  // Call before save_session(). Returns false if the journal has become useless.
-  [[nodiscard]] bool record_routing(RoutedSession& session);
+  // Call before save_session().
+  void record_routing(RoutedSession& session);
+  // Returns whether the blocks ran out for an earlier record_routing(), so that it must be
+  // repeated.
+  [[nodiscard]] bool lacks_routing() const {
+    return checkpoint_.is_resumable && checkpoint_.login_size > 0 &&
+           checkpoint_.routing.get_size() == 0;
+  }
   // Stores a checkpoint, without the input before `input_start_offset`.
   void save_session(const SavedSession& session, std::uint64_t input_start_offset);
   // Leaves the checkpoint to the next process. Only destruction may follow.

@@ -6,9 +6,26 @@
 #include <utility>
 
 #include "fleet/registration.h"
+#include "gateway/memory_file.h"
 
 namespace holdfast {
 namespace {
+
+constexpr const char* kDescriptorName = "directory";
+
+// Returns 0 if there is none.
+int find_kept_descriptor(const SharedGatewayState& state) {
+  return state.list_kept_descriptors()[kDescriptorName];
+}
+
+std::optional<FleetDirectory> read_kept_directory(const SharedGatewayState* state) try {
+  const int descriptor = state != nullptr ? find_kept_descriptor(*state) : 0;
+  if (descriptor == 0) return std::nullopt;
+  return parse_directory(read_memory_file(descriptor));
+} catch (const std::runtime_error& error) {
+  spdlog::warn("ignoring the fleet directory of the former serving process: {}", error.what());
+  return std::nullopt;
+}
 
 // Includes reserved nodes, so that a gateway knows a node before it can become the primary.
 PairRoutes make_routes(const FleetDirectory& directory) {
@@ -47,27 +64,38 @@ DatabaseRoutes make_database_routes(const FleetDirectory& directory, const PairR
 
 }  // namespace
 
+void keep_directory(SharedGatewayState& state, const DirectoryChange& change) {
+  const int former_descriptor = find_kept_descriptor(state);
+  try {
+    state.keep_descriptor(kDescriptorName,
+                          create_memory_file(change.directory_text).release_value());
+  } catch (const std::system_error& error) {
+    spdlog::warn("{}", error.what());
+    state.forget_descriptor(kDescriptorName);
+  }
+  if (former_descriptor != 0) close(former_descriptor);
+}
+
 // Each check tries each endpoint once, so that a start without etcd is prompt.
 DirectoryWatcher::DirectoryWatcher(const GatewayOptions& options,
                                    std::function<void(DirectoryChange)> on_change)
     : options_(options),
       on_change_(std::move(on_change)),
       fleet_(options.etcd, Duration::zero()),
-      directory_(options.cached_directory.value_or(FleetDirectory{})) {}
+      kept_directory_(read_kept_directory(options.shared_state)),
+      directory_(kept_directory_.value_or(options.cached_directory.value_or(FleetDirectory{}))) {}
 
 Duration DirectoryWatcher::check_directory() {
   // The connections of the former serving process must not wait for etcd.
-  if (!routes_ && options_.cached_directory && options_.shared_state != nullptr &&
-      options_.shared_state->start_count > 1)
-    announce_routes();
+  if (std::exchange(kept_directory_, std::nullopt)) announce_routes();
   try {
     if (fetched_directory_ != fleet_.fetch_directory()) {
       fetched_directory_ = fleet_.get_directory();
       directory_ = merge_directories(directory_, fleet_.get_directory());
       announce_routes();
-      if (options_.store_directory && !directory_.pairs.empty())
-        options_.store_directory(directory_);
+      is_cache_outdated_ = options_.store_directory && !directory_.pairs.empty();
     }
+    if (is_cache_outdated_) update_cache();
     // A watch can fall silent, and commands rely on the interval. An unchanged head is 100 bytes.
     constexpr Duration kMinFetchInterval = std::chrono::milliseconds(50);
     fleet_.get_etcd().watch_key(kDirectoryKey, kDirectoryPollInterval - kMinFetchInterval);
@@ -75,14 +103,24 @@ Duration DirectoryWatcher::check_directory() {
   } catch (const EtcdUnavailableError& error) {
     spdlog::debug("{}", error.what());
   } catch (const std::exception& error) {
-    if (std::exchange(last_warning_, error.what()) != error.what())
-      spdlog::warn("{}", error.what());
+    log_new_warning(error);
   }
   if (!routes_ && options_.cached_directory) {
     spdlog::warn("using the cached fleet directory until etcd answers");
     announce_routes();
   }
   return kDirectoryPollInterval;
+}
+
+void DirectoryWatcher::update_cache() try {
+  options_.store_directory(directory_);
+  is_cache_outdated_ = false;
+} catch (const std::exception& error) {
+  log_new_warning(error);
+}
+
+void DirectoryWatcher::log_new_warning(const std::exception& error) {
+  if (std::exchange(last_warning_, error.what()) != error.what()) spdlog::warn("{}", error.what());
 }
 
 void DirectoryWatcher::announce_routes() {
@@ -99,6 +137,7 @@ void DirectoryWatcher::announce_routes() {
     }
   }
   routes_ = change.pairs;
+  if (options_.shared_state != nullptr) change.directory_text = format_directory(directory_);
   on_change_(std::move(change));
 }
 

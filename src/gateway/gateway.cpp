@@ -48,14 +48,27 @@ void check_options(const GatewayOptions& options) {
   if (options.etcd.endpoints.empty()) throw std::invalid_argument("there is no etcd endpoint");
 }
 
+std::vector<std::unique_ptr<ListenEndpoint>> make_endpoints(const GatewayOptions& options) {
+  std::vector<std::unique_ptr<ListenEndpoint>> endpoints;
+  endpoints.push_back(make_tcp_endpoint(options.listen_address));
+  if (!options.socket_directory.empty()) {
+    const std::filesystem::path directory = std::filesystem::absolute(options.socket_directory);
+    std::error_code error;  // The endpoint reports it.
+    const std::filesystem::path resolved = std::filesystem::weakly_canonical(directory, error);
+    endpoints.push_back(make_unix_endpoint(postgres::make_socket_path(
+        error ? directory : resolved, SocketAddress(options.listen_address).get_port())));
+  }
+  return endpoints;
+}
+
 // Destruction shuts the worker down and joins its thread. Callbacks run on that thread.
 class GatewayThread {
  public:
   GatewayThread(const GatewayOptions& options, BufferBudget& budget, CancelRegistry& cancels,
-                std::function<void()> on_stopped)
+                std::size_t thread_index, std::function<void()> on_stopped)
       : loop_(options.polling_mode),
         network_(loop_, options.tls_directory),
-        worker_(loop_, network_, random_, budget, cancels, options),
+        worker_(loop_, network_, random_, budget, cancels, options, thread_index),
         thread_([this, on_stopped = std::move(on_stopped)] {
           pthread_setname_np(pthread_self(), "gateway-worker");
           loop_.run_until_stopped();
@@ -82,6 +95,12 @@ class GatewayThread {
     });
   }
 
+  void adopt_connection(FileDescriptor descriptor, ConnectionImage image) {
+    loop_.post_callback(
+        [this, shared = std::make_shared<FileDescriptor>(std::move(descriptor)),
+         image = std::move(image)] { worker_.adopt_connection(std::move(*shared), image); });
+  }
+
   [[nodiscard]] std::size_t count_application_descriptors() const {
     const std::size_t posted_count = posted_descriptor_count_;
     return posted_count + worker_.get_connection_count();
@@ -94,8 +113,9 @@ class GatewayThread {
     });
   }
 
-  void request_release(const std::function<void(std::vector<FileDescriptor>)>& on_released) {
-    loop_.post_callback([=, this] { worker_.start_release(on_released); });
+  void request_release(int handover_channel,
+                       const std::function<void(std::vector<FileDescriptor>)>& on_released) {
+    loop_.post_callback([=, this] { worker_.start_release(handover_channel, on_released); });
   }
 
   void request_drain(Duration drain_timeout, const std::function<void()>& on_drained) {
@@ -145,6 +165,8 @@ class Gateway {
  public:
   Gateway(const GatewayOptions& options, const GatewayHandlers& handlers)
       : options_(options), handlers_(handlers) {
+    if (options.shared_state != nullptr && options.shared_state->client_lineage == 0)
+      options.shared_state->client_lineage = SystemRandom().generate_value<std::uint64_t>();
     if (!options.status_address.empty()) start_status_server();
   }
 
@@ -165,6 +187,9 @@ class Gateway {
     kShuttingDown
   };
 
+  // Returns whether the process has a predecessor, whose connections would end if it exited.
+  [[nodiscard]] bool is_restart() const { return start_count_ > 1; }
+
   // A predecessor keeps the status address until it exits.
   void start_status_server() try {
     status_server_.emplace(
@@ -173,15 +198,17 @@ class Gateway {
         StatusHandlers{[this] { return collect_status(threads_); }, format_gateway_metrics});
   } catch (const std::system_error& error) {
     if (!std::exchange(is_status_address_awaited_, true)) {
-      if (error.code() != std::errc::address_in_use) throw;
+      if (error.code() != std::errc::address_in_use && !is_restart()) throw;
       spdlog::warn("{}; retrying until the other process has exited", error.what());
     }
     status_timer_.start_after(kStatusRetryInterval);
   }
 
   void apply_change(const DirectoryChange& change) {
+    if (options_.shared_state != nullptr && state_ <= State::kServing)
+      keep_directory(*options_.shared_state, change);
     while (state_ == State::kStarting && threads_.size() < options_.thread_count) {
-      threads_.emplace_back(options_, budget_, cancels_, [this] {
+      threads_.emplace_back(options_, budget_, cancels_, threads_.size(), [this] {
         loop_.post_callback([this] {
           if (++stopped_count_ == threads_.size()) loop_.request_stop();
         });
@@ -192,6 +219,7 @@ class Gateway {
     if (state_ != State::kStarting) return;
     if (options_.shared_state != nullptr) resume_connections();
     start_listening();
+    if (start_timer_.is_pending()) handle_signal(StopMode::kGraceful);
   }
 
   void resume_connections() {
@@ -207,6 +235,10 @@ class Gateway {
         share.descriptors.push_back(all.descriptors[index]);
       threads_[thread_index].start_journals(*blocks_, thread_index, std::move(share));
     }
+    handover_.emplace(loop_, *options_.shared_state,
+                      [this](FileDescriptor descriptor, ConnectionImage image) {
+                        choose_thread().adopt_connection(std::move(descriptor), std::move(image));
+                      });
     upgrade_timer_.start_soon();
   }
 
@@ -226,8 +258,10 @@ class Gateway {
     status_timer_.cancel();
     status_server_.reset();
     released_descriptors_.push_back(listeners_->release_listeners());
+    released_descriptors_.back().push_back(handover_->release_channel());
+    const int channel = handover_->get_send_descriptor();
     for (GatewayThread& thread : threads_) {
-      thread.request_release([this](std::vector<FileDescriptor> descriptors) {
+      thread.request_release(channel, [this](std::vector<FileDescriptor> descriptors) {
         loop_.post_callback(
             [this, shared = std::make_shared<std::vector<FileDescriptor>>(std::move(descriptors))] {
               released_descriptors_.push_back(std::move(*shared));
@@ -256,27 +290,32 @@ class Gateway {
     return count < max_connection_count_;
   }
 
+  GatewayThread& choose_thread() { return threads_[accepted_count_++ % threads_.size()]; }
+
   void start_listening() {
-    std::vector<std::unique_ptr<ListenEndpoint>> endpoints;
-    endpoints.push_back(make_tcp_endpoint(options_.listen_address));
-    if (!options_.socket_directory.empty()) {
-      endpoints.push_back(make_unix_endpoint(postgres::make_socket_path(
-          std::filesystem::weakly_canonical(std::filesystem::absolute(options_.socket_directory)),
-          SocketAddress(options_.listen_address).get_port())));
-    }
     listeners_.emplace(
-        loop_, std::move(endpoints),
+        loop_, make_endpoints(options_),
         [this](FileDescriptor descriptor) {
-          threads_[accepted_count_++ % threads_.size()].serve_descriptor(std::move(descriptor));
+          choose_thread().serve_descriptor(std::move(descriptor));
         },
         [this] { return can_accept_connection(); }, options_.shared_state);
     state_ = State::kServing;
     spdlog::info("gateway listens on {} with {} threads", options_.listen_address,
                  options_.thread_count);
-    if (handlers_.on_listening) handlers_.on_listening();
+    try {
+      if (handlers_.on_listening) handlers_.on_listening();
+    } catch (const std::exception& error) {
+      if (!is_restart()) throw;
+      spdlog::error("{}", error.what());
+    }
   }
 
   void handle_signal(StopMode mode) {
+    start_timer_.cancel();
+    // The drain follows the release, and the resumption of the inherited connections.
+    if (mode == StopMode::kGraceful && state_ == State::kReleasing) return;
+    if (mode == StopMode::kGraceful && state_ == State::kStarting && is_restart())
+      return start_timer_.start_after(options_.drain_timeout);
     const Duration timeout =
         mode == StopMode::kGraceful ? options_.drain_timeout : Duration::zero();
     spdlog::info("gateway is shutting down; open transactions have {} ms", timeout.count() / 1000);
@@ -326,6 +365,8 @@ class Gateway {
   SystemEventLoop loop_;
   TerminationSignals signals_{loop_, [this](StopMode mode) { handle_signal(mode); }};
   Timer successor_timer_{loop_, [this] { poll_successors(); }};
+  // Pending while a SIGTERM waits for the start.
+  Timer start_timer_{loop_, [this] { start_shutdown(Duration::zero()); }};
   Timer status_timer_{loop_, [this] { start_status_server(); }};
   Timer upgrade_timer_{loop_, [this] { poll_upgrade(); }};
   std::uint64_t start_count_ =
@@ -337,6 +378,7 @@ class Gateway {
   BufferBudget budget_{options_.memory_limit};
   std::deque<GatewayThread> threads_;
   std::optional<ListeningSockets> listeners_;
+  std::optional<HandoverReceiver> handover_;
   std::optional<StatusServer> status_server_;
 };
 
@@ -347,6 +389,11 @@ std::size_t choose_gateway_thread_count() {
   const std::size_t core_count = get_usable_core_count();
   return core_count < 12 ? std::clamp<std::size_t>(core_count / 2, 1, 4)
                          : std::min<std::size_t>(core_count / 3, 10);
+}
+
+void check_gateway_start(const GatewayOptions& options) {
+  check_options(options);
+  for (const auto& endpoint : make_endpoints(options)) endpoint->check_availability();
 }
 
 void run_gateway(const GatewayOptions& options, const GatewayHandlers& handlers) {

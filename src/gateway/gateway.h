@@ -81,6 +81,9 @@ struct GatewayHandlers {
   std::function<void()> on_draining;
 };
 
+// Throws as run_gateway() would if it started now, beside the gateway that it is to replace.
+void check_gateway_start(const GatewayOptions& options);
+
 // Serves PostgreSQL connections until SIGTERM or SIGINT, then closes its sessions and returns.
 // After the first SIGTERM it closes each session once that is idle. It serves new connections until
 // those sessions have ended or another gateway listens, and then drains the new ones too. Throws an

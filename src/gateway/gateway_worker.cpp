@@ -7,6 +7,8 @@
 
 #include "gateway/client_id_file.h"
 #include "gateway/session_connection.h"
+#include "io/tcp_acceptor.h"
+#include "protocol/client_lineage.h"
 
 namespace holdfast {
 namespace {
@@ -21,19 +23,31 @@ constexpr Duration kReleasePollInterval = std::chrono::milliseconds(5);
 
 GatewayWorker::GatewayWorker(SystemEventLoop& loop, Network& network, Random& random,
                              BufferBudget& budget, CancelRegistry& cancels,
-                             const GatewayOptions& options)
+                             const GatewayOptions& options, std::size_t thread_index)
     : loop_(loop),
       network_(network),
       random_(random),
       cluster_secret_(options.cluster_secret),
       max_idle_pair_count_(options.max_idle_pair_count),
       client_ids_(options.client_ids),
+      thread_count_(options.thread_count),
       startup_options_{.timeout = options.startup_timeout,
                        .tls_context = load_tls_context(options.application_tls_directory,
                                                        TlsPurpose::kAcceptApplications),
                        .is_tls_required = !SocketAddress(options.listen_address).is_loopback()},
       targets_{loop, cancels},
-      connections_(loop, budget) {}
+      connections_(loop, budget) {
+  if (const SharedGatewayState* state = options.shared_state)
+    first_client_id_ =
+        make_lineage_client_id(state->client_lineage, state->start_count, thread_index);
+}
+
+std::optional<ClientId> GatewayWorker::allocate_client_id(PairId pair_id) {
+  if (!first_client_id_) return std::nullopt;
+  const std::uint64_t first_id = to_integer(*first_client_id_);
+  return make_lineage_client_id(first_id, first_id >> kClientGenerationShift,
+                                first_id + thread_count_ * client_counts_[pair_id]++);
+}
 
 void GatewayWorker::update_pairs(const PairRoutes& pairs) {
   for (const auto& [name, route] : pairs) {
@@ -123,7 +137,16 @@ void GatewayWorker::start_journals(JournalContext& context, const InheritedConne
   }
 }
 
-void GatewayWorker::start_release(std::function<void(std::vector<FileDescriptor>)> on_released) {
+void GatewayWorker::adopt_connection(FileDescriptor descriptor, const ConnectionImage& image) {
+  PairClient* client = find_client(image.session.pair_id);
+  if (auto socket = adopt_accepted_socket(loop_, std::move(descriptor));
+      socket && client != nullptr)
+    SessionConnection::adopt_connection(connections_, std::move(socket), image, *client, targets_);
+}
+
+void GatewayWorker::start_release(int handover_channel,
+                                  std::function<void(std::vector<FileDescriptor>)> on_released) {
+  handover_channel_ = handover_channel;
   on_released_ = std::move(on_released);
   release_deadline_ = loop_.get_time() + kMaxLoginWaitTime;
   poll_release();
@@ -133,6 +156,7 @@ void GatewayWorker::poll_release() {
   if (connections_.has_logins() && loop_.get_time() < release_deadline_)
     return release_timer_.start_after(kReleasePollInterval);
   on_released_(connections_.release_connections());
+  connections_.set_handover_channel(handover_channel_);
 }
 
 void GatewayWorker::start_drain(Duration drain_timeout, std::function<void()> on_drained) {

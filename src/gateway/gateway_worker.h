@@ -5,6 +5,7 @@
 
 #include "common/credential_ring.h"
 #include "gateway/application_connection.h"
+#include "gateway/connection_handover.h"
 #include "gateway/connection_journal.h"
 #include "gateway/gateway.h"
 #include "gateway/gateway_status.h"
@@ -18,7 +19,8 @@ class GatewayWorker {
  public:
   // `network` leads to the nodes.
   GatewayWorker(SystemEventLoop& loop, Network& network, Random& random, BufferBudget& budget,
-                CancelRegistry& cancels, const GatewayOptions& options);
+                CancelRegistry& cancels, const GatewayOptions& options,
+                std::size_t thread_index = 0);
 
   // Adds pairs and updates their nodes. A pair that is not listed keeps its sessions and nodes.
   void update_pairs(const PairRoutes& pairs);
@@ -31,9 +33,12 @@ class GatewayWorker {
   void serve_socket(std::unique_ptr<TcpSocket> socket);
   // Lets sessions outlive the process, and takes over `inherited`. Call after update_pairs().
   void start_journals(JournalContext& context, const InheritedConnections& inherited);
-  // Waits briefly for the logins in progress, and then passes the descriptors of the connections
-  // that the next serving process continues to `on_released`.
-  void start_release(std::function<void(std::vector<FileDescriptor>)> on_released);
+  void adopt_connection(FileDescriptor descriptor, const ConnectionImage& image);
+  // Passes the descriptors of the connections that the next serving process continues to
+  // `on_released`, after a brief wait for the logins in progress. The other plaintext connections
+  // follow through `handover_channel`.
+  void start_release(int handover_channel,
+                     std::function<void(std::vector<FileDescriptor>)> on_released);
   // Ends each present connection with 57P01 once it is idle, and the others after `drain_timeout`,
   // and then calls `on_drained`. Later connections are served as usual.
   void start_drain(Duration drain_timeout, std::function<void()> on_drained);
@@ -51,6 +56,8 @@ class GatewayWorker {
   void poll_drain();
   void poll_release();
   [[nodiscard]] PairClient* find_client(PairId pair_id);
+  // Returns nothing, which stands for a random id, without a supervisor.
+  std::optional<ClientId> allocate_client_id(PairId pair_id);
 
   SystemEventLoop& loop_;
   Network& network_;
@@ -58,6 +65,9 @@ class GatewayWorker {
   SecretRing cluster_secret_;
   std::size_t max_idle_pair_count_;
   const ClientIdFile* client_ids_;
+  std::optional<ClientId> first_client_id_;
+  std::size_t thread_count_;
+  std::map<PairId, std::size_t> client_counts_;  // A renamed pair gets a new client.
   StartupOptions startup_options_;
   LoginTargets targets_;
   ConnectionSet connections_;
@@ -69,6 +79,7 @@ class GatewayWorker {
   std::optional<TimePoint> shutdown_deadline_;     // Set when the drain ends.
   Timer drain_timer_{loop_, [this] { poll_drain(); }};
   std::function<void(std::vector<FileDescriptor>)> on_released_;
+  int handover_channel_ = -1;
   TimePoint release_deadline_;
   Timer release_timer_{loop_, [this] { poll_release(); }};
 };

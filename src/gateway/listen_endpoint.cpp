@@ -13,6 +13,7 @@
 #include <filesystem>
 #include <fstream>
 #include <limits>
+#include <optional>
 
 #include "io/tcp_acceptor.h"
 
@@ -77,6 +78,16 @@ class TcpEndpoint final : public ListenEndpoint {
     return listener;
   }
 
+  void check_availability() const override {
+    const SocketAddress address(get_address());
+    const FileDescriptor probe(socket(address.get_family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const int enabled = 1;
+    for (const int option : {SO_REUSEADDR, SO_REUSEPORT})
+      setsockopt(probe.get_value(), SOL_SOCKET, option, &enabled, sizeof(enabled));
+    if (bind(probe.get_value(), address.get_native_address(), address.get_native_size()) != 0)
+      throw_system_error("cannot listen on " + get_address());
+  }
+
   void announce_drain() override {
     for (int index = 0; index < kDrainNameCount && !drain_name_.is_valid(); ++index)
       drain_name_ = open_drain_name(SocketAddress(get_address()), index, bind);
@@ -135,10 +146,23 @@ class UnixEndpoint final : public ListenEndpoint {
       spdlog::warn("socket path {} is too long for applications; choose a shorter socket_directory",
                    get_address());
     }
-    FileDescriptor listener =
-        inherited.is_valid() && read_inode() != 0 ? std::move(inherited) : bind_socket();
+    if (inherited.is_valid()) {
+      // A successor may have taken the path since an earlier process of this gateway bound it.
+      const ino_t inode = read_inode();
+      if (const std::optional<pid_t> process_id = find_listening_process()) {
+        if (process_id == get_peer_process_id(inherited)) inode_ = inode;
+        return inherited;
+      }
+    }
+    FileDescriptor listener = bind_socket();
     inode_ = read_inode();
     return listener;
+  }
+
+  void check_availability() const override {
+    const FileDescriptor directory = open_directory();
+    if (faccessat(directory.get_value(), ".", W_OK | X_OK, AT_EACCESS) != 0)
+      throw_system_error("cannot listen on " + get_address());
   }
 
   [[nodiscard]] bool has_successor() const override { return read_inode() != inode_; }
@@ -148,11 +172,34 @@ class UnixEndpoint final : public ListenEndpoint {
   }
 
  private:
-  // The rename replaces a predecessor's socket with no moment at which the path refuses.
-  [[nodiscard]] FileDescriptor bind_socket() const {
+  [[nodiscard]] FileDescriptor open_directory() const {
     const fs::path directory_path = fs::path(get_address()).parent_path();
     fs::create_directories(directory_path);
-    const FileDescriptor directory(open(directory_path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+    return FileDescriptor(open(directory_path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  }
+
+  // For a listener and for a connection to it, this is the process that called listen().
+  static pid_t get_peer_process_id(const FileDescriptor& descriptor) {
+    ucred credentials{};
+    socklen_t size = sizeof(credentials);
+    getsockopt(descriptor.get_value(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+    return credentials.pid;
+  }
+
+  // Returns nothing if no socket listens on the path, and 0 if its backlog is full.
+  [[nodiscard]] std::optional<pid_t> find_listening_process() const {
+    const FileDescriptor file(open(get_address().c_str(), O_PATH | O_CLOEXEC));
+    const auto address =
+        SocketAddress::from_path(fmt::format("/proc/self/fd/{}", file.get_value()));
+    const FileDescriptor probe(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    if (connect(probe.get_value(), address.get_native_address(), address.get_native_size()) == 0)
+      return get_peer_process_id(probe);
+    return errno == EAGAIN ? std::optional(0) : std::nullopt;
+  }
+
+  // The rename replaces a predecessor's socket with no moment at which the path refuses.
+  [[nodiscard]] FileDescriptor bind_socket() const {
+    const FileDescriptor directory = open_directory();
     // This form fits into a socket address however long the directory's path is.
     const std::string temporary_path =
         fmt::format("/proc/self/fd/{}/.holdfast.{}", directory.get_value(), getpid());
@@ -175,7 +222,7 @@ class UnixEndpoint final : public ListenEndpoint {
     return stat(get_address().c_str(), &status) == 0 ? status.st_ino : 0;
   }
 
-  ino_t inode_ = 0;
+  std::optional<ino_t> inode_;  // Absent if the path was that of a successor from the start.
 };
 
 }  // namespace

@@ -18,6 +18,8 @@ class ListenEndpoint {
   // Returns a non-blocking listening socket: `inherited` if that is usable. Throws an exception
   // that names the address.
   virtual FileDescriptor open_socket(FileDescriptor inherited) = 0;
+  // Throws as open_socket() would, but takes no connection from the present listener.
+  virtual void check_availability() const = 0;
   // Tells other gateways that this one is no successor. May be repeated.
   virtual void announce_drain() {}
   // Returns whether another process would get the new connections if the socket closed.

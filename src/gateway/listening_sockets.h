@@ -14,10 +14,11 @@ namespace holdfast {
 // successor that is already running, or through systemd to the next process of its service.
 class ListeningSockets {
  public:
-  // `shared_state` may be null.
+  // `shared_state` may be null. Only the first serving process throws if an address is unavailable.
+  // A later one has connections to continue, and keeps trying.
   ListeningSockets(SystemEventLoop& loop, std::vector<std::unique_ptr<ListenEndpoint>> endpoints,
-                   const TcpAcceptor::DescriptorHandler& on_accept,
-                   const std::function<bool()>& has_capacity, SharedGatewayState* shared_state);
+                   TcpAcceptor::DescriptorHandler on_accept, std::function<bool()> has_capacity,
+                   SharedGatewayState* shared_state);
 
   // Diverts new connections from each listener that has a successor, and closes those that the
   // previous call diverted. Returns whether one awaits the next call.
@@ -40,7 +41,17 @@ class ListeningSockets {
     bool is_diverted = false;
   };
 
+  // Moves `endpoint`, unless it throws.
+  void open_listener(std::unique_ptr<ListenEndpoint>& endpoint, FileDescriptor inherited);
+  void retry_endpoints();
+
+  SystemEventLoop& loop_;
+  TcpAcceptor::DescriptorHandler on_accept_;
+  std::function<bool()> has_capacity_;
+  SharedGatewayState* shared_state_;
   std::list<Entry> entries_;
+  std::vector<std::unique_ptr<ListenEndpoint>> unavailable_endpoints_;
+  Timer retry_timer_{loop_, [this] { retry_endpoints(); }};
 };
 
 }  // namespace holdfast

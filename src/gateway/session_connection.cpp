@@ -23,6 +23,7 @@ constexpr std::size_t kBlockedReadAheadSize = kMaxPostgresMessageSize;
 constexpr Duration kOrphanedRequestTimeout = std::chrono::seconds(1);
 // An empty request restarts idle_in_transaction_session_timeout.
 constexpr Duration kActivityReportInterval = std::chrono::milliseconds(100);
+constexpr Duration kCheckpointRetryInterval = std::chrono::milliseconds(250);
 // How long the connection of a lost session stays open without input, before and after the
 // application can read the error.
 constexpr Duration kUnreportedRollbackTimeout = std::chrono::seconds(60);
@@ -54,25 +55,49 @@ void SessionConnection::resume_connection(ConnectionSet& owner, FileDescriptor d
                                           std::unique_ptr<ConnectionJournal> journal,
                                           PairClient& client, LoginTargets& targets) {
   const ConnectionCheckpoint checkpoint = journal->get_checkpoint();
-  const SavedSession& saved = checkpoint.session;
   const std::string routing = journal->read_routing();
-  const std::string input = journal->read_input();
+  const ConnectionImage image{checkpoint.session, routing.substr(0, checkpoint.login_size),
+                              routing.substr(routing.size() - checkpoint.progress_size),
+                              journal->read_input()};
   auto socket = std::make_unique<TcpSocket>(owner.get_loop(), std::move(descriptor));
   socket->send_large_bytes(journal->read_output());
   socket->set_recorder(std::move(journal));
-  if (routing.empty()) {
-    return owner.add_connection<SessionConnection>(std::move(socket), client, saved.handle)
-        .restore_session(saved, input);
+  if (auto* connection = restore_connection(owner, std::move(socket), image, client, targets)) {
+    connection->restore_input(
+        std::string_view(image.input).substr(image.input.size() - image.session.unsplit_size));
+    connection->process_events();
   }
-  const RoutedSessionImage image{
-      std::string_view(routing).substr(0, checkpoint.login_size),
-      std::string_view(routing).substr(routing.size() - checkpoint.progress_size)};
+}
+
+void SessionConnection::adopt_connection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket,
+                                         const ConnectionImage& image, PairClient& client,
+                                         LoginTargets& targets) {
+  if (auto* connection = restore_connection(owner, std::move(socket), image, client, targets))
+    connection->process_events(image.input);
+}
+
+SessionConnection* SessionConnection::restore_connection(ConnectionSet& owner,
+                                                         std::unique_ptr<TcpSocket> socket,
+                                                         const ConnectionImage& image,
+                                                         PairClient& client,
+                                                         LoginTargets& targets) {
+  const auto add_connection = [&](const auto& login) {
+    auto& connection = owner.add_connection<SessionConnection>(std::move(socket), client, login);
+    connection.restore_session(image.session, image.input);
+    // The application's host may not have acknowledged the output of the former process.
+    owner.watch_output(connection);
+    return &connection;
+  };
+  if (image.routed_login.empty()) return add_connection(image.session.handle);
   for (auto& [name, database] : targets.databases) {
     if (!database.has_active_pair(client)) continue;
-    const InheritedLogin login{database, targets.cancels, targets.loop, image, saved.cancel_key};
-    return owner.add_connection<SessionConnection>(std::move(socket), client, login)
-        .restore_session(saved, input);
+    return add_connection(InheritedLogin{database,
+                                         targets.cancels,
+                                         targets.loop,
+                                         {image.routed_login, image.routed_progress},
+                                         image.session.cancel_key});
   }
+  return nullptr;
 }
 
 void SessionConnection::restore_session(const SavedSession& saved, std::string_view input) {
@@ -80,7 +105,8 @@ void SessionConnection::restore_session(const SavedSession& saved, std::string_v
   // The handle does not tell which request a partial reply belongs to.
   state_.has_commit_in_batch |= state_.has_partial_reply;
   if (ClientSession* session = session_.find_pair_session()) {
-    request_offset_ = find_journal()->get_checkpoint().input.start_offset;
+    if (const ConnectionJournal* journal = find_journal())
+      request_offset_ = journal->get_checkpoint().input.start_offset;
     is_request_copy_data_ = saved.is_request_copy_data;
     if (!saved.has_request) {
       session->claim_session();
@@ -90,9 +116,7 @@ void SessionConnection::restore_session(const SavedSession& saved, std::string_v
       send_payload(input.substr(0, saved.request_size));
     }
   }
-  restore_input(input.substr(input.size() - saved.unsplit_size));
   splitter_ = RequestSplitter(saved.copy_data_size);
-  process_events();
 }
 
 FileDescriptor SessionConnection::release_to_successor() {
@@ -127,30 +151,63 @@ void SessionConnection::record_input(std::string_view bytes) {
   if (ConnectionJournal* journal = find_journal()) journal->record_input(bytes);
 }
 
+SavedSession SessionConnection::make_saved_session(std::size_t unsplit_size) const {
+  return {.pair_id = session_.get_pair_id(),
+          .handle = session_.get_handle(),
+          .cancel_key = session_.get_cancel_key(),
+          .conversation = state_,
+          .has_request = session_.has_request(),
+          .is_request_copy_data = is_request_copy_data_,
+          .request_size = request_size_,
+          .unsplit_size = static_cast<std::uint32_t>(unsplit_size),
+          .copy_data_size = static_cast<std::uint32_t>(splitter_.get_copy_data_size())};
+}
+
 void SessionConnection::save_session(std::size_t unsplit_size) {
   ConnectionJournal* journal = find_journal();
   if (journal == nullptr) return;
-  if (RoutedSession* routed = session_.find_routed_session();
-      routed != nullptr && !journal->record_routing(*routed))
-    return get_socket().set_recorder(nullptr);
-  journal->save_session(
-      {.pair_id = session_.get_pair_id(),
-       .handle = session_.get_handle(),
-       .cancel_key = session_.get_cancel_key(),
-       .conversation = state_,
-       .has_request = session_.has_request(),
-       .is_request_copy_data = is_request_copy_data_,
-       .request_size = request_size_,
-       .unsplit_size = static_cast<std::uint32_t>(unsplit_size),
-       .copy_data_size = static_cast<std::uint32_t>(splitter_.get_copy_data_size())},
-      request_size_ > 0 ? request_offset_
-                        : journal->get_checkpoint().input.end_offset - unsplit_size);
+  RoutedSession* routed = session_.find_routed_session();
+  const auto store_checkpoint = [&] {
+    if (routed != nullptr) journal->record_routing(*routed);
+    journal->save_session(make_saved_session(unsplit_size),
+                          request_size_ > 0
+                              ? request_offset_
+                              : journal->get_checkpoint().input.end_offset - unsplit_size);
+  };
+  store_checkpoint();
+  if (!journal->lacks_routing()) return;
+  store_checkpoint();
+  if (!journal->lacks_routing()) return;
+  if (!checkpoint_timer_)
+    checkpoint_timer_ =
+        std::make_unique<Timer>(get_owner().get_loop(), [this] { process_events(); });
+  checkpoint_timer_->start_after(kCheckpointRetryInterval);
+}
+
+bool SessionConnection::try_hand_over(std::string_view input) {
+  ConnectionImage image{.session = make_saved_session(input.size()), .input = std::string(input)};
+  if (const RoutedSession* routed = session_.find_routed_session()) {
+    image.routed_login = routed->make_login_image();
+    routed->append_progress_image(image.routed_progress);
+  }
+  const HandoverResult result =
+      send_connection(*get_owner().get_handover_channel(), get_socket().get_descriptor(), image);
+  if (result == HandoverResult::kNoSuccessor) get_owner().set_handover_channel(std::nullopt);
+  if (result != HandoverResult::kSent) return false;
+  session_.detach_session();
+  release_socket();
+  return true;
 }
 
 void SessionConnection::process_input(std::string_view& input) {
   if (rollback_report_) return continue_rollback_report(input);
-  const bool is_output_blocked = get_unsent_size() > (state_.has_partial_reply ? 0 : kChunkSize);
-  if (!session_.has_request() && !is_output_blocked) send_next_request(input);
+  const bool is_handover_due = awaits_handover();
+  const bool is_output_blocked =
+      get_unsent_size() > (state_.has_partial_reply || is_handover_due ? 0 : kChunkSize);
+  if (!session_.has_request() && !is_output_blocked) {
+    if (is_handover_due && try_hand_over(input)) return;
+    send_next_request(input);
+  }
   const std::size_t awaited_size = splitter_.get_awaited_size();
   if (session_.has_request()) {
     set_reading_paused(input.size() >= kReadAheadSize);
@@ -164,8 +221,9 @@ void SessionConnection::process_input(std::string_view& input) {
 }
 
 bool SessionConnection::has_unseen_activity() const {
-  return state_.is_in_transaction && !state_.has_partial_reply && session_.is_open() &&
-         !session_.has_request() &&
+  // In a stream, an empty request would fetch more changes.
+  return state_.is_in_transaction && !state_.has_partial_reply && !state_.is_streaming &&
+         session_.is_open() && !session_.has_request() &&
          (splitter_.has_held_messages() || get_unsent_size() > kChunkSize);
 }
 

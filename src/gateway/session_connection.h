@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/application_connection.h"
+#include "gateway/connection_handover.h"
 #include "gateway/connection_journal.h"
 #include "gateway/gateway_session.h"
 #include "gateway/request_splitter.h"
@@ -26,6 +27,10 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   static void resume_connection(ConnectionSet& owner, FileDescriptor descriptor,
                                 std::unique_ptr<ConnectionJournal> journal, PairClient& client,
                                 LoginTargets& targets);
+  // Continues a connection that a former serving process has handed over.
+  static void adopt_connection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket,
+                               const ConnectionImage& image, PairClient& client,
+                               LoginTargets& targets);
   FileDescriptor release_to_successor() override;
 
   [[nodiscard]] bool uses_client(const PairClient& client) const override {
@@ -39,6 +44,7 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   [[nodiscard]] bool is_idle() const override {
     return !state_.is_in_transaction && !state_.has_partial_reply && !session_.has_request();
   }
+  [[nodiscard]] bool supports_handover() const override { return !rollback_report_; }
   [[nodiscard]] bool has_been_used() const override { return session_.has_been_used(); }
   [[nodiscard]] std::optional<std::size_t> find_request_size() const override {
     return session_.has_request() ? std::optional(session_.get_request_size()) : std::nullopt;
@@ -64,14 +70,23 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   // Returns null if the connection ends with this process.
   [[nodiscard]] ConnectionJournal* find_journal() const;
   void start_journal();
+  [[nodiscard]] SavedSession make_saved_session(std::size_t unsplit_size) const;
   void save_session(std::size_t unsplit_size);
+  // Returns null if the gateway no longer serves the session's database.
+  static SessionConnection* restore_connection(ConnectionSet& owner,
+                                               std::unique_ptr<TcpSocket> socket,
+                                               const ConnectionImage& image, PairClient& client,
+                                               LoginTargets& targets);
   void restore_session(const SavedSession& saved, std::string_view input);
+  // Ends the phase if it returns true. Precondition: no request, and no unsent output.
+  bool try_hand_over(std::string_view input);
   void start_rollback_report();
   void continue_rollback_report(std::string_view& input);
 
   GatewaySession session_;
   RequestSplitter splitter_;
   std::unique_ptr<Timer> activity_timer_;
+  std::unique_ptr<Timer> checkpoint_timer_;  // Repeats a checkpoint for which there was no room.
   std::optional<RollbackReport> rollback_report_;  // Replaces a lost session.
   ConversationState state_;
   // The unanswered request's range of the input stream, and RequestBatch::is_copy_data.

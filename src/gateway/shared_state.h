@@ -126,7 +126,7 @@ enum class ReleasePhase : std::uint8_t {
 // Zero is the initial value of every field, and pages are allocated on first use.
 struct SharedGatewayState {
   // Increment it with any change of the structs above. An upgrade across it is refused.
-  static constexpr std::uint32_t kFormatVersion = 3;
+  static constexpr std::uint32_t kFormatVersion = 4;
   static constexpr std::size_t kSlotCount = std::size_t{1} << 20;
   static constexpr std::size_t kBlockCount = std::size_t{1} << 18;
 
@@ -140,7 +140,8 @@ struct SharedGatewayState {
   std::atomic<std::uint64_t> start_count;  // Of serving processes.
   bool has_crashed;  // The last serving process ended by a fault of its own, and was not killed.
   std::array<pid_t, 16> draining_process_ids;  // Former serving processes; 0 if unused.
-  std::array<KeptDescriptor, 8> kept_descriptors;
+  std::array<KeptDescriptor, 12> kept_descriptors;
+  std::uint64_t client_lineage;  // See protocol/client_lineage.h. The first process chooses it.
   std::atomic<std::uint64_t> connection_count;
   // No later slot or thread has been used.
   std::atomic<int> slot_count;

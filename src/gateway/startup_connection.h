@@ -56,6 +56,7 @@ class StartupConnection final : public ApplicationConnection, private SessionObs
 
   void process_input(std::string_view& input) override;
   [[nodiscard]] bool is_idle() const override { return step_ == Step::kStartupPacket; }
+  [[nodiscard]] bool supports_handover() const override { return true; }
   void handle_open_reply(const OpenReply& reply) override;
   void handle_reply(ReplyStatus status, std::string_view payload) override;
 

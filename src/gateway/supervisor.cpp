@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
+#include <sys/auxv.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -28,6 +29,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr const char* kStateVariable = "HOLDFAST_GATEWAY_STATE_DESCRIPTOR";
 constexpr const char* kFormatVariable = "HOLDFAST_GATEWAY_STATE_FORMAT";
+constexpr const char* kProgramVariable = "HOLDFAST_GATEWAY_PROGRAM";
 // Then the serving process is killed, which its resumable connections survive too.
 constexpr Duration kReleaseTimeout = std::chrono::seconds(2);
 // Bounds the work for a process that crashes at once.
@@ -43,6 +45,22 @@ int open_state_file() {
       inherited != nullptr ? std::stoi(inherited) : create_shared_state_file().release_value();
   unsetenv(kStateVariable);
   return descriptor;
+}
+
+// Keeps the symbolic links of the path that started the gateway, since an installation may change
+// one of them.
+std::filesystem::path find_program_path() {
+  namespace fs = std::filesystem;
+  if (const char* inherited = std::getenv(kProgramVariable)) return inherited;
+  fs::path running_path = fs::read_symlink("/proc/self/exe");
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): the entry is the address of a string.
+  const auto* executed_name = reinterpret_cast<const char*>(getauxval(AT_EXECFN));
+  const std::array<const char*, 2> names{program_invocation_name, executed_name};
+  for (const char* name : names) {
+    std::error_code error;
+    if (name != nullptr && fs::equivalent(name, running_path, error)) return fs::absolute(name);
+  }
+  return running_path;
 }
 
 std::vector<std::string> read_arguments() {
@@ -81,7 +99,8 @@ pid_t fork_with_shared_descriptors() {
 
 class Supervisor {
  public:
-  Supervisor() {
+  explicit Supervisor(std::function<void()> reload_options)
+      : reload_options_(std::move(reload_options)) {
     sigemptyset(&signals_);
     for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGUSR2, SIGCHLD})
       sigaddset(&signals_, number);
@@ -130,8 +149,6 @@ class Supervisor {
       if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != supervisor_id) _exit(EXIT_FAILURE);
       return false;
     }
-    // It has the options with which this process started.
-    if (has_reloaded_) kill(child_id_, SIGHUP);
     return true;
   }
 
@@ -172,7 +189,8 @@ class Supervisor {
     if (number != SIGTERM && number != SIGINT && number != SIGHUP) return;
     // The former serving processes are draining already.
     if (number != SIGTERM || is_stopping_) signal_draining_processes(number);
-    (number == SIGHUP ? has_reloaded_ : is_stopping_) = true;
+    is_stopping_ |= number != SIGHUP;
+    if (number == SIGHUP) reload_options_();
     kill(child_id_, number);
   }
 
@@ -234,6 +252,7 @@ class Supervisor {
     for (const int descriptor : list_abandoned_descriptors())
       fcntl(descriptor, F_SETFD, FD_CLOEXEC);
     setenv(kStateVariable, std::to_string(state_descriptor_).c_str(), 1);
+    setenv(kProgramVariable, program_.c_str(), 1);
     const std::vector<char*> pointers = list_argument_pointers(arguments_);
     execv(program_.c_str(), pointers.data());
     spdlog::error("cannot run {}; continuing with the present program", program_.string());
@@ -241,7 +260,8 @@ class Supervisor {
     throw_system_error("cannot run the gateway's program");
   }
 
-  std::filesystem::path program_ = std::filesystem::read_symlink("/proc/self/exe");
+  std::function<void()> reload_options_;
+  std::filesystem::path program_ = find_program_path();
   std::vector<std::string> arguments_ = read_arguments();
   int state_descriptor_ = open_state_file();
   SharedGatewayState& state_ = map_shared_state(state_descriptor_);
@@ -249,7 +269,6 @@ class Supervisor {
   sigset_t signals_{};
   pid_t child_id_ = 0;
   Clock::time_point start_time_;
-  bool has_reloaded_ = false;
   bool is_stopping_ = false;
 };
 
@@ -260,7 +279,11 @@ bool is_upgrade_state_incompatible() {
   return format != nullptr && format != describe_state_format();
 }
 
-SharedGatewayState& start_serving_process() { return Supervisor().run_until_forked(); }
+bool is_upgrade_check() { return std::getenv(kFormatVariable) != nullptr; }
+
+SharedGatewayState& start_serving_process(std::function<void()> reload_options) {
+  return Supervisor(std::move(reload_options)).run_until_forked();
+}
 
 }  // namespace holdfast
 

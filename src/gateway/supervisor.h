@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "gateway/shared_state.h"
 
 namespace holdfast {
@@ -8,14 +10,17 @@ namespace holdfast {
 // the shared memory of the running program.
 inline constexpr int kIncompatibleStateExitStatus = 3;
 [[nodiscard]] bool is_upgrade_state_incompatible();
+// Returns whether a supervisor has started this `holdfast gateway --check`.
+[[nodiscard]] bool is_upgrade_check();
 
 // Turns this process into the supervisor of a gateway, and returns in each serving process that it
 // starts. The supervisor reads no network input, and exits with the status of a serving process
 // that ends by itself. It restarts one that crashes, passes on SIGTERM, SIGINT and SIGHUP, and runs
-// the installed program on SIGUSR2.
+// the installed program on SIGUSR2. For each SIGHUP it calls `reload_options`, because later
+// serving processes inherit its options.
 //
 // The two share one descriptor table, so sockets outlive the serving process at no cost for each.
 // Precondition: the process has one thread.
-SharedGatewayState& start_serving_process();
+SharedGatewayState& start_serving_process(std::function<void()> reload_options);
 
 }  // namespace holdfast

@@ -10,14 +10,11 @@ from contextlib import contextmanager
 
 import psycopg
 import pytest
+from gateway_tools import get_supervisor, read_gateway_log, upgrade_gateway
 from holdfast_tools.cluster import kill_serving_process, wait_until
 from postgres_tools import query_value, start_call
 
 TRANSPORTS = ["tcp", "unix"]
-
-
-def get_supervisor(cluster):
-    return cluster.fetch_status()["gateways"][0]["pid"]
 
 
 def open_connection(cluster, transport="tcp"):
@@ -25,16 +22,6 @@ def open_connection(cluster, transport="tcp"):
     return cluster.open_connection(
         host=host, sslmode="require" if transport == "tls" else "disable"
     )
-
-
-def read_gateway_log(cluster):
-    return (cluster.directory / "logs/gateway1.log").read_text()
-
-
-def upgrade_gateway(cluster):
-    start_count = read_gateway_log(cluster).count("gateway listens")
-    os.kill(get_supervisor(cluster), signal.SIGUSR2)
-    wait_until(lambda: read_gateway_log(cluster).count("gateway listens") > start_count)
 
 
 def increment_counter(connection, _):
