@@ -11,6 +11,7 @@
 #include "common/heap_limit.h"
 #include "common/prefetch.h"
 #include "common/sql_error.h"
+#include "common/thread_label.h"
 
 namespace holdfast {
 namespace {
@@ -323,6 +324,13 @@ void Scheduler::check_task_heap() const {
 }
 
 const TaskLabel* get_running_task_label() { return running_task_label; }
+
+ThreadLabel::ThreadLabel(std::string_view text) {
+  text.copy(label_.data(), label_.size());
+  running_task_label = &label_;
+}
+
+ThreadLabel::~ThreadLabel() { running_task_label = nullptr; }
 
 bool Signal::wait_until_deadline(TimePoint deadline) {
   Scheduler::TaskState* const task = scheduler_.current_task_;

@@ -40,7 +40,7 @@ RowChange read_row_change(RowChange::Kind kind, FieldReader& reader) {
 Relation read_relation(FieldReader& reader) {
   Relation relation{reader.read_integer<RelationId>(), std::string(reader.read_string()),
                     std::string(reader.read_string())};
-  reader.read_bytes(1);  // The kind of replica identity.
+  relation.has_full_identity = reader.read_integer<char>() == 'f';
   for (auto count = reader.read_integer<std::uint16_t>(); count > 0; --count) {
     const bool is_identity = (reader.read_integer<std::uint8_t>() & 1) != 0;
     relation.columns.push_back({std::string(reader.read_string()), is_identity});

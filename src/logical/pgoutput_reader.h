@@ -31,6 +31,7 @@ struct Relation {
   std::string schema;
   std::string name;
   std::vector<Column> columns;
+  bool has_full_identity = false;  // Otherwise no two of its rows have the same one.
 };
 
 struct Field {

@@ -30,13 +30,17 @@ struct PgOutputWriter::Table {
     sql::copy_to_target(map, stored_row, row);
   }
 
-  [[nodiscard]] bool passes_filters(const sql::Row& row, sql::StatementRuntime& runtime) const {
-    return filters.empty() || std::ranges::any_of(filters, [&](const auto& filter) {
-             sql::Evaluator evaluator(runtime,
-                                      std::max<std::size_t>(filter.slot_count, row.size()));
-             evaluator.load_table_row(row);
-             return evaluator.test_condition(filter.expression);
-           });
+  // One of the publications that publish `event` must select the row.
+  [[nodiscard]] bool passes_filters(const sql::Row& row, TriggerEvent event,
+                                    sql::StatementRuntime& runtime) const {
+    if ((unfiltered_events & to_integer(event)) != 0) return true;
+    return std::ranges::any_of(filters, [&](const auto& entry) {
+      const auto& [filtered_events, filter] = entry;
+      if ((filtered_events & to_integer(event)) == 0) return false;
+      sql::Evaluator evaluator(runtime, std::max<std::size_t>(filter.slot_count, row.size()));
+      evaluator.load_table_row(row);
+      return evaluator.test_condition(filter.expression);
+    });
   }
 
   sql::RowFormat format;
@@ -46,7 +50,8 @@ struct PgOutputWriter::Table {
   std::string relation_message;
   std::uint8_t events = 0;
   std::vector<ColumnNumber> columns;
-  std::vector<sql::StandaloneExpression> filters;  // A row must pass one, if there are any.
+  std::uint8_t unfiltered_events = 0;
+  std::vector<std::pair<std::uint8_t, sql::StandaloneExpression>> filters;  // With their events.
 };
 
 namespace {
@@ -155,6 +160,7 @@ PgOutputWriter::Table& PgOutputWriter::get_table(std::uint64_t description_hash,
   for (const ColumnNumber number : sql::list_identity_columns(lineage[0]))
     table.identity_map[number - 1] = table.column_map[number - 1];
   sql::CatalogReader catalog(context);
+  std::uint8_t filtered_events = 0;
   for (const sql::DescribedPublication& publication : publications) {
     if (publication.columns != table.columns) {
       sql::throw_formatted_error(
@@ -162,12 +168,19 @@ PgOutputWriter::Table& PgOutputWriter::get_table(std::uint64_t description_hash,
           "cannot use different column lists for table \"{}.{}\" in different publications",
           table.relation.schema, table.relation.name);
     }
-    if (publication.filter.is_empty()) continue;
-    table.filters.push_back(sql::bind_stored_expression(
-        publication.filter, {.table = &table.relation, .target_type = sql::TypeId::kBool},
-        {sql::get_function_registry(), catalog, context}));
+    if (publication.filter.is_empty()) {
+      table.unfiltered_events |= publication.events;
+      continue;
+    }
+    filtered_events |= publication.events;
+    table.filters.emplace_back(
+        publication.events,
+        sql::bind_stored_expression(publication.filter,
+                                    {.table = &table.relation, .target_type = sql::TypeId::kBool},
+                                    {sql::get_function_registry(), catalog, context}));
   }
-  if (table.filters.size() < publications.size()) table.filters.clear();
+  // Only a publication of a lower level has these, and its filter does not apply.
+  table.unfiltered_events |= table.events & ~filtered_events;
   return table;
 }
 
@@ -196,8 +209,10 @@ void PgOutputWriter::append_change(Call& call, const sql::LoggedRowChange& chang
   if ((table.events & to_integer(change.event)) == 0) return;
   if (change.old_row) table.decode_row(*change.old_row, table.identity_map, stored_row_, old_row_);
   if (change.new_row) table.decode_row(*change.new_row, table.column_map, stored_row_, new_row_);
-  const bool has_old_row = change.old_row && table.passes_filters(old_row_, call.runtime);
-  const bool has_new_row = change.new_row && table.passes_filters(new_row_, call.runtime);
+  const bool has_old_row =
+      change.old_row && table.passes_filters(old_row_, change.event, call.runtime);
+  const bool has_new_row =
+      change.new_row && table.passes_filters(new_row_, change.event, call.runtime);
   if (!has_old_row && !has_new_row) return;
 
   // An update that moves a row across the filters becomes an insert or a delete.

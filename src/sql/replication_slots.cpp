@@ -1,6 +1,7 @@
 #include "sql/replication_slots.h"
 
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/publications.h"
 #include "sql/distribution/distribution_context.h"
 #include "sql/functions/function_builder.h"
@@ -68,10 +69,14 @@ void start_slot_creation(const std::string& name, std::string_view plugin, bool 
   }
   DataAccess& access = context.access;
   access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
-    CatalogReader catalog(access, ReadMode::kLatest);
-    const auto table_ids = list_published_table_ids(read_publications(catalog), catalog);
+    const auto list_table_ids = [&] {
+      CatalogReader catalog(access, ReadMode::kLatest);
+      return list_published_table_ids(read_publications(catalog), catalog);
+    };
     SlotManager::get_instance(access).start_creation(
-        access, name, {is_temporary, context.session.get_step_hash(), table_ids});
+        access, name,
+        {is_temporary, context.session.get_step_hash(), access.get_locks().get_lock_timeout(),
+         make_catalog_key(CatalogKeyKind::kPublications), list_table_ids});
   });
 }
 

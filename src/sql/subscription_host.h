@@ -14,6 +14,15 @@ namespace holdfast::sql {
 // administrator's session then acts, a space, and the name of that role.
 inline constexpr const char* kSubscriptionRoleParameter = "holdfast.subscription_role";
 
+// Another one. Its value is the TaskLabel of all requests of the session. The workers of one
+// version of a subscription share it, so the next primary refuses to repeat what has crashed its
+// peer.
+inline constexpr const char* kSubscriptionLabelParameter = "holdfast.subscription_label";
+
+// Of the error of holdfast_lock_subscribed_table(), after which a worker reads the tables again.
+inline constexpr const char* kChangedTableMessage =
+    "the definition of a subscribed table has changed";
+
 using QualifiedName = std::pair<std::string, std::string>;  // The schema, and the name in it.
 
 // A connection to the publisher of one subscription. Each function blocks its thread, and throws

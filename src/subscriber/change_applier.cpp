@@ -2,12 +2,24 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "sql/types/pg_lsn.h"
 
 namespace holdfast::subscriber {
 namespace {
 
 constexpr std::size_t kMaxStatementCount = 4096;
+// Shorter transactions need no statements for batches.
+constexpr std::size_t kMinBatchedChangeCount = 1024;
+constexpr std::size_t kMaxBatchParameterCount = 1024;
+constexpr std::size_t kMaxBatchedRowSize = std::size_t{64} << 10;
+
+std::size_t get_tuple_size(const pgoutput::Tuple& tuple) {
+  std::size_t size = 0;
+  for (const pgoutput::Field& field : tuple) size += field.bytes.size();
+  return size;
+}
 
 void check_order(bool is_valid) {
   if (!is_valid)
@@ -18,6 +30,7 @@ void check_order(bool is_valid) {
 
 void ChangeApplier::apply_message(const pgoutput::Message& message) {
   if (statement_names_by_text_.size() >= kMaxStatementCount) {
+    flush_batch();
     for (const auto& [text, name] : std::exchange(statement_names_by_text_, {}))
       postgres::append_close(request_, {postgres::ObjectKind::kStatement, name});
     for (auto& [id, target] : targets_) target.statements_by_shape.clear();
@@ -47,10 +60,16 @@ ChangeApplier::Target* ChangeApplier::find_target(pgoutput::RelationId id) {
   Target& target = entry->second;
   if (!target.table)
     target.table = options_.read_table({target.relation.schema, target.relation.name});
+  // The decision to skip the change also depends on which table has the name.
+  begin_local_transaction();
+  if (locked_table_hashes_.insert(target.table->hash).second) {
+    append_statement(format_table_lock(*target.table));
+    if (const auto& names = target.table->immediate_triggers; !names.empty())
+      append_statement(fmt::format("SET CONSTRAINTS {} IMMEDIATE", fmt::join(names, ", ")));
+  }
   // A table that is copied later gets this commit from its snapshot.
   const LogPosition copy_position = target.table->progress.value_or(LogPosition{});
   if (copy_position == LogPosition{} || commit_position_ < copy_position) return nullptr;
-  begin_local_transaction();
   return &target;
 }
 
@@ -58,24 +77,63 @@ void ChangeApplier::apply_content(const pgoutput::RowChange& change) {
   Target* target = find_target(change.relation_id);
   if (target == nullptr) return;
   if (!target->translator) target->translator.emplace(target->relation, *target->table);
-  const auto [entry, is_new] =
-      target->statements_by_shape.try_emplace(target->translator->compute_shape(change));
-  if (is_new) {
-    for (ChangeStatement& statement : target->translator->make_statements(change))
-      entry->second.push_back({prepare_statement(statement.text), std::move(statement.parameters)});
+  PreparedChange& statement =
+      target->statements_by_shape[target->translator->compute_shape(change)];
+  if (statement.statement_name.empty()) {
+    auto [text, parameters] = target->translator->make_statement(change);
+    statement = {prepare_statement(text, target->table->hash), std::move(parameters)};
   }
-  for (const PreparedChange& statement : entry->second) {
-    change_bind_.parameters.clear();
-    change_bind_.parameter_formats.clear();
-    for (const auto [is_old, index] : statement.parameters) {
-      using enum pgoutput::Field::Kind;
-      const pgoutput::Field& field = (is_old ? *change.old_tuple : *change.new_tuple)[index];
-      change_bind_.parameters.push_back(field.kind == kNull ? std::nullopt
-                                                            : std::optional(field.bytes));
-      change_bind_.parameter_formats.push_back(field.kind == kBinary ? postgres::Format::kBinary
-                                                                     : postgres::Format::kText);
+  // An AFTER trigger would see the later rows of its batch.
+  if (++change_count_ > kMinBatchedChangeCount &&
+      change.kind == pgoutput::RowChange::Kind::kInsert && !target->table->may_fire_triggers &&
+      !statement.parameters.empty() && get_tuple_size(*change.new_tuple) <= kMaxBatchedRowSize)
+    return add_to_batch(*target, statement, change);
+  append_change(statement, change);
+}
+
+void ChangeApplier::append_change(const PreparedChange& statement,
+                                  const pgoutput::RowChange& change) {
+  flush_batch();
+  std::vector<std::string> buffers(statement.parameters.size());
+  for (std::size_t index = 0; index < buffers.size(); ++index)
+    add_parameter(encode_parameter(statement.parameters[index], change, buffers[index]));
+  append_execution(statement.statement_name);
+}
+
+void ChangeApplier::add_to_batch(const Target& target, PreparedChange& statement,
+                                 const pgoutput::RowChange& change) {
+  std::vector<std::string>& names = statement.batch_statement_names;
+  if (names.empty()) {
+    names.push_back(statement.statement_name);
+    for (std::size_t count = 2; count * statement.parameters.size() <= kMaxBatchParameterCount;
+         count *= 2) {
+      names.push_back(prepare_statement(target.translator->make_statement(change, count).text,
+                                        target.table->hash));
     }
-    append_execution(change_bind_, statement.statement_name);
+  }
+  if (batch_.row_count > 0 && batch_.statement_names.front() != names.front()) flush_batch();
+  if (batch_.row_count++ == 0) batch_.statement_names = names;
+  for (const ChangeStatement::Parameter& parameter : statement.parameters) {
+    const auto [kind, bytes] = (*change.new_tuple)[parameter.index];
+    batch_.kinds_and_sizes.emplace_back(kind, bytes.size());
+    batch_.bytes += bytes;
+  }
+  if (std::bit_width(batch_.row_count) == names.size()) flush_batch();
+}
+
+void ChangeApplier::flush_batch() {
+  if (batch_.row_count == 0) return;
+  const InsertBatch batch = std::exchange(batch_, {});
+  const std::size_t column_count = batch.kinds_and_sizes.size() / batch.row_count;
+  auto field = batch.kinds_and_sizes.begin();
+  std::string_view bytes = batch.bytes;
+  for (std::size_t exponent = 0; exponent < batch.statement_names.size(); ++exponent) {
+    if ((batch.row_count >> exponent) % 2 == 0) continue;
+    for (std::size_t count = 0; count < column_count << exponent; ++count, ++field) {
+      add_parameter({field->first, bytes.substr(0, field->second)});
+      bytes.remove_prefix(field->second);
+    }
+    append_execution(batch.statement_names[exponent]);
   }
 }
 
@@ -86,8 +144,12 @@ void ChangeApplier::apply_content(const pgoutput::Truncation& truncation) {
     if (const Target* target = find_target(id)) names.push_back(format_target(*target->table));
   }
   if (names.empty()) return;
+  // A table with deferred checks or triggers cannot be truncated.
+  append_statement("SET CONSTRAINTS ALL IMMEDIATE");
   append_statement(fmt::format("TRUNCATE {}{}", fmt::join(names, ", "),
                                truncation.is_restart_identity ? " RESTART IDENTITY" : ""));
+  append_statement("SET CONSTRAINTS ALL DEFERRED");
+  locked_table_hashes_.clear();  // Their triggers must become immediate again.
 }
 
 void ChangeApplier::append_commit() {
@@ -97,16 +159,19 @@ void ChangeApplier::append_commit() {
   append_statement("COMMIT");
   stored_position_ = end_position_;
   has_local_transaction_ = false;
+  locked_table_hashes_.clear();
+  change_count_ = 0;
 }
 
 std::string ChangeApplier::take_request() {
+  flush_batch();
   postgres::append_message(request_, postgres::FrontendType::kSync);
   return std::exchange(request_, {});
 }
 
-std::string ChangeApplier::prepare_statement(const std::string& text) {
-  const auto [entry, is_new] =
-      statement_names_by_text_.try_emplace(text, std::to_string(statement_names_by_text_.size()));
+std::string ChangeApplier::prepare_statement(const std::string& text, std::int64_t table_hash) {
+  const auto [entry, is_new] = statement_names_by_text_.try_emplace(
+      {text, table_hash}, std::to_string(statement_names_by_text_.size()));
   if (is_new) postgres::append_parse(request_, {entry->second, text});
   return entry->second;
 }
@@ -118,16 +183,27 @@ void ChangeApplier::begin_local_transaction() {
   append_statement("SET CONSTRAINTS ALL DEFERRED");
 }
 
-void ChangeApplier::append_execution(postgres::Bind& bind, std::string_view statement_name) {
-  bind.statement_name = statement_name;
-  postgres::append_bind(request_, bind);
+void ChangeApplier::add_parameter(const pgoutput::Field& field) {
+  using enum pgoutput::Field::Kind;
+  bind_.parameters.push_back(field.kind == kNull ? std::nullopt : std::optional(field.bytes));
+  bind_.parameter_formats.push_back(field.kind == kBinary ? postgres::Format::kBinary
+                                                          : postgres::Format::kText);
+}
+
+void ChangeApplier::append_execution(std::string_view statement_name) {
+  bind_.statement_name = statement_name;
+  postgres::append_bind(request_, bind_);
   postgres::append_execute(request_, {});
+  bind_.parameters.clear();
+  bind_.parameter_formats.clear();
 }
 
 void ChangeApplier::append_statement(const std::string& text,
-                                     std::vector<postgres::FieldValue> parameters) {
-  postgres::Bind bind{.parameters = std::move(parameters)};
-  append_execution(bind, prepare_statement(text));
+                                     const std::vector<std::string>& parameters) {
+  flush_batch();
+  for (const std::string& parameter : parameters)
+    add_parameter({pgoutput::Field::Kind::kText, parameter});
+  append_execution(prepare_statement(text));
 }
 
 }  // namespace holdfast::subscriber

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <functional>
 
@@ -32,7 +33,9 @@ class ChangeApplier {
   // Returns the messages so far.
   std::string take_request();
 
-  [[nodiscard]] std::size_t get_request_size() const { return request_.size(); }
+  [[nodiscard]] std::size_t get_request_size() const {
+    return request_.size() + batch_.bytes.size();
+  }
   [[nodiscard]] bool has_local_transaction() const { return has_local_transaction_; }
   // Returns the position at which the unfinished remote transaction commits.
   [[nodiscard]] std::optional<LogPosition> find_remote_transaction() const {
@@ -45,13 +48,24 @@ class ChangeApplier {
   struct PreparedChange {
     std::string statement_name;
     std::vector<ChangeStatement::Parameter> parameters;
+    std::vector<std::string>
+        batch_statement_names;  // Element N inserts 2^N rows. Empty until needed.
   };
 
   struct Target {
     pgoutput::Relation relation;
     std::optional<LocalTable> table;
     std::optional<ChangeTranslator> translator;
-    absl::flat_hash_map<std::string, std::vector<PreparedChange>> statements_by_shape;
+    absl::flat_hash_map<std::string, PreparedChange> statements_by_shape;
+  };
+
+  // Inserts of one shape that are not yet in the request. Each statement keeps memory until its
+  // transaction ends, so one for each row would not apply all that one remote statement can insert.
+  struct InsertBatch {
+    std::vector<std::string> statement_names;  // As in PreparedChange.
+    std::size_t row_count = 0;
+    std::vector<std::pair<pgoutput::Field::Kind, std::size_t>> kinds_and_sizes;
+    std::string bytes;
   };
 
   void apply_content(const pgoutput::Begin& begin);
@@ -63,11 +77,16 @@ class ChangeApplier {
 
   // Returns null if the remote transaction's changes of the relation are not to be applied.
   Target* find_target(pgoutput::RelationId id);
-  // Returns the name of the statement.
-  std::string prepare_statement(const std::string& text);
+  void append_change(const PreparedChange& statement, const pgoutput::RowChange& change);
+  void add_to_batch(const Target& target, PreparedChange& statement,
+                    const pgoutput::RowChange& change);
+  void flush_batch();
+  // Returns the name of the statement. Its parameters get the types of a table with `table_hash`.
+  std::string prepare_statement(const std::string& text, std::int64_t table_hash = 0);
+  void add_parameter(const pgoutput::Field& field);
+  void append_execution(std::string_view statement_name);
   void begin_local_transaction();
-  void append_execution(postgres::Bind& bind, std::string_view statement_name);
-  void append_statement(const std::string& text, std::vector<postgres::FieldValue> parameters = {});
+  void append_statement(const std::string& text, const std::vector<std::string>& parameters = {});
 
   Options options_;
   LogPosition stored_position_ = options_.start_position;
@@ -75,8 +94,11 @@ class ChangeApplier {
   std::optional<LogPosition> commit_position_;
   bool has_local_transaction_ = false;
   absl::flat_hash_map<pgoutput::RelationId, Target> targets_;
-  absl::flat_hash_map<std::string, std::string> statement_names_by_text_;
-  postgres::Bind change_bind_;
+  absl::flat_hash_map<std::pair<std::string, std::int64_t>, std::string> statement_names_by_text_;
+  absl::flat_hash_set<std::int64_t> locked_table_hashes_;  // In the local transaction.
+  std::size_t change_count_ = 0;                           // Likewise.
+  InsertBatch batch_;
+  postgres::Bind bind_;  // Has the parameters of the next execution.
   std::string request_;
 };
 

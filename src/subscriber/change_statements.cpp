@@ -1,7 +1,10 @@
 #include "subscriber/change_statements.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include "protocol/digest.h"
 #include "sql/types/value_errors.h"
 #include "subscriber/quoting.h"
 
@@ -10,6 +13,13 @@ namespace {
 
 using pgoutput::RowChange;
 using enum pgoutput::Field::Kind;
+
+constexpr std::size_t kMinLargeFieldSize = std::size_t{1} << 20;
+
+// Returns the tuple by which an update or a delete finds its row.
+const pgoutput::Tuple& get_search_tuple(const RowChange& change) {
+  return change.old_tuple ? *change.old_tuple : *change.new_tuple;
+}
 
 // Returns whether an update is known to keep the value of the relation's column `index`.
 bool keeps_value(const pgoutput::Relation& relation, const RowChange& change, std::size_t index) {
@@ -26,55 +36,38 @@ class ChangeTranslator::Builder {
   Builder(const ChangeTranslator& translator, const RowChange& change)
       : translator_(translator), change_(change) {}
 
-  ChangeStatement make_insert() {
+  ChangeStatement make_insert(std::size_t row_count) {
     std::vector<std::string> names;
-    std::vector<std::string> values;
     for (std::size_t index = 0; index < change_.new_tuple->size(); ++index) {
       if ((*change_.new_tuple)[index].kind == kUnchanged) continue;
       names.push_back(quote_identifier(get_column(index).name));
-      values.push_back(add_parameter(/*is_old=*/false, index));
+      add_parameter(/*is_old=*/false, index);
     }
     const std::string name = quote_name(translator_.table_.name);
     if (names.empty()) return finish_statement(fmt::format("INSERT INTO {} DEFAULT VALUES", name));
-    return finish_statement(fmt::format("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE VALUES ({})",
-                                        name, fmt::join(names, ", "), fmt::join(values, ", ")));
+    std::string rows = "($1";
+    for (std::size_t index = 1; index < row_count * names.size(); ++index)
+      rows += fmt::format("{}${}", index % names.size() == 0 ? "), (" : ", ", index + 1);
+    return finish_statement(fmt::format("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE VALUES {})",
+                                        name, fmt::join(names, ", "), rows));
   }
 
   ChangeStatement make_delete() {
     return finish_statement(fmt::format("DELETE FROM {} WHERE {}", target_, format_search()));
   }
 
-  // It skips a row that has other values in the columns `kept_indexes`.
-  ChangeStatement make_update(std::span<const std::size_t> assigned_indexes,
-                              std::span<const std::size_t> kept_indexes) {
-    const std::string assignments = format_new_values(assigned_indexes, ", ");
-    std::string condition = format_search();
-    if (!kept_indexes.empty()) condition += " AND " + format_new_values(kept_indexes, " AND ");
-    return finish_statement(
-        fmt::format("UPDATE {} SET {} WHERE {}", target_, assignments, condition));
-  }
-
-  // Updates the row that make_update() skips. Only an INSERT can set such columns.
-  ChangeStatement make_replacement(std::span<const std::size_t> kept_indexes) {
-    std::vector<std::string> names;
-    std::vector<std::string> values;
-    const std::vector<pgoutput::Column>& columns = translator_.relation_.columns;
-    for (const LocalColumn& column : translator_.table_.columns) {
-      if (column.is_generated) continue;
-      names.push_back(quote_identifier(column.name));
-      const std::size_t index =
-          std::ranges::find(columns, column.name, &pgoutput::Column::name) - columns.begin();
-      const bool is_sent = index < columns.size() && (*change_.new_tuple)[index].kind != kUnchanged;
-      values.push_back(is_sent ? add_parameter(/*is_old=*/false, index) + "::" + column.type_name
-                               : names.back());
+  ChangeStatement make_update() {
+    std::vector<std::string> assignments;
+    for (std::size_t index = 0; index < change_.new_tuple->size(); ++index) {
+      if (translator_.is_assignment_skipped(change_, index)) continue;
+      assignments.push_back(quote_identifier(get_column(index).name) + " = " +
+                            add_parameter(/*is_old=*/false, index));
     }
-    const std::string search = format_search();
-    const std::string condition = format_new_values(kept_indexes, " AND ");
-    return finish_statement(
-        fmt::format("WITH deleted AS (DELETE FROM {} WHERE {} AND NOT ({}) RETURNING *) "
-                    "INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE SELECT {} FROM deleted",
-                    target_, search, condition, quote_name(translator_.table_.name),
-                    fmt::join(names, ", "), fmt::join(values, ", ")));
+    // An update that keeps every value still fires triggers.
+    if (assignments.empty())
+      assignments.push_back(fmt::format("{0} = {0}", quote_identifier(get_column(0).name)));
+    return finish_statement(fmt::format("UPDATE {} SET {} WHERE {}", target_,
+                                        fmt::join(assignments, ", "), format_search()));
   }
 
  private:
@@ -82,8 +75,8 @@ class ChangeTranslator::Builder {
     return translator_.table_.columns[translator_.local_indexes_[index]];
   }
 
-  std::string add_parameter(bool is_old, std::size_t index) {
-    parameters_.push_back({is_old, index});
+  std::string add_parameter(bool is_old, std::size_t index, bool is_digest = false) {
+    parameters_.push_back({is_old, index, is_digest, get_column(index).type_name == "bytea"});
     return fmt::format("${}", parameters_.size());
   }
 
@@ -91,12 +84,26 @@ class ChangeTranslator::Builder {
     return {std::move(text), std::move(parameters_)};
   }
 
-  std::string format_new_values(std::span<const std::size_t> indexes, std::string_view separator) {
-    std::vector<std::string> terms;
-    for (const std::size_t index : indexes)
-      terms.push_back(quote_identifier(get_column(index).name) + " = " +
-                      add_parameter(/*is_old=*/false, index));
-    return fmt::to_string(fmt::join(terms, separator));
+  // Returns a condition on the relation's column `index`.
+  std::string format_comparison(std::size_t index) {
+    const bool is_old = change_.old_tuple.has_value();
+    const LocalColumn& column = get_column(index);
+    const std::string name = quote_identifier(column.name);
+    if (get_search_tuple(change_)[index].kind == kNull) return name + " IS NOT DISTINCT FROM NULL";
+    if (translator_.is_searched_by_digest(change_, index)) {
+      return fmt::format(
+          "sha256({}) = {}",
+          column.type_name == "bytea" ? name : fmt::format("convert_to({}::text, 'UTF8')", name),
+          add_parameter(is_old, index, /*is_digest=*/true));
+    }
+    std::string condition = fmt::format("{0}{1} = {2}::{3}{1}", name,
+                                        column.has_equality || column.is_key ? "" : "::text",
+                                        add_parameter(is_old, index), column.type_name);
+    if (!column.unbounded_type_name.empty()) {
+      condition += fmt::format(" AND {0}::{1} = {2}::{1}", name, column.unbounded_type_name,
+                               add_parameter(is_old, index));
+    }
+    return condition;
   }
 
   // Returns a condition that holds for at most one row.
@@ -106,23 +113,32 @@ class ChangeTranslator::Builder {
                                  "the publisher sent no replica identity of table {}",
                                  quote_name(translator_.table_.name));
     }
-    const bool is_old = change_.old_tuple.has_value();
     std::string condition = "true";
+    for (const std::size_t index : translator_.search_indexes_)
+      condition += " AND " + format_comparison(index);
+    if (translator_.has_unique_search_) return condition;
+    // The subquery fails for several rows, of which the publisher has only one.
+    if (!translator_.are_matches_interchangeable_)
+      return fmt::format("{1} AND ctid = (SELECT ctid FROM {0} WHERE {1} FOR UPDATE)", target_,
+                         condition);
+    const std::string query = fmt::format("FROM {} WHERE {}{} LIMIT 1 FOR UPDATE", target_,
+                                          condition, format_preference());
+    return translator_.table_.is_partitioned
+               ? fmt::format("(tableoid, ctid) IN (SELECT tableoid, ctid {})", query)
+               : fmt::format("ctid = (SELECT ctid {})", query);
+  }
+
+  // Returns an ORDER BY clause that prefers the identical one among equal rows, or nothing.
+  std::string format_preference() {
+    std::vector<std::string> terms;
     for (const std::size_t index : translator_.search_indexes_) {
       const LocalColumn& column = get_column(index);
-      condition += " AND " + quote_identifier(column.name);
-      if ((is_old ? *change_.old_tuple : *change_.new_tuple)[index].kind == kNull) {
-        condition += " IS NOT DISTINCT FROM NULL";
-        continue;
-      }
-      condition +=
-          fmt::format("{0} = {1}::{2}{0}", column.has_equality || column.is_key ? "" : "::text",
-                      add_parameter(is_old, index), column.type_name);
+      if (!column.has_equal_spellings || get_search_tuple(change_)[index].kind == kNull) continue;
+      terms.push_back(fmt::format("{}::text <> {}::{}::text", quote_identifier(column.name),
+                                  add_parameter(change_.old_tuple.has_value(), index),
+                                  column.type_name));
     }
-    if (translator_.has_unique_search_) return condition;
-    return fmt::format("{0} = (SELECT {0} FROM {1} WHERE {2} LIMIT 1 FOR UPDATE)",
-                       translator_.table_.is_partitioned ? "tableoid::text || ctid::text" : "ctid",
-                       target_, condition);
+    return terms.empty() ? "" : fmt::format(" ORDER BY {}", fmt::join(terms, " OR "));
   }
 
   const ChangeTranslator& translator_;
@@ -148,6 +164,8 @@ ChangeTranslator::ChangeTranslator(pgoutput::Relation relation, LocalTable table
   has_unique_search_ =
       !key_indexes.empty() &&
       std::ssize(key_indexes) == std::ranges::count_if(table_.columns, &LocalColumn::is_key);
+  // Further columns of the local key may tell the rows of several publishers apart.
+  are_matches_interchangeable_ = relation_.has_full_identity && key_indexes.empty();
   if (has_unique_search_) search_indexes_ = std::move(key_indexes);
 }
 
@@ -156,6 +174,8 @@ std::string ChangeTranslator::compute_shape(const RowChange& change) const {
   if ((change.old_tuple && change.old_tuple->size() != column_count) ||
       (change.new_tuple && change.new_tuple->size() != column_count))
     throw_sql_error(sqlstate::kProtocolViolation, "a tuple has other columns than its relation");
+  if (column_count == 0 && change.kind == RowChange::Kind::kUpdate)
+    throw_sql_error(sqlstate::kProtocolViolation, "an update has no columns");
   std::string shape{static_cast<char>(change.kind), change.old_tuple ? 'o' : '-'};
   const bool is_insert = change.kind == RowChange::Kind::kInsert;
   for (std::size_t index = 0; change.new_tuple && index < column_count; ++index) {
@@ -164,10 +184,10 @@ std::string ChangeTranslator::compute_shape(const RowChange& change) const {
   }
   if (is_insert) return shape;
   for (const std::size_t index : search_indexes_) {
-    const auto kind = (change.old_tuple ? *change.old_tuple : *change.new_tuple)[index].kind;
+    const auto kind = get_search_tuple(change)[index].kind;
     if (kind == kUnchanged)
       throw_sql_error(sqlstate::kProtocolViolation, "a tuple lacks its replica identity");
-    shape += kind == kNull ? 'n' : '-';
+    shape += kind == kNull ? 'n' : is_searched_by_digest(change, index) ? 'd' : '-';
   }
   return shape;
 }
@@ -176,25 +196,37 @@ std::string ChangeTranslator::compute_shape(const RowChange& change) const {
 bool ChangeTranslator::is_assignment_skipped(const RowChange& change, std::size_t index) const {
   const LocalColumn& column = table_.columns[local_indexes_[index]];
   return (*change.new_tuple)[index].kind == kUnchanged ||
-         ((column.is_key || column.is_always_identity) && keeps_value(relation_, change, index));
+         (column.is_key && keeps_value(relation_, change, index));
 }
 
-std::vector<ChangeStatement> ChangeTranslator::make_statements(const RowChange& change) const {
-  if (change.kind == RowChange::Kind::kInsert) return {Builder(*this, change).make_insert()};
-  if (change.kind == RowChange::Kind::kDelete) return {Builder(*this, change).make_delete()};
-  std::vector<std::size_t> assigned_indexes;
-  std::vector<std::size_t> kept_indexes;
-  for (std::size_t index = 0; index < local_indexes_.size(); ++index) {
-    if (is_assignment_skipped(change, index)) continue;
-    (table_.columns[local_indexes_[index]].is_always_identity ? kept_indexes : assigned_indexes)
-        .push_back(index);
+// These types keep the bytes of a field, apart from the hex format of bytea.
+bool ChangeTranslator::is_searched_by_digest(const RowChange& change, std::size_t index) const {
+  if (get_search_tuple(change)[index].bytes.size() < kMinLargeFieldSize) return false;
+  const std::string& type = table_.columns[local_indexes_[index]].type_name;
+  return type == "bytea" || type == "character varying" || type == "json" || type == "text";
+}
+
+ChangeStatement ChangeTranslator::make_statement(const RowChange& change,
+                                                 std::size_t row_count) const {
+  Builder builder(*this, change);
+  if (change.kind == RowChange::Kind::kInsert) return builder.make_insert(row_count);
+  return change.kind == RowChange::Kind::kDelete ? builder.make_delete() : builder.make_update();
+}
+
+pgoutput::Field encode_parameter(const ChangeStatement::Parameter& parameter,
+                                 const RowChange& change, std::string& buffer) {
+  pgoutput::Field field =
+      (parameter.is_old ? *change.old_tuple : *change.new_tuple)[parameter.index];
+  // The hex format has twice the size, which may exceed that of a request.
+  if (parameter.is_bytea && field.kind == kText && field.bytes.size() >= kMinLargeFieldSize &&
+      field.bytes.starts_with("\\x") && field.bytes.size() % 2 == 0 &&
+      std::ranges::all_of(field.bytes.substr(2), absl::ascii_isxdigit)) {
+    buffer = absl::HexStringToBytes({field.bytes.data() + 2, field.bytes.size() - 2});
+    field = {kBinary, buffer};
   }
-  std::vector<ChangeStatement> statements;
-  if (!assigned_indexes.empty())
-    statements.push_back(Builder(*this, change).make_update(assigned_indexes, kept_indexes));
-  if (!kept_indexes.empty())
-    statements.push_back(Builder(*this, change).make_replacement(kept_indexes));
-  return statements;
+  if (!parameter.is_digest) return field;
+  buffer = compute_sha256(field.bytes);
+  return {kBinary, buffer};
 }
 
 std::string format_target(const LocalTable& table) {

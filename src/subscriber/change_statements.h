@@ -11,6 +11,9 @@ struct ChangeStatement {
   struct Parameter {
     bool is_old;  // Selects the tuple.
     std::size_t index;
+    // The statement gets the SHA-256 of the value, so that a request has room for the new row.
+    bool is_digest = false;
+    bool is_bytea = false;
   };
 
   std::string text;
@@ -27,13 +30,17 @@ class ChangeTranslator {
   // relation.
   [[nodiscard]] std::string compute_shape(const pgoutput::RowChange& change) const;
   // Precondition: compute_shape() has accepted `change`.
-  [[nodiscard]] std::vector<ChangeStatement> make_statements(
-      const pgoutput::RowChange& change) const;
+  // The statement for an insert takes `row_count` rows of that shape, and lists the parameters of
+  // one.
+  [[nodiscard]] ChangeStatement make_statement(const pgoutput::RowChange& change,
+                                               std::size_t row_count = 1) const;
 
  private:
   class Builder;
 
   [[nodiscard]] bool is_assignment_skipped(const pgoutput::RowChange& change,
+                                           std::size_t index) const;
+  [[nodiscard]] bool is_searched_by_digest(const pgoutput::RowChange& change,
                                            std::size_t index) const;
 
   pgoutput::Relation relation_;
@@ -41,7 +48,12 @@ class ChangeTranslator {
   std::vector<std::size_t> local_indexes_;   // Parallel to the columns of the relation.
   std::vector<std::size_t> search_indexes_;  // The columns of the relation that find a row.
   bool has_unique_search_ = false;
+  bool are_matches_interchangeable_ = false;
 };
+
+// Returns what a Bind sends for `parameter`. The result points into `change` or `buffer`.
+pgoutput::Field encode_parameter(const ChangeStatement::Parameter& parameter,
+                                 const pgoutput::RowChange& change, std::string& buffer);
 
 // Returns the name of `table` for a statement that must not reach the tables that inherit from it.
 std::string format_target(const LocalTable& table);

@@ -19,7 +19,7 @@ constexpr Duration kConnectTimeout = std::chrono::seconds(10);
 constexpr const char* kSessionSetup =
     "SET search_path = ''; SET datestyle = ISO; SET intervalstyle = postgres; "
     "SET extra_float_digits = 3; SET standard_conforming_strings = on; SET statement_timeout = 0; "
-    "SET idle_in_transaction_session_timeout = 0";
+    "SET idle_in_transaction_session_timeout = 0; SET bytea_output = hex";
 
 pg_conn* start_connection(const std::string& connection_string,
                           const std::string& application_name) {
@@ -118,6 +118,11 @@ void PublisherConnection::send_copy_data(std::string_view body) {
   if (PQputCopyData(connection_.get(), body.data(), static_cast<int>(body.size())) != 1)
     throw_connection_error();
   flush_output();
+}
+
+bool PublisherConnection::is_holdfast() const {
+  const char* version = PQparameterStatus(connection_.get(), "server_version");
+  return version != nullptr && std::string_view(version).ends_with("(Holdfast)");
 }
 
 int PublisherConnection::get_major_version() const {

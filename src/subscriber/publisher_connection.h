@@ -39,6 +39,7 @@ class PublisherConnection {
   void send_copy_data(std::string_view body);
 
   [[nodiscard]] bool is_copying() const { return is_copying_; }
+  [[nodiscard]] bool is_holdfast() const;
   [[nodiscard]] int get_major_version() const;
   [[nodiscard]] int get_process_id() const;
 

@@ -135,6 +135,26 @@ void RemotePublisher::import_snapshot(const Snapshot& snapshot) {
       quote_literal(snapshot.name));
 }
 
+// PostgreSQL resolves names and partitions in its latest catalog, and an old snapshot sees none of
+// the rows that a rewrite has stored. Holdfast reads the definitions of the snapshot.
+bool RemotePublisher::lock_table(const sql::QualifiedName& name) {
+  if (connection_.is_holdfast()) return true;
+  const TextRows rows = connection_.run_query(fmt::format(
+      "SELECT FROM {0} LIMIT 0; WITH RECURSIVE at_snapshot AS (SELECT c.oid, relfilenode FROM "
+      "pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = {1} AND relname = "
+      "{2} "
+      "UNION SELECT c.oid, c.relfilenode FROM at_snapshot s JOIN pg_inherits ON inhparent = s.oid "
+      "JOIN pg_class c ON c.oid = inhrelid WHERE relispartition{4}), latest AS (SELECT oid, "
+      "coalesce(pg_relation_filenode(oid), 0) FROM (SELECT {3}::regclass::oid UNION SELECT "
+      "relid::oid FROM pg_partition_tree({3})) AS tree (oid)) "
+      "SELECT NOT EXISTS ((TABLE at_snapshot EXCEPT TABLE latest) UNION (TABLE latest EXCEPT TABLE "
+      "at_snapshot))",
+      quote_name(name), quote_literal(name.first), quote_literal(name.second),
+      quote_literal(quote_name(name)),
+      connection_.get_major_version() >= 14 ? " AND NOT inhdetachpending" : ""));
+  return !rows.empty() && rows[0] == TextRow{"t"};
+}
+
 std::string RemotePublisher::start_table_copy(const sql::QualifiedName& name) {
   const int version = connection_.get_major_version();
   const TextRows rows = connection_.run_query(

@@ -34,6 +34,9 @@ class RemotePublisher final : public sql::Publisher {
   // The result is valid until the next call.
   Snapshot export_snapshot();
   void import_snapshot(const Snapshot& snapshot);
+  // Keeps DDL from the table until the connection ends. Returns false if earlier DDL has left the
+  // imported snapshot unable to read the table's rows.
+  bool lock_table(const sql::QualifiedName& name);
   // Starts a COPY of the published rows, and returns its quoted columns.
   std::string start_table_copy(const sql::QualifiedName& name);
 

@@ -19,6 +19,12 @@ constexpr Duration kPingSilence = 10s;
 constexpr Duration kMaxSilence = 60s;
 constexpr Duration kMaxDefinitionAge = 1s;
 
+// Returns whether `error` is that of a lost connection, a refused commit, a deadlock or a shutdown.
+bool is_transient(const SqlError& error) {
+  const std::string_view code = error.sqlstate.code;
+  return code.starts_with("08") || code.starts_with("40") || code.starts_with("57");
+}
+
 WallTime get_wall_time() {
   return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
 }
@@ -41,7 +47,9 @@ StreamFollower::StreamFollower(const WorkerContext& context, PublisherConnection
 void StreamFollower::follow_stream(Clock::time_point end_time) try {
   for (bool is_finished = false; !is_finished;) {
     const bool has_work = applier_.get_request_size() > 0 || session_.has_request();
+    is_calling_publisher_ = true;
     const auto body = connection_.read_copy_data(has_work ? Duration::zero() : kIdleTimeout);
+    is_calling_publisher_ = false;
     const Clock::time_point now = Clock::now();
     if (body) {
       receipt_time_ = now;
@@ -64,7 +72,9 @@ void StreamFollower::follow_stream(Clock::time_point end_time) try {
   }
   finish_request();
 } catch (SqlException& exception) {
-  if (committed_position_ <= last_commit_position_ && last_commit_position_ < isolation_end_) {
+  // The position invites a SKIP, which discards the transaction.
+  if (!is_calling_publisher_ && !is_transient(exception.get_error()) &&
+      committed_position_ <= last_commit_position_ && last_commit_position_ < isolation_end_) {
     exception.get_error().context =
         "applying the transaction that finished at " + sql::format_lsn(last_commit_position_);
   }
@@ -124,7 +134,9 @@ void StreamFollower::send_status() {
   std::string body;
   logical::append_status_update(body, {applier_.get_end_position(), committed_position_,
                                        committed_position_, now, silence >= kPingSilence});
+  is_calling_publisher_ = true;
   connection_.send_copy_data(body);
+  is_calling_publisher_ = false;
   auto status = context_.status->synchronize();
   status->received_position = applier_.get_end_position();
   status->confirmed_position = committed_position_;

@@ -40,7 +40,8 @@ class StreamFollower {
   LogPosition last_commit_position_{};  // Of the last remote transaction that has begun.
   LogPosition requested_position_;      // The progress once the last request has succeeded.
   LogPosition committed_position_;
-  bool has_sent_changes_ = false;  // Of the open local transaction.
+  bool has_sent_changes_ = false;      // Of the open local transaction.
+  bool is_calling_publisher_ = false;  // An exception leaves it set.
   std::optional<WallTime> message_send_time_;
   LocalTables tables_;
   Clock::time_point tables_time_;

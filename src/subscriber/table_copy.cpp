@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "common/thread_label.h"
 #include "sql/types/pg_lsn.h"
 #include "subscriber/quoting.h"
 #include "subscriber/remote_publisher.h"
@@ -43,15 +44,22 @@ class TableCopier {
     publisher_.import_snapshot(snapshot);
   }
 
-  void copy_table(const LocalTable& table) {
+  // Returns false if DDL on either side has outdated the snapshot or `table`.
+  bool copy_table(const LocalTable& table) try {
+    if (!publisher_.lock_table(table.name)) return false;
     const std::string columns = publisher_.start_table_copy(table.name);
-    session_.run_query(fmt::format("BEGIN; COPY {} {} FROM STDIN", quote_name(table.name),
+    session_.run_query(fmt::format("BEGIN; {}; COPY {} {} FROM STDIN", format_table_lock(table),
+                                   quote_name(table.name),
                                    columns.empty() ? "" : "(" + columns + ")"));
     relay_rows(publisher_.get_connection(), session_);
     session_.run_query(
         context_.format_advance(context_.subscription.progress_ids_by_table_id.at(table.id),
                                 "'0/0'", quote_literal(sql::format_lsn(position_))) +
         "; COMMIT");
+    return true;
+  } catch (const SqlException& exception) {
+    if (!is_table_change(exception.get_error())) throw;
+    return false;
   }
 
  private:
@@ -61,22 +69,15 @@ class TableCopier {
   LocalSession session_;
 };
 
-}  // namespace
-
-bool copy_tables(const WorkerContext& context, const LocalTables& tables) {
-  std::vector<const LocalTable*> pending_tables;
-  for (const auto& [name, table] : tables) {
-    if (table.progress == LogPosition{} &&
-        context.subscription.progress_ids_by_table_id.contains(table.id))
-      pending_tables.push_back(&table);
-  }
-  if (pending_tables.empty()) return true;
-
+// Adds the tables whose errors it has reported to `failed_ids`.
+void copy_at_snapshot(const WorkerContext& context,
+                      const std::vector<const LocalTable*>& pending_tables,
+                      boost::synchronized_value<std::set<sql::ObjectId>>& failed_ids) {
   RemotePublisher exporter(context.subscription, context.connection_string, context.is_cancelled);
   const RemotePublisher::Snapshot snapshot = exporter.export_snapshot();
   std::atomic<std::size_t> next_index = 0;
-  std::atomic<bool> is_complete = true;
   const auto copy_next_tables = [&] {
+    const ThreadLabel label(context.format_label());
     std::optional<TableCopier> copier;
     for (std::size_t index = next_index++; index < pending_tables.size(); index = next_index++) {
       const LocalTable& table = *pending_tables[index];
@@ -84,12 +85,12 @@ bool copy_tables(const WorkerContext& context, const LocalTables& tables) {
       try {
         check_cancellation(context.is_cancelled);
         if (!copier) copier.emplace(context, snapshot);
-        copier->copy_table(table);
+        if (!copier->copy_table(table)) copier.reset();
       } catch (SqlException& exception) {
         exception.get_error().context = "copying " + quote_name(table.name);
         context.report_error(exception.get_error(), &sql::SubscriptionStatus::copy_error_count);
         copier.reset();
-        is_complete = false;
+        failed_ids->insert(table.id);
       }
       (*context.status)->copied_table_ids.erase(table.id);
     }
@@ -98,7 +99,22 @@ bool copy_tables(const WorkerContext& context, const LocalTables& tables) {
   while (threads.size() < kMaxThreadCount)
     threads.push_back(std::async(std::launch::async, copy_next_tables));
   for (std::future<void>& thread : threads) thread.get();
-  return is_complete;
+}
+
+}  // namespace
+
+bool copy_tables(const WorkerContext& context, LocalSession& session) {
+  for (boost::synchronized_value<std::set<sql::ObjectId>> failed_ids;;) {
+    const LocalTables tables = read_local_tables(session, context.subscription.id);
+    std::vector<const LocalTable*> pending_tables;
+    for (const auto& [name, table] : tables) {
+      if (table.progress == LogPosition{} && !failed_ids->contains(table.id) &&
+          context.subscription.progress_ids_by_table_id.contains(table.id))
+        pending_tables.push_back(&table);
+    }
+    if (pending_tables.empty()) return failed_ids->empty();
+    copy_at_snapshot(context, pending_tables, failed_ids);
+  }
 }
 
 }  // namespace holdfast::subscriber

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "common/thread_label.h"
 #include "sql/types/pg_lsn.h"
 #include "sql/types/value_errors.h"
 #include "subscriber/quoting.h"
@@ -20,6 +21,9 @@ using Clock = StreamFollower::Clock;
 constexpr Duration kMinRetryDelay = 250ms;
 constexpr Duration kMaxRetryDelay = 4s;
 constexpr Duration kCopyRetryDelay = 5s;
+constexpr Duration kTableChangeDelay = 20ms;
+// Of RequestRunner::Refusal::kCrash.
+constexpr std::string_view kCrashMessage = "the primary crashed while running this request";
 
 void sleep_unless_cancelled(Duration duration, const std::atomic<bool>& is_cancelled) {
   for (const auto end_time = Clock::now() + duration; !is_cancelled && Clock::now() < end_time;)
@@ -48,7 +52,16 @@ LogPosition find_start_position(const WorkerContext& context, RemotePublisher& p
           .at(0)
           .at(0));
   if (position >= confirmed_position) return position;
-  if (position != subscription.initial_position) {
+  // A copy has all earlier changes of its table.
+  const auto has_followed_table = [&] {
+    return !session
+                .run_query(fmt::format("SELECT 1 FROM pg_subscription_rel WHERE srsubid = {} AND "
+                                       "srsubstate IN ('r', 's')",
+                                       to_integer(subscription.id)))
+                .empty();
+  };
+  if (position != subscription.initial_position &&
+      (position != LogPosition{} || has_followed_table())) {
     sql::throw_formatted_error(
         sqlstate::kObjectNotInPrerequisiteState,
         "replication slot \"{}\" has discarded the changes from {} to {}, which this pair lacks; "
@@ -75,13 +88,27 @@ void replicate_changes(const WorkerContext& context, LogPosition& isolation_end)
   (*context.status)->session_id = session_id;
   const absl::Cleanup forget_session = [&] { (*context.status)->session_id = {}; };
 
-  const bool is_copied = copy_tables(context, read_local_tables(session, context.subscription.id));
+  const bool is_copied = copy_tables(context, session);
   if (!is_copied && context.subscription.is_disabled_on_error) return;
   connect_to_publisher().terminate_sender();
   publisher->start_stream(position);
   StreamFollower follower(context, publisher->get_connection(), session, position, isolation_end);
   const absl::Cleanup note_end = [&] { isolation_end = follower.get_next_isolation_end(); };
   follower.follow_stream(is_copied ? Clock::time_point::max() : Clock::now() + kCopyRetryDelay);
+}
+
+// Returns false if the node refuses the worker's requests, because one has crashed a former
+// primary.
+bool replicate_unless_refused(const WorkerContext& context, LogPosition& isolation_end) {
+  for (;; sleep_unless_cancelled(kTableChangeDelay, context.is_cancelled)) {
+    try {
+      replicate_changes(context, isolation_end);
+      return true;
+    } catch (const SqlException& exception) {
+      if (exception.get_error().message == kCrashMessage) return false;
+      if (!is_table_change(exception.get_error())) throw;
+    }
+  }
 }
 
 // Returns false, after it has reported the error, if `function` throws.
@@ -104,12 +131,24 @@ bool run_reporting_errors(const WorkerContext& context, absl::FunctionRef<void()
 }  // namespace
 
 void run_worker(const WorkerContext& context, const LocalLogin& administrator_login) {
+  const ThreadLabel label(context.format_label());
   LogPosition isolation_end{};
   for (Duration delay{}; !context.is_cancelled;
        delay = std::clamp(2 * delay, kMinRetryDelay, kMaxRetryDelay)) {
     const Clock::time_point start_time = Clock::now();
     const LogPosition old_isolation_end = isolation_end;
-    run_reporting_errors(context, [&] { replicate_changes(context, isolation_end); });
+    bool is_refused = false;
+    run_reporting_errors(context,
+                         [&] { is_refused = !replicate_unless_refused(context, isolation_end); });
+    // A node that restarts forgets the crash, so the catalog must keep it from the subscription.
+    if (is_refused) {
+      context.report_error(
+          {sqlstate::kInternalError,
+           "a primary crashed while running this subscription, which is therefore disabled",
+           "Check the log of that node before ALTER SUBSCRIPTION ... ENABLE."},
+          &sql::SubscriptionStatus::apply_error_count);
+      return alter_subscription(context, administrator_login, "DISABLE");
+    }
     if (Clock::now() - start_time > kMaxRetryDelay && isolation_end > old_isolation_end) delay = {};
     // Only the second attempt names the transaction that fails.
     if (context.subscription.is_disabled_on_error && delay > Duration::zero())

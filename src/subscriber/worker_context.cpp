@@ -11,6 +11,10 @@ std::string WorkerContext::format_advance(sql::ObjectId id, std::string_view old
                      old_position, new_position);
 }
 
+std::string WorkerContext::format_label() const {
+  return fmt::format("{:08x}{:08x}", to_integer(subscription.id), subscription.version);
+}
+
 void WorkerContext::report_error(const SqlError& error,
                                  std::uint64_t sql::SubscriptionStatus::* count) const {
   if (is_cancelled) return;

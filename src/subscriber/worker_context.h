@@ -14,6 +14,8 @@ struct WorkerContext {
   // Returns a statement that stores the progress `id`, or fails if this worker is outdated.
   [[nodiscard]] std::string format_advance(sql::ObjectId id, std::string_view old_position,
                                            std::string_view new_position) const;
+  // Returns the value of sql::kSubscriptionLabelParameter.
+  [[nodiscard]] std::string format_label() const;
   // Logs `error`, unless it repeats the last one, and adds it to `count`.
   void report_error(const SqlError& error, std::uint64_t sql::SubscriptionStatus::* count) const;
 

@@ -159,6 +159,7 @@ class WorkerHost final : public sql::SubscriptionHost {
           subscription.runs_as_administrator
               ? fmt::format("{} {}", to_integer(sql::kInitialRoleId), options_.user)
               : fmt::format("{} {}", to_integer(set.owner_id), set.owner_name);
+      context.login.parameters[sql::kSubscriptionLabelParameter] = context.format_label();
       worker.thread = std::async(std::launch::async, [=, is_reencrypting = worker.is_reencrypting] {
         if (!text) {
           context.report_error(make_decryption_error(),

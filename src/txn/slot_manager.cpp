@@ -17,6 +17,20 @@ bool has_other_owner(const ReplicationSlot& slot, SessionId session_id) {
   return slot.owner_id != SessionId{} && slot.owner_id != session_id;
 }
 
+// Returns whether one of `session_ids` waits for a lock of `holder_id`, perhaps indirectly.
+bool waits_for_session(const LockTable& locks, std::set<SessionId> session_ids,
+                       SessionId holder_id) {
+  for (std::vector unvisited_ids(session_ids.begin(), session_ids.end()); !unvisited_ids.empty();) {
+    const SessionId waiter_id = unvisited_ids.back();
+    unvisited_ids.pop_back();
+    for (const SessionId id : locks.find_blockers(waiter_id)) {
+      if (id == holder_id) return true;
+      if (session_ids.insert(id).second) unvisited_ids.push_back(id);
+    }
+  }
+  return false;
+}
+
 [[noreturn]] void throw_active_slot(std::string_view name, SessionId owner_id) {
   throw_sql_error(
       sqlstate::kObjectInUse,
@@ -79,7 +93,7 @@ void SlotManager::start_creation(StatementTask& task, const std::string& name,
                                    .is_temporary = options.is_temporary,
                                    .step_hash = options.step_hash});
   resources_.transactions.change_logger.forget_descriptions();
-  wait_for_earlier_writers(task, options.published_table_ids);
+  wait_for_earlier_writers(task, options);
   wait_until_published(task, [] { return false; });
 } catch (const SqlException&) {
   release_slots(task.get_session_id());
@@ -104,37 +118,69 @@ LogPosition SlotManager::finish_creation(StatementTask& task, const std::string&
 }
 
 void SlotManager::wait_for_earlier_writers(StatementTask& task,
-                                           std::span<const TreeId> table_ids) const {
+                                           const CreationOptions& options) const {
   const TransactionTable& table = versions_.get_table();
-  const auto wait_for_writes = [&](const std::set<SessionId>& session_ids, WriteId end_id) {
-    for (const SessionId id : session_ids) {
-      while (table.find_transaction(id) != nullptr && table.find_transaction(id)->id < end_id)
-        task.sleep_for(kPollInterval);
-    }
-  };
   const LockState& locks = resources_.transactions.locks.get_state();
-  std::map<SessionId, std::uint64_t> transaction_numbers;
-  for (const TreeId table_id : table_ids) {
-    const std::string key = make_table_lock_key(table_id);
+  const auto list_holders = [&](TreeId space, std::string_view key, LockMode mode) {
+    std::set<SessionId> session_ids;
     locks.find_conflicting_holders(
-        task.get_session_id(),
-        {kTableLockSpace, LockMode::kShare, LockScope::kTransaction, LockTarget::make_key(key)},
+        task.get_session_id(), {space, mode, LockScope::kTransaction, LockTarget::make_key(key)},
         [&](SessionId id) {
-          transaction_numbers[id] = locks.find_session(id)->transaction_number;
+          session_ids.insert(id);
           return false;
         });
+    return session_ids;
+  };
+  const auto list_earlier_writers = [&](WriteId end_id) {
+    std::set<SessionId> session_ids = table.list_writing_sessions();
+    std::erase_if(session_ids,
+                  [&](SessionId id) { return table.find_transaction(id)->id >= end_id; });
+    return session_ids;
+  };
+  // Writers log nothing for a publication until it commits. A later change of a publication sees
+  // this slot, and keeps them out itself.
+  wait_for_sessions(task, options.lock_timeout, [&] {
+    return list_holders(kCatalogTree, options.publications_key, LockMode::kForShare);
+  });
+
+  std::map<SessionId, std::uint64_t> transaction_numbers;
+  for (const TreeId table_id : options.list_published_table_ids()) {
+    for (const SessionId id :
+         list_holders(kTableLockSpace, make_table_lock_key(table_id), LockMode::kShare))
+      transaction_numbers[id] = locks.find_session(id)->transaction_number;
   }
-  wait_for_writes(table.list_writing_sessions(), versions_.get_next_write_id());
-  for (const auto& [id, number] : transaction_numbers) {
-    while (locks.find_session(id) != nullptr &&
-           !locks.find_session(id)->transaction_locks.empty() &&
-           locks.find_session(id)->transaction_number == number)
-      task.sleep_for(kPollInterval);
-  }
+  wait_for_sessions(task, options.lock_timeout, [&, end_id = versions_.get_next_write_id()] {
+    std::set<SessionId> session_ids = list_earlier_writers(end_id);
+    for (const auto& [id, number] : transaction_numbers) {
+      if (locks.find_session(id) != nullptr && !locks.find_session(id)->transaction_locks.empty() &&
+          locks.find_session(id)->transaction_number == number)
+        session_ids.insert(id);
+    }
+    return session_ids;
+  });
   // Some of those transactions may have been prepared meanwhile.
-  std::set<SessionId> holder_ids = table.list_writing_sessions();
-  std::erase_if(holder_ids, [](SessionId id) { return !is_prepared_holder(id); });
-  wait_for_writes(holder_ids, versions_.get_next_write_id());
+  wait_for_sessions(task, options.lock_timeout, [&, end_id = versions_.get_next_write_id()] {
+    std::set<SessionId> holder_ids = list_earlier_writers(end_id);
+    std::erase_if(holder_ids, [](SessionId id) { return !is_prepared_holder(id); });
+    return holder_ids;
+  });
+}
+
+void SlotManager::wait_for_sessions(StatementTask& task, Duration lock_timeout,
+                                    absl::FunctionRef<std::set<SessionId>()> list_sessions) const {
+  for (const TimePoint start_time = loop_.get_time();; task.sleep_for(kPollInterval)) {
+    std::set<SessionId> session_ids = list_sessions();
+    if (session_ids.empty()) return;
+    if (waits_for_session(resources_.transactions.locks, std::move(session_ids),
+                          task.get_session_id())) {
+      throw SqlException({.sqlstate = sqlstate::kDeadlockDetected,
+                          .message = "deadlock detected",
+                          .detail = "The creation of a replication slot waits for a transaction "
+                                    "that waits for this one."});
+    }
+    if (lock_timeout != Duration::zero() && loop_.get_time() - start_time >= lock_timeout)
+      throw_sql_error(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout");
+  }
 }
 
 void SlotManager::wait_until_published(StatementTask& task,

@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <span>
+#include <set>
 
 #include "storage/write_ahead_log.h"
 #include "txn/slot_table.h"
@@ -60,8 +60,11 @@ class SlotManager {
   struct CreationOptions {
     bool is_temporary = false;
     std::uint64_t step_hash = 0;
-    // Their running statements may predate the publication, and so log no changes.
-    std::span<const TreeId> published_table_ids;
+    Duration lock_timeout{};  // Zero: none.
+    // In kCatalogTree. A transaction that changes publications has locked it.
+    std::string publications_key;
+    // Running statements on those tables may predate the publication, and so log no changes.
+    std::function<std::vector<TreeId>()> list_published_table_ids;
   };
 
   explicit SlotManager(Resources resources);
@@ -75,7 +78,8 @@ class SlotManager {
   // A slot is created by two calls. The first returns once every transaction that commits later has
   // all its changes in the slot's WAL. The second takes a snapshot from after that return, and
   // waits until both members have the slot on disk. The slot then has the commits after that
-  // snapshot. Throws 42602, 42710 or 53400, and 25001 if the session's transaction has writes.
+  // snapshot. Throws 42602, 42710 or 53400, 25001 if the session's transaction has writes, and
+  // 40P01 or 55P03 from the wait for other transactions.
   void start_creation(StatementTask& task, const std::string& name, const CreationOptions& options);
   LogPosition finish_creation(StatementTask& task, const std::string& name,
                               CommitSequence snapshot_sequence);
@@ -103,7 +107,10 @@ class SlotManager {
   [[nodiscard]] const ReplicationSlot* find_slot(std::string_view name) const;
   void store_slot(const std::string& name, const std::optional<ReplicationSlot>& slot);
   void check_new_slot(const std::string& name, std::uint64_t step_hash) const;
-  void wait_for_earlier_writers(StatementTask& task, std::span<const TreeId> table_ids) const;
+  void wait_for_earlier_writers(StatementTask& task, const CreationOptions& options) const;
+  // Waits, like a lock request, until `list_sessions` returns none.
+  void wait_for_sessions(StatementTask& task, Duration lock_timeout,
+                         absl::FunctionRef<std::set<SessionId>()> list_sessions) const;
   // Waits until the frame being built is published, or else until `should_stop()`.
   void wait_until_published(StatementTask& task, absl::FunctionRef<bool()> should_stop) const;
   // Applies the ends of sessions and the recycling of WAL.

@@ -1,12 +1,12 @@
 """A request that crashes or stalls each primary does not cause takeovers forever."""
 
-import ctypes
 import os
 import signal
 import time
 
 import psycopg
 import pytest
+from crash_tools import crash_busy_primary
 from holdfast_tools.cluster import wait_until
 from node_tools import wait_until_busy
 from postgres_tools import query_column, start_call
@@ -16,22 +16,10 @@ LIST_SALES = "SELECT sale_id FROM sales ORDER BY sale_id"
 
 
 def crash_primary_during(cluster, connection, statement, signal_number):
-    """Return the Future of the statement, after the primary has crashed while running it.
-
-    A signal that arrives between two time slices finds no running request. The next primary then
-    continues the statement, and gets the next signal.
-    """
+    """Return the Future of the statement, after the primary has crashed while running it."""
     execution = start_call(connection.execute, statement)
-    for _ in range(10):
-        cluster.start_processes()
-        primary = cluster.find_node("primary")
-        log_path = cluster.directory / "logs" / f"{primary.name}.log"
-        # The kernel sends the signal of a fault to the thread that caused it.
-        assert ctypes.CDLL(None).tgkill(primary.pid, wait_until_busy(primary), signal_number) == 0
-        wait_until(lambda: cluster.find_node("primary").name != primary.name)
-        if "fatal signal while running a request" in log_path.read_text():
-            return execution
-    raise AssertionError("no signal arrived while the request was running")
+    crash_busy_primary(cluster, signal_number)
+    return execution
 
 
 @pytest.fixture(autouse=True)

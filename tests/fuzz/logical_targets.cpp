@@ -14,10 +14,7 @@ using namespace std::string_literals;
 subscriber::LocalTable make_table(const sql::QualifiedName& name) {
   return {.name = {"public", "seats"},
           .is_partitioned = name.first.size() % 2 == 1,
-          .columns = {{.name = "id",
-                       .type_name = "integer",
-                       .is_always_identity = true,
-                       .is_key = name.second.size() % 2 == 1},
+          .columns = {{.name = "id", .type_name = "integer", .is_key = name.second.size() % 2 == 1},
                       {.name = "plan", .type_name = "json", .has_equality = false},
                       {.name = "twice", .type_name = "integer", .is_generated = true}},
           .progress = sql::kUncopiedTablePosition};

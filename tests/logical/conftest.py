@@ -1,6 +1,7 @@
 import pytest
 from holdfast_tools.ports import reserve_ports
 from postgres_server import install_postgres_18, run_postgres
+from subscription_link import Link
 
 POSTGRES_SETTINGS = (
     "wal_level=logical",
@@ -19,3 +20,8 @@ def postgres_uri():
     with reserve_ports(1) as port:
         with run_postgres(*POSTGRES_SETTINGS, port=port, binary_directory=directory) as uri:
             yield uri
+
+
+@pytest.fixture
+def link(postgres_uri, cluster):
+    return Link(f"{postgres_uri} password=opensesame", cluster)

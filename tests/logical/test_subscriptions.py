@@ -11,43 +11,15 @@ from postgres_tools import query_column, query_value, start_call
 from recovery_tools import run_command
 from replicated_workload import (
     CREATE_TABLES,
-    check_equal_tables,
     publish_accounts,
     run_transfers,
     wait_for_new_transfers,
     wait_until_confirmed,
     wait_until_copied,
 )
+from subscription_link import CREATE_SALES, LAST_ERROR, Link
 
-CREATE_SALES = "CREATE TABLE sales (id int PRIMARY KEY, note text)"
-LAST_ERROR = "SELECT coalesce(last_error, '') FROM pg_stat_subscription_stats"
 LIST_SLOTS = "SELECT slot_name FROM pg_replication_slots WHERE NOT temporary"
-
-
-class Link:
-    """Connections to a publisher and to its subscriber."""
-
-    def __init__(self, publisher_uri, cluster):
-        self.publisher = psycopg.connect(publisher_uri, autocommit=True)
-        self.subscriber = cluster.open_connection()
-        self.statement = f"CREATE SUBSCRIPTION feed CONNECTION '{publisher_uri}' PUBLICATION feed"
-
-    def execute_on_both(self, statement):
-        self.subscriber.execute(statement)
-        self.publisher.execute(statement)
-
-    def subscribe_to_all(self, options=""):
-        self.publisher.execute("CREATE PUBLICATION feed FOR ALL TABLES")
-        self.subscriber.execute(f"{self.statement} {options}")
-        wait_until_copied(self.subscriber)
-
-    def check_tables(self, *tables):
-        check_equal_tables(self.publisher, self.subscriber, tables)
-
-
-@pytest.fixture
-def link(postgres_uri, cluster):
-    return Link(f"{postgres_uri} password=opensesame", cluster)
 
 
 def test_subscription_copies_under_load_and_survives_takeovers(cluster, link, postgres_uri):

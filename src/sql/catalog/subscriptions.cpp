@@ -1,5 +1,7 @@
 #include "sql/catalog/subscriptions.h"
 
+#include <limits>
+
 #include "sql/catalog/catalog_encoding.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/catalog_reader.h"
@@ -9,6 +11,10 @@ namespace {
 
 std::string make_subscriptions_key() { return make_catalog_key(CatalogKeyKind::kSubscriptions); }
 
+std::int64_t get_history_count(DataAccess& access) {
+  return access.get_reader().get_counter(kAbandonedHistoryCounter).value_or(0);
+}
+
 }  // namespace
 
 Subscriptions read_subscriptions(DataAccess& access, ReadMode mode) {
@@ -16,11 +22,13 @@ Subscriptions read_subscriptions(DataAccess& access, ReadMode mode) {
   const std::optional<Entry> entry = access.get_reader().read_entry(kCatalogTree, key, mode);
   if (!entry) return {};
   auto subscriptions = decode_catalog_entry<Subscriptions>(entry->value);
-  const std::int64_t count = access.get_reader().get_counter(kAbandonedHistoryCounter).value_or(0);
+  const std::int64_t count = get_history_count(access);
   for (SubscriptionDefinition& subscription : subscriptions) {
     if (std::exchange(subscription.history_count, count) == count) continue;
     subscription.is_enabled = false;
     subscription.slot_name.clear();  // It may belong to the pair from which this one was restored.
+    // That pair may have advanced the slot, even if this one has no progress since it was named.
+    subscription.initial_position = LogPosition{std::numeric_limits<std::uint64_t>::max()};
   }
   return subscriptions;
 }
@@ -31,8 +39,11 @@ Subscriptions lock_subscriptions(DataAccess& access, LockMode mode) {
 }
 
 void store_subscriptions(DataAccess& access, const Subscriptions& subscriptions) {
+  Subscriptions stored = subscriptions;
+  for (SubscriptionDefinition& subscription : stored)
+    subscription.history_count = get_history_count(access);
   access.get_writer().put_entry(kCatalogTree, make_subscriptions_key(),
-                                encode_catalog_entry(subscriptions));
+                                encode_catalog_entry(stored));
 }
 
 LogPosition read_progress(DataAccess& access, ObjectId id) {

@@ -240,15 +240,20 @@ class PublicationEditor {
   }
 
   // The earlier writes of an open transaction are not logged. A new slot waits for those itself, so
-  // new writers need to be blocked only if a slot may be streaming the publication already.
+  // new writers need to be blocked only if a slot may be streaming the publication already, or
+  // has begun that wait.
   void wait_for_writers(std::span<const ObjectId> table_ids) const {
     DataAccess& access = editor_.get_access();
     access.assert_write_thread();
-    if (access.get_manager().versions.get_slot_table().get_slots().empty()) return;
+    const auto& slots = access.get_manager().versions.get_slot_table().get_slots();
+    if (slots.empty()) return;
+    const bool blocks_writers =
+        statement_.action != kCreate || std::ranges::any_of(slots, [](const auto& entry) {
+          return entry.second.state == SlotState::kCreating;
+        });
     for (const ObjectId id : table_ids) {
-      lock_table(access, id,
-                 statement_.action == kCreate ? LockMode::kAccessShare : LockMode::kShare);
-      if (statement_.action != kCreate) continue;
+      lock_table(access, id, blocks_writers ? LockMode::kShare : LockMode::kAccessShare);
+      if (blocks_writers) continue;
       access.get_locks().wait_for_current_holders(kTableLockSpace, make_table_lock_key(id),
                                                   LockMode::kShare, [] {});
       access.get_locks().release_provisional_lock();

@@ -247,10 +247,12 @@ class SubscriptionEditor {
 
   bool has_subscribed_rows(ObjectId table_id) const {
     CatalogReader catalog(context_, ReadMode::kLatest);
-    return std::ranges::any_of(list_hierarchy(catalog.find_table(table_id), catalog),
-                               [this](const TablePtr& table) {
-                                 return subscription_.progress_ids_by_table_id.contains(table->id);
-                               });
+    const std::vector<TablePtr> tables = list_hierarchy(catalog.find_table(table_id), catalog);
+    // A publication lists no table that has no partition yet, or none left.
+    return std::ranges::all_of(tables, &TableDefinition::is_partitioned) ||
+           std::ranges::any_of(tables, [this](const TablePtr& table) {
+             return subscription_.progress_ids_by_table_id.contains(table->id);
+           });
   }
 
   void send_warning(std::string message) const {

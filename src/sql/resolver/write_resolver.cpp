@@ -117,9 +117,13 @@ std::vector<RowItem> expand_assigned_row(NameScope& scope, const ast::Assignment
 }
 
 void check_updatable(const TableDefinition& table, const ColumnDefinition& column,
-                     CatalogReader& catalog) {
+                     const BindingContext& context) {
   reject_generated_column(column, "column \"{}\" can only be updated to DEFAULT");
-  if (get_identity_kind(table, column, catalog) != IdentityKind::kAlways) return;
+  if (get_identity_kind(table, column, context.catalog) != IdentityKind::kAlways) return;
+  // A subscription stores the publisher's value. Its triggers follow the usual rule.
+  if (context.execution.call == nullptr &&
+      context.execution.session.get_replication_role() == ReplicationRole::kSubscription)
+    return;
   throw_generated_always(
       column, fmt::format("column \"{}\" can only be updated to DEFAULT", column.name), {});
 }
@@ -143,7 +147,7 @@ std::vector<resolved::Assignment> resolve_assignments(NameScope& scope,
         throw_sql_error(sqlstate::kSyntaxError,
                         fmt::format("multiple assignments to same column \"{}\"", column.name));
       }
-      if (!items[index].is_default()) check_updatable(table, column, scope.state.context.catalog);
+      if (!items[index].is_default()) check_updatable(table, column, scope.state.context);
       assignment.values.push_back(
           {column.number, resolve_column_value(scope, column, items[index])});
     }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "common/digest.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/virtual_tables.h"
 #include "sql/functions/function_builder.h"
@@ -117,13 +118,64 @@ void generate_pg_stat_subscription_stats(VirtualScan& scan) {
   }
 }
 
+void require_worker(const ExecutionContext& context) {
+  if (context.session.get_replication_role() == ReplicationRole::kSubscription) return;
+  throw_sql_error(sqlstate::kInsufficientPrivilege,
+                  "only the worker of a subscription may call this function");
+}
+
+// Covers what a worker's statements for the table depend on. Returns 0 if there is no such table.
+std::int64_t compute_table_hash(ObjectId table_id, CatalogReader& catalog) {
+  const TablePtr table = catalog.find_table(table_id);
+  if (!table) return 0;
+  Digest digest;
+  digest.add_values(table->id, table->replica_identity, table->replica_identity_index_id);
+  for (const ColumnDefinition& column : table->columns) {
+    digest.add_values(column.name, column.type_id, column.type_modifier, column.domain_id,
+                      column.is_dropped, column.is_generated());
+  }
+  for (const IndexDefinition& index : table->indexes) {
+    if (index.is_primary || index.id == table->replica_identity_index_id)
+      digest.add_values(index.id);
+  }
+  for (const TriggerDefinition& trigger : table->triggers)
+    digest.add_values(trigger.id, trigger.name, trigger.state);
+  return static_cast<std::int64_t>(digest.get_hash() >> 1);
+}
+
+Value hash_subscribed_table(Arguments arguments, const CallContext& call) {
+  require_worker(*call.execution);
+  CatalogReader catalog(*call.execution);
+  return Value::from_integer(
+      compute_table_hash(static_cast<ObjectId>(arguments[0].get_integer()), catalog));
+}
+
+// The arguments are a schema, a name, and a result of the previous function. Fails unless that
+// table keeps that hash until the transaction ends.
+Value lock_subscribed_table(Arguments arguments, const CallContext& call) {
+  require_worker(*call.execution);
+  DataAccess& access = call.execution->access;
+  access.run_on_write_thread([&] {
+    const auto find_table_id = [&] {
+      const auto relation =
+          CatalogReader(access, ReadMode::kLatest)
+              .find_relation(arguments[0].get_string(), arguments[1].get_string());
+      return relation ? relation->id : kNoObject;
+    };
+    const ObjectId table_id = find_table_id();
+    if (table_id != kNoObject) lock_table(access, table_id, LockMode::kRowExclusive);
+    CatalogReader catalog(access, ReadMode::kLatest);
+    if (find_table_id() != table_id ||
+        compute_table_hash(table_id, catalog) != arguments[2].get_integer())
+      throw_sql_error(sqlstate::kSerializationFailure, kChangedTableMessage);
+  });
+  return Value::from_string("");
+}
+
 // The arguments are those of advance_progress().
 Value advance_subscription(Arguments arguments, const CallContext& call) {
   ExecutionContext& context = *call.execution;
-  if (context.session.get_replication_role() != ReplicationRole::kSubscription) {
-    throw_sql_error(sqlstate::kInsufficientPrivilege,
-                    "only the worker of a subscription may store its progress");
-  }
+  require_worker(context);
   const auto get_id = [&](std::size_t index) {
     return static_cast<ObjectId>(arguments[index].get_integer());
   };
@@ -164,6 +216,16 @@ FunctionTable make_subscription_functions() {
                          {kOid, kInt8, kOid, kPgLsn, kPgLsn},
                          kVoid,
                          advance_subscription,
+                         Volatility::kVolatile},
+                        {"holdfast_hash_subscribed_table",
+                         {kOid},
+                         kInt8,
+                         hash_subscribed_table,
+                         Volatility::kStable},
+                        {"holdfast_lock_subscribed_table",
+                         {kText, kText, kInt8},
+                         kVoid,
+                         lock_subscribed_table,
                          Volatility::kVolatile}}};
 }
 
