@@ -24,6 +24,9 @@ constexpr std::size_t kMinPartSize = std::size_t{8} << 20;
 // A restore replays at most this much log, or as much as its base holds.
 constexpr std::uint64_t kMaxReplaySize = std::uint64_t{4} << 30;
 constexpr Duration kMaxBaseInterval = 24h;
+// The search for lost objects takes at most this fraction of the time.
+constexpr int kCheckIntervalFactor = 100;
+constexpr Duration kMinCheckInterval = 2s;
 
 WallTime get_wall_time() { return std::chrono::floor<Duration>(std::chrono::system_clock::now()); }
 
@@ -50,13 +53,6 @@ LogHeader make_next_header(LogHeader header, const LogPiece& piece, const std::s
   return header;
 }
 
-// Returns the newest base from which the log leads to `head`.
-std::optional<BaseHeader> find_base(const Timeline& timeline, const LogHeader& head) {
-  const std::vector<Lsn> base_lsns = timeline.list_bases();
-  if (base_lsns.empty() || base_lsns.back() < head.chain_start_lsn) return std::nullopt;
-  return timeline.read_base_header(base_lsns.back());
-}
-
 bool is_base_recent(const std::optional<BaseHeader>& base, const LogHeader& head,
                     Duration retention) {
   return base &&
@@ -71,6 +67,7 @@ void Archiver::set_input(std::optional<ArchiverInput> input) {
   const std::scoped_lock lock(mutex_);
   if (!input || !input_ || input->record.forced_epoch != input_->record.forced_epoch) {
     unarchived_samples_.clear();
+    unrestorable_time_.reset();
   }
   input_ = std::move(input);
   if (!statistics_.start_time) statistics_.start_time = get_wall_time();
@@ -79,15 +76,23 @@ void Archiver::set_input(std::optional<ArchiverInput> input) {
   }
 }
 
+Duration Archiver::get_log_lag() const {
+  const std::scoped_lock lock(mutex_);
+  if (unarchived_samples_.empty()) return {};
+  return std::chrono::floor<Duration>(Clock::now() - unarchived_samples_.front().time);
+}
+
 ArchiverStatus Archiver::get_status() const {
+  const Duration log_lag = get_log_lag();
   const std::scoped_lock lock(mutex_);
   if (!input_) return {.statistics = statistics_};
   ArchiverStatus status{.url = input_->record.archive->location.url,
+                        .lag = log_lag,
                         .error = log_worker_.error.empty() ? base_worker_.error : log_worker_.error,
                         .statistics = statistics_};
-  if (!unarchived_samples_.empty()) {
-    status.lag = std::chrono::floor<Duration>(Clock::now() - unarchived_samples_.front().time);
-  }
+  if (unrestorable_time_)
+    status.lag =
+        std::max(log_lag, std::chrono::floor<Duration>(Clock::now() - *unrestorable_time_));
   return status;
 }
 
@@ -134,6 +139,7 @@ Duration Archiver::continue_log(const Step& step) {
     head_ = {.timeline_id = timeline.get_id()};
     publish_progress(/*is_writer=*/false);
     loss_time_.reset();
+    has_origin_ = false;
     open_time_ = Clock::now();
     head_ = timeline.find_last_header().value_or(head_);
   }
@@ -141,7 +147,7 @@ Duration Archiver::continue_log(const Step& step) {
   publish_progress(is_writer_ && !has_other_writer);
   if (has_other_writer) loss_time_.reset();
 
-  const bool is_due = is_writer_ || get_status().lag >= get_writer_delay(step.input.role);
+  const bool is_due = is_writer_ || get_log_lag() >= get_writer_delay(step.input.role);
   if ((is_due || head_.end_position.lsn == Lsn{}) && !is_writer_ && !has_other_writer) {
     // Another node may have started a new chain.
     const std::optional<LogHeader> last_header = timeline.find_last_header();
@@ -162,6 +168,7 @@ Duration Archiver::continue_log(const Step& step) {
     loss_time_.reset();
     const LogObject object{make_next_header(head_, piece, step.input.record.name),
                            std::move(piece.entries)};
+    if (!std::exchange(has_origin_, true)) timeline.write_origin(step.input.record.pair_id);
     timeline.write_named_points(piece.named_points);
     const bool is_written = timeline.write_log_object(object);
     if (is_written) advance_head(object.header);
@@ -209,8 +216,9 @@ void Archiver::publish_progress(bool is_writer) {
   is_writer_ = is_writer;
   const bool has_object = head_.end_position.lsn > head_.chain_start_lsn;
   const std::scoped_lock lock(mutex_);
-  if (is_writer && has_object && !written_head_) base_thread_.request_step();
-  written_head_ = is_writer && has_object ? std::optional(head_) : std::nullopt;
+  if (is_writer && has_object && !has_written_head_) base_thread_.request_step();
+  has_written_head_ = is_writer && has_object;
+  last_head_ = has_object ? std::optional(head_) : std::nullopt;
   if (has_object && head_.last_commit.lsn != Lsn{})
     statistics_.last_archived = {head_.start_position.lsn, head_.last_commit.time};
   while (!unarchived_samples_.empty() &&
@@ -220,30 +228,70 @@ void Archiver::publish_progress(bool is_writer) {
 }
 
 Duration Archiver::continue_bases(const Step& step) {
-  if (step.is_reopened) last_base_.reset();
+  if (step.is_reopened) {
+    last_base_.reset();
+    base_check_.reset();
+    damaged_base_lsn_ = {};
+    next_check_time_ = {};
+  }
   if (unfinished_base_) {
     Timeline(step.timeline.get_archive(), unfinished_base_->log_head.timeline_id)
         .remove_base_parts(*unfinished_base_);
     unfinished_base_.reset();
   }
   std::unique_lock lock(mutex_);
-  const std::optional<LogHeader> head = written_head_;
+  const std::optional<LogHeader> head = last_head_;
+  const bool is_writer = has_written_head_;
   lock.unlock();
   if (!head || head->timeline_id != step.timeline.get_id()) return kStepInterval;
 
   const Duration retention = step.input.record.archive->retention;
-  if (is_base_recent(last_base_, *head, retention) &&
-      last_base_->log_head.chain_start_lsn == head->chain_start_lsn)
+  const bool has_base = last_base_ && base_check_->get_base_lsn() >= head->chain_start_lsn;
+  if (has_base && !is_writer) return kStepInterval;
+  if (has_base && is_base_recent(last_base_, *head, retention) && Clock::now() < next_check_time_)
     return kStepInterval;
-  last_base_ = find_base(step.timeline, *head);
   // After a change of the URL, `head` may still be that of the former archive.
-  if (!is_base_recent(last_base_, *head, retention) &&
-      step.timeline.find_log_header(head->start_position.lsn)) {
-    // First, because a full archive may need that space.
-    step.timeline.expire_objects(head->last_commit.time - retention);
-    write_base(step, *head);
+  if (!step.timeline.find_log_header(head->start_position.lsn)) return kStepInterval;
+  last_base_ = find_intact_base(step.timeline, *head, is_writer);
+  set_restorable(last_base_.has_value());
+  if (!is_writer || is_base_recent(last_base_, *head, retention)) return kStepInterval;
+  step.timeline.write_origin(step.input.record.pair_id);  // It may have been lost too.
+  try {
+    // First, because a full archive may need that space. No single clock decides what is removed.
+    step.timeline.expire_objects(std::min(head->last_commit.time, get_wall_time()) - retention);
+  } catch (const DamagedObjectError& error) {
+    spdlog::error("cannot expire the archive: {}", error.what());
   }
+  write_base(step, *head);
   return kStepInterval;
+}
+
+std::optional<BaseHeader> Archiver::find_intact_base(const Timeline& timeline,
+                                                     const LogHeader& head, bool checks_objects) {
+  const std::vector<Lsn> base_lsns = timeline.list_bases();
+  if (base_lsns.empty() || base_lsns.back() < head.chain_start_lsn ||
+      base_lsns.back() == damaged_base_lsn_)
+    return std::nullopt;
+  if (!base_check_ || base_check_->get_base_lsn() != base_lsns.back())
+    base_check_.emplace(base_lsns.back());
+  try {
+    if (checks_objects && base_check_->check_objects(timeline, head.end_position.lsn)) {
+      next_check_time_ =
+          Clock::now() + kMinCheckInterval + kCheckIntervalFactor * base_check_->get_listing_time();
+    }
+    return timeline.read_base_header(base_lsns.back());
+  } catch (const DamagedObjectError& error) {
+    spdlog::error("the archive needs a new base backup: {}", error.what());
+    if (const std::optional<Lsn> lsn = base_check_->find_lost_lsn()) timeline.write_loss(*lsn);
+    damaged_base_lsn_ = base_lsns.back();
+    return std::nullopt;
+  }
+}
+
+void Archiver::set_restorable(bool is_restorable) {
+  const std::scoped_lock lock(mutex_);
+  unrestorable_time_ =
+      is_restorable ? std::nullopt : std::optional(unrestorable_time_.value_or(Clock::now()));
 }
 
 void Archiver::write_base(const Step& step, const LogHeader& head) {

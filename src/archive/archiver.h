@@ -8,6 +8,7 @@
 #include <stop_token>
 #include <string>
 
+#include "archive/base_check.h"
 #include "archive/timeline.h"
 #include "coordination/periodic_thread.h"
 #include "failover/admin_messages.h"
@@ -23,7 +24,7 @@ struct ArchiverInput {
 
 struct ArchiverStatus {
   std::string url;    // Empty unless the pair is archived.
-  Duration lag{};     // The age of the oldest commit that this node has, and the archive lacks.
+  Duration lag{};     // The age of the oldest commit that this node has, and no restore can reach.
   std::string error;  // Empty if the last attempts succeeded.
   ArchiverStatistics statistics;
 };
@@ -83,27 +84,39 @@ class Archiver {
   void advance_head(LogHeader header);
   // Starts a new chain on the primary, if no node has continued `head_` for a while.
   void handle_lost_entries(const Step& step);
+  // Returns the header of the newest base of `head`'s chain, unless it or its log has lost objects.
+  std::optional<BaseHeader> find_intact_base(const Timeline& timeline, const LogHeader& head,
+                                             bool checks_objects);
+  void set_restorable(bool is_restorable);
+  [[nodiscard]] Duration get_log_lag() const;
   void write_base(const Step& step, const LogHeader& head);
   void publish_progress(bool is_writer);
 
   std::function<RequestSender()> create_sender_;
   std::stop_source stop_source_;
 
-  mutable std::mutex mutex_;  // Guards the next four.
+  mutable std::mutex mutex_;  // Guards the next six.
   std::optional<ArchiverInput> input_;
   ArchiverStatistics statistics_;
   std::deque<PublicationSample> unarchived_samples_;
-  std::optional<LogHeader> written_head_;  // The last log object, if this node has written it.
+  std::optional<LogHeader> last_head_;  // The last log object.
+  bool has_written_head_ = false;
+  std::optional<Clock::time_point>
+      unrestorable_time_;  // Since when its chain lacks an intact base.
 
   // Only the log thread uses these.
   LogHeader head_;  // Without any object, it ends at LSN 0.
   bool is_writer_ = false;
+  bool has_origin_ = false;
   Clock::time_point open_time_;
   std::optional<Clock::time_point>
       loss_time_;  // Since when the node lacks the entries after `head_`.
 
   // Only the base thread uses these.
   std::optional<BaseHeader> last_base_;
+  std::optional<BaseCheck> base_check_;
+  Lsn damaged_base_lsn_{};
+  Clock::time_point next_check_time_;
   std::optional<BaseHeader> unfinished_base_;
 
   Worker log_worker_;

@@ -10,6 +10,8 @@
 
 #include "common/encoding.h"
 #include "replication/backup_format.h"
+#include "stream/record_writer.h"
+#include "txn/data_records.h"
 
 namespace holdfast::archive {
 namespace {
@@ -119,6 +121,20 @@ class BackupBuilder {
   bool is_complete_ = false;
 };
 
+// Checks the restore points of the log object `entries` that do not precede `min_lsn`.
+void verify_points(const Timeline& timeline, std::string_view entries, Lsn min_lsn) {
+  for (Decoder decoder(entries); !decoder.is_at_end();) {
+    const WalEntry entry = decoder.read_value<TimedEntry>().entry;
+    if (entry.position.lsn <= min_lsn) continue;
+    for (Decoder records(entry.payload); !records.is_at_end();) {
+      const auto record = decode_value<DataRecord>(records.read_value<Record>().body);
+      const auto* annotation = std::get_if<AnnotationRecord>(&record);
+      if (annotation != nullptr && annotation->kind == AnnotationKind::kRestorePoint)
+        timeline.check_point_exists(get_predecessor(entry.position.lsn));
+    }
+  }
+}
+
 }  // namespace
 
 std::unique_ptr<std::istream> open_planned_backup(RestorePlan plan) {
@@ -129,18 +145,33 @@ std::unique_ptr<std::istream> open_planned_backup(RestorePlan plan) {
 void verify_timeline(const Timeline& timeline,
                      const std::function<void(std::uint64_t)>& on_progress) {
   std::uint64_t size = 0;
-  for (const Lsn lsn : timeline.list_bases()) {
+  for (const Lsn lsn : timeline.list_receipts()) std::ignore = timeline.read_base_header(lsn);
+  const std::vector<Lsn> base_lsns = timeline.list_bases();
+  for (const Lsn lsn : base_lsns) {
     BaseReader base(timeline, lsn);
     while (base.read_record()) on_progress(size + base.get_offset());
     size += base.get_offset();
   }
+  // An interrupted expiry may leave any of the objects before the first base.
+  const Lsn first_base_lsn = base_lsns.empty() ? Timeline::kMaxLsn : base_lsns.front();
   std::map<Lsn, Lsn> end_lsns_by_chain;
+  std::optional<LogHeader> latest;  // Of the objects so far, that with the last commit time.
   for (const Lsn lsn : timeline.list_log_objects()) {
     const auto [header, entries] = timeline.read_log_object(lsn);
     Lsn& end_lsn = end_lsns_by_chain.try_emplace(header.chain_start_lsn, lsn).first->second;
     // A listing may omit an object that was created while it ran.
-    while (end_lsn < lsn) end_lsn = timeline.read_log_object(end_lsn).header.end_position.lsn;
+    while (end_lsn < lsn && lsn > first_base_lsn) {
+      end_lsn = end_lsn < first_base_lsn
+                    ? timeline.read_continuation(first_base_lsn).header.end_position.lsn
+                    : timeline.read_log_object(end_lsn).header.end_position.lsn;
+    }
+    // A chain starts with the time at which the previous one had ended.
+    if (lsn == header.chain_start_lsn && lsn > first_base_lsn && latest &&
+        latest->last_commit.time < header.previous_commit.time)
+      std::ignore = timeline.read_log_object(latest->end_position.lsn);
+    if (!latest || latest->last_commit.time <= header.last_commit.time) latest = header;
     end_lsn = header.end_position.lsn;
+    verify_points(timeline, entries, first_base_lsn);
     on_progress(size += entries.size());
   }
   std::ignore =

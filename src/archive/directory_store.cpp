@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <chrono>
+#include <set>
 #include <stdexcept>
 #include <utility>
 
@@ -85,11 +86,18 @@ class DirectoryStore final : public ObjectStore {
 
   // Also removes the directories that become empty, and the temporary files of crashed writers.
   void remove_objects(const std::vector<std::string>& keys) override {
+    std::set<fs::path> changed_directories;
     for (const std::string& key : keys) {
       fs::remove(root_directory_ / key);
       fs::path parent = fs::path(key).parent_path();
       while (!parent.empty() && rmdir((root_directory_ / parent).c_str()) == 0)
         parent = parent.parent_path();
+      changed_directories.insert(root_directory_ / parent);
+    }
+    for (const fs::path& path : changed_directories) {
+      const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+      if (directory.is_valid() ? fsync(directory.get_value()) != 0 : errno != ENOENT)
+        throw_system_error("cannot sync " + path.string());
     }
     for (const std::string& name : list_children(kTemporaryPrefix)) {
       const fs::path path = root_directory_ / kTemporaryPrefix / name;

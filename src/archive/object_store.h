@@ -27,7 +27,7 @@ class ObjectStore {
   // Returns the distinct path components that follow `prefix` in keys, in any order. Some may have
   // no object left. `prefix` is empty or ends with a slash.
   virtual std::vector<std::string> list_children(const std::string& prefix) = 0;
-  // Ignores absent objects.
+  // Is durable, and ignores absent objects.
   virtual void remove_objects(const std::vector<std::string>& keys) = 0;
 };
 

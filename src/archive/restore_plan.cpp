@@ -12,7 +12,6 @@
 #include <stdexcept>
 
 #include "common/encoding.h"
-
 #include "txn/restore_point_label.h"
 
 namespace holdfast::archive {
@@ -60,7 +59,8 @@ std::optional<RestorePlan> plan_with_object(const Timeline& timeline, const Rest
   if (!is_included(last_commit, target)) {
     // The object before this one has expired, or is missing.
     const std::optional<LogHeader> previous = timeline.find_previous_header(start_lsn);
-    if (previous && previous->chain_start_lsn == object.header.chain_start_lsn) {
+    if (previous && previous->chain_start_lsn == object.header.chain_start_lsn &&
+        (target.time > previous->last_commit.time || target.lsn > previous->last_commit.lsn)) {
       std::ignore = timeline.read_continuation(previous->end_position.lsn);
     }
     return std::nullopt;
@@ -104,8 +104,8 @@ struct PointLocation {
   friend auto operator<=>(const PointLocation&, const PointLocation&) = default;
 };
 
-// Returns nothing unless `name` is a restore point of a distributed database.
-std::optional<WallTime> find_named_time(const ArchivedPair& pair, const std::string& name) {
+// Returns the times of the restore points `name` of a distributed database.
+std::set<WallTime> list_named_times(const ArchivedPair& pair, const std::string& name) {
   std::set<WallTime> times;
   for (const Timeline& timeline : pair.timelines) {
     for (const NamedPoint& point : timeline.list_named_points()) {
@@ -113,11 +113,72 @@ std::optional<WallTime> find_named_time(const ArchivedPair& pair, const std::str
       if (label.name == name && label.time) times.insert(*label.time);
     }
   }
+  return times;
+}
+
+bool covers_time(const ArchivedPair& pair, WallTime time) {
+  return std::ranges::any_of(pair.timelines, [&](const Timeline& timeline) {
+    return std::ranges::any_of(
+        list_restorable_intervals(timeline), [&](const RestorableInterval& interval) {
+          return interval.first_commit.time <= time && time <= interval.last_commit.time;
+        });
+  });
+}
+
+// Returns nothing unless `name` is a restore point of a distributed database.
+std::optional<WallTime> find_named_time(const ArchivedPair& pair, const std::string& name) {
+  std::set<WallTime> times = list_named_times(pair, name);
   if (times.empty()) return std::nullopt;
+  // Another pair of the database may have a point that this pair's archive has expired or not
+  // reached. One at a time that it covers belongs to another database.
+  for (const ArchivedPair& other : list_archived_pairs(pair.timelines.front().get_archive())) {
+    for (const WallTime time : list_named_times(other, name)) {
+      if (!times.contains(time) && !covers_time(pair, time)) times.insert(time);
+    }
+  }
   if (times.size() == 1) return *times.begin();
-  throw std::runtime_error(fmt::format(
-      "pair {} has several restore points {:?}; restore every pair with one --target-time of {}",
-      pair.name, name, fmt::join(times | std::views::transform(format_commit_time), ", ")));
+  throw std::runtime_error(
+      fmt::format("the archive has several restore points {:?}; restore every pair with one "
+                  "--target-time of {}",
+                  name, fmt::join(times | std::views::transform(format_commit_time), ", ")));
+}
+
+CommitPoint read_last_commit(const Timeline& timeline) {
+  return timeline.find_last_header().value_or(LogHeader{}).last_commit;
+}
+
+// A forced promotion uses the LSNs of the commits that it gives up again.
+void check_only_timeline(const ArchivedPair& pair, const RestorePlan& plan,
+                         const RestoreTarget& target) {
+  std::vector<std::string> descriptions;
+  for (const Timeline& timeline : pair.timelines) {
+    const CommitPoint end = read_last_commit(timeline);
+    const bool has_reached_target =
+        target.has_limit()
+            ? end.time >= target.time.value_or(end.time) && end.lsn >= target.lsn.value_or(end.lsn)
+            : end.time > plan.last_commit.time;
+    if (timeline.get_id() == plan.timeline.get_id() ||
+        (timeline.get_id() < plan.timeline.get_id() && has_reached_target)) {
+      descriptions.push_back(fmt::format("{} (up to {})",
+                                         to_integer(timeline.get_id().forced_epoch),
+                                         format_commit_time(end.time)));
+    }
+  }
+  if (descriptions.size() == 1) return;
+  throw std::runtime_error(
+      fmt::format("several timelines of pair {} have that target, with different commits; pass one "
+                  "to --timeline: {}",
+                  pair.name, fmt::join(descriptions, ", ")));
+}
+
+ArchivedPair select_timeline(ArchivedPair pair, Epoch forced_epoch) {
+  std::erase_if(pair.timelines, [&](const Timeline& timeline) {
+    return timeline.get_id().forced_epoch != forced_epoch;
+  });
+  if (!pair.timelines.empty()) return pair;
+  throw std::runtime_error(
+      fmt::format("pair {} has no timeline {}; `holdfast archive status` lists them", pair.name,
+                  to_integer(forced_epoch)));
 }
 
 PointLocation find_named_point(const ArchivedPair& pair, const std::string& name) {
@@ -135,7 +196,7 @@ PointLocation find_named_point(const ArchivedPair& pair, const std::string& name
                                              "`holdfast archive status` lists them",
                                              pair.name, name)
                                : fmt::format("pair {} has several restore points {:?}; pass one "
-                                             "of their LSNs to --target-lsn: {}",
+                                             "of their LSNs to --target-lsn, or its --timeline: {}",
                                              pair.name, name, fmt::join(lsns, ", ")));
 }
 
@@ -147,7 +208,7 @@ std::string format_commit_time(WallTime time) {
 }
 
 std::string ArchivedPair::format_id() const {
-  return fmt::format("{:016x}", static_cast<std::uint64_t>(timelines.front().get_id().data_id));
+  return fmt::format("{:016x}", static_cast<std::uint64_t>(source_id));
 }
 
 std::vector<ArchivedPair> list_archived_pairs(const Archive& archive) {
@@ -155,12 +216,11 @@ std::vector<ArchivedPair> list_archived_pairs(const Archive& archive) {
   for (const Timeline& timeline : Timeline::list_timelines(archive)) {
     const std::optional<LogHeader> head = timeline.find_last_header();
     if (!head) continue;
-    if (pairs.empty() ||
-        pairs.back().timelines.front().get_id().data_id != timeline.get_id().data_id) {
-      pairs.emplace_back();
-    }
-    pairs.back().name = head->pair_name;
-    pairs.back().timelines.push_back(timeline);
+    const DataId source_id = timeline.read_source_id();
+    auto pair = std::ranges::find(pairs, source_id, &ArchivedPair::source_id);
+    if (pair == pairs.end()) pair = pairs.insert(pair, {.source_id = source_id});
+    pair->name = head->pair_name;
+    pair->timelines.push_back(timeline);
   }
   std::ranges::stable_sort(pairs, {}, &ArchivedPair::name);
   return pairs;
@@ -176,29 +236,45 @@ ArchivedPair select_archived_pair(const std::vector<ArchivedPair>& pairs,
   if (pairs.empty()) throw std::runtime_error("the archive holds no pair");
   std::vector<std::string> descriptions;
   std::ranges::transform(pairs, std::back_inserter(descriptions), [](const ArchivedPair& pair) {
-    return fmt::format("{} (id {})", pair.name, pair.format_id());
+    return fmt::format("{} (id {}) up to {}", pair.name, pair.format_id(),
+                       format_commit_time(read_last_commit(pair.timelines.back()).time));
   });
   throw std::runtime_error(
       fmt::format("{} archived pairs match the source \"{}\"; pass a name or an id to --source: {}",
                   match_count, source, fmt::join(descriptions, ", ")));
 }
 
+CommitPoint read_first_commit(const Timeline& timeline, Lsn base_lsn) {
+  LogHeader first = timeline.read_continuation(base_lsn).header;
+  while (first.last_commit.lsn == Lsn{})
+    first = timeline.read_continuation(first.end_position.lsn).header;
+  return first.last_commit;
+}
+
 std::vector<RestorableInterval> list_restorable_intervals(const Timeline& timeline) {
   std::vector<RestorableInterval> intervals;
   const std::vector<Lsn> base_lsns = timeline.list_bases();
-  for (auto head = timeline.find_last_header(); head;
-       head = timeline.find_previous_header(head->chain_start_lsn)) {
-    const auto base_lsn = std::ranges::lower_bound(base_lsns, head->chain_start_lsn);
-    if (base_lsn == base_lsns.end() || *base_lsn >= head->last_commit.lsn) continue;
-    LogHeader first = timeline.read_continuation(*base_lsn).header;
-    while (first.last_commit.lsn == Lsn{})
-      first = timeline.read_continuation(first.end_position.lsn).header;
-    intervals.insert(intervals.begin(), {first.last_commit, head->last_commit});
+  std::vector<Lsn> lost_lsns = timeline.list_losses();
+  for (auto head = timeline.find_last_header(); head;) {
+    // A loss divides a chain as a gap does.
+    while (!lost_lsns.empty() && lost_lsns.back() >= head->end_position.lsn) lost_lsns.pop_back();
+    const bool has_loss = !lost_lsns.empty() && lost_lsns.back() >= head->chain_start_lsn;
+    const Lsn start_lsn = has_loss ? lost_lsns.back() : head->chain_start_lsn;
+    const auto base_lsn =
+        std::ranges::lower_bound(base_lsns, has_loss ? get_successor(start_lsn) : start_lsn);
+    if (base_lsn != base_lsns.end() && *base_lsn < head->last_commit.lsn)
+      intervals.insert(intervals.begin(),
+                       {read_first_commit(timeline, *base_lsn), head->last_commit});
+    if (has_loss) lost_lsns.pop_back();
+    head = timeline.find_previous_header(start_lsn);
   }
   return intervals;
 }
 
 RestorePlan plan_restore(const ArchivedPair& pair, const RestoreTarget& target) {
+  if (target.timeline)
+    return plan_restore(select_timeline(pair, *target.timeline),
+                        {target.time, target.lsn, target.name});
   if (target.name) {
     if (const std::optional<WallTime> time = find_named_time(pair, *target.name))
       return plan_restore(pair, {std::min(*time, target.time.value_or(*time)), target.lsn});
@@ -208,7 +284,10 @@ RestorePlan plan_restore(const ArchivedPair& pair, const RestoreTarget& target) 
                         {target.time, std::min(lsn, target.lsn.value_or(lsn))});
   }
   for (const Timeline& timeline : boost::adaptors::reverse(pair.timelines)) {
-    if (auto plan = plan_on_timeline(timeline, target)) return std::move(*plan);
+    if (auto plan = plan_on_timeline(timeline, target)) {
+      check_only_timeline(pair, *plan, target);
+      return std::move(*plan);
+    }
     // The end of an earlier timeline may have commits that a forced promotion gave up.
     if (!target.has_limit()) break;
   }

@@ -13,12 +13,13 @@ namespace holdfast::archive {
 // Returns a time such as "2027-01-07 13:20:51.123456+00", which is valid input for a timestamptz.
 std::string format_commit_time(WallTime time);
 
-// The timelines of one data id.
+// The timelines of one pair, since its last restore.
 struct ArchivedPair {
   [[nodiscard]] std::string format_id() const;
 
   std::string name;                 // At its last log object.
   std::vector<Timeline> timelines;  // Oldest first. Each has a log object.
+  DataId source_id{};
 };
 
 std::vector<ArchivedPair> list_archived_pairs(const Archive& archive);
@@ -32,7 +33,10 @@ struct RestorableInterval {
   CommitPoint last_commit;
 };
 
-// In ascending order. It reads a few headers only, so it does not notice damage.
+// Returns the first commit that the base at `base_lsn` restores. Precondition: the log has one.
+CommitPoint read_first_commit(const Timeline& timeline, Lsn base_lsn);
+// In ascending order. It reads a few headers only, so it knows only the losses that nodes have
+// found.
 std::vector<RestorableInterval> list_restorable_intervals(const Timeline& timeline);
 
 // A restore includes the commits up to all limits. Without any, it includes all commits.
@@ -42,6 +46,7 @@ struct RestoreTarget {
   std::optional<WallTime> time;
   std::optional<Lsn> lsn;
   std::optional<std::string> name;  // Of a NamedPoint.
+  std::optional<Epoch> timeline;    // TimelineId::forced_epoch. Absent: any.
 };
 
 struct RestorePlan {
@@ -50,8 +55,8 @@ struct RestorePlan {
   CommitPoint last_commit;
 };
 
-// Uses the newest timeline that has `target`. Throws std::runtime_error, with the restorable
-// intervals, if it is in none of them, and unless exactly one point has its name.
+// Throws std::runtime_error, with the candidates, unless `target` is in a restorable interval of
+// one timeline and no other has reached it, and unless exactly one point has its name.
 RestorePlan plan_restore(const ArchivedPair& pair, const RestoreTarget& target);
 
 }  // namespace holdfast::archive

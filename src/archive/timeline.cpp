@@ -79,11 +79,11 @@ std::vector<Lsn> Timeline::list_lsns(const std::string& prefix) const {
   return lsns;
 }
 
-std::vector<Lsn> Timeline::list_log_objects(Lsn max_start_lsn) const {
+std::vector<Lsn> Timeline::list_log_objects(Lsn max_start_lsn, Lsn min_start_lsn) const {
   std::vector<Lsn> start_lsns;
   visit_log_objects(prefix_ + "log/", kLevelBitCounts.size(), max_start_lsn, [&](Lsn lsn) {
-    start_lsns.push_back(lsn);
-    return true;
+    if (lsn >= min_start_lsn) start_lsns.push_back(lsn);
+    return lsn > min_start_lsn;
   });
   std::ranges::reverse(start_lsns);
   return start_lsns;
@@ -103,20 +103,55 @@ bool Timeline::visit_log_objects(const std::string& prefix, std::size_t level_co
 
 std::vector<Lsn> Timeline::list_bases() const { return list_lsns(prefix_ + "base/"); }
 
+std::vector<Lsn> Timeline::list_receipts() const { return list_lsns(prefix_ + "receipts/"); }
+
+std::vector<Lsn> Timeline::list_losses() const { return list_lsns(prefix_ + "losses/"); }
+
+template <typename Value>
+std::optional<Value> Timeline::find_value(const std::string& key) const try {
+  const std::optional<ObjectContent> content = archive_.find_object(key);
+  return content ? std::optional(decode_value<Value>(content->body)) : std::nullopt;
+} catch (const DecodeError& error) {
+  archive_.throw_damage(key, error.what());
+}
+
+std::optional<TimelineOrigin> Timeline::find_origin() const {
+  return find_value<TimelineOrigin>(prefix_ + "origin");
+}
+
+DataId Timeline::read_source_id() const {
+  return find_origin().value_or(TimelineOrigin{.source_id = id_.data_id}).source_id;
+}
+
+void Timeline::write_origin(PairId pair_id) const {
+  if (find_origin()) return;
+  TimelineOrigin origin{pair_id, id_.data_id};
+  for (const Timeline& timeline : list_timelines(archive_)) {
+    const auto other = timeline.id_.data_id == id_.data_id ? timeline.find_origin() : std::nullopt;
+    if (!other) continue;
+    origin.source_id = other->pair_id == pair_id ? other->source_id : static_cast<DataId>(pair_id);
+    if (other->pair_id == pair_id) break;
+  }
+  std::ignore = archive_.create_object(prefix_ + "origin", {}, encode_value(origin));
+}
+
+void Timeline::write_loss(Lsn lsn) const {
+  std::ignore = archive_.create_object(make_key(prefix_ + "losses/", lsn), {}, {});
+}
+
 std::vector<NamedPoint> Timeline::list_named_points() const {
   std::vector<NamedPoint> points;
   for (const Lsn lsn : list_lsns(prefix_ + "points/")) {
-    const std::string key = make_key(prefix_ + "points/", lsn);
-    const std::optional<ObjectContent> content = archive_.find_object(key);
-    if (!content) continue;  // It has expired since the listing.
-    try {
-      for (std::string& name : decode_value<std::vector<std::string>>(content->body))
-        points.push_back({std::move(name), lsn});
-    } catch (const DecodeError& error) {
-      archive_.throw_damage(key, error.what());
-    }
+    // It may have expired since the listing.
+    auto names = find_value<std::vector<std::string>>(make_key(prefix_ + "points/", lsn));
+    for (std::string& name : names.value_or(std::vector<std::string>()))
+      points.push_back({std::move(name), lsn});
   }
   return points;
+}
+
+void Timeline::check_point_exists(Lsn lsn) const {
+  std::ignore = read_object(make_key(prefix_ + "points/", lsn));
 }
 
 std::optional<LogHeader> Timeline::find_last_header(Lsn max_start_lsn) const {
@@ -185,6 +220,13 @@ std::string Timeline::read_base_part(const BaseHeader& base, std::uint64_t offse
   return bytes;
 }
 
+void Timeline::check_base_exists(Lsn published_lsn) const {
+  const std::string prefix = get_part_prefix(read_base_header(published_lsn));
+  const auto part_count = find_value<std::uint64_t>(make_key(prefix_ + "receipts/", published_lsn));
+  if (list_lsns(prefix).size() < part_count.value_or(1))
+    archive_.throw_damage(get_base_key(published_lsn), "one of its parts is missing");
+}
+
 std::uint64_t Timeline::measure_newest_parts() const {
   const std::vector<std::string> names = archive_.get_store().list_children(prefix_ + "parts/");
   if (names.empty()) return 0;
@@ -212,7 +254,10 @@ void Timeline::append_base_part(BaseHeader& base, std::string_view bytes) const 
 }
 
 void Timeline::publish_base(const BaseHeader& base, Lsn published_lsn) const {
-  std::ignore = archive_.create_object(get_base_key(published_lsn), encode_value(base), {});
+  const std::uint64_t part_count = list_lsns(get_part_prefix(base)).size();
+  if (!archive_.create_object(get_base_key(published_lsn), encode_value(base), {})) return;
+  std::ignore = archive_.create_object(make_key(prefix_ + "receipts/", published_lsn), {},
+                                       encode_value(part_count));
 }
 
 void Timeline::remove_children(const std::string& prefix) const {
@@ -227,6 +272,7 @@ void Timeline::expire_objects(WallTime min_time) const {
   const std::vector<Lsn> base_lsns = list_bases();
   for (const Timeline& timeline : list_timelines(archive_)) {
     if (!base_lsns.empty() && timeline.id_.data_id == id_.data_id && timeline.id_ < id_ &&
+        timeline.read_source_id() == read_source_id() &&
         timeline.find_last_header().value_or(LogHeader{}).last_commit.time < min_time) {
       timeline.remove_all_objects();
     }
@@ -239,9 +285,17 @@ void Timeline::expire_objects(WallTime min_time) const {
   }
 }
 
+void Timeline::remove_all_objects() const {
+  remove_objects_before(kMaxLsn, kMaxLsn);
+  archive_.get_store().remove_objects({prefix_ + "origin"});
+}
+
 // Bases go first, so that an interruption leaves none without its parts or its log.
 void Timeline::remove_objects_before(Lsn base_lsn, Lsn log_lsn) const {
   ObjectStore& store = archive_.get_store();
+  for (const Lsn lsn : list_receipts()) {
+    if (lsn < base_lsn) store.remove_objects({make_key(prefix_ + "receipts/", lsn)});
+  }
   Lsn parts_lsn = base_lsn;
   for (const Lsn lsn : list_bases()) {
     if (lsn < base_lsn) {
@@ -254,8 +308,10 @@ void Timeline::remove_objects_before(Lsn base_lsn, Lsn log_lsn) const {
     if (name < make_key("", parts_lsn)) remove_children(fmt::format("{}parts/{}/", prefix_, name));
   }
   std::vector<std::string> keys;
-  for (const Lsn lsn : list_lsns(prefix_ + "points/")) {
-    if (lsn < base_lsn) keys.push_back(make_key(prefix_ + "points/", lsn));
+  for (const char* kind : {"points/", "losses/"}) {
+    for (const Lsn lsn : list_lsns(prefix_ + kind)) {
+      if (lsn < base_lsn) keys.push_back(make_key(prefix_ + kind, lsn));
+    }
   }
   for (const Lsn lsn : list_log_objects(log_lsn)) {
     if (lsn < log_lsn) keys.push_back(get_log_key(lsn));

@@ -46,12 +46,24 @@ struct BaseHeader {
   std::uint64_t size = 0;  // Of the backup file.
 };
 
+// The pairs of two sites share a data id, but their timelines do not continue each other.
+struct TimelineOrigin {
+  PairId pair_id{};
+  DataId source_id{};  // Of its ArchivedPair. The first pair in the archive has the data id.
+};
+
 // The archived history of one pair, between its restores and forced promotions:
 //
 //   DATA_ID-FORCED_EPOCH/base/PUBLISHED_LSN
 //                        parts/HEAD_LSN-BACKUP_ID/OFFSET
 //                        log/LSN_PREFIX/LSN_PREFIX/LSN_PREFIX/START_LSN
 //                        points/LSN
+//                        origin                  A TimelineOrigin.
+//                        receipts/PUBLISHED_LSN  Proves that the base existed, and counts its
+//                        parts. losses/LSN              The log object after this LSN was found
+//                        missing.
+//
+// A timeline that an earlier program wrote lacks the last three.
 //
 // Objects are created only if absent and never change, so several nodes may write at once. The
 // functions block and throw as those of Archive do.
@@ -71,8 +83,14 @@ class Timeline {
   }
   [[nodiscard]] std::string get_base_key(Lsn published_lsn) const;
 
-  // These three are ascending.
-  [[nodiscard]] std::vector<Lsn> list_log_objects(Lsn max_start_lsn = kMaxLsn) const;
+  // Returns TimelineOrigin::source_id, or the data id if there is no origin.
+  [[nodiscard]] DataId read_source_id() const;
+
+  // These five are ascending.
+  [[nodiscard]] std::vector<Lsn> list_log_objects(Lsn max_start_lsn = kMaxLsn,
+                                                  Lsn min_start_lsn = {}) const;
+  [[nodiscard]] std::vector<Lsn> list_receipts() const;
+  [[nodiscard]] std::vector<Lsn> list_losses() const;
   [[nodiscard]] std::vector<Lsn> list_bases() const;
   [[nodiscard]] std::vector<NamedPoint> list_named_points() const;
   [[nodiscard]] std::optional<LogHeader> find_log_header(Lsn start_lsn) const;
@@ -84,9 +102,15 @@ class Timeline {
   [[nodiscard]] LogObject read_continuation(Lsn lsn) const;
   [[nodiscard]] BaseHeader read_base_header(Lsn published_lsn) const;
   [[nodiscard]] std::string read_base_part(const BaseHeader& base, std::uint64_t offset) const;
+  // Throws unless the base's header and all its parts exist. It reads no part.
+  void check_base_exists(Lsn published_lsn) const;
+  void check_point_exists(Lsn lsn) const;
   // Returns about how many bytes of the newest base are written, even if it is incomplete.
   [[nodiscard]] std::uint64_t measure_newest_parts() const;
 
+  // Precedes the other writes. It keeps an existing origin.
+  void write_origin(PairId pair_id) const;
+  void write_loss(Lsn lsn) const;
   // Returns false if another object has that start position.
   [[nodiscard]] bool write_log_object(const LogObject& object) const;
   // `points` are those of one log object, which must be written afterwards.
@@ -96,19 +120,22 @@ class Timeline {
   // Precondition: publish_base() was not called for it, because a failed request may take effect.
   void remove_base_parts(const BaseHeader& base) const { remove_children(get_part_prefix(base)); }
   // Removes the objects that no restore to `min_time` or later needs, also from the earlier
-  // timelines of its data. The last base stays.
+  // timelines of its pair. The last base stays.
   void expire_objects(WallTime min_time) const;
-  void remove_all_objects() const { remove_objects_before(kMaxLsn, kMaxLsn); }
+  void remove_all_objects() const;
 
  private:
   [[nodiscard]] std::string get_log_key(Lsn start_lsn) const;
   [[nodiscard]] std::string get_part_prefix(const BaseHeader& base) const;
+  [[nodiscard]] std::optional<TimelineOrigin> find_origin() const;
   // Returns the LSNs that name the children of `prefix`, in ascending order.
   [[nodiscard]] std::vector<Lsn> list_lsns(const std::string& prefix) const;
   // Visits start LSNs in descending order until `visit_lsn` returns false, and returns false then.
   bool visit_log_objects(const std::string& prefix, std::size_t level_count, Lsn max_start_lsn,
                          const std::function<bool(Lsn)>& visit_lsn) const;
   [[nodiscard]] ObjectContent read_object(const std::string& key) const;
+  template <typename Value>
+  [[nodiscard]] std::optional<Value> find_value(const std::string& key) const;
   [[nodiscard]] LogObject decode_log_object(Lsn start_lsn, ObjectContent content) const;
   void remove_children(const std::string& prefix) const;
   void remove_objects_before(Lsn base_lsn, Lsn log_lsn) const;

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "archive/backup_builder.h"
+#include "archive/base_check.h"
 #include "cli/admin_command.h"
 #include "cli/backup_commands.h"
 #include "cli/option_builders.h"
@@ -67,8 +68,19 @@ WallTime parse_target_time(const std::string& text) try {
 
 // `text` is a decimal number or a pg_lsn.
 Lsn parse_target_lsn(const std::string& text) try {
-  if (text.find('/') != std::string::npos) return get_last_complete_frame(sql::parse_lsn(text));
-  return Lsn{parse_integer(text, 1, std::numeric_limits<std::uint64_t>::max())};
+  const std::size_t slash_index = text.find('/');
+  if (slash_index == std::string::npos)
+    return Lsn{parse_integer(text, 1, std::numeric_limits<std::uint64_t>::max())};
+  const LogPosition position = sql::parse_lsn(text);
+  const Lsn lsn = get_last_complete_frame(position);
+  // pg_current_wal_lsn() and pg_create_restore_point() return the end of a frame.
+  if (position == get_frame_end_position(lsn) ||
+      text.find_first_not_of("0123456789/") != std::string::npos)
+    return lsn;
+  throw std::invalid_argument(
+      fmt::format("{} is ambiguous; pass {} if it is a position that holdfast has printed, or {} "
+                  "if it is a pg_lsn",
+                  text, text.substr(slash_index + 1), to_integer(lsn)));
 } catch (SqlException& exception) {
   throw std::invalid_argument(exception.get_error().message);
 }
@@ -102,41 +114,24 @@ std::string fetch_archiver_errors(FleetClient& fleet, const PairAccess& pair) {
   return errors;
 }
 
+// Returns the first commit of the newest base, if that restores a commit after `min_lsn`. `check`
+// keeps what earlier calls have read.
+std::optional<CommitPoint> find_first_intact_commit(const archive::Timeline& timeline, Lsn min_lsn,
+                                                    std::optional<archive::BaseCheck>& check) {
+  const std::vector<Lsn> base_lsns = timeline.list_bases();
+  const std::optional<archive::LogHeader> head = timeline.find_last_header();
+  if (base_lsns.empty() || !head || base_lsns.back() < head->chain_start_lsn ||
+      head->last_commit.lsn <= std::max(base_lsns.back(), min_lsn))
+    return std::nullopt;
+  if (!check || check->get_base_lsn() != base_lsns.back()) check.emplace(base_lsns.back());
+  while (!check->check_objects(timeline, head->end_position.lsn)) continue;
+  return archive::read_first_commit(timeline, base_lsns.back());
+}
+
 void enable_archive(const AdminOptions& options, const ArchiveCommand& command) {
   FleetClient fleet = create_fleet_client(options);
   PairAccess pair(options, fleet, select_pair(fleet.fetch_directory(), command.pair_name));
-  const ReplicaStatus primary = pair.wait_for_primary();
-  if (const auto directory = archive::find_archive_directory(command.location.url);
-      directory && !fs::exists(*directory)) {
-    create_private_directory(*directory);
-  }
-  const archive::Timeline timeline(archive::Archive(command.location),
-                                   {primary.record->data_id, primary.record->forced_epoch});
-  archive::check_conditional_writes(command.location);
-  std::ignore = archive::list_archived_pairs(timeline.get_archive());  // Fails for another key.
-  const ArchiveSettings settings{command.location, command.retention};
-  if (const auto error = pair.change_record(ArchiveChange{settings}))
-    throw std::runtime_error(*error);
-
-  ProgressPrinter progress("writing the base backup");
-  std::uint64_t written_size = 0;
-  for (auto progress_time = std::chrono::steady_clock::now();; std::this_thread::sleep_for(100ms)) {
-    const auto intervals = archive::list_restorable_intervals(timeline);
-    if (!intervals.empty() && intervals.back().last_commit.lsn > primary.published_lsn) {
-      fmt::print("pair {} is restorable from {}\n", pair.get_name(),
-                 describe_commit(intervals.back().first_commit));
-      return;
-    }
-    if (const std::uint64_t size = timeline.measure_newest_parts(); size != written_size) {
-      progress.report_progress(written_size = size, 0);
-      progress_time = std::chrono::steady_clock::now();
-    } else if (std::chrono::steady_clock::now() - progress_time > kProgressTimeout) {
-      throw std::runtime_error(fmt::format(
-          "archiving is enabled, but {} has made no progress for {} s; this machine and every node "
-          "must reach it, and the pair must be in sync{}",
-          command.location.url, kProgressTimeout.count(), fetch_archiver_errors(fleet, pair)));
-    }
-  }
+  enable_pair_archive(fleet, pair, {command.location, command.retention});
 }
 
 void disable_archive(const AdminOptions& options, const ArchiveCommand& command) {
@@ -156,9 +151,13 @@ std::vector<archive::ArchivedPair> list_selected_pairs(const ArchiveCommand& com
 bool print_intervals(const archive::ArchivedPair& pair) {
   std::string lines;
   for (const archive::Timeline& timeline : pair.timelines) {
+    const std::string suffix =
+        pair.timelines.size() > 1
+            ? fmt::format(" on timeline {}", to_integer(timeline.get_id().forced_epoch))
+            : "";
     for (const auto& [first_commit, last_commit] : archive::list_restorable_intervals(timeline)) {
-      lines += fmt::format("  from {} to {}\n", describe_commit(first_commit),
-                           describe_commit(last_commit));
+      lines += fmt::format("  from {} to {}{}\n", describe_commit(first_commit),
+                           describe_commit(last_commit), suffix);
     }
   }
   fmt::print("pair {} (id {}) is {}\n{}", pair.name, pair.format_id(),
@@ -174,11 +173,12 @@ bool print_intervals(const archive::ArchivedPair& pair) {
   return !lines.empty();
 }
 
-// The period ends with the archive, so a pair that no longer exists keeps its last days.
+// The period ends with the archive, so a pair that no longer exists keeps its last days. It
+// ends no later than now, so that a wrong commit time alone removes nothing.
 void expire_archive(const ArchiveCommand& command) {
   for (archive::ArchivedPair& pair : list_selected_pairs(command)) {
     const archive::Timeline& timeline = pair.timelines.back();
-    timeline.expire_objects(get_end_time(timeline) - command.retention);
+    timeline.expire_objects(std::min(get_end_time(timeline), get_wall_time()) - command.retention);
     print_intervals(pair);
   }
 }
@@ -230,6 +230,52 @@ OptionDefinition define_target_name(archive::RestoreTarget& target) {
                        target.name, [](const std::string& text) { return text; });
 }
 
+OptionDefinition define_timeline(archive::RestoreTarget& target) {
+  return define_scalar(
+      "timeline", "NUMBER", "Restore this timeline, if several have the target", target.timeline,
+      [](const std::string& text) {
+        return Epoch{parse_integer(text, 0, std::numeric_limits<std::uint64_t>::max())};
+      });
+}
+
+void enable_pair_archive(FleetClient& fleet, PairAccess& pair, const ArchiveSettings& settings) {
+  const ArchiveLocation& location = settings.location;
+  const ReplicaStatus primary = pair.wait_for_primary();
+  if (const auto directory = archive::find_archive_directory(location.url);
+      directory && !fs::exists(*directory)) {
+    create_private_directory(*directory);
+  }
+  const archive::Timeline timeline(archive::Archive(location),
+                                   {primary.record->data_id, primary.record->forced_epoch});
+  archive::check_conditional_writes(location);
+  std::ignore = archive::list_archived_pairs(timeline.get_archive());  // Fails for another key.
+  if (const auto error = pair.change_record(ArchiveChange{settings}))
+    throw std::runtime_error(*error);
+
+  ProgressPrinter progress("writing the base backup");
+  std::uint64_t written_size = 0;
+  std::optional<archive::BaseCheck> check;
+  for (auto progress_time = std::chrono::steady_clock::now();; std::this_thread::sleep_for(100ms)) {
+    std::string damage;
+    try {
+      if (const auto commit = find_first_intact_commit(timeline, primary.published_lsn, check))
+        return fmt::print("pair {} is restorable from {}\n", pair.get_name(),
+                          describe_commit(*commit));
+    } catch (const archive::DamagedObjectError& error) {
+      damage = std::string("; ") + error.what();  // The nodes then write a new base.
+    }
+    if (const std::uint64_t size = timeline.measure_newest_parts(); size != written_size) {
+      progress.report_progress(written_size = size, 0);
+      progress_time = std::chrono::steady_clock::now();
+    } else if (std::chrono::steady_clock::now() - progress_time > kProgressTimeout) {
+      throw std::runtime_error(fmt::format(
+          "archiving is enabled, but {} has made no progress for {} s; this machine and every node "
+          "must reach it, and the pair must be in sync{}{}",
+          location.url, kProgressTimeout.count(), damage, fetch_archiver_errors(fleet, pair)));
+    }
+  }
+}
+
 void restore_from_archive(const archive::ArchivedPair& pair, const archive::RestoreTarget& target,
                           const fs::path& node_directory) {
   wait_for_recent_target(pair.timelines.back(), target);
@@ -272,17 +318,18 @@ void add_archive_commands(CLI::App& parent) {
                                    "The period to keep, up to each pair's last archived commit",
                                    command->retention, parse_retention))},
       [command] { expire_archive(*command); });
-  add_command(
-      group, "restore", "Create the data directory of a new pair's first node",
-      {url_option, key_option, s3_option, source_option, define_target_time(command->target),
-       define_target_lsn(command->target), define_target_name(command->target),
-       mark_required(define_path("node_dir", "The node's data_dir; absent or empty",
-                                 command->node_directory))},
-      [command] {
-        const auto pairs = archive::list_archived_pairs(archive::Archive(command->location));
-        restore_from_archive(archive::select_archived_pair(pairs, command->source), command->target,
-                             command->node_directory);
-      });
+  add_command(group, "restore", "Create the data directory of a new pair's first node",
+              {url_option, key_option, s3_option, source_option,
+               define_target_time(command->target), define_target_lsn(command->target),
+               define_target_name(command->target), define_timeline(command->target),
+               mark_required(define_path("node_dir", "The node's data_dir; absent or empty",
+                                         command->node_directory))},
+              [command] {
+                const auto pairs =
+                    archive::list_archived_pairs(archive::Archive(command->location));
+                restore_from_archive(archive::select_archived_pair(pairs, command->source),
+                                     command->target, command->node_directory);
+              });
 }
 
 }  // namespace holdfast::cli

@@ -6,6 +6,7 @@
 
 #include "archive/restore_plan.h"
 #include "cli/option_set.h"
+#include "cli/pair_access.h"
 
 namespace holdfast::cli {
 
@@ -19,6 +20,10 @@ OptionDefinition define_s3_config_file(ArchiveLocation& location);
 OptionDefinition define_target_time(archive::RestoreTarget& target);
 OptionDefinition define_target_lsn(archive::RestoreTarget& target);
 OptionDefinition define_target_name(archive::RestoreTarget& target);
+OptionDefinition define_timeline(archive::RestoreTarget& target);
+
+// Archives the pair, and returns once it is restorable. Throws std::runtime_error.
+void enable_pair_archive(FleetClient& fleet, PairAccess& pair, const ArchiveSettings& settings);
 
 // Like restore_node_directory(), for the state of `pair` at `target`.
 void restore_from_archive(const archive::ArchivedPair& pair, const archive::RestoreTarget& target,

@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <fstream>
 #include <future>
 #include <iostream>
@@ -31,7 +32,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kPieceTimeout = std::chrono::seconds(30);
 constexpr std::chrono::seconds kProgressTimeout{15};
 constexpr const char* kPartialSuffix = ".partial";
 
@@ -132,18 +132,20 @@ bool download_backup(PairAccess& pair, const BackupOrigin& origin, const FileDes
   ProgressPrinter progress("copying from node " + origin.node.node_name);
   auto progress_time = std::chrono::steady_clock::now();
   for (bool is_complete = false; !is_complete;) {
-    const AdminReply reply = pair.send_request(origin.node.peer_address, request, kPieceTimeout);
-    if (const auto* error = std::get_if<AdminError>(&reply)) {
+    const auto request_time = std::chrono::steady_clock::now();
+    const AdminReply reply = pair.send_request(origin.node.peer_address, request, kProgressTimeout);
+    const auto* error = std::get_if<AdminError>(&reply);
+    if (error != nullptr && std::chrono::steady_clock::now() - request_time < kProgressTimeout) {
       throw std::runtime_error(fmt::format("the backup from node {} failed after {} bytes: {}",
                                            origin.node.node_name, request.offset, error->message));
     }
-    const auto& piece = std::get<BackupPiece>(reply);
-    if (piece.bytes.empty() &&
-        std::chrono::steady_clock::now() - progress_time > kProgressTimeout) {
+    if (error != nullptr || (std::get<BackupPiece>(reply).bytes.empty() &&
+                             std::chrono::steady_clock::now() - progress_time > kProgressTimeout)) {
       fmt::print(stderr, "holdfast: node {} has sent nothing for {} s\n", origin.node.node_name,
                  kProgressTimeout.count());
       return false;
     }
+    const auto& piece = std::get<BackupPiece>(reply);
     write_bytes(output, output_path, piece.bytes);
     // One large sync at the end would delay the commits of any node that shares the disk.
     if (output_path != "-" &&
@@ -214,23 +216,41 @@ void run_backup(const AdminOptions& options, const BackupCommand& command) {
   fmt::print("{} holds {}\n", command.output_path.string(), describe_backup(summary));
 }
 
+class ChangedPairsError : public std::runtime_error {
+ public:
+  ChangedPairsError() : std::runtime_error("a pair was added or removed during the backup") {}
+};
+
+// Throws unless the same pairs have been active from `first_map` to `last_map`.
+void check_same_pairs(const ShardMap& first_map, const ShardMap& last_map) {
+  const auto count_removed = [](const ShardMap& map) {
+    return std::ranges::count(map.pairs, PairState::kRemoved, &PairSlot::state);
+  };
+  if (first_map.list_active_pairs() != last_map.list_active_pairs() ||
+      count_removed(first_map) != count_removed(last_map))
+    throw ChangedPairsError();
+}
+
 // Writes PAIR.backup for each pair into a new directory.
-void run_database_backup(const AdminOptions& options, const BackupCommand& command) {
-  if (!command.pair_name.empty() || !command.node_name.empty() || command.output_path == "-" ||
-      command.password.get_current().empty()) {
-    throw std::runtime_error(
-        "--database needs --password-file, and excludes --pair, --node and --output -");
-  }
+void write_database_backup(const AdminOptions& options, const BackupCommand& command) {
   FleetClient fleet = create_fleet_client(options);
   const FleetDirectory& directory = fleet.fetch_directory();
-  const std::vector<PairId> pair_ids =
-      get_database(directory, command.database_name).list_active_pairs();
+  const DirectoryDatabase& entry = get_database(directory, command.database_name);
   AdminSession session(options, directory, command.database_name);
   session.log_in(command.user, command.password.get_current());
+  // The directory learns of an activation or a removal after the map.
+  const ShardMap map = fetch_shard_map(session);
+  const std::vector<PairId> pair_ids =
+      DirectoryDatabase::from_map(entry.pair_ids, map).list_active_pairs();
+  if (pair_ids.size() != map.list_active_pairs().size()) throw ChangedPairsError();
   CommonEndTime end_time(pair_ids.size(), [&] {
+    // That session knows only the pairs of the earlier directory.
     session.log_in(command.user, command.password.get_current());
-    return WallTime(Duration(std::stoll(session.run_query(
+    check_same_pairs(map, fetch_shard_map(session));
+    const WallTime time(Duration(std::stoll(session.run_query(
         "SELECT (extract(epoch FROM holdfast_create_restore_time()) * 1000000)::bigint"))));
+    check_same_pairs(map, fetch_shard_map(session));
+    return time;
   });
 
   const fs::path output_directory = fs::absolute(command.output_path / "").parent_path();
@@ -261,6 +281,23 @@ void run_database_backup(const AdminOptions& options, const BackupCommand& comma
   fs::rename(partial_directory, output_directory);
   sync_path(output_directory.parent_path());
   fmt::print("{} holds database {}\n", output_directory.string(), command.database_name);
+}
+
+void run_database_backup(const AdminOptions& options, const BackupCommand& command) {
+  constexpr int kMaxAttemptCount = 3;
+  if (!command.pair_name.empty() || !command.node_name.empty() || command.output_path == "-" ||
+      command.password.get_current().empty()) {
+    throw std::runtime_error(
+        "--database needs --password-file, and excludes --pair, --node and --output -");
+  }
+  for (int attempt_count = 1;; ++attempt_count) {
+    try {
+      return write_database_backup(options, command);
+    } catch (const ChangedPairsError& error) {
+      if (attempt_count == kMaxAttemptCount) throw;
+      fmt::print(stderr, "holdfast: {}; starting again\n", error.what());
+    }
+  }
 }
 
 BackupSummary restore_files(const fs::path& directory, BackupReader& reader,
@@ -311,10 +348,17 @@ BackupSummary create_node_directory(
     fs::remove_all(partial_directory, ignored);
   });
   const BackupSummary summary = read_input(std::bind_front(restore_files, partial_directory));
-  for (const fs::path& path : list_voter_files(directory))
-    fs::rename(path, partial_directory / path.filename());
+  // The votes are in the node's directory at every moment.
+  const std::vector<fs::path> voter_paths = list_voter_files(directory);
+  for (const fs::path& path : voter_paths)
+    fs::create_hard_link(path, partial_directory / path.filename());
   sync_path(partial_directory);
-  fs::rename(partial_directory, directory);
+  if (voter_paths.empty()) {
+    fs::rename(partial_directory, directory);
+  } else if (renameat2(AT_FDCWD, partial_directory.c_str(), AT_FDCWD, directory.c_str(),
+                       RENAME_EXCHANGE) != 0) {
+    throw_system_error("cannot replace " + directory.string());
+  }
   sync_path(directory.parent_path());
   fmt::print(stderr, "restored {}\n", describe_backup(summary));
   return summary;

@@ -44,6 +44,7 @@ std::vector<OptionDefinition> define_start_options(ClusterStartFlags& flags) {
       define_target_time(flags.restore_target),
       define_target_lsn(flags.restore_target),
       define_target_name(flags.restore_target),
+      define_timeline(flags.restore_target),
       define_integer("pool_nodes", "COUNT",
                      append_default("Unassigned nodes, for new pairs and as replacements",
                                     defaults.pool_node_count),

@@ -13,9 +13,7 @@
 #include <set>
 #include <thread>
 
-#include "cli/archive_commands.h"
-#include "cli/backup_assignment.h"
-#include "cli/backup_commands.h"
+#include "cli/cluster_restore.h"
 #include "cli/cluster_status.h"
 #include "cli/database_commands.h"
 #include "cli/directory_cache.h"
@@ -67,25 +65,29 @@ FileDescriptor lock_cluster(const std::filesystem::path& directory) {
 }
 
 ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options,
-                             const ClusterStartFlags& flags) {
-  if (stored_options && !flags.backups.empty()) {
+                             const ClusterStartFlags& flags, const ClusterRestore& restore) {
+  const bool has_other_data = stored_options && !restore.is_repeated();
+  if (has_other_data && !flags.backups.empty()) {
     throw std::runtime_error(
         "--restore creates a new cluster; omit it or choose another --data-dir");
   }
   ClusterOptions options = stored_options.value_or(ClusterOptions{});
   if (!flags.archive_location.url.empty()) {
-    if (stored_options) {
+    if (has_other_data) {
       throw std::runtime_error(
           "--from-archive creates a new cluster; omit it or choose another --data-dir");
     }
     if (!flags.backups.empty()) throw std::runtime_error("--from-archive excludes --restore");
-    options.pair_count =
-        flags.archive_sources.empty()
-            ? std::max<std::size_t>(
-                  archive::list_archived_pairs(archive::Archive(flags.archive_location)).size(), 1)
-            : flags.archive_sources.size();
-  } else if (flags.restore_target.has_limit() || !flags.archive_sources.empty()) {
-    throw std::runtime_error("--source and the --target options need --from-archive");
+    if (!stored_options)
+      options.pair_count =
+          flags.archive_sources.empty()
+              ? std::max<std::size_t>(
+                    archive::list_archived_pairs(archive::Archive(flags.archive_location)).size(),
+                    1)
+              : flags.archive_sources.size();
+  } else if (flags.restore_target.has_limit() || flags.restore_target.timeline ||
+             !flags.archive_sources.empty()) {
+    throw std::runtime_error("--source, --timeline and the --target options need --from-archive");
   }
   if (!flags.source_directory.empty() && !stored_options) {
     if (!flags.backups.empty() || !flags.archive_location.url.empty() ||
@@ -148,53 +150,11 @@ void attach_replicas(const ClusterLayout& layout, const ClusterLayout& source) {
   }
 }
 
-// The cluster comes into existence only after every backup has been accepted.
-void create_cluster(const ClusterLayout& layout, const std::filesystem::path& directory,
-                    const ClusterStartFlags& flags) {
-  if (!flags.source_directory.empty()) {
-    const ClusterLayout source = ClusterLayout::open_existing(flags.source_directory);
-    for (const PairLayout& pair : layout.get_pairs())
-      fetch_source_record(read_admin_options(source), find_primary_address(source, pair.name), {});
-    return layout.create_files(&source);
-  }
-  if (flags.backups.empty() && flags.archive_location.url.empty()) return layout.create_files();
-  if (!flags.database_name.empty() && flags.backups.empty() &&
-      (!flags.restore_target.has_limit() || flags.restore_target.lsn)) {
-    throw std::runtime_error(
-        "restoring a distributed database needs --target-time or --target-name, "
-        "because the pairs must stand at one point in time");
-  }
-  std::vector<std::string> pair_names;
-  std::ranges::transform(layout.get_pairs(), std::back_inserter(pair_names), &PairLayout::name);
-
-  const std::filesystem::path staging_directory = directory / "restore.partial";
-  const auto remove_staging_directory = [&] {
-    std::error_code ignored;
-    std::filesystem::remove_all(staging_directory, ignored);
-  };
-  remove_staging_directory();
-  const auto cleanup = absl::MakeCleanup(remove_staging_directory);
-  if (flags.archive_location.url.empty()) {
-    std::set<WallTime> times;
-    for (const auto& [pair_name, path] : assign_backups(flags.backups, pair_names)) {
-      times.insert(restore_node_directory(path, staging_directory / pair_name).trailer.time);
-      if (!flags.database_name.empty() && times.size() > 1)
-        throw std::runtime_error(
-            "restoring a distributed database needs the files of one `holdfast backup --database`");
-    }
-  } else {
-    for (const auto& [pair_name, source] : assign_archived_pairs(
-             archive::list_archived_pairs(archive::Archive(flags.archive_location)),
-             flags.archive_sources, pair_names)) {
-      restore_from_archive(source, flags.restore_target, staging_directory / pair_name);
-    }
-  }
-  layout.create_files();
-  for (const PairLayout& pair : layout.get_pairs()) {
-    const std::filesystem::path& node_directory = pair.nodes.front().data_directory;
-    std::filesystem::rename(staging_directory / pair.name, node_directory);
-    sync_path(node_directory.parent_path());
-  }
+void create_replica_cluster(const ClusterLayout& layout, const ClusterStartFlags& flags) {
+  const ClusterLayout source = ClusterLayout::open_existing(flags.source_directory);
+  for (const PairLayout& pair : layout.get_pairs())
+    fetch_source_record(read_admin_options(source), find_primary_address(source, pair.name), {});
+  layout.create_files(&source);
 }
 
 // Waits for killed processes to release their ports and locks.
@@ -454,11 +414,11 @@ ClusterStatus wait_until_ready(const ClusterLayout& layout,
   }
 }
 
-void create_cluster_database(const ClusterLayout& layout, const ClusterStartFlags& flags) {
-  DatabaseCreation creation{
-      .name = flags.database_name,
-      .password = read_secret_file(layout.get_password_path(), 1).front(),
-      .is_restored = flags.restore_target.has_limit() || !flags.backups.empty()};
+void create_cluster_database(const ClusterLayout& layout, const ClusterStartFlags& flags,
+                             const ClusterRestore& restore) {
+  DatabaseCreation creation{.name = flags.database_name,
+                            .password = read_secret_file(layout.get_password_path(), 1).front(),
+                            .is_restored = restore.is_unfinished()};
   for (const PairLayout& pair : layout.get_pairs()) creation.pair_names.push_back(pair.name);
   create_database(read_admin_options(layout), creation);
 }
@@ -493,15 +453,19 @@ std::vector<std::string> start_cluster(const std::filesystem::path& directory,
   create_private_directory(directory);
   const FileDescriptor lock = lock_cluster(directory);
   const std::optional<ClusterOptions> stored_options = ClusterLayout::read_options(directory);
-  const ClusterLayout layout(directory, merge_options(stored_options, flags));
+  const ClusterRestore restore(directory, flags);
+  const ClusterLayout layout(directory, merge_options(stored_options, flags, restore));
   replace_draining_gateways(layout);
   std::vector<const ProcessLayout*> down_processes = list_down_processes(layout);
   check_ports_are_free(layout, down_processes);
   if (!stored_options) {
-    create_cluster(layout, directory, flags);
+    restore.discard_data();
+    flags.source_directory.empty() ? restore.create_cluster(layout)
+                                   : create_replica_cluster(layout, flags);
   } else if (flags.buffer_pool_size) {
     layout.store_options();
   }
+  restore.install_data(layout);
   layout.write_missing_arbiter_configs();
 
   std::vector<ClusterProcess> started_processes;
@@ -519,7 +483,8 @@ std::vector<std::string> start_cluster(const std::filesystem::path& directory,
     started_processes.push_back({process, start_process(layout, *process)});
   }
   const ClusterStatus status = wait_until_ready(layout, started_processes);
-  if (!flags.database_name.empty()) create_cluster_database(layout, flags);
+  if (!flags.database_name.empty()) create_cluster_database(layout, flags, restore);
+  restore.finish_restore();
 
   if (!flags.source_directory.empty())
     attach_replicas(layout, ClusterLayout::open_existing(flags.source_directory));

@@ -51,6 +51,11 @@ void ClusterLayout::create_files(const ClusterLayout* source) const {
     std::filesystem::copy(source->directory_ / kCertificatesPath, directory_ / kCertificatesPath,
                           std::filesystem::copy_options::recursive |
                               std::filesystem::copy_options::overwrite_existing);
+    for (const auto& entry :
+         std::filesystem::recursive_directory_iterator(directory_ / kCertificatesPath))
+      sync_path(entry.path());
+    sync_path(directory_ / kCertificatesPath);
+    sync_path((directory_ / kCertificatesPath).parent_path());
   }
   write_certificates();
   for (const ProcessLayout* process : list_processes()) {

@@ -1,5 +1,6 @@
 #include "cli/database_commands.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -15,6 +16,7 @@
 #include "cli/shard_commands.h"
 #include "distributed/shard_map.h"
 #include "fleet/placement.h"
+#include "fleet/registration.h"
 
 namespace holdfast::cli {
 namespace {
@@ -26,14 +28,63 @@ std::vector<PairId> resolve_pairs(const FleetDirectory& directory,
   }
   std::vector<PairId> pair_ids;
   for (const std::string& name : creation.pair_names) {
-    const bool is_removed = creation.is_restored && name == "-" && !pair_ids.empty();
-    const PairId pair_id = is_removed ? PairId{} : directory.resolve_pair_name(name);
-    if (!is_removed && std::ranges::count(pair_ids, pair_id) > 0) {
+    if (creation.is_restored && name == "-") continue;
+    const PairId pair_id = directory.resolve_pair_name(name);
+    if (std::ranges::count(pair_ids, pair_id) > 0) {
       throw std::runtime_error(fmt::format("pair \"{}\" is listed twice", name));
     }
     pair_ids.push_back(pair_id);
   }
   return pair_ids;
+}
+
+// Returns the ids by the numbers that the pairs had, with 0 for the absent ones, and sets `map`.
+std::vector<PairId> order_restored_pairs(const AdminOptions& options,
+                                         const FleetDirectory& directory,
+                                         const DatabaseCreation& creation, ShardMap& map) {
+  std::vector<PairId> pair_ids;
+  for (const PairId pair_id : resolve_pairs(directory, creation)) {
+    const std::string& name = directory.pairs.at(pair_id).name;
+    AdminSession session(options, directory, pair_id);
+    session.log_in(creation.user, creation.password.get_current());
+    std::size_t number = 0;
+    try {
+      number = std::stoul(session.run_query("SELECT holdfast_pair_number()"));
+    } catch (const AdminSqlError& error) {
+      throw std::runtime_error(
+          fmt::format("pair {} cannot join: its data is not that of a distributed database ({})",
+                      name, error.what()));
+    }
+    pair_ids.resize(std::max(pair_ids.size(), number));
+    if (const PairId other_id = std::exchange(pair_ids.at(number - 1), pair_id);
+        other_id != PairId{}) {
+      throw std::runtime_error(fmt::format("{} and {} both have the data of pair {} of a database",
+                                           directory.pairs.at(other_id).name, name, number));
+    }
+    if (number == 1) map = fetch_shard_map(session);
+  }
+  for (const PairIndex pair :
+       map.pairs.empty() ? std::vector{kFirstPair} : map.list_active_pairs()) {
+    if (to_integer(pair) < pair_ids.size() && pair_ids[to_integer(pair)] != PairId{}) continue;
+    throw std::runtime_error(
+        fmt::format("none of the pairs has the data of pair {} of the restored database",
+                    to_integer(pair) + 1));
+  }
+  return pair_ids;
+}
+
+// Cancels an addition that was in progress at the time of the restore, if its pair is absent.
+void remove_absent_joining_pair(const AdminOptions& options, FleetClient& fleet,
+                                const DatabaseCreation& creation) {
+  const DirectoryDatabase entry = fleet.fetch_directory().databases.at(creation.name);
+  if (!entry.is_last_pair_joining || entry.pair_ids.back() != PairId{}) return;
+  AdminSession session(options, fleet.get_directory(), creation.name);
+  session.log_in(creation.user, creation.password.get_current());
+  session.run_query("SET default_transaction_read_only = off");
+  session.run_query(fmt::format("SELECT holdfast_remove_pair({})", entry.pair_ids.size()));
+  const auto next_entry = DirectoryDatabase::from_map(entry.pair_ids, fetch_shard_map(session));
+  fleet.update_directory(
+      [&](FleetDirectory& directory) { publish_database(directory, creation.name, next_entry); });
 }
 
 bool is_listed(const FleetDirectory& directory, const std::string& name,
@@ -44,8 +95,8 @@ bool is_listed(const FleetDirectory& directory, const std::string& name,
 
 // Runs each pair's transaction, and ends it with `end_statement`.
 void join_pairs(const AdminOptions& options, const FleetDirectory& directory,
-                const DatabaseCreation& creation, std::string_view end_statement) {
-  const std::vector<PairId> pair_ids = resolve_pairs(directory, creation);
+                const DatabaseCreation& creation, const std::vector<PairId>& pair_ids,
+                std::string_view end_statement) {
   std::string signing_key;
   for (std::size_t index = 0; index < pair_ids.size(); ++index) {
     if (pair_ids[index] == PairId{}) continue;
@@ -93,27 +144,43 @@ std::string format_pair_ids(const std::vector<PairId>& pair_ids) {
   return fmt::format("'{{{}}}'", fmt::join(pair_ids | std::views::transform(to_bigint), ","));
 }
 
+ShardMap fetch_shard_map(AdminSession& session) {
+  return decode_value<ShardMap>(
+      absl::HexStringToBytes(session.run_query("SELECT encode(holdfast_shard_map(), 'hex')")));
+}
+
+Configuration check_has_no_site(const AdminOptions& options, FleetClient& fleet, PairId pair_id) {
+  PairAccess pair(options, fleet, pair_id);
+  Configuration record = pair.fetch_record();
+  if (!record.site) return record;
+  throw std::runtime_error(fmt::format(
+      "pair {} has another site, which a distributed database does not support", pair.get_name()));
+}
+
 void create_database(const AdminOptions& options, const DatabaseCreation& creation) {
   FleetClient fleet = create_fleet_client(options);
   const FleetDirectory directory = fleet.fetch_directory();
-  const std::vector<PairId> pair_ids = resolve_pairs(directory, creation);
+  for (const PairId pair_id : resolve_pairs(directory, creation))
+    check_has_no_site(options, fleet, pair_id);
+  ShardMap map;
+  const std::vector<PairId> pair_ids = creation.is_restored
+                                           ? order_restored_pairs(options, directory, creation, map)
+                                           : resolve_pairs(directory, creation);
   if (!is_listed(directory, parse_name(creation.name), pair_ids))
     check_name_is_free(directory, creation.name);
-  for (const PairId pair_id : pair_ids) {
-    if (PairAccess pair(options, fleet, pair_id); pair.fetch_record().site) {
-      throw std::runtime_error(
-          fmt::format("pair {} has another site, which a distributed database does not support",
-                      pair.get_name()));
-    }
-  }
   // Joining is final, so no pair does unless all can.
-  join_pairs(options, directory, creation, "ROLLBACK");
-  join_pairs(options, directory, creation, "COMMIT");
+  join_pairs(options, directory, creation, pair_ids, "ROLLBACK");
+  join_pairs(options, directory, creation, pair_ids, "COMMIT");
   fleet.update_directory([&](FleetDirectory& latest_directory) {
-    if (is_listed(latest_directory, creation.name, pair_ids)) return;
-    check_name_is_free(latest_directory, creation.name);
-    latest_directory.databases[creation.name] = {pair_ids};
+    if (!is_listed(latest_directory, creation.name, pair_ids)) {
+      check_name_is_free(latest_directory, creation.name);
+      latest_directory.databases.erase(creation.name);  // Its pairs may have been deleted.
+    }
+    publish_database(latest_directory, creation.name,
+                     creation.is_restored ? DirectoryDatabase::from_map(pair_ids, map)
+                                          : DirectoryDatabase{pair_ids});
   });
+  remove_absent_joining_pair(options, fleet, creation);
   std::this_thread::sleep_for(2 * kDirectoryPollInterval);
 }
 

@@ -5,6 +5,9 @@
 #include <vector>
 
 #include "cli/server_options.h"
+#include "coordination/configuration.h"
+#include "coordination/fleet_client.h"
+#include "distributed/shard_map.h"
 
 namespace holdfast::cli {
 
@@ -17,9 +20,16 @@ const DirectoryDatabase& get_database(const FleetDirectory& directory, const std
 // Returns an SQL literal of type bigint[].
 std::string format_pair_ids(const std::vector<PairId>& pair_ids);
 
+class AdminSession;
+
+ShardMap fetch_shard_map(AdminSession& session);
+
+// Throws std::runtime_error if the pair has another site. Returns its record.
+Configuration check_has_no_site(const AdminOptions& options, FleetClient& fleet, PairId pair_id);
+
 struct DatabaseCreation {
   std::string name;
-  // Their order decides which shards each owns. In a restore, "-" stands for a removed pair.
+  // Their order decides which shards each owns. Restored pairs have their own, and "-" is ignored.
   std::vector<std::string> pair_names;
   std::string user = "holdfast";  // An administrator of every pair.
   SecretRing password;

@@ -10,6 +10,7 @@
 
 #include "cli/admin_command.h"
 #include "cli/admin_session.h"
+#include "cli/archive_commands.h"
 #include "cli/database_commands.h"
 #include "cli/option_builders.h"
 #include "cli/option_values.h"
@@ -74,11 +75,13 @@ class ShardAdministrator {
   void add_pair() {
     const PairId pair_id = fleet_.get_directory().resolve_pair_name(options_.pair_name);
     if (std::ranges::count(get_entry().list_active_pairs(), pair_id) > 0) return;
+    const bool has_archive = check_has_no_site(admin_options_, fleet_, pair_id).archive.has_value();
     std::vector<PairId> pair_ids = get_entry().pair_ids;
     if (pair_ids.back() != pair_id) {
       pair_ids.push_back(pair_id);
       join_pair(pair_ids, std::string(kSigningKeySize, 'x'), "ROLLBACK");
     }
+    if (!has_archive) share_archive(pair_id);
     const std::string key = run_query(
         fmt::format("SELECT holdfast_add_pair('{}')", static_cast<std::int64_t>(pair_id)));
     const ShardMap map = fetch_map();
@@ -126,6 +129,24 @@ class ShardAdministrator {
     if (entry != ids.end()) return static_cast<PairIndex>(entry - ids.begin());
     throw std::runtime_error(fmt::format(R"(pair "{}" is no part of database "{}")",
                                          options_.pair_name, options_.database_name));
+  }
+
+  // A restore to a time needs every pair of that time.
+  void share_archive(PairId pair_id) {
+    const auto settings =
+        PairAccess(admin_options_, fleet_, get_entry().pair_ids.front()).fetch_record().archive;
+    if (!settings) return;
+    fmt::print("archiving {} to {}, like the first pair\n", options_.pair_name,
+               settings->location.url);
+    PairAccess pair(admin_options_, fleet_, pair_id);
+    try {
+      enable_pair_archive(fleet_, pair, *settings);
+    } catch (const std::exception& error) {
+      throw std::runtime_error(
+          fmt::format("the database is archived, so run `holdfast archive enable` for {} and "
+                      "repeat the command: {}",
+                      options_.pair_name, error.what()));
+    }
   }
 
   void log_in(AdminSession& session) const {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
 #include <array>
@@ -118,6 +119,44 @@ std::shared_ptr<SSL_CTX> create_handle() {
   std::shared_ptr<SSL_CTX> handle(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   if (!handle) throw std::runtime_error("cannot set up TLS: " + take_openssl_error());
   return handle;
+}
+
+std::chrono::sys_seconds get_expiry(const X509* certificate) {
+  std::tm fields{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &fields);
+  return std::chrono::sys_seconds{std::chrono::seconds(timegm(&fields))};
+}
+
+// Returns the authority of `context` that has issued `certificate` and expires last, or null.
+X509* find_issuer(SSL_CTX* context, X509* certificate) {
+  X509* issuer = nullptr;
+  const auto* objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
+  for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
+    X509* authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, index));
+    if (authority != nullptr && X509_check_issued(authority, certificate) == X509_V_OK &&
+        (issuer == nullptr || get_expiry(authority) > get_expiry(issuer)))
+      issuer = authority;
+  }
+  return issuer;
+}
+
+// Returns when the certificate of `context`, an intermediate one or their authority expires.
+std::chrono::sys_seconds find_chain_expiry(SSL_CTX* context) {
+  constexpr int kMaxAuthorityCount = 8;  // A root is its own issuer.
+  X509* certificate = SSL_CTX_get0_certificate(context);
+  std::chrono::sys_seconds time = get_expiry(certificate);
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(context, &intermediates);
+  for (int index = 0; index < sk_X509_num(intermediates); ++index) {
+    certificate = sk_X509_value(intermediates, index);
+    time = std::min(time, get_expiry(certificate));
+  }
+  for (int count = 0; count < kMaxAuthorityCount; ++count) {
+    certificate = find_issuer(context, certificate);
+    if (certificate == nullptr) break;
+    time = std::min(time, get_expiry(certificate));
+  }
+  return time;
 }
 
 std::shared_ptr<SSL_CTX> load_handle(const std::filesystem::path& directory, TlsPurpose purpose) {
@@ -238,10 +277,7 @@ std::optional<std::chrono::sys_seconds> TlsContext::find_earliest_expiry() {
   std::optional<std::chrono::sys_seconds> earliest_time;
   for (const auto& credentials : Credentials::list_loaded()) {
     const std::scoped_lock lock(Credentials::mutex);
-    std::tm fields{};
-    ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(credentials->handle.get())),
-                    &fields);
-    const std::chrono::sys_seconds time{std::chrono::seconds(timegm(&fields))};
+    const std::chrono::sys_seconds time = find_chain_expiry(credentials->handle.get());
     earliest_time = std::min(earliest_time.value_or(time), time);
   }
   return earliest_time;

@@ -98,6 +98,10 @@ std::int64_t find_key_pair(const Value& key, const CallContext& call) {
   return find_shard_pair(find_key_shard(key, call), call);
 }
 
+Value get_pair_number(Arguments /*arguments*/, const CallContext& call) {
+  return Value::from_integer(to_integer(get_distribution(*call.execution).get_own_pair()) + 1);
+}
+
 Value encode_map(Arguments /*arguments*/, const CallContext& call) {
   return Value::from_string(encode_value(get_map(call)));
 }
@@ -135,6 +139,7 @@ void add_shard_map_functions(FunctionBuilder& builder) {
   builder.add_function("holdfast_shard_pair", {kInt4}, kInt4, call_adapted<find_shard_pair>,
                        kStable);
   builder.add_function("holdfast_shard_map", {}, kBytea, encode_map, kStable);
+  builder.add_function("holdfast_pair_number", {}, kInt4, get_pair_number, kStable);
   builder.add_function("holdfast_move_shards", {kInt4, kInt4, kInt4}, kInt4,
                        call_adapted<move_shards>, kVolatile);
   builder.add_function("holdfast_add_pair", {kInt8}, kBytea, call_adapted<add_pair>, kVolatile);

@@ -1,0 +1,153 @@
+"""A database is restorable whichever pairs were added or removed, and whenever."""
+
+import signal
+import subprocess
+import tomllib
+
+import pytest
+from archive_tools import Archive
+from distributed_database import SCHEMA, SEAT_COUNT, make_cluster_options
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, wait_until
+from recovery_tools import run_command
+
+
+def list_login_options(cluster):
+    return ["--password-file", cluster.directory / "secrets/password"]
+
+
+def change_database(cluster, command, *options, **expectation):
+    arguments = ["database", command, "rail", *options, *list_login_options(cluster)]
+    return run_command(cluster, *arguments, **expectation)
+
+
+def back_up_database(cluster, directory):
+    options = ["--database=rail", "--output", directory, *list_login_options(cluster)]
+    run_command(cluster, "backup", *options)
+    return sorted(directory.iterdir())
+
+
+def check_seats(cluster):
+    connection = cluster.open_connection(dbname="rail")
+    assert connection.execute("UPDATE seats SET owner = 'restored'").rowcount == SEAT_COUNT
+
+
+@pytest.fixture
+def growing_cluster(create_cluster):
+    """Its database has the first two of three pairs."""
+    cluster = create_cluster(pairs=3, spares=0, buffer_pool="64MB")
+    change_database(cluster, "create", "--pairs", "pair1", "pair2")
+    cluster.open_connection(dbname="rail").execute(SCHEMA)
+    return cluster
+
+
+def test_restore_after_a_drain_finds_the_order_of_the_pairs(
+    create_database, create_cluster, tmp_path
+):
+    source = create_database(4, spares=0).cluster
+    change_database(source, "drain-pair", "--pair=pair2")
+    paths = back_up_database(source, tmp_path / "backup")
+    source.stop_processes()
+
+    restored = create_cluster(**make_cluster_options(3, spares=0, backups=paths))
+    check_seats(restored)
+    restored.stop_processes()
+
+    fleet = create_cluster(pairs=3, spares=0, buffer_pool="64MB", backups=paths)
+    create = ["create", "--restored", "--pairs"]
+    change_database(fleet, *create, "pair1", "pair3", expected_error="data of pair 4 ")
+    for _ in range(2):
+        change_database(fleet, *create, "pair1", "-", "pair3", "pair2")
+    check_seats(fleet)
+
+
+def test_backup_has_a_pair_that_was_added_while_it_ran(growing_cluster, create_cluster, tmp_path):
+    cluster = growing_cluster
+    cluster.open_connection(dbname="rail").execute(
+        "INSERT INTO stations SELECT repeat(md5(n::text), 20) FROM generate_series(1, 20000) n"
+    )
+    arguments = [HOLDFAST_PROGRAM, "backup", "--database=rail", "--output", tmp_path / "backup"]
+    arguments += ["--data-dir", cluster.directory, *list_login_options(cluster)]
+    with subprocess.Popen(arguments) as backup:
+        while not (tmp_path / "backup.partial").exists():
+            assert backup.poll() is None
+        backup.send_signal(signal.SIGSTOP)
+        try:
+            change_database(cluster, "add-pair", "--pair=pair3")
+            move = ["shard", "move", "rail", "--shards=0-999", "--to=pair3"]
+            run_command(cluster, *move, *list_login_options(cluster))
+        finally:
+            backup.send_signal(signal.SIGCONT)
+    assert backup.returncode == 0
+    paths = sorted((tmp_path / "backup").iterdir())
+    assert len(paths) == 3
+    check_seats(create_cluster(**make_cluster_options(3, spares=0, backups=paths)))
+
+
+def test_restore_cancels_an_unfinished_addition(growing_cluster, create_cluster, tmp_path):
+    growing_cluster.open_connection(dbname="rail").execute("SELECT holdfast_add_pair(12345)")
+    paths = back_up_database(growing_cluster, tmp_path / "backup")
+    growing_cluster.stop_processes()
+    restored = create_cluster(**make_cluster_options(2, spares=0, backups=paths, pool_nodes=2))
+    run_command(restored, "pair", "create", "pair3", "--spares=0")
+    assert "as pair 4" in change_database(restored, "add-pair", "--pair=pair3")
+    check_seats(restored)
+
+
+def test_added_pair_shares_the_archive(growing_cluster, tmp_path):
+    cluster, archive = growing_cluster, Archive(tmp_path / "archive")
+    for name in "pair1", "pair2":
+        archive.enable_for(cluster, f"--pair={name}")
+    change_database(cluster, "add-pair", "--pair=pair3")
+    move = ["shard", "move", "rail", "--shards=0-999", "--to=pair3"]
+    run_command(cluster, *move, *list_login_options(cluster))
+    cluster.open_connection(dbname="rail").execute("SELECT pg_create_restore_point('grown')")
+    for number in 1, 2, 3:
+        archive.wait_until_current(f"--source=pair{number}")
+    cluster.stop_processes()
+    arguments = ["--database=rail", "--target-name=grown"]
+    with archive.run_restored_cluster(arguments=arguments, pairs=3) as restored:
+        check_seats(restored)
+
+
+def test_name_that_the_pairs_resolve_to_different_times_is_refused(create_database, tmp_path):
+    database, archive = create_database(2, spares=0), Archive(tmp_path / "archive")
+    for name in "pair1", "pair2":
+        archive.enable_for(database.cluster, f"--pair={name}")
+        database.open_connection().execute("SELECT pg_create_restore_point('weekly')")
+        archive.wait_until_current(f"--source={name}")
+        run_command(database.cluster, "archive", "disable", f"--pair={name}")
+        pair = database.cluster.fetch_pair(name == "pair2")
+        wait_until(lambda: not any(node.fetch_status()["archive"]["url"] for node in pair.nodes))
+    for name in "pair1", "pair2":
+        error = archive.get_restore_error(f"--source={name}", "--target-name=weekly")
+        assert "several restore points" in error
+
+
+def test_interrupted_restore_of_a_database_is_completed(create_database, tmp_path):
+    source = create_database(2, spares=0).cluster
+    paths = back_up_database(source, tmp_path / "backup")
+    source.stop_processes()
+    restored = Cluster(tmp_path / "restored", source.port)
+    options = ["--pairs=2", "--spares=0", "--buffer-pool=64MB", "--database=rail"]
+    arguments = [HOLDFAST_PROGRAM, "cluster", "start", "--data-dir", restored.directory]
+    try:
+        with subprocess.Popen(
+            [*arguments, f"--port={source.port}", *options, "--restore", *paths]
+        ) as start:
+            wait_until(lambda: list(restored.directory.glob("run/*.pid")))
+            start.kill()
+        restored.start_processes(*options)
+        check_seats(restored)
+    finally:
+        restored.stop_processes()
+
+
+def test_pair_with_a_replica_cannot_be_added(create_cluster):
+    site = create_cluster(spares=0, pool_nodes=4, buffer_pool="64MB")
+    change_database(site, "create", "--pairs", "pair1")
+    run_command(site, "pair", "create", "pair2", "--spares=0")
+    address = tomllib.loads(
+        (site.directory / f"config/{site.find_node('primary', 1).name}.toml").read_text()
+    )["peer_address"]
+    run_command(site, "pair", "create", "copy", "--spares=0", f"--replica-of={address}")
+    change_database(site, "add-pair", "--pair=pair2", expected_error="has another site")

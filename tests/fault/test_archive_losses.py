@@ -1,0 +1,81 @@
+"""An archive that has lost objects says so, and becomes restorable again."""
+
+import shutil
+
+import pytest
+from archive_tools import Archive
+from holdfast_tools.cluster import wait_until
+from recovery_tools import commit_sale, find_nodes, run_command
+
+
+@pytest.fixture
+def archive(cluster, tmp_path):
+    archive = Archive(tmp_path / "archive")
+    archive.enable_for(cluster)
+    for sale_id in range(3):
+        commit_sale(cluster, sale_id)
+        archive.wait_until_current()
+    return archive
+
+
+def remove_objects(archive, kind):
+    if kind == "all":
+        [directory] = archive.directory.glob("*-*")
+        directory.rename(archive.directory.with_name("lost"))
+    else:
+        archive.list_objects(kind)[-2 if kind == "log" else -1].unlink()
+
+
+@pytest.mark.parametrize("kind", ["log", "parts", "base", "all"])
+def test_nodes_write_a_new_base_after_a_loss(cluster, archive, kind):
+    base_paths = set(archive.list_objects("base"))
+    remove_objects(archive, kind)
+    wait_until(lambda: set(archive.list_objects("base")) - base_paths)
+    commit_sale(cluster, 3)
+    archive.wait_until_current()
+    assert archive.restore_sales() == [0, 1, 2, 3]
+    if kind == "log":
+        [(_, end_time), _] = archive.list_intervals()
+        assert archive.restore_sales(end_time) in ([0], [0, 1], [0, 1, 2])
+
+
+def test_enable_returns_only_once_a_damaged_archive_is_restorable(cluster, archive):
+    run_command(cluster, "archive", "disable")
+    for node in find_nodes(cluster):
+        wait_until(lambda: node.fetch_status()["archive"]["url"] == "")
+    remove_objects(archive, "log")
+    archive.enable_for(cluster)
+    cluster.stop_processes()
+    assert archive.restore_sales() == [0, 1, 2]
+
+
+def test_lag_grows_while_no_base_can_be_written(cluster, archive):
+    [parts_directory] = archive.directory.glob("*/parts")
+    nodes = find_nodes(cluster)
+    with cluster.pause_node("spare"):
+        shutil.rmtree(parts_directory)
+        parts_directory.symlink_to("absent")
+    wait_until(lambda: max(node.fetch_status()["archive"]["lag_s"] for node in nodes) > 5)
+    parts_directory.unlink()
+    wait_until(lambda: max(node.fetch_status()["archive"]["lag_s"] for node in nodes) < 2)
+    archive.wait_until_current()
+    assert archive.restore_sales() == [0, 1, 2]
+
+
+def test_verify_names_a_lost_base_or_restore_point(cluster, archive):
+    cluster.open_connection().execute("SELECT pg_create_restore_point('audit')")
+    archive.wait_until_current()
+    # The loss of its parts causes a second base, which expires nothing.
+    [part_path] = archive.list_objects("parts")
+    hidden_path = part_path.rename(archive.directory.with_name("part"))
+    wait_until(lambda: len(archive.list_objects("base")) > 1)
+    hidden_path.rename(part_path)
+    for _ in range(2):
+        archive.wait_until_current()
+    cluster.stop_processes()
+    assert archive.run_command("verify").returncode == 0
+    for path in archive.list_objects("base")[0], *archive.list_objects("points"):
+        path.rename(hidden_path)
+        result = archive.run_command("verify")
+        assert result.returncode == 1 and str(path) in result.stderr
+        hidden_path.rename(path)

@@ -1,0 +1,118 @@
+"""The latest command decides which site serves, and a promotion keeps what has arrived."""
+
+import re
+import signal
+import subprocess
+from contextlib import contextmanager
+from datetime import datetime
+
+import pytest
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, run_holdfast, wait_until
+from node_tools import kill_nodes, list_all_nodes
+from numbered_commits import get_time
+from recovery_tools import commit_sale, list_sales, run_command, wait_for_activity
+
+
+@pytest.fixture
+def replica(cluster, create_cluster):
+    commit_sale(cluster, 1)
+    return create_cluster(arguments=[f"--replica-of={cluster.directory}"])
+
+
+def has_site_role(cluster, role):
+    output = run_holdfast("site", "status", "--data-dir", cluster.directory).stdout
+    return f"this site: pair pair1, {role}" in output
+
+
+def kill_site(cluster):
+    kill_nodes(cluster, [node for node in list_all_nodes(cluster) if node.pid])
+
+
+@contextmanager
+def start_switchover(cluster):
+    arguments = [HOLDFAST_PROGRAM, "site", "switchover", "--data-dir", cluster.directory]
+    with subprocess.Popen(arguments) as command:
+        try:
+            yield command
+        finally:
+            command.kill()
+
+
+def check_source(source, replica, expected_ids):
+    wait_until(lambda: has_site_role(replica, "replica"))
+    for node in replica.fetch_pair().nodes:
+        wait_for_activity(node, "replicating")
+    assert has_site_role(source, "source")
+    assert list_sales(source) == expected_ids
+
+
+def test_site_that_was_lost_in_a_switchover_follows_the_later_promotion(cluster, replica):
+    # The promotion waits for this node for a moment, because it may have a longer log.
+    absent_node, *nodes = replica.fetch_pair().nodes
+    kill_nodes(replica, [absent_node])
+    with start_switchover(replica) as command:
+        wait_until(lambda: has_site_role(replica, "promoting") or command.poll() is not None)
+        kill_nodes(replica, nodes)
+    run_command(cluster, "site", "promote", "--force")
+    commit_sale(cluster, 2)
+    replica.start_processes()
+    check_source(cluster, replica, [1, 2])
+    run_command(replica, "site", "switchover")
+    check_source(replica, cluster, [1, 2])
+
+
+def test_last_forced_promotion_wins_although_the_sites_never_met(cluster, replica):
+    kill_site(cluster)
+    run_command(replica, "site", "promote", "--force")
+    commit_sale(replica, 2)
+    kill_site(replica)
+    cluster.start_processes()
+    assert "MAY BE LOST" in run_command(cluster, "site", "promote", "--force")
+    commit_sale(cluster, 3)
+    replica.start_processes()
+    check_source(cluster, replica, [1, 3])
+    assert list(replica.directory.glob("data/*/superseded-*"))
+
+
+@pytest.mark.parametrize("command", [["switchover"], ["promote", "--force"]])
+def test_draining_site_is_not_called_the_source(cluster, replica, command):
+    writer = cluster.open_connection()
+    writer.execute("BEGIN; INSERT INTO sales VALUES (2)")
+    with start_switchover(replica):
+        wait_until(lambda: has_site_role(cluster, "draining"))
+    arguments = [HOLDFAST_PROGRAM, "site", *command, "--data-dir", cluster.directory]
+    with subprocess.Popen(arguments, stderr=subprocess.PIPE, text=True) as process:
+        with pytest.raises(subprocess.TimeoutExpired):
+            process.wait(1)
+        writer.execute("COMMIT")
+        error = process.stderr.read()
+    if command == ["switchover"]:
+        assert process.returncode == 1 and "repeat it there" in error
+    else:
+        assert process.returncode == 0, error
+        check_source(cluster, replica, [1, 2])
+
+
+def test_promotion_keeps_the_commit_that_it_reports(cluster, replica):
+    nodes, replica_nodes = cluster.fetch_pair().nodes, replica.fetch_pair().nodes
+    primary, connection = cluster.find_node("primary"), cluster.open_connection()
+    start_time = get_time()
+    connection.execute("INSERT INTO sales VALUES (2)")
+    lsn = primary.fetch_status()["stream"]["published_lsn"]
+    # The frame that shows the publication follows up to 100 ms later.
+    while all(node.fetch_status()["stream"]["end_lsn"] < lsn for node in replica_nodes):
+        pass
+    for node in nodes:
+        node.send_signal(signal.SIGKILL)
+    report = run_command(replica, "site", "promote", "--force")
+    assert datetime.fromisoformat(re.search(r"commit of (.*?\+00)", report)[1]) > start_time
+    assert list_sales(replica) == [1, 2]
+
+
+def test_detached_replica_receives_no_later_commit(cluster, replica):
+    run_command(cluster, "site", "detach")
+    for node in replica.fetch_pair().nodes:
+        wait_for_activity(node, "waiting for the other site")
+    commit_sale(cluster, 2)
+    run_command(replica, "site", "promote", "--force")
+    assert list_sales(replica) == [1]
