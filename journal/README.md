@@ -153,6 +153,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 One entry for each cause: who found it, how it showed, the fix, its cost and its test.
 
 - [After a rename and a forced promotion, the replaced primary renewed its lease from an absent record](bugs/absent-record-renews-lease.md)
+- [`add-pair` ended a database's restorability, and accepted a pair with a replica](bugs/added-pair-lacks-archive.md)
 - [A role with the name of the initial administrator was listed twice](bugs/administrator-listed-twice.md)
 - [`status` advised emptying the second copy of the data](bugs/advice-to-empty-the-second-copy.md)
 - [A condition below an aggregate made a statement skip pairs](bugs/aggregate-condition-selects-pair.md)
@@ -160,10 +161,14 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [ALTER TABLE ran each action to its end, in written order](bugs/alter-table-action-order.md)
 - [ALTER COLUMN TYPE dropped the implicit casts of columns in a CHECK or an index](bugs/altered-type-drops-operand-casts.md)
 - [After ALTER COLUMN TYPE, IN, BETWEEN and CASE compared in other types than in PostgreSQL](bugs/altered-type-keeps-shorthands.md)
+- [A restore gave the data of a drill copy, or of a deposed site](bugs/archive-mixes-two-sites.md)
 - [An array from an int2vector started at 1 once it was stored or combined](bugs/array-lower-bound.md)
+- [An expiring certificate authority had no warning](bugs/authority-expires-without-warning.md)
 - [Open: a backlog on a member's link delays commits and large requests beyond 3 s](bugs/backlog-on-a-members-link.md)
+- [`backup` failed on a silent spare instead of trying the next node](bugs/backup-fails-on-silent-node.md)
 - [A slow backup filled the disk of its source](bugs/backup-fills-its-source.md)
 - [A backup from a deposed primary lacked acknowledged commits](bugs/backup-from-deposed-primary.md)
+- [`backup --database` lacked a pair that was added while it ran](bugs/backup-omits-added-pair.md)
 - [A parameter in BETWEEN failed with 42P08 if the bounds had different types](bugs/between-parameter-type.md)
 - [Branches committed by themselves although one had writes or took locks](bugs/branch-commits-alone.md)
 - [A bulk write kept the healthy spare from being admitted, and commits were refused](bugs/bulk-writers-outrun-followers.md)
@@ -174,6 +179,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [ROLLBACK AND CHAIN kept the READ ONLY of a savepoint](bugs/chained-rollback-read-only.md)
 - [A checkpoint filled the disks of all three nodes, which then could not restart](bugs/checkpoint-space.md)
 - [No node could read a checkpoint with a slot and a prepared transaction](bugs/checkpoint-with-slot-and-prepared-transaction.md)
+- [One second of a wrong clock made restores omit later commits, and expired the archive](bugs/clock-step-moves-commit-times.md)
 - [A clone of a disk replaced a member that still served](bugs/clone-replaces-member.md)
 - [A COMMIT before Terminate was dropped](bugs/commit-before-terminate-dropped.md)
 - [COMMIT in a serializable CALL ended every node of a pair](bugs/commit-in-serializable-call.md)
@@ -186,6 +192,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A condition on a parameter did not guard a cast in the ON clause of an outer join](bugs/constant-guard-in-outer-join.md)
 - [A released literal changed its meaning if it was cast through text or concatenated](bugs/constant-text-read-by-new-rules.md)
 - [A restore dropped a U+FEFF at the start of a table's first value](bugs/copy-drops-leading-byte-order-mark.md)
+- [A table that PostgreSQL rewrote before its initial copy arrived empty](bugs/copy-misses-rewritten-table.md)
 - [A cursor bound its text again at each FETCH](bugs/cursor-bound-again.md)
 - [A locking cursor locked all remaining rows at once if it could not keep a buffer across a pause](bugs/cursor-cannot-keep-buffers.md)
 - [DECLARE accepted a data-modifying WITH clause, and pg_cursors was absent](bugs/cursor-declaration-and-listing.md)
@@ -196,6 +203,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A paused cursor computed a hash table or a subquery again with the settings of a later fetch](bugs/cursor-recomputes-with-later-settings.md)
 - [A pair that was cut off acknowledged commits after a forced promotion](bugs/cut-off-pair-after-promotion.md)
 - [A cycle of views could not be dropped, and blocked DDL on other tables](bugs/cycle-of-views.md)
+- [Commands and the lag called a damaged archive restorable](bugs/damaged-archive-called-restorable.md)
 - [One damaged page on the only member stopped all commits, although the page was still cached](bugs/damaged-page-on-only-member.md)
 - [A node that needed a data copy exited at every restart if its disk was over half full](bugs/data-copy-space.md)
 - [DDL listed a hierarchy, or resolved an expression, before it had the locks](bugs/ddl-resolved-before-locks.md)
@@ -207,11 +215,14 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [`pair delete` without `--force` ended open transactions while the primary was paused](bugs/delete-assumes-no-sessions.md)
 - [Open: a deleted pair cannot be promoted while another pair has its name](bugs/deleted-pair-beside-successor.md)
 - [After a restore of an earlier release's snapshot, a deleted pair that started first kept its name for good](bugs/deleted-pair-starts-first.md)
+- [A detached replica kept applying the source's commits](bugs/detached-replica-keeps-stream.md)
 - [Any role change excused a difference between the simulator's digests](bugs/digest-difference-excused-by-epoch.md)
 - [Rollbacks to a savepoint kept undo that `total_memory_limit` did not count](bugs/discarded-undo-not-charged.md)
 - [Comparing a date after the year 294276 with a timestamp failed](bugs/distant-date-comparison-refused.md)
 - [A serializable ON CONFLICT DO NOTHING deadlocked with a one-row statement](bugs/do-nothing-locks-row-and-entry.md)
 - [The documented move to a distributed database changed rows](bugs/documented-move-fires-triggers.md)
+- [No backup of a database could be restored after `drain-pair`](bugs/drained-database-cannot-be-restored.md)
+- [A site command reported a draining site as the source, and then no site served](bugs/draining-site-called-the-source.md)
 - [PostgreSQL's dump of jsonb_extract_path was refused](bugs/dumped-variadic-path.md)
 - [A dumped view's column took the new name of a renamed enum type](bugs/dumped-view-column-follows-enum.md)
 - [A dumped view could return a newer column under another name, or not be restored](bugs/dumped-view-sees-newer-columns.md)
@@ -225,6 +236,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Expressions were merged or kept apart by their shape alone](bugs/equal-expressions.md)
 - [Adding an etcd member after a double failure stopped the promoted pair](bugs/etcd-member-after-forced-cluster.md)
 - [An exiting primary stored a commit in etcd that never existed](bugs/exiting-primary-witnesses-false-commit.md)
+- [A power failure brought an expired base back without its log](bugs/expiry-is-not-synced.md)
 - [After a failed FETCH, the cursor continued behind rows that the client had discarded](bugs/failed-fetch-skips-rows.md)
 - [An upgrade to an address in use ended every connection](bugs/failed-gateway-start-ends-connections.md)
 - [An operand that always fails showed whether a view hides a matching row](bugs/failing-operand-reveals-hidden-row.md)
@@ -257,6 +269,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [CREATE INDEX CONCURRENTLY did not end beside fast writers](bugs/index-build-beside-fast-writers.md)
 - [A primary with other time zone data corrupted an index on a local date](bugs/index-on-other-time-zone-rules.md)
 - [The rebuild of an index after a tzdata update dropped range locks, and a seat was sold twice](bugs/index-rebuild-drops-range-locks.md)
+- [After an interrupted restore, the advice started an empty cluster, or removed votes](bugs/interrupted-restore-cannot-continue.md)
 - [`INTERVAL $1 MINUTE` was accepted, and read its parameter as seconds](bugs/interval-parameter-loses-unit.md)
 - [The interval `02:30.0` was read as hours and minutes](bugs/interval-zero-fraction.md)
 - [One view of 0.1.0 that no longer binds failed the dump of the whole database](bugs/invalid-view-fails-dump.md)
@@ -284,6 +297,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A member with packet loss kept its role, or became the only member](bugs/lossy-member-wins.md)
 - [A connection kept committing after it had lost its advisory lock](bugs/lost-advisory-lock-unnoticed.md)
 - [A COMMIT that never ran got the reply of an earlier one](bugs/lost-branch-answers-later-commit.md)
+- [An error of the publisher named a valid transaction for SKIP](bugs/lost-connection-invites-skip.md)
 - [After slow answers of etcd, one lost request kept a healthy member from acting for seconds](bugs/lost-etcd-check.md)
 - [A session without a valid role could change the defaults of all roles](bugs/lost-role-changes-all-defaults.md)
 - [A shard move or a drain failed an application's transaction](bugs/maintenance-fails-applications.md)
@@ -302,6 +316,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a restore of a snapshot that an earlier release wrote, a name served its former database](bugs/names-in-earlier-snapshots.md)
 - [The text of a nested record stalled all sessions for 3 to 6 s](bugs/nested-record-text-doubles.md)
 - [A function's update was lost, and its read left the transaction's snapshot](bugs/nested-statement-anomalies.md)
+- [After a restore, each new subscription was silently disabled](bugs/new-subscription-disabled-after-restore.md)
 - [A cascade deleted rows that a NO ACTION key protects](bugs/no-action-after-cascades.md)
 - [NULLIF converted a date or a timestamp to the other argument's type](bugs/nullif-converts-time.md)
 - [COPY and arrays did not accept the names of regclass, regtype and regnamespace](bugs/object-names-in-copy-and-arrays.md)
@@ -341,6 +356,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [`row_number()` with a frame offset crashed the primary](bugs/ranking-function-locates-frame.md)
 - [A pair that was deleted or renamed during its creation left a record under the old name](bugs/record-of-released-name.md)
 - [A recursive CTE accepted another type modifier in its recursive term](bugs/recursive-cte-type-modifier.md)
+- [REFRESH SEQUENCES skipped a partitioned table without partitions](bugs/refresh-skips-table-without-partitions.md)
 - [A regclass[] literal in a default or a CHECK did not follow a rename](bugs/regclass-array-follows-rename.md)
 - [An optional group inside a loop captured wrongly, or aborted the primary](bugs/regex-optional-iterations-in-loop.md)
 - [A regular expression of 442 bytes aborted the primary](bugs/regex-repeats-empty-groups.md)
@@ -354,6 +370,8 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a restore of etcd, two histories had the same epoch](bugs/repeated-epoch-after-restore.md)
 - [A subquery in the select list did not match the same one in GROUP BY or ORDER BY](bugs/repeated-subquery-key-refused.md)
 - [A table with 150,000 equal `UNIQUE` constraints aborted the primary](bugs/repeated-unique-is-quadratic.md)
+- [A local replica lost its certificates in a power failure](bugs/replica-certificates-not-synced.md)
+- [A subscription fired other triggers than PostgreSQL, and at other times](bugs/replicated-update-fires-wrong-triggers.md)
 - [On a slow link, one bulk write withheld the replies of all sessions](bugs/reply-permits-expire-in-transit.md)
 - [Memory that no limit counted took a node past its documented size](bugs/resident-memory.md)
 - [A takeover failed a large statement with 53200](bugs/restart-doubles-undo.md)
@@ -364,7 +382,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Open: a member that restarts while etcd is down does not bring the replies back](bugs/restart-without-etcd.md)
 - [A restarted statement paid for its first attempt](bugs/restarted-statement-leftovers.md)
 - [A backup that was restored into a retired node could not become a pair](bugs/restore-into-retired-node.md)
+- [A restored subscription without a position accepted an advanced slot](bugs/restored-subscription-skips-gap.md)
 - [A resumed commit turned a complete reply into a partial one](bugs/resumed-commit-partial-reply.md)
+- [A site that was lost during its promotion deposed the site that had been promoted since](bugs/returning-site-deposes-later-promotion.md)
 - [The code for a definite rollback was also pgjdbc's code for a closed socket](bugs/rollback-code-shared-with-drivers.md)
 - [The rollback of very many writing statements stalled every session of the pair](bugs/rollback-of-many-statements.md)
 - [On low disks, one ROLLBACK made all nodes reload their data, and every session ended](bugs/rollback-reloads-all-nodes.md)
@@ -373,6 +393,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A distributed connection stopped surviving crashes after one shortage of shared memory](bugs/routed-connection-loses-its-journal.md)
 - [A routine's LOCK TABLE or DDL replaced a REPEATABLE READ snapshot](bugs/routine-replaces-transaction-snapshot.md)
 - [A routine's statement that met DDL was skipped, yet reported success](bugs/routine-write-lost-beside-ddl.md)
+- [Row filters were combined without regard to the operations that their publications publish](bugs/row-filters-ignore-operations.md)
 - [A row's identity was only its primary key](bugs/row-identity.md)
 - [A stored value whose text exceeded 64 MiB could not be read or dumped](bugs/row-text-over-value-limit.md)
 - [Open: following a row that returns to its former keys takes quadratic time](bugs/row-that-returns-to-its-key.md)
@@ -390,6 +411,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A statement that changed a setting was routed by its old value](bugs/shard-key-follows-old-setting.md)
 - [A SIGTERM just after SIGUSR2 skipped the drain](bugs/sigterm-during-gateway-upgrade.md)
 - [Open: members on old disks resume without a commit if every witness is silent](bugs/silent-witnesses.md)
+- [A site's promotion discarded an acknowledged commit that had arrived](bugs/site-promotion-voids-arrived-commit.md)
+- [A deadlock with the creation of a slot was never detected](bugs/slot-creation-deadlock.md)
+- [A commit was in neither the snapshot nor the stream of a new slot](bugs/slot-misses-commit-beside-publication.md)
 - [With a slow etcd, a primary did not hand over](bugs/slow-etcd-handover.md)
 - [With a slow etcd, a takeover waited for three requests in a row](bugs/slow-etcd-takeover.md)
 - [JSON paths with repeated keys, logarithms near 1, and two valid expressions that were refused](bugs/small-function-differences.md)
@@ -416,11 +440,20 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A relation name in a default or a CHECK was resolved at each write](bugs/stored-regclass-resolved-late.md)
 - [Definitions of both releases changed their values, or failed, after the upgrade](bugs/stored-text-read-by-new-rules.md)
 - [New checks refused views and conflict targets that the last release accepted](bugs/stricter-key-checks.md)
+- [A replicated DELETE removed a row of another source](bugs/subscription-changes-row-of-other-source.md)
+- [A subscription dropped updates and deletes of rows whose identity it had rounded](bugs/subscription-misses-rounded-keys.md)
+- [A replicated change that crashed the primary also crashed its successor](bugs/subscription-repeats-crash.md)
+- [A bulk INSERT stopped its subscriber for good with 53200](bugs/subscription-stops-on-bulk-insert.md)
+- [A value over 32 MiB stopped a subscription for good](bugs/subscription-stops-on-large-value.md)
+- [An update of a partitioned table without a key stopped a subscription for good](bugs/subscription-stops-on-partitioned-table.md)
+- [A subscription applied changes through a table's former types and key](bugs/subscription-uses-stale-definitions.md)
 - [A syntax error repeated the password](bugs/syntax-error-repeats-password.md)
 - [PostgreSQL's dump of a view with a whole-row reference was refused](bugs/table-name-as-type.md)
 - [A query failed with 42P01 although its table always existed](bugs/table-replaced-during-binding.md)
 - [A short takeover aborted a COMMIT that had run for over 5 s](bugs/takeover-aborts-slow-vote.md)
 - [A takeover counted as idle time and as waiting for a standby, and lock_timeout started again](bugs/takeover-counted-against-timeouts.md)
+- [`--target-lsn` restored another timeline's commits, or another frame](bugs/target-lsn-is-ambiguous.md)
+- [`--target-name` restored the pairs of a database to different times](bugs/target-name-gives-two-times.md)
 - [The time in `2024-01-15-10:30:00` was taken for a zone offset](bugs/time-after-hyphen.md)
 - [`SET TIME ZONE INTERVAL '2' HOUR` set an offset of two seconds](bugs/time-zone-interval-fields.md)
 - [With hundreds of gateway threads, TLS handshakes timed out and kept a restarted node out of the pair](bugs/tls-handshakes-repeat.md)

@@ -82,14 +82,17 @@ def test_each_operation_has_the_filters_of_its_publications(cluster, postgres_ur
         connection = psycopg.connect(uri, autocommit=True)
         connection.execute(
             """CREATE TABLE seats (id int PRIMARY KEY);
-               CREATE PUBLICATION low FOR TABLE seats WHERE (id < 5) WITH (publish = 'insert, update');
-               CREATE PUBLICATION high FOR TABLE seats WHERE (id > 5) WITH (publish = 'insert, delete');
+               CREATE PUBLICATION low FOR TABLE seats WHERE (id < 5)
+                   WITH (publish = 'insert, update');
+               CREATE PUBLICATION high FOR TABLE seats WHERE (id > 5)
+                   WITH (publish = 'insert, delete');
                CREATE PUBLICATION every FOR TABLE seats WITH (publish = 'truncate')"""
         )
         connection.execute(CREATE_SLOT)
         connection.execute(
             """INSERT INTO seats VALUES (1), (2), (5), (9); UPDATE seats SET id = 8 WHERE id = 1;
-               UPDATE seats SET id = 7 WHERE id = 9; DELETE FROM seats WHERE id IN (2, 7); TRUNCATE seats"""
+               UPDATE seats SET id = 7 WHERE id = 9; DELETE FROM seats WHERE id IN (2, 7);
+               TRUNCATE seats"""
         )
         with ChangeStream(uri, publications="low,high,every") as stream:
             return stream.read_transaction()

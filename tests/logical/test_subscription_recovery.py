@@ -19,7 +19,8 @@ def test_change_that_crashes_a_primary_disables_the_subscription(cluster, link, 
     link.subscriber.execute(
         """CREATE FUNCTION count_forever() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
                PERFORM count(*) FROM generate_series(1, 1000000000000); RETURN NULL; END $$;
-           CREATE TRIGGER endless AFTER INSERT ON sales FOR EACH ROW EXECUTE FUNCTION count_forever();
+           CREATE TRIGGER endless AFTER INSERT ON sales
+               FOR EACH ROW EXECUTE FUNCTION count_forever();
            ALTER TABLE sales ENABLE REPLICA TRIGGER endless"""
     )
     if is_copied:
