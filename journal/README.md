@@ -163,6 +163,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After ALTER COLUMN TYPE, IN, BETWEEN and CASE compared in other types than in PostgreSQL](bugs/altered-type-keeps-shorthands.md)
 - [A restore gave the data of a drill copy, or of a deposed site](bugs/archive-mixes-two-sites.md)
 - [An array from an int2vector started at 1 once it was stored or combined](bugs/array-lower-bound.md)
+- [An attached partition did not draw from its parent's identity, and a copy of a partition did](bugs/attached-partition-identity.md)
 - [An expiring certificate authority had no warning](bugs/authority-expires-without-warning.md)
 - [Open: a backlog on a member's link delays commits and large requests beyond 3 s](bugs/backlog-on-a-members-link.md)
 - [`backup` failed on a silent spare instead of trying the next node](bugs/backup-fails-on-silent-node.md)
@@ -175,6 +176,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One long step on a worker caused a takeover on each node in turn, and all three aborted](bugs/busy-worker-taken-for-silence.md)
 - [Many slow calls in one row aborted the primary](bugs/calls-in-one-row-never-yield.md)
 - [Cancelling a task during a disk call blocked the event loop until the call returned](bugs/cancelled-disk-call-blocks-loop.md)
+- [A cascade searched an index that a large transaction had dropped](bugs/cascade-scans-dropped-index.md)
 - [Consecutive array subscripts were applied one after the other](bugs/chained-array-subscripts.md)
 - [ROLLBACK AND CHAIN kept the READ ONLY of a savepoint](bugs/chained-rollback-read-only.md)
 - [A checkpoint filled the disks of all three nodes, which then could not restart](bugs/checkpoint-space.md)
@@ -206,6 +208,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Commands and the lag called a damaged archive restorable](bugs/damaged-archive-called-restorable.md)
 - [One damaged page on the only member stopped all commits, although the page was still cached](bugs/damaged-page-on-only-member.md)
 - [A node that needed a data copy exited at every restart if its disk was over half full](bugs/data-copy-space.md)
+- [DDL with a weak lock took ACCESS EXCLUSIVE on related tables](bugs/ddl-locks-related-tables.md)
 - [DDL listed a hierarchy, or resolved an expression, before it had the locks](bugs/ddl-resolved-before-locks.md)
 - [DDL in a routine replaced the trees of a running statement, and pending events kept old row formats](bugs/ddl-under-running-statements.md)
 - [After a change of the option `user`, default privileges failed, applied to nobody, or reached the wrong role](bugs/default-privileges-after-rename.md)
@@ -317,6 +320,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The text of a nested record stalled all sessions for 3 to 6 s](bugs/nested-record-text-doubles.md)
 - [A function's update was lost, and its read left the transaction's snapshot](bugs/nested-statement-anomalies.md)
 - [After a restore, each new subscription was silently disabled](bugs/new-subscription-disabled-after-restore.md)
+- [A new table hid the source of its own definition, and a declared operator a built-in one](bugs/new-table-hides-its-sources.md)
 - [A cascade deleted rows that a NO ACTION key protects](bugs/no-action-after-cascades.md)
 - [NULLIF converted a date or a timestamp to the other argument's type](bugs/nullif-converts-time.md)
 - [COPY and arrays did not accept the names of regclass, regtype and regnamespace](bugs/object-names-in-copy-and-arrays.md)
@@ -351,6 +355,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The purge waited behind scans of whole tables, until every write failed with 53200](bugs/purge-behind-scans.md)
 - [After a ROLLBACK on a low disk, DROP and TRUNCATE returned no space](bugs/purge-waits-before-a-drop.md)
 - [Quadratic planner steps did not yield, and the primary aborted](bugs/quadratic-planning.md)
+- [A query of a materialized view failed instead of waiting for its first REFRESH](bugs/query-fails-beside-first-refresh.md)
 - [The independent check accepted any delay before a waiter entered its queue](bugs/queue-entry-not-checked.md)
 - [A routine's error code restarted its statement for ever](bugs/raised-code-taken-for-routing.md)
 - [`row_number()` with a frame offset crashed the primary](bugs/ranking-function-locates-frame.md)
@@ -425,6 +430,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A rejoining spare filled its disk, and then exited at every start](bugs/spare-outgrows-its-disk.md)
 - [Open: a spare that restarts while etcd is down stops the pair's replies](bugs/spare-restart-without-etcd.md)
 - [Before Linux 6.13, stacks beyond the first 16,384 had no guard page](bugs/stacks-without-guard.md)
+- [A renamed enum label was stored again, and DDL on a type broke the tables that use it](bugs/stale-enum-label-and-changed-row-type.md)
 - [A node with a stalled disk was ready, was never replaced, and made `backup` hang](bugs/stalled-disk-counts-as-healthy.md)
 - [A standby reported that its pair could commit while the primary held all replies](bugs/standby-in-sync-without-lease.md)
 - [A member with slow reads delayed requests without end, and the healthy spare did not replace it](bugs/standby-with-slow-reads-stays.md)

@@ -100,10 +100,7 @@ std::optional<PendingCommit> TransactionTable::take_pending_commit(CommitSequenc
 void TransactionTable::record_drops(const Transaction& transaction,
                                     CommitSequence commit_sequence) {
   constexpr std::size_t kMaxDropCount = 65536;
-  constexpr std::size_t kMaxWriteSetCount = 16;
-  if (((transaction.system_tree_mask >> to_integer(kCatalogTree)) & 1) == 0 ||
-      transaction.write_sets.size() > kMaxWriteSetCount)
-    return;
+  if (((transaction.system_tree_mask >> to_integer(kCatalogTree)) & 1) == 0) return;
   for (const auto& write_set : transaction.write_sets) {
     for (const TreeId id : write_set->dropped_ids)
       drop_sequences_[dropped_ids_.emplace_back(id)] = commit_sequence;

@@ -20,6 +20,7 @@ SCHEMA = """
 ADD_SUBPARTITION = """CREATE TABLE second_runs PARTITION OF early_runs FOR VALUES IN (2);
     INSERT INTO second_runs VALUES (2, 2, 'late')"""
 ADD_FOREIGN_KEY = "ALTER TABLE tickets ADD FOREIGN KEY (run_id, day) REFERENCES runs"
+DROP_HAS_ITS_LOCK = "SELECT count(*) FROM pg_locks WHERE mode = 'ShareUpdateExclusiveLock'"
 KEY_REMOVALS = ["DELETE FROM first_runs", "UPDATE first_runs SET id = 7", "DELETE FROM early_runs"]
 
 
@@ -168,3 +169,94 @@ def test_routine_validates_the_latest_rows_after_a_large_read(sessions, write, s
     migration.execute("SELECT sum(id) FROM agents")
     writer.execute(write)
     assert get_sqlstate(migration, "SELECT migrate()") in ("23503", "40001")
+
+
+def test_function_that_waits_for_a_rename_stores_the_new_label(sessions):
+    sessions[0].execute(
+        """ALTER TABLE agents ADD class class;
+        CREATE FUNCTION add_agent(class class) RETURNS void LANGUAGE plpgsql AS
+            $$ BEGIN INSERT INTO agents VALUES (1, 1, class); END $$"""
+    )
+    rename = "ALTER TYPE class RENAME VALUE 'first' TO 'business'"
+    assert run_beside(sessions, rename, "SELECT add_agent('first')") is None
+    assert query_column(sessions[0], "SELECT class::text FROM agents") == ["business"]
+
+
+@pytest.mark.parametrize(
+    "setup, open_statement, statement",
+    [
+        ("SELECT", "TABLE runs", "CREATE INDEX ON runs (day)"),
+        (
+            "SELECT",
+            "TABLE runs",
+            "ALTER TABLE runs ADD FOREIGN KEY (id) REFERENCES tickets (run_id)",
+        ),
+        (
+            "ALTER TABLE runs ADD CONSTRAINT is_valid CHECK (id > 0) NOT VALID",
+            "INSERT INTO runs VALUES (2, 1)",
+            "ALTER TABLE runs VALIDATE CONSTRAINT is_valid",
+        ),
+        (
+            "CREATE TABLE sales (run_id int REFERENCES tickets (run_id))",
+            "TABLE sales",
+            "DROP INDEX CONCURRENTLY ticket_days",
+        ),
+        (
+            "CREATE TABLE old_tickets () INHERITS (tickets)",
+            "TABLE old_tickets",
+            "DROP INDEX CONCURRENTLY ticket_days",
+        ),
+        (
+            "CREATE TABLE old_tickets () INHERITS (tickets)",
+            "TABLE old_tickets",
+            "CREATE INDEX CONCURRENTLY ON tickets (run_id, day)",
+        ),
+    ],
+)
+def test_ddl_does_not_wait_for_the_user_of_a_related_table(
+    sessions, setup, open_statement, statement
+):
+    user, admin = sessions
+    admin.execute("ALTER TABLE tickets ADD UNIQUE (run_id)")
+    admin.execute(f"CREATE INDEX ticket_days ON tickets (day); {setup}; SET lock_timeout = '5s'")
+    user.execute(f"BEGIN ISOLATION LEVEL READ COMMITTED; {open_statement}")
+    admin.execute(statement)
+
+
+def test_cascade_outlasts_the_drop_of_an_index_in_a_large_transaction(cluster, sessions):
+    admin, deleter = sessions
+    admin.execute(
+        """CREATE TABLE legs (id int PRIMARY KEY,
+            previous_id int REFERENCES legs ON DELETE CASCADE);
+        INSERT INTO legs VALUES (1, NULL), (2, 1), (3, 2), (4, 3);
+        CREATE TABLE seats (leg_id int REFERENCES legs ON DELETE CASCADE);
+        CREATE INDEX seat_legs ON seats (leg_id);
+        CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS
+            $$ BEGIN FOR id IN 1..40 LOOP INSERT INTO rail.agents VALUES (id); END LOOP; END $$;
+        CREATE EVENT TRIGGER log_ddl ON ddl_command_end WHEN TAG IN ('DROP INDEX')
+            EXECUTE FUNCTION log_ddl()"""
+    )
+    count_waiters = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+    with cluster.open_connection() as reader, cluster.open_connection() as dropper:
+        reader.execute("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE rail.seats")
+        drop = start_call(dropper.execute, "DROP INDEX CONCURRENTLY rail.seat_legs")
+        wait_until(lambda: query_value(admin, DROP_HAS_ITS_LOCK))
+        admin.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
+        admin.execute("SELECT FROM legs WHERE id = 3 FOR UPDATE")
+        deleter.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
+        waiter_count = query_value(admin, count_waiters)
+        deletion = start_call(deleter.execute, "DELETE FROM legs WHERE id = 1")
+        wait_until(lambda: query_value(admin, count_waiters) > waiter_count)
+        reader.execute("COMMIT")
+        drop.result(30)
+        reader.execute("INSERT INTO rail.seats VALUES (4)")
+    admin.execute("COMMIT")
+    deletion.result()
+    assert query_column(deleter, "SELECT leg_id FROM seats") == []
+
+
+@pytest.mark.parametrize("begin", ["", "BEGIN ISOLATION LEVEL READ COMMITTED;"])
+def test_query_waits_for_the_first_refresh(sessions, begin):
+    sessions[0].execute("CREATE MATERIALIZED VIEW days AS SELECT day FROM runs WITH NO DATA")
+    sessions[1].execute("SET default_transaction_isolation = 'read committed'")
+    assert run_beside(sessions, "REFRESH MATERIALIZED VIEW days", f"{begin} TABLE days") is None

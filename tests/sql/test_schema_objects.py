@@ -158,10 +158,17 @@ def test_literal_that_resembles_a_stored_enum_reference_is_kept(cluster):
     connection.execute("DROP TYPE class")
 
 
-@pytest.mark.xfail(raises=psycopg.errors.IntegrityError, reason="docs/known-issues.md")
 @pytest.mark.parametrize(
     "statement",
-    ["INSERT INTO unassigned_sales DEFAULT VALUES", "DELETE FROM sold_trains"],
+    [
+        "INSERT INTO unassigned_sales DEFAULT VALUES",
+        pytest.param(
+            "DELETE FROM sold_trains",
+            marks=pytest.mark.xfail(
+                raises=psycopg.errors.IntegrityError, reason="docs/known-issues.md"
+            ),
+        ),
+    ],
     ids=["identity", "foreign_key_action"],
 )
 def test_partition_is_written_like_its_parent(server_uris, statement):

@@ -8,6 +8,7 @@
 
 #include "sql/binder/compared_operands.h"
 #include "sql/binder/domain_lowering.h"
+#include "sql/binder/enum_lowering.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/grouping_sets.h"
 #include "sql/binder/hierarchy_lowering.h"
@@ -154,8 +155,8 @@ const Function& get_field_selector() {
 
 FunctionTable make_binder_functions() {
   FunctionTable table{.internal_functions = {&get_exact_float_cast(), &get_field_selector(),
-                                             &get_refusal_function(),
-                                             &get_domain_check_function()}};
+                                             &get_refusal_function(), &get_domain_check_function(),
+                                             &get_label_refresh_function()}};
   table.functions.push_back(make_grouping_function());
   std::ranges::copy(list_hierarchy_functions(), std::back_inserter(table.internal_functions));
   for (const SessionZoneVariant& variant : get_session_zone_variants()) {

@@ -55,8 +55,11 @@ ExpressionPtr bind_domain_checks(BinderState& state, ObjectId domain_id, Express
 StoredExpression find_effective_default(const ColumnDefinition& column, CatalogReader& catalog) {
   if (!column.default_expression.is_empty() || column.domain_id == kNoObject)
     return column.default_expression;
-  return find_effective_default(get_relation_definition(column.domain_id, catalog)->columns[0],
-                                catalog);
+  const TablePtr domain = get_relation_definition(column.domain_id, catalog);
+  const ColumnDefinition& value = domain->columns[0];
+  // Releases before CREATE DOMAIN copied the default of a base domain left `default_id` unset.
+  return value.default_id != kNoObject ? value.default_expression
+                                       : find_effective_default(value, catalog);
 }
 
 const Function& get_domain_check_function() {

@@ -14,6 +14,7 @@
 #include "sql/binder/comparison_lowering.h"
 #include "sql/binder/constant_lowering.h"
 #include "sql/binder/domain_lowering.h"
+#include "sql/binder/enum_lowering.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/write_lowering.h"
 #include "sql/resolved/row_types.h"
@@ -31,10 +32,10 @@ class NodeLowering {
     return lower_constant(state_, expression_, node);
   }
   ExpressionPtr operator()(const resolved::Parameter& node) {
-    return make_expression({.kind = ExpressionKind::kParameter,
-                            .type_id = expression_.type.id,
-                            .index = node.index,
-                            .volatility = Volatility::kStable});
+    return bind_current_labels(state_, make_expression({.kind = ExpressionKind::kParameter,
+                                                        .type_id = expression_.type.id,
+                                                        .index = node.index,
+                                                        .volatility = Volatility::kStable}));
   }
   ExpressionPtr operator()(const resolved::Column& node) {
     return lower_column(scope_, expression_, node);
@@ -183,8 +184,12 @@ class NodeLowering {
   ExpressionPtr operator()(const resolved::FieldSelection& node) {
     const std::vector<RecordField> fields =
         list_row_fields(*expression_.arguments[0]->type.row_type, state_.context.catalog);
-    return build_field_selection(lower_argument(0), get_field_index(fields, node.number),
-                                 expression_.type.id);
+    const ExpressionPtr record = lower_argument(0);
+    const ExpressionPtr field =
+        build_field_selection(record, get_field_index(fields, node.number), expression_.type.id);
+    return record->has_slot || field->volatility == Volatility::kImmutable
+               ? field
+               : bind_current_labels(state_, field);
   }
 
  private:

@@ -62,7 +62,9 @@ WritePlan bind_single_table(TablePtr table, const BindingContext& context) {
                  .checks = bind_checks(state, *table, first_slot),
                  .indexes = bind_indexes(state, *table, first_slot)};
   for (const ColumnDefinition& column : table->columns) {
-    plan.defaults.push_back(bind_column_default(state, column));
+    const TablePtr owner = find_identity_owner(*table, column, context.catalog);
+    plan.defaults.push_back(
+        bind_column_default(state, owner ? owner->get_column(column.name) : column));
     if (column.domain_id == kNoObject) continue;
     plan.domain_checks.push_back(bind_domain_checks(
         state, column.domain_id, make_slot(first_slot + column.number - 1, column.type_id)));

@@ -29,9 +29,13 @@ Slot allocate_target_row(Scope& scope, const TableDefinition& table) {
 // `number` is that of a column of the written relation.
 ExpressionPtr get_written_default(Scope& scope, ColumnNumber number) {
   ExpressionPtr& value = scope.column_defaults[static_cast<std::size_t>(number - 1)];
-  if (value == nullptr)
-    value = bind_column_default(scope.state, scope.write_target->find_default_source(number));
-  return value;
+  if (value != nullptr) return value;
+  const TableDefinition& table = *scope.write_target->get_written_table();
+  const ColumnDefinition& source = scope.write_target->find_default_source(number);
+  const TablePtr owner = &source == &table.get_column(number)
+                             ? find_identity_owner(table, source, scope.state.context.catalog)
+                             : nullptr;
+  return value = bind_column_default(scope.state, owner ? owner->get_column(source.name) : source);
 }
 
 PrivilegeSet get_insert_privileges(const ResolvedQuery& query, const resolved::Insert& insert) {

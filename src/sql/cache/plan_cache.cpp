@@ -85,10 +85,12 @@ PreparedPlan::PreparedPlan(const StatementData& statement, const Options& option
       plan_query(statement, syntax, options, catalog, context);
       return;
     } catch (const SqlException& exception) {
-      // A migration can cure errors about names, types and literals. A cancel must end the
-      // statement.
-      const std::string_view code = exception.get_error().sqlstate.code;
-      if (!code.starts_with("42") && !code.starts_with("22")) throw;
+      // A migration can cure errors about names, types and literals, and REFRESH that about an
+      // unpopulated view. A cancel must end the statement.
+      const SqlState state = exception.get_error().sqlstate;
+      if (!state.code.starts_with("42") && !state.code.starts_with("22") &&
+          state != sqlstate::kObjectNotInPrerequisiteState)
+        throw;
       failure = std::current_exception();
     }
     if (!takes_table_locks(syntax, context) || !wait_for_new_definitions(catalog, context))

@@ -200,15 +200,20 @@ ObjectId consume_member_prefix(std::string_view& key) {
   return table_id;
 }
 
-IdentityKind get_identity_kind(const TableDefinition& table, const ColumnDefinition& column,
-                               CatalogReader& catalog) {
-  if (!table.is_partition || column.default_expression.is_empty()) return column.identity;
+TablePtr find_identity_owner(const TableDefinition& table, const ColumnDefinition& column,
+                             CatalogReader& catalog) {
+  if (!column.is_not_null) return nullptr;
   for (const TablePtr& ancestor : list_partition_ancestors(table, catalog)) {
     const ColumnDefinition* inherited = ancestor->find_column(column.name);
-    if (inherited != nullptr && inherited->identity != IdentityKind::kNone)
-      return inherited->identity;
+    if (inherited != nullptr && inherited->identity != IdentityKind::kNone) return ancestor;
   }
-  return column.identity;
+  return nullptr;
+}
+
+IdentityKind get_identity_kind(const TableDefinition& table, const ColumnDefinition& column,
+                               CatalogReader& catalog) {
+  const TablePtr owner = find_identity_owner(table, column, catalog);
+  return owner ? owner->get_column(column.name).identity : column.identity;
 }
 
 }  // namespace holdfast::sql

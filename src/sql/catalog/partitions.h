@@ -72,7 +72,10 @@ std::string make_member_prefix(ObjectId table_id);
 // Removes that prefix from `key`.
 ObjectId consume_member_prefix(std::string_view& key);
 
-// A partition stores no identity, but has that of the table at the root of its tree.
+// A partition stores no identity, but has that of the table at the root of its tree. The first
+// function returns that table, or null unless `column` of `table` inherits an identity.
+TablePtr find_identity_owner(const TableDefinition& table, const ColumnDefinition& column,
+                             CatalogReader& catalog);
 IdentityKind get_identity_kind(const TableDefinition& table, const ColumnDefinition& column,
                                CatalogReader& catalog);
 

@@ -152,6 +152,7 @@ StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
   access.get_locks().lock_key(kCatalogTree, key, LockMode::kForUpdate);
   access.get_reader().refresh_snapshot();
   if (const auto edited = definitions_by_id_.find(id); edited != definitions_by_id_.end()) {
+    if (is_at_least(mode, edited->second.lock_mode)) edited->second.lock_mode = mode;
     return edited->second.definition;
   }
   const std::optional<Entry> entry =
@@ -163,6 +164,7 @@ StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
     throw_concurrent_change(fmt::format("the relation with OID {}", to_integer(id)));
   }
   EditedDefinition edited{decode_catalog_entry<StoredDefinition>(value), value};
+  edited.lock_mode = mode;
   std::visit([this](const auto& definition) { check_restriction(definition.schema); },
              edited.definition);
   edited.derived_entries = derive_entries(edited.definition);

@@ -72,6 +72,10 @@ class CatalogEditor {
 
   // These lock the object in `mode`. They throw 40001 if it was dropped during the wait.
   TableDefinition& edit_table(ObjectId id, LockMode mode = LockMode::kAccessExclusive);
+  // Uses the strongest mode in which `parent` has been edited.
+  TableDefinition& edit_child(const TableDefinition& parent, ObjectId id) {
+    return edit_table(id, definitions_by_id_.at(parent.id).lock_mode);
+  }
   SequenceDefinition& edit_sequence(ObjectId id, LockMode mode = LockMode::kAccessExclusive);
   // These throw 42P01 or 42809 unless `name` is a stored table. The second also accepts a
   // materialized view.
@@ -126,6 +130,7 @@ class CatalogEditor {
     std::string stored_value;
     CatalogValues derived_entries;  // Those of `stored_value`.
     bool is_removed = false;
+    LockMode lock_mode = LockMode::kAccessExclusive;
   };
 
   void update_derived_entries(EditedDefinition& edited, CatalogValues entries) const;

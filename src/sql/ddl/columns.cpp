@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "sql/binder/definition_binder.h"
+#include "sql/binder/domain_lowering.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/types/type_info.h"
@@ -85,6 +86,10 @@ ColumnNumber declare_column(CatalogEditor& editor, TableDefinition& table,
   } else {
     set_column_default(editor, column, declaration.default_value);
   }
+  if (table.kind == RelationKind::kDomain) {
+    column.default_expression = find_effective_default(column, editor.open_reader());
+    detach_domain_default(editor, column);
+  }
   return column.number;
 }
 
@@ -106,6 +111,11 @@ void set_column_default(CatalogEditor& editor, ColumnDefinition& column,
   column.default_expression =
       editor.define_locked_expression(*expression, make_default_options(column));
   column.default_id = editor.get_access().get_writer().allocate_id();
+}
+
+void detach_domain_default(CatalogEditor& editor, ColumnDefinition& column) {
+  if (column.domain_id != kNoObject && column.default_id == kNoObject)
+    column.default_id = editor.get_access().get_writer().allocate_id();
 }
 
 void drop_not_null(const TableDefinition& table, ColumnDefinition& column) {

@@ -35,4 +35,7 @@ void set_column_collation(ColumnDefinition& column, std::string_view collation_n
 // Also accepts the serial types.
 ResolvedType resolve_column_type(CatalogEditor& editor, const ast::TypeName& type);
 
+// For the column of a domain: keeps find_effective_default() from using the base domain's default.
+void detach_domain_default(CatalogEditor& editor, ColumnDefinition& column);
+
 }  // namespace holdfast::sql

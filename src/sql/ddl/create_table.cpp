@@ -7,6 +7,7 @@
 #include "sql/binder/write_target.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/range_types.h"
+#include "sql/catalog/user_types.h"
 #include "sql/catalog/view_options.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
@@ -100,16 +101,41 @@ void delete_all_rows(CatalogEditor& editor, const TableDefinition& table) {
     writer.delete_row(scanner.get_key(), scanner.get_row());
 }
 
+// Qualifies the tables and types that have the name of the new table, which would hide them.
+ast::CreateTable qualify_hidden_names(CatalogEditor& editor, ast::CreateTable statement) {
+  const std::string& new_name = statement.name.name;
+  const auto qualify_table = [&](ast::RelationName& table) {
+    if (!table.schema.empty() || table.name != new_name) return;
+    table.schema = editor.lock_existing_relation(table, LockMode::kAccessShare, /*if_exists=*/false)
+                       .value()
+                       .schema;
+  };
+  for (ast::LikeClause& clause : statement.like_clauses) qualify_table(clause.table);
+  std::ranges::for_each(statement.parents, qualify_table);
+  for (ast::ColumnDeclaration& column : statement.columns) {
+    ast::TypeName& type = column.type;
+    if (!type.schema.empty() || type.name != new_name) continue;
+    CatalogReader& catalog = editor.open_reader();
+    for (const std::string& schema : catalog.list_searched_schemas(new_name)) {
+      if (type.schema.empty() && schema != kCatalogSchema && !find_type_by_name(new_name) &&
+          find_type(schema, new_name, catalog))
+        type.schema = schema;
+    }
+  }
+  return statement;
+}
+
 }  // namespace
 
-void create_table(CatalogEditor& editor, const ast::CreateTable& statement) {
-  const ast::RelationName name = editor.qualify_new_name(statement.name);
-  if (statement.kind != RelationKind::kTable &&
+void create_table(CatalogEditor& editor, const ast::CreateTable& creation) {
+  const ast::RelationName name = editor.qualify_new_name(creation.name);
+  if (creation.kind != RelationKind::kTable &&
       editor.open_reader().find_relation(name.schema, name.name)) {
     throw_sql_error(sqlstate::kDuplicateObject,
                     fmt::format("type \"{}\" already exists", name.name));
   }
-  if (editor.is_creation_skipped(name, statement.if_not_exists)) return;
+  if (editor.is_creation_skipped(name, creation.if_not_exists)) return;
+  const ast::CreateTable statement = qualify_hidden_names(editor, creation);
   if (statement.kind == RelationKind::kDomain) {
     if (const std::optional<TypeId> type = find_type_by_name(statement.columns[0].type.name))
       reject_shared_range_subtype(*type, editor.open_reader(), name.name);
@@ -145,9 +171,15 @@ void create_table(CatalogEditor& editor, const ast::CreateTable& statement) {
     table.shard_column =
         table.get_column(parents[0]->get_column(parents[0]->shard_column).name).number;
   set_partition_keys(editor, table, statement);
-  add_constraints(editor, table, statement.constraints);
+  // A foreign key may reference a key that LIKE copies.
+  std::vector<ast::Constraint> constraints = statement.constraints;
+  const auto foreign_keys = std::ranges::stable_partition(constraints, [](const auto& constraint) {
+    return !std::holds_alternative<ast::ForeignKeyConstraint>(constraint.node);
+  });
+  add_constraints(editor, table, {constraints.begin(), foreign_keys.begin()});
   for (const ast::LikeClause& clause : statement.like_clauses)
     add_like_constraints(editor, clause, table);
+  add_constraints(editor, table, foreign_keys);
   for (TableDefinition* parent : parents)
     link_new_table(editor, *parent, table, statement.partition_bound);
 }

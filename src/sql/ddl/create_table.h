@@ -6,7 +6,7 @@
 
 namespace holdfast::sql {
 
-void create_table(CatalogEditor& editor, const ast::CreateTable& statement);
+void create_table(CatalogEditor& editor, const ast::CreateTable& creation);
 // Returns the row count if the query ran.
 std::optional<std::uint64_t> create_table_as(CatalogEditor& editor,
                                              const ast::CreateTableAs& statement);

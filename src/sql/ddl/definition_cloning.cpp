@@ -1,6 +1,7 @@
 #include "sql/ddl/definition_cloning.h"
 
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/indexes.h"
@@ -104,11 +105,12 @@ std::vector<ast::ColumnDeclaration> list_like_columns(CatalogEditor& editor,
     if (column.is_dropped) continue;
     ast::ColumnDeclaration& declaration =
         declarations.emplace_back(make_column_declaration(editor, *source, column));
-    const bool is_identity = column.identity != IdentityKind::kNone;
-    if (!clause.has_defaults || is_identity) declaration.default_value = nullptr;
+    TablePtr owner = find_identity_owner(*source, column, editor.open_reader());
+    if (!owner && column.identity != IdentityKind::kNone) owner = source;
+    if (!clause.has_defaults || owner) declaration.default_value = nullptr;
     if (!clause.has_generations) declaration.generation = nullptr;
-    if (clause.has_identities && is_identity)
-      declaration.identity = make_identity(editor, *source, column);
+    if (clause.has_identities && owner)
+      declaration.identity = make_identity(editor, *owner, owner->get_column(column.name));
     if (column.not_null.id != kNoObject) declaration.not_null_name = column.not_null.name;
   }
   return declarations;

@@ -92,6 +92,7 @@ class ObjectDropper {
     drop_referencing_keys(table, index_id, describe_relation(RelationKind::kIndex, index.name));
     drop_dependents(index_id, target_);
     for (const ChildTable& link : table.children) {
+      if (!table.is_partitioned()) break;
       TableDefinition& child = editor_.edit_table(link.id);
       if (const IndexDefinition* part = find_attached_index(child, index_id))
         drop_index(child, part->id);
@@ -337,8 +338,7 @@ class ObjectDropper {
         return;
       case DependentKind::kColumn:
         if (table.kind == RelationKind::kDomain || table.is_materialized_view() ||
-            std::ranges::count(table.partition_keys, entry.dependent_column,
-                               &IndexKey::column_number) > 0)
+            is_in_partition_key(table, entry.dependent_column))
           return drop_table(table.id);
         return drop_column(table, entry.dependent_column);
     }
@@ -361,6 +361,11 @@ class ObjectDropper {
   void drop_referencing_keys(TableDefinition& table, ObjectId index_id,
                              const std::string& dependency) {
     for (const ForeignKeyReference& reference : std::vector(table.referencing_foreign_keys)) {
+      // The lock on `table` keeps the key unchanged, and one on another index needs no other lock.
+      const TablePtr stored_owner = editor_.open_reader().find_table(reference.table_id);
+      const ForeignKeyDefinition* stored_key =
+          stored_owner ? stored_owner->find_foreign_key(reference.constraint_id) : nullptr;
+      if (stored_key != nullptr && stored_key->referenced_index_id != index_id) continue;
       TableDefinition& owner = editor_.edit_table(reference.table_id);
       // The key of a partition is dropped with that of its parent.
       if (owner.find_foreign_key(reference.constraint_id) == nullptr) continue;

@@ -54,7 +54,10 @@ void merge_declaration(CatalogEditor& editor, ast::ColumnDeclaration& column,
   column.identity = other.identity;
 }
 
-void check_child_columns(const TableDefinition& parent, const TableDefinition& child) {
+// Earlier releases linked columns of different domains, so those of the parent's first
+// `linked_column_count` columns may differ.
+void check_child_columns(const TableDefinition& parent, const TableDefinition& child,
+                         std::size_t linked_column_count = 0) {
   for (const ColumnDefinition& column : parent.columns) {
     if (column.is_dropped) continue;
     const ColumnDefinition* match = child.find_column(column.name);
@@ -65,9 +68,11 @@ void check_child_columns(const TableDefinition& parent, const TableDefinition& c
                               column.name);
     };
     reject_column_if(match == nullptr, "is missing");
-    reject_column_if(
-        match->type_id != column.type_id || match->type_modifier != column.type_modifier,
-        "has different type for");
+    reject_column_if(match->type_id != column.type_id ||
+                         match->type_modifier != column.type_modifier ||
+                         (match->domain_id != column.domain_id &&
+                          std::cmp_greater(column.number, linked_column_count)),
+                     "has different type for");
     reject_column_if(match->get_collation() != column.get_collation(),
                      "has different collation for", sqlstate::kCollationMismatch);
     reject_column_if(column.is_not_null && !match->is_not_null, "lacks NOT NULL on");
@@ -215,6 +220,13 @@ void check_action_is_local(CatalogEditor& editor, const TableDefinition& table,
                             description, name, table.name);
   };
   CatalogReader& catalog = editor.open_reader();
+  const auto reject_inherited_not_null = [&](const std::string& column_name) {
+    for (const ObjectId id : table.parent_ids) {
+      const ColumnDefinition* column = catalog.find_table(id)->find_column(column_name);
+      reject_action_if(column != nullptr && column->is_not_null,
+                       "drop the inherited NOT NULL of column", column_name);
+    }
+  };
   std::visit(
       Overloaded{
           [&](const ast::AddColumn&) {
@@ -242,15 +254,14 @@ void check_action_is_local(CatalogEditor& editor, const TableDefinition& table,
                                   node.column_name, table.name);
           },
           [&](const ast::SetColumnNullability& node) {
-            for (const ObjectId id : table.parent_ids) {
-              const ColumnDefinition* column =
-                  catalog.find_table(id)->find_column(node.column_name);
-              reject_action_if(!node.is_not_null && column != nullptr && column->is_not_null,
-                               "drop the inherited NOT NULL of column", node.column_name);
-            }
+            if (!node.is_not_null) reject_inherited_not_null(node.column_name);
           },
           [&](const ast::DropConstraint& node) {
             const std::string& name = node.constraint_name;
+            for (const ColumnDefinition& column : table.columns) {
+              if (column.is_not_null && column.not_null.name == name)
+                reject_inherited_not_null(column.name);
+            }
             const auto index = std::ranges::find(table.indexes, name, &IndexDefinition::name);
             const auto key =
                 std::ranges::find(table.foreign_keys, name, &ForeignKeyDefinition::name);
@@ -343,7 +354,7 @@ void alter_descendants(CatalogEditor& editor, TableDefinition& table,
       !numbers.empty())
     converted_columns[table.id] = std::move(numbers);
   for (const ChildTable& link : old_table.children) {
-    TableDefinition& child = editor.edit_table(link.id);
+    TableDefinition& child = editor.edit_child(table, link.id);
     const std::vector<ast::AlterTableAction> child_actions =
         ChildActionBuilder(editor, old_table, table, child).build_actions(actions);
     const std::size_t old_column_count = child.columns.size();
@@ -358,7 +369,7 @@ void alter_descendants(CatalogEditor& editor, TableDefinition& table,
           (std::holds_alternative<ast::DropColumn>(action) && !child.is_partition);
       if (is_only && !is_optional) throw_missing_recursion(table);
     }
-    check_child_columns(table, child);
+    check_child_columns(table, child, old_table.columns.size());
   }
   propagate_constraints(editor, old_table, table, is_only);
 }
@@ -496,7 +507,7 @@ void propagate_constraints(CatalogEditor& editor, const TableDefinition& old_tab
   if (table.children.empty()) return;
   if (!is_only) {
     for (const ChildTable& link : table.children)
-      update_child_constraints(editor, old_table, table, editor.edit_table(link.id),
+      update_child_constraints(editor, old_table, table, editor.edit_child(table, link.id),
                                MissingChecks::kAdded);
     return;
   }

@@ -299,6 +299,13 @@ void change_hierarchy(CatalogEditor& editor, const ast::ChangeHierarchy& stateme
   }
 }
 
+bool is_in_partition_key(const TableDefinition& table, ColumnNumber number) {
+  return std::ranges::any_of(table.partition_keys, [&](const IndexKey& key) {
+    return key.column_number == number ||
+           collect_dependencies(key.expression, table.id).columns.contains({table.id, number});
+  });
+}
+
 void reject_partition_key_change(const TableDefinition& table,
                                  const ast::AlterTableAction& action) {
   const ColumnDefinition* column = nullptr;
@@ -306,16 +313,11 @@ void reject_partition_key_change(const TableDefinition& table,
     column = table.find_column(drop->column_name);
   if (const auto* change = std::get_if<ast::SetColumnType>(&action))
     column = table.find_column(change->column_name);
-  if (column == nullptr) return;
-  for (const IndexKey& key : table.partition_keys) {
-    if (key.column_number != column->number && !collect_dependencies(key.expression, table.id)
-                                                    .columns.contains({table.id, column->number}))
-      continue;
-    throw_formatted_error(
-        sqlstate::kInvalidTableDefinition,
-        R"(cannot drop or alter column "{}" because it is part of the partition key of relation "{}")",
-        column->name, table.name);
-  }
+  if (column == nullptr || !is_in_partition_key(table, column->number)) return;
+  throw_formatted_error(
+      sqlstate::kInvalidTableDefinition,
+      R"(cannot drop or alter column "{}" because it is part of the partition key of relation "{}")",
+      column->name, table.name);
 }
 
 void check_partitioned_index(const TableDefinition& table, const IndexDefinition& index) {

@@ -20,4 +20,7 @@ void check_partitioned_index(const TableDefinition& table, const IndexDefinition
 // Throws 23503 if a foreign key needs a row that `table` or an ancestor no longer has.
 void check_partition_references(CatalogEditor& editor, const TableDefinition& table);
 
+// Returns whether a partition key is the column `number`, or an expression of it.
+bool is_in_partition_key(const TableDefinition& table, ColumnNumber number);
+
 }  // namespace holdfast::sql

@@ -156,6 +156,7 @@ class ActionRunner {
     reject_column_if(column.is_generated(), column, sqlstate::kSyntaxError,
                      "is a generated column");
     set_column_default(editor_, column, action.default_value);
+    if (table_.kind == RelationKind::kDomain) detach_domain_default(editor_, column);
   }
 
   void operator()(const ast::SetColumnNullability& action) {

@@ -15,6 +15,7 @@ void ObjectUseScope::add_table(const TableDefinition& table) {
 }
 
 void ObjectUseScope::add_written_tables(const WritePlan& plan) {
+  if (!written_table_ids_.insert(plan.table->id).second) return;
   add_table(*plan.table);
   for (const auto& [id, member_plan] : plan.member_plans) add_written_tables(*member_plan);
   if (!plan.table->is_partitioned()) return;
@@ -26,6 +27,7 @@ void ObjectUseScope::release_objects() {
   context_.cursor_object_ids = previous_ids_;
   ids_.clear();
   added_ids_.clear();
+  written_table_ids_.clear();
 }
 
 }  // namespace holdfast::sql

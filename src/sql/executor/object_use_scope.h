@@ -31,6 +31,7 @@ class ObjectUseScope {
   std::span<const TreeId> previous_ids_;
   std::vector<TreeId> ids_;  // Empty, or starts with `previous_ids_`.
   std::set<TreeId> added_ids_;
+  std::set<ObjectId> written_table_ids_;
 };
 
 }  // namespace holdfast::sql

@@ -96,8 +96,10 @@ void ParallelScan::run_part(PlanExecutor& executor, std::size_t part_index) {
   while (root.read_next()) {
     rows.push_back('\0');  // A row without slots needs a size.
     append_slots(rows, executor.get_evaluator().get_slots(), slots_);
-    if (rows.size() >= kBatchSize)
-      exchange_.add_batch(runtime.get_access(), part_index, std::exchange(rows, {}));
+    if (rows.size() < kBatchSize) continue;
+    // GCC 12 can report a false -Warray-bounds for a move that follows the test of the size.
+    exchange_.add_batch(runtime.get_access(), part_index, rows);
+    rows.clear();
   }
   if (runtime.has_spilled()) has_spilled_ = true;
   if (!rows.empty()) exchange_.add_batch(runtime.get_access(), part_index, std::move(rows));

@@ -183,10 +183,6 @@ RoutinePtr find_declared_operator(const ResolverState& state, const ast::Relatio
                 [](const RoutinePtr& routine) { return routine->kind != RoutineKind::kOperator; });
   if (operators.empty()) return nullptr;
   const FunctionRegistry& registry = state.context.functions;
-  std::vector<Function> overloads;
-  overloads.reserve(operators.size());
-  for (const RoutinePtr& routine : operators)
-    overloads.push_back({name.name, routine->list_input_types(), TypeId::kVoid});
   std::optional<ResolvedCall> builtin;
   try {
     builtin = types.size() == 1 ? registry.resolve_prefix_operator(name.name, types[0])
@@ -195,6 +191,19 @@ RoutinePtr find_declared_operator(const ResolverState& state, const ast::Relatio
     // Class 42: no single built-in operator accepts `types`.
     if (!exception.get_error().sqlstate.code.starts_with("42")) throw;
   }
+  if (builtin && name.schema.empty()) {
+    const std::vector<std::string> schemas = state.context.catalog.list_searched_schemas();
+    // Of two operators with the same operand types, that of the earlier schema hides the other.
+    std::erase_if(operators, [&](const RoutinePtr& routine) {
+      return routine->list_input_types() == builtin->function->parameter_types &&
+             std::ranges::find(schemas, kCatalogSchema) <
+                 std::ranges::find(schemas, routine->schema);
+    });
+  }
+  std::vector<Function> overloads;
+  overloads.reserve(operators.size() + 1);
+  for (const RoutinePtr& routine : operators)
+    overloads.push_back({name.name, routine->list_input_types(), TypeId::kVoid});
   if (builtin && name.schema.empty()) overloads.push_back(*builtin->function);
   // An untyped operand first gets the type of the other one.
   std::vector<TypeId> exact_types(types.begin(), types.end());
