@@ -307,6 +307,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An administrator's REFRESH or REINDEX ran the owner's functions as SUPERUSER](bugs/maintenance-runs-as-administrator.md)
 - [The majority read for a lease ignored a member with a late name, and failed on a lagging one](bugs/majority-read-misses-members.md)
 - [A materialized view was accepted as a partition or as a foreign key's target](bugs/materialized-view-as-table.md)
+- [MERGE into an inheritance parent with a trigger crashed the primary](bugs/merge-into-inheritance-parent.md)
 - [`11:59:59.9999999 PM` was stored as noon](bugs/meridiem-after-rounding.md)
 - [`10:00 PM-05:30` had another value than in PostgreSQL](bugs/meridiem-before-offset.md)
 - [Most of PostgreSQL's zone abbreviations were invalid input](bugs/missing-zone-abbreviations.md)
@@ -340,7 +341,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A member that was paused 95% of the time was replaced late, or never](bugs/paused-member-replaced-late.md)
 - [A locking cursor evaluated expressions too often](bugs/paused-query-repeats-expressions.md)
 - [A subscriber that did not read filled the gateway](bugs/paused-subscriber-fills-gateway.md)
+- [The planner removed a needed join, and split a `citext` group](bugs/planner-trusts-partial-uniqueness.md)
 - [Conditions, errors, `pg_locks` and EXPLAIN showed rows that a policy hides](bugs/policies-reveal-hidden-values.md)
+- [WITH CHECK missed a moved row, and followed the unique checks of a table with a generated column](bugs/policy-checked-on-another-row.md)
 - [Three kinds of condition on a join view or EXCEPT still scanned and locked a whole table](bugs/prefilters-without-indexes.md)
 - [Prepared statements resolved 'now' to 1970, and kept literals of a former column type](bugs/prepared-literals-rewritten.md)
 - [pgjdbc's ROLLBACK was refused for lack of memory](bugs/prepared-rollback-refused.md)
@@ -398,6 +401,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A distributed connection stopped surviving crashes after one shortage of shared memory](bugs/routed-connection-loses-its-journal.md)
 - [A routine's LOCK TABLE or DDL replaced a REPEATABLE READ snapshot](bugs/routine-replaces-transaction-snapshot.md)
 - [A routine's statement that met DDL was skipped, yet reported success](bugs/routine-write-lost-beside-ddl.md)
+- [A function that deleted the updated row crashed the primary or corrupted an index](bugs/routine-writes-row-before-its-update.md)
 - [Row filters were combined without regard to the operations that their publications publish](bugs/row-filters-ignore-operations.md)
 - [A row's identity was only its primary key](bugs/row-identity.md)
 - [A stored value whose text exceeded 64 MiB could not be read or dumped](bugs/row-text-over-value-limit.md)
@@ -423,6 +427,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [With a slow etcd, a takeover waited for three requests in a row](bugs/slow-etcd-takeover.md)
 - [JSON paths with repeated keys, logarithms near 1, and two valid expressions that were refused](bugs/small-function-differences.md)
 - [Many small statements took a node past its documented size](bugs/small-statements-exceed-resident-bound.md)
+- [Wrong values of intervals, time frames and `uuidv7`](bugs/small-wrong-time-values.md)
 - [Beside DDL, a snapshot saw a row that its own cascade had deleted, or lost its enum type](bugs/snapshot-beside-ddl.md)
 - [A snapshot kept a revoked membership or BYPASSRLS](bugs/snapshot-keeps-row-security-access.md)
 - [A snapshot reader lost its privileges on a replaced view](bugs/snapshot-reader-privileges.md)

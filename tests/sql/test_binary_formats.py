@@ -1,5 +1,7 @@
 """Holdfast reads and writes the same binary values as PostgreSQL."""
 
+import struct
+
 import psycopg
 import pytest
 from psycopg.pq import Format
@@ -32,3 +34,22 @@ def test_binary_value_matches_postgres(server_uris, type_name, text):
         assert (expected.ntuples, actual.error_message) == (1, b"")
         for column_index in range(2):
             assert actual.get_value(0, column_index) == expected.get_value(0, column_index)
+
+
+@pytest.mark.parametrize("fields", [(2**63 - 1, 2**31 - 1), (-(2**63), -(2**31))])
+def test_infinite_interval_is_refused(server_uris, fields):
+    microseconds, days_and_months = fields
+    value = struct.pack("!qii", microseconds, days_and_months, days_and_months)
+    with psycopg.connect(server_uris[1]) as connection:
+        result = connection.pgconn.exec_params(b"SELECT $1::interval", [value], None, [1])
+    assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"0A000"
+
+
+def test_copy_reads_an_array_of_intervals_by_its_fields(server_uris):
+    with psycopg.connect(server_uris[1]) as connection:
+        connection.execute("CREATE TEMP TABLE passes (validities interval day[])")
+        with connection.cursor().copy("COPY passes FROM STDIN") as copy:
+            copy.write("{5}\n")
+        assert connection.execute("SELECT validities::text FROM passes").fetchall() == [
+            ('{"5 days"}',)
+        ]

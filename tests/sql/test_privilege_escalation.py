@@ -58,6 +58,10 @@ def test_maintenance_runs_stored_expressions_as_the_owner(administrator):
     for statement in [
         "REFRESH MATERIALIZED VIEW reports",
         "REFRESH MATERIALIZED VIEW CONCURRENTLY reports",
+        "REINDEX TABLE seats",
+        "CREATE INDEX ON seats (report_role(seat + 1))",
+        "CREATE INDEX CONCURRENTLY ON seats (report_role(seat + 2))",
+        "ALTER TABLE seats ADD note float DEFAULT random()",
         "SELECT holdfast_check_table('seats')",
     ]:
         role_names.clear()

@@ -140,6 +140,14 @@ void add_hierarchy_members(BinderState& state, TableRelation& relation) {
   }
 }
 
+bool covers_all_members(const TableRelation& relation, const IndexDefinition& index) {
+  if (!relation.table->is_partitioned()) return relation.members.empty();
+  return std::ranges::all_of(relation.members, [&](const TableRelation& member) {
+    const IndexDefinition* part = find_attached_index(*member.table, index.id);
+    return part != nullptr && covers_all_members(member, *part);
+  });
+}
+
 void require_member_locks(BoundStatement& statement, const TableRelation& relation, LockMode mode) {
   require_table_lock(statement, relation.table->id, mode);
   for (const TableRelation& member : relation.members)

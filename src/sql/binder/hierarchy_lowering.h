@@ -8,6 +8,9 @@ namespace holdfast::sql {
 void add_hierarchy_members(BinderState& state, TableRelation& relation);
 // Requires `mode` on the table and on all members of `relation`.
 void require_member_locks(BoundStatement& statement, const TableRelation& relation, LockMode mode);
+// Returns whether `index` of the relation's table constrains all rows of the scan. It does not
+// cover the tables that inherit, nor a partition that lacks its part.
+bool covers_all_members(const TableRelation& relation, const IndexDefinition& index);
 
 // Returns a condition that is false if no row of the partition `child_index` of `table` can pass
 // `comparison` of the first partition key. It reads only the comparison's value. May return null.

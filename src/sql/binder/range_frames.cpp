@@ -27,8 +27,12 @@ WindowFrameBound bind_range_bound(BinderState& state, WindowFrameBound bound, So
     throw_unsupported(
         "a volatile function or a subquery in the key of a RANGE frame with an offset");
   const TypeId type = get_arithmetic_type(key.expression->type_id, bound.offset->type_id);
-  const ExpressionPtr offset =
-      type == kNumeric ? build_cast(state, bound.offset, {type}) : bound.offset;
+  ExpressionPtr offset = type == kNumeric ? build_cast(state, bound.offset, {type}) : bound.offset;
+  if (key.expression->type_id == kTime) {  // It ignores days and months.
+    const ExpressionPtr days =
+        build_function_call(state, "date_trunc", {make_literal(kText, "day"), offset});
+    offset = build_operator_call(state, "-", offset, days);
+  }
   const ExpressionPtr value = key.expression = build_cast(state, key.expression, {type});
   const auto compare = [&](const ExpressionPtr& operand, std::string_view name,
                            std::string_view literal) {

@@ -150,7 +150,12 @@ Value parse_record(std::span<const RecordField> fields, std::string_view bytes, 
     if (!inputs[index]) continue;
     const RecordField& field = fields[index];
     Value& value = values[index];
-    value = is_user_type(field.type_id)
+    const std::optional<Value> modified_value =
+        format == InputFormat::kText
+            ? parse_by_modifier(field.type_id, field.type_modifier, *inputs[index])
+            : std::nullopt;
+    value = modified_value ? *modified_value
+            : is_user_type(field.type_id)
                 ? parse_user_type_input(field.type_id, *inputs[index], format, context)
                 : parse_input_value(context.access.get_scheduler(), field.type_id, *inputs[index],
                                     format, context.format_settings);

@@ -234,15 +234,15 @@ class PieceLoader {
     if (format == InputFormat::kText && has_object_names(column.type_id)) {
       return get_function_registry().parse_object_name(column.type_id, bytes, context_);
     }
-    if (bytes.size() >= Value::kLargeSize && column.type_id != TypeId::kInterval) {
+    if (format == InputFormat::kText && column.type_modifier != kNoTypeModifier) {
+      if (auto value = parse_by_modifier(column.type_id, column.type_modifier, bytes))
+        return *value;
+    }
+    if (bytes.size() >= Value::kLargeSize) {
       return parse_input_value(context_.access.get_scheduler(), column.type_id, bytes, format,
                                context_.format_settings);
     }
     if (format == InputFormat::kBinary) return parse_binary_value(column.type_id, bytes);
-    // The modifier gives a bare number its unit.
-    if (column.type_id == TypeId::kInterval) {
-      return Value::from_interval(parse_interval(bytes, column.type_modifier));
-    }
     return parse_text_value(column.type_id, bytes, context_.format_settings);
   }
 

@@ -99,7 +99,8 @@ void insert_rewritten_row(TableWriter& writer, std::span<Value> row) {
 class IndexBuilder {
  public:
   IndexBuilder(CatalogEditor& editor, const TableDefinition& table, const IndexDefinition& index)
-      : tree_id_(index.tree_id),
+      : owner_role_(editor.get_context(), table),
+        tree_id_(index.tree_id),
         plan_(bind_storage_plan(editor, table, &index)),
         position_(plan_->indexes.size() - 1),
         runtime_(editor.get_context()),
@@ -185,6 +186,7 @@ class IndexBuilder {
     writer_.visit_index_entries(position_, row_key_, row_, visit);
   }
 
+  OwnerRoleScope owner_role_;
   TreeId tree_id_;
   WritePlanPtr plan_;
   std::size_t position_;

@@ -4,6 +4,7 @@
 
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/row_locking.h"
+#include "sql/executor/trigger_queue.h"
 #include "txn/row_tracker.h"
 
 namespace holdfast::sql {
@@ -50,6 +51,15 @@ std::vector<ColumnNumber> HierarchyWriter::Member::map_assigned_columns(
   return mapped_numbers;
 }
 
+TableWriter::PolicyCheck HierarchyWriter::Member::map_policy_check(
+    const PolicyCheck& check_policies, std::span<Value> row) const {
+  if (!check_policies) return {};
+  return [this, &check_policies, row] {
+    copy_to_source(columns, row, new_row);
+    check_policies();
+  };
+}
+
 bool HierarchyWriter::prepare_write(std::string_view key, std::span<const Value> old_row,
                                     std::span<Value> new_row,
                                     std::span<const ColumnNumber> assigned_columns) {
@@ -71,14 +81,15 @@ bool HierarchyWriter::prepare_write(std::string_view key, std::span<const Value>
   return member.is_update_prepared;
 }
 
-void HierarchyWriter::insert_row(std::span<Value> row) {
+void HierarchyWriter::insert_row(std::span<Value> row, const PolicyCheck& check_policies) {
   Member& member = route_row(row);
-  member.writer->insert_row(member.new_row);
+  member.writer->insert_row(member.new_row, member.map_policy_check(check_policies, row));
   copy_to_source(member.columns, row, member.new_row);
 }
 
 std::optional<TableWriter::Conflict> HierarchyWriter::insert_row_unless_conflict(
-    std::span<Value> row, std::span<const std::size_t> arbiter_indexes, ConflictUse use) {
+    std::span<Value> row, std::span<const std::size_t> arbiter_indexes, ConflictUse use,
+    const PolicyCheck& check_policies) {
   Member& member = route_row(row);
   const TableDefinition& table = member.writer->get_table();
   std::vector<std::size_t> member_indexes;
@@ -89,14 +100,16 @@ std::optional<TableWriter::Conflict> HierarchyWriter::insert_row_unless_conflict
     if ((definition.is_unique || definition.has_exclusion()) && !definition.is_deferrable)
       member_indexes.push_back(index);
   }
-  auto conflict = member.writer->insert_row_unless_conflict(member.new_row, member_indexes, use);
+  auto conflict = member.writer->insert_row_unless_conflict(
+      member.new_row, member_indexes, use, member.map_policy_check(check_policies, row));
   copy_to_source(member.columns, row, member.new_row);
   return conflict;
 }
 
 void HierarchyWriter::update_row(std::string_view key, std::span<const Value> old_row,
                                  std::span<Value> new_row,
-                                 std::span<const ColumnNumber> assigned_columns) {
+                                 std::span<const ColumnNumber> assigned_columns,
+                                 const PolicyCheck& check_policies) {
   Member& member = load_old_row(key, old_row);
   const TableDefinition& table = member.writer->get_table();
   if (!std::exchange(member.is_update_prepared, false)) member.new_row = member.old_row;
@@ -111,11 +124,12 @@ void HierarchyWriter::update_row(std::string_view key, std::span<const Value> ol
     RowTracker::mark_move(runtime_.get_access(), table.tree_id, key, kOtherPartitionKey);
     if (plan_.has_triggers && !prepare_write({}, {}, new_row, {}))
       throw_unsupported(kCancelledMove);
-    return insert_row(new_row);
+    return insert_row(new_row, check_policies);
   }
   copy_to_target(member.columns, new_row, member.new_row);
   member.writer->update_row(key, member.old_row, member.new_row,
-                            member.map_assigned_columns(assigned_columns));
+                            member.map_assigned_columns(assigned_columns),
+                            member.map_policy_check(check_policies, new_row));
   copy_to_source(member.columns, new_row, member.new_row);
 }
 
@@ -202,7 +216,8 @@ HierarchyWriter::Member& HierarchyWriter::load_old_row(std::string_view& key,
   // A table that inherits can have further columns.
   const std::optional<Entry> entry = runtime_.get_access().get_reader().read_entry(
       member.writer->get_table().tree_id, key, ReadMode::kCurrent);
-  member.writer->get_row_format().decode_row(key, entry.value().value, member.old_row);
+  if (!entry) throw_row_changed_by_routine();
+  member.writer->get_row_format().decode_row(key, entry->value, member.old_row);
   return member;
 }
 

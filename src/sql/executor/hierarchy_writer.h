@@ -12,6 +12,8 @@ namespace holdfast::sql {
 // plan's own table, and keys start with make_member_prefix().
 class HierarchyWriter {
  public:
+  using PolicyCheck = TableWriter::PolicyCheck;
+
   HierarchyWriter(const WritePlan& plan, StatementRuntime& runtime,
                   ForeignKeyEnforcer* foreign_keys);
 
@@ -19,11 +21,13 @@ class HierarchyWriter {
   void check_partition_bounds(std::span<const Value> row);
 
   // These have the contracts of TableWriter's. An update moves a row to its new partition.
-  void insert_row(std::span<Value> row);
+  void insert_row(std::span<Value> row, const PolicyCheck& check_policies);
   std::optional<TableWriter::Conflict> insert_row_unless_conflict(
-      std::span<Value> row, std::span<const std::size_t> arbiter_indexes, ConflictUse use);
+      std::span<Value> row, std::span<const std::size_t> arbiter_indexes, ConflictUse use,
+      const PolicyCheck& check_policies);
   void update_row(std::string_view key, std::span<const Value> old_row, std::span<Value> new_row,
-                  std::span<const ColumnNumber> assigned_columns);
+                  std::span<const ColumnNumber> assigned_columns,
+                  const PolicyCheck& check_policies);
   bool prepare_write(std::string_view key, std::span<const Value> old_row, std::span<Value> new_row,
                      std::span<const ColumnNumber> assigned_columns);
   void delete_row(std::string_view key, std::span<const Value> old_row);
@@ -44,6 +48,9 @@ class HierarchyWriter {
 
     [[nodiscard]] std::vector<ColumnNumber> map_assigned_columns(
         std::span<const ColumnNumber> numbers) const;
+    // Returns a check that first copies `new_row` to `row`, which the policies read.
+    [[nodiscard]] PolicyCheck map_policy_check(const PolicyCheck& check_policies,
+                                               std::span<Value> row) const;
   };
 
   Member& open_member(ObjectId table_id);

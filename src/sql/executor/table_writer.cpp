@@ -15,10 +15,30 @@
 #include "sql/executor/row_logger.h"
 #include "sql/index/entry_keys.h"
 #include "sql/index/tokens.h"
+#include "sql/planner/call_effects.h"
 #include "sql/types/format_settings.h"
 #include "txn/row_tracker.h"
 
 namespace holdfast::sql {
+namespace {
+
+// Even a function that is declared immutable can call one that writes.
+bool has_routine_call(const WritePlan& plan) {
+  PlanEffects effects;
+  const auto add_effects = [&](const ExpressionPtr& expression) {
+    if (expression != nullptr) add_call_effects(*expression, effects);
+  };
+  std::ranges::for_each(plan.checks, add_effects);
+  std::ranges::for_each(plan.domain_checks, add_effects);
+  std::ranges::for_each(plan.generations, add_effects, &BoundGeneration::value);
+  for (const BoundIndex& index : plan.indexes) {
+    std::ranges::for_each(index.keys, add_effects);
+    add_effects(index.predicate);
+  }
+  return effects.calls_routine;
+}
+
+}  // namespace
 
 TableWriter::TableWriter(WritePlanPtr plan, StatementRuntime& runtime,
                          ForeignKeyEnforcer* foreign_keys)
@@ -33,6 +53,7 @@ TableWriter::TableWriter(WritePlanPtr plan, StatementRuntime& runtime,
                                                                : nullptr),
       format_(*plan_->table),
       evaluator_(runtime, std::max<std::size_t>(plan_->slot_count, plan_->table->columns.size())),
+      calls_routine_(has_routine_call(*plan_)),
       tree_ids_{plan_->table->tree_id} {
   for (const ColumnDefinition& column : get_table().columns) {
     if (column.is_not_null && !column.is_dropped) {
@@ -50,6 +71,7 @@ TableWriter::TableWriter(WritePlanPtr plan, StatementRuntime& runtime,
     generation_inputs_.push_back(get_slots(*generation.value));
   }
   new_entries_.resize(tree_ids_.size());
+  old_entries_.resize(tree_ids_.size());
   new_entries_[0] = {.is_present = true, .is_unique = true};
   if (plan_->logging && !get_table().is_partitioned())
     logger_ = std::make_unique<RowLogger>(*plan_->logging, get_table(), format_, runtime);
@@ -106,17 +128,18 @@ void TableWriter::queue_after_triggers(std::string_view key, std::span<const Val
                                        std::span<const Value> new_row) {
   if (triggers_ == nullptr) return;
   // The parent of inheriting tables is a member too, whose writer has recorded the row.
-  if (has_members_ && !get_table().is_partitioned() && find_row_table(key).id == get_table().id)
+  if (has_members_ && !get_table().is_partitioned() &&
+      (old_row.empty() || find_row_table(key).id == get_table().id))
     return;
   triggers_->record_write(plan_, old_row, new_row, has_members_);
 }
 
-void TableWriter::insert_row(std::span<Value> row) {
+void TableWriter::insert_row(std::span<Value> row, const PolicyCheck& check_policies) {
   if (has_members_) {
-    hierarchy_->insert_row(row);
+    hierarchy_->insert_row(row, check_policies);
     return queue_after_triggers({}, {}, row);
   }
-  complete_row(row);
+  complete_row(row, check_policies);
   encode_new_entries(row);
   if (ExecutionContext& context = runtime_.get_context();
       context.distribution == nullptr ||
@@ -144,14 +167,15 @@ void TableWriter::insert_new_entries(std::span<const Value> row) {
 }
 
 std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
-    std::span<Value> row, std::span<const std::size_t> arbiter_indexes, ConflictUse use) {
+    std::span<Value> row, std::span<const std::size_t> arbiter_indexes, ConflictUse use,
+    const PolicyCheck& check_policies) {
   if (has_members_) {
     std::optional<Conflict> conflict =
-        hierarchy_->insert_row_unless_conflict(row, arbiter_indexes, use);
+        hierarchy_->insert_row_unless_conflict(row, arbiter_indexes, use, check_policies);
     if (!conflict) queue_after_triggers({}, {}, row);
     return conflict;
   }
-  complete_row(row);
+  complete_row(row, check_policies);
   encode_new_entries(row);
   ExecutionContext& context = runtime_.get_context();
   if (context.distribution != nullptr) require_row_owner(get_table(), row, context);
@@ -237,12 +261,13 @@ bool TableWriter::insert_arbiter_entries(std::span<const std::size_t> arbiter_in
 
 void TableWriter::update_row(std::string_view key, std::span<const Value> old_row,
                              std::span<Value> new_row,
-                             std::span<const ColumnNumber> assigned_columns) {
+                             std::span<const ColumnNumber> assigned_columns,
+                             const PolicyCheck& check_policies) {
   if (has_members_) {
-    hierarchy_->update_row(key, old_row, new_row, assigned_columns);
+    hierarchy_->update_row(key, old_row, new_row, assigned_columns, check_policies);
     return queue_after_triggers(key, old_row, new_row);
   }
-  complete_update(old_row, new_row, assigned_columns);
+  complete_update(old_row, new_row, assigned_columns, check_policies);
   update_completed_row(key, old_row, new_row);
 }
 
@@ -250,6 +275,7 @@ void TableWriter::update_completed_row(std::string_view key, std::span<const Val
                                        std::span<const Value> new_row) {
   DataAccess& access = runtime_.get_access();
   encode_new_entries(new_row, key, old_row);
+  encode_old_entries(key, old_row, /*is_update=*/true);
   if (ExecutionContext& context = runtime_.get_context(); context.distribution != nullptr)
     forward_change(get_table(), new_row, describe_change(key), context);
   const IndexEntry& row_entry = new_entries_[0];
@@ -273,22 +299,21 @@ void TableWriter::update_completed_row(std::string_view key, std::span<const Val
   for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {
     const IndexEntry& new_entry = new_entries_[tree_index];
     if (new_entry.is_unchanged) continue;
-    load_row_if_needed(old_row);
-    encode_index_entry(get_index_of_tree(tree_index), key, old_row, old_entry_);
-    if (!old_entry_.token_keys.empty()) {
-      replace_tokens(tree_index, old_entry_.token_keys, new_entry.token_keys);
+    const IndexEntry& old_entry = old_entries_[tree_index];
+    if (!old_entry.token_keys.empty()) {
+      replace_tokens(tree_index, old_entry.token_keys, new_entry.token_keys);
       continue;
     }
-    if (old_entry_.is_present) {
-      if (new_entry.is_present && old_entry_.key == new_entry.key &&
-          old_entry_.value == new_entry.value) {
+    if (old_entry.is_present) {
+      if (new_entry.is_present && old_entry.key == new_entry.key &&
+          old_entry.value == new_entry.value) {
         continue;
       }
-      if (old_entry_.is_unique &&
+      if (old_entry.is_unique &&
           get_table().indexes[get_index_of_tree(tree_index)].can_be_referenced()) {
         lock_for_key_change();
       }
-      access.get_writer().erase_entry(tree_ids_[tree_index], old_entry_.key);
+      access.get_writer().erase_entry(tree_ids_[tree_index], old_entry.key);
     }
     insert_new_entry(tree_index, new_row);
   }
@@ -305,19 +330,19 @@ void TableWriter::delete_row(std::string_view key, std::span<const Value> old_ro
     return queue_after_triggers(key, old_row, {});
   }
   DataAccess& access = runtime_.get_access();
+  encode_old_entries(key, old_row, /*is_update=*/false);
   if (ExecutionContext& context = runtime_.get_context(); context.distribution != nullptr)
     forward_change(get_table(), {}, {.table_id = get_table().id, .old_key = key}, context);
   access.get_writer().erase_entry(tree_ids_[0], key);
   if (logger_) logger_->log_delete(key, old_row);
-  load_row_if_needed(old_row);
   for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {
-    encode_index_entry(get_index_of_tree(tree_index), key, old_row, old_entry_);
+    const IndexEntry& old_entry = old_entries_[tree_index];
     const auto erase_entry = [&](std::string_view entry_key) {
       erasures != nullptr ? erasures->add_entry(tree_ids_[tree_index], entry_key)
                           : access.get_writer().erase_entry(tree_ids_[tree_index], entry_key);
     };
-    std::ranges::for_each(old_entry_.token_keys, erase_entry);
-    if (old_entry_.is_present) erase_entry(old_entry_.key);
+    std::ranges::for_each(old_entry.token_keys, erase_entry);
+    if (old_entry.is_present) erase_entry(old_entry.key);
   }
   if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, old_row, {}, {});
   queue_after_triggers(key, old_row, {});
@@ -372,28 +397,31 @@ void TableWriter::clear_values() {
       !plan_->generations.empty()) {
     evaluator_.clear_values();
   }
-  for (IndexEntry& entry : new_entries_) {
-    trim_scratch_string(entry.key);
-    trim_scratch_string(entry.value);
-    entry.token_keys.clear();
+  for (std::vector<IndexEntry>* entries : {&new_entries_, &old_entries_}) {
+    for (IndexEntry& entry : *entries) {
+      trim_scratch_string(entry.key);
+      trim_scratch_string(entry.value);
+      entry.token_keys.clear();
+    }
   }
-  old_entry_.token_keys.clear();
   key_values_.clear();
 }
 
-void TableWriter::complete_row(std::span<Value> row) {
+void TableWriter::complete_row(std::span<Value> row, const PolicyCheck& check_policies) {
   if (!plan_->generations.empty()) evaluator_.load_table_row(row);
   for (const BoundGeneration& generation : plan_->generations) {
     row[get_column_index(generation.column_number)] =
         evaluator_.evaluate_expression(*generation.value);
   }
+  if (check_policies) check_policies();
   check_constraints(row);
 }
 
 // The stored value of a generated column may differ from its expression, as after a change of its
 // type.
 void TableWriter::complete_update(std::span<const Value> old_row, std::span<Value> new_row,
-                                  std::span<const ColumnNumber> assigned_columns) {
+                                  std::span<const ColumnNumber> assigned_columns,
+                                  const PolicyCheck& check_policies) {
   if (!plan_->generations.empty()) evaluator_.load_table_row(new_row);
   for (std::size_t index = 0; index < plan_->generations.size(); ++index) {
     const bool has_assigned_input = std::ranges::any_of(assigned_columns, [&](ColumnNumber number) {
@@ -404,6 +432,7 @@ void TableWriter::complete_update(std::span<const Value> old_row, std::span<Valu
                                 ? evaluator_.evaluate_expression(*plan_->generations[index].value)
                                 : old_row[column_index];
   }
+  if (check_policies) check_policies();
   check_constraints(new_row);
 }
 
@@ -477,6 +506,21 @@ void TableWriter::encode_new_entries(std::span<const Value> row, std::string_vie
         can_keep_entries && std::ranges::all_of(get_table().indexes[index].keys, is_unchanged);
     if (!entry.is_unchanged) encode_index_entry(index, row_entry.key, row, entry);
   }
+}
+
+void TableWriter::encode_old_entries(std::string_view key, std::span<const Value> old_row,
+                                     bool is_update) {
+  load_row_if_needed(old_row);
+  for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {
+    if (is_update && new_entries_[tree_index].is_unchanged) continue;
+    encode_index_entry(get_index_of_tree(tree_index), key, old_row, old_entries_[tree_index]);
+  }
+  // The statement's own routines include those of policies. Another pair may send one row twice.
+  const ExecutionContext& context = runtime_.get_context();
+  const bool may_be_written = calls_routine_ || (context.running_plan != nullptr &&
+                                                 context.running_plan->effects.calls_routine);
+  if (may_be_written && !context.is_applying_rows && is_row_written(key))
+    throw_row_changed_by_routine();
 }
 
 // Precondition: load_row_if_needed(row) was called.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -43,6 +44,10 @@ class TableWriter {
     const TableDefinition* table = nullptr;  // The table or its partition.
   };
 
+  // Throws unless the policies admit the new row, which by then has its final values. It precedes
+  // every constraint, whose error could reveal a hidden row. May be null.
+  using PolicyCheck = std::function<void()>;
+
   // A row's entry in one of the table's trees.
   struct IndexEntry {
     bool is_present = false;  // False if the predicate of a partial index excludes the row.
@@ -65,7 +70,8 @@ class TableWriter {
   // Tests NOT NULL and CHECK, after it has computed the generated columns that depend on
   // `assigned_columns`. Each update does this.
   void complete_update(std::span<const Value> old_row, std::span<Value> new_row,
-                       std::span<const ColumnNumber> assigned_columns);
+                       std::span<const ColumnNumber> assigned_columns,
+                       const PolicyCheck& check_policies = {});
 
   // Fires the BEFORE STATEMENT triggers.
   void start_statement(TriggerEvent event, std::span<const ColumnNumber> assigned_columns = {});
@@ -81,17 +87,20 @@ class TableWriter {
   // `key`.
   [[nodiscard]] bool is_row_written(std::string_view key) const;
 
-  void insert_row(std::span<Value> row);
+  void insert_row(std::span<Value> row, const PolicyCheck& check_policies = {});
   // Inserts a row that insert_row() has completed and given `key` on another pair.
   void insert_completed_row(std::string_view key, std::span<const Value> row);
   // Like insert_row, but if the row conflicts in one of `arbiter_indexes`, which are indexes of
   // TableDefinition::indexes, it leaves no entry and returns the other row, which it does not lock.
   std::optional<Conflict> insert_row_unless_conflict(std::span<Value> row,
                                                      std::span<const std::size_t> arbiter_indexes,
-                                                     ConflictUse use);
-  // Precondition of these three: the row `key` is locked, and `old_row` is its latest version.
+                                                     ConflictUse use,
+                                                     const PolicyCheck& check_policies);
+  // Precondition of these three: the row `key` is locked, and `old_row` is its latest version. They
+  // throw 27000 if a routine that they call has written that row.
   void update_row(std::string_view key, std::span<const Value> old_row, std::span<Value> new_row,
-                  std::span<const ColumnNumber> assigned_columns);
+                  std::span<const ColumnNumber> assigned_columns,
+                  const PolicyCheck& check_policies = {});
   // Stores a row that update_row() has completed and checked on another pair.
   void update_completed_row(std::string_view key, std::span<const Value> old_row,
                             std::span<const Value> new_row);
@@ -127,7 +136,9 @@ class TableWriter {
   // `key` is that of `old_row`, if there is one.
   void queue_after_triggers(std::string_view key, std::span<const Value> old_row,
                             std::span<const Value> new_row);
-  void complete_row(std::span<Value> row);
+  void complete_row(std::span<Value> row, const PolicyCheck& check_policies);
+  // Fills `old_entries_`. No expression is evaluated between this and the write of the row `key`.
+  void encode_old_entries(std::string_view key, std::span<const Value> old_row, bool is_update);
   void insert_new_entries(std::span<const Value> row);
   // Returns the change that leads from the row `old_key` to that of `new_entries_`.
   [[nodiscard]] RowChange describe_change(std::optional<std::string_view> old_key) const;
@@ -165,10 +176,11 @@ class TableWriter {
   std::vector<std::size_t> not_null_column_indexes_;
   std::vector<SlotSet> generation_inputs_;  // Parallel to WritePlan::generations.
   bool has_index_expressions_ = false;
-  // These two are indexed by tree index: the table's tree is 0, and the secondary indexes follow.
+  bool calls_routine_ = false;  // Between the caller's read of a row and its write.
+  // These three are indexed by tree index: the table's tree is 0, and the secondary indexes follow.
   std::vector<TreeId> tree_ids_;
   std::vector<IndexEntry> new_entries_;
-  IndexEntry old_entry_;
+  std::vector<IndexEntry> old_entries_;
   Row key_values_;
   std::unique_ptr<RowLogger> logger_;           // Null unless the table is published.
   std::unique_ptr<HierarchyWriter> hierarchy_;  // Null unless other tables are involved.

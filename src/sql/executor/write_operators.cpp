@@ -35,8 +35,8 @@ class WriteOperator : public NodeOperator<Node> {
                          (!std::is_same_v<Node, InsertNode> &&
                           !std::holds_alternative<ScanNode>(node.input->operation))),
         written_rows_(executor.get_written_rows()) {
-    written_rows_.has_writing_routine |= node.write_plan->may_change_rows_early ||
-                                         executor.get_plan().effects.calls_volatile_routine;
+    written_rows_.has_writing_routine |=
+        node.write_plan->may_change_rows_early || executor.get_plan().effects.calls_routine;
   }
 
   void list_assigned_columns(const std::vector<ColumnAssignment>& assignments) {
@@ -44,15 +44,9 @@ class WriteOperator : public NodeOperator<Node> {
       assigned_columns_.push_back(assignment.column_number);
   }
 
-  // Returns `write()`. Policies come before constraints, unless they may read a generated column.
-  template <typename Write>
-  bool write_checked_row(const ExpressionPtr& row_check, const Write& write) {
-    if (!row_check) return write();
-    const bool is_row_complete = this->node_.write_plan->generations.empty();
-    if (is_row_complete) this->evaluator_.evaluate_expression(*row_check);
-    const bool result = write();
-    if (!is_row_complete) this->evaluator_.evaluate_expression(*row_check);
-    return result;
+  TableWriter::PolicyCheck make_policy_check(const ExpressionPtr& row_check) {
+    if (!row_check) return {};
+    return [this, &row_check] { this->evaluator_.evaluate_expression(*row_check); };
   }
 
   [[nodiscard]] std::span<Value> get_row(Slot row_slot) const {
@@ -74,10 +68,8 @@ class WriteOperator : public NodeOperator<Node> {
 
   // Precondition: TableWriter::prepare_write() has accepted `row`. Returns true.
   bool insert_row(std::span<Value> row, const ExpressionPtr& row_check) {
-    return write_checked_row(row_check, [&] {
-      writer_.insert_row(row);
-      return true;
-    });
+    writer_.insert_row(row, make_policy_check(row_check));
+    return true;
   }
 
   // Returns false under the conditions of update_row().
@@ -102,11 +94,11 @@ class WriteOperator : public NodeOperator<Node> {
                               changed_columns);  // As PostgreSQL does.
       return false;
     }
-    return writer_.prepare_write(key, get_row(old_row_slot), new_row, assigned_columns_) &&
-           write_checked_row(row_check, [&] {
-             writer_.update_row(key, get_row(old_row_slot), new_row, changed_columns);
-             return true;
-           });
+    if (!writer_.prepare_write(key, get_row(old_row_slot), new_row, assigned_columns_))
+      return false;
+    writer_.update_row(key, get_row(old_row_slot), new_row, changed_columns,
+                       make_policy_check(row_check));
+    return true;
   }
 
   Operator& input_;
@@ -194,12 +186,9 @@ class InsertOperator final : public WriteOperator<InsertNode> {
 
   // Returns whether a row was written.
   bool insert_or_resolve_conflict(std::span<Value> row, const ConflictAction& action) {
-    std::optional<TableWriter::Conflict> conflict;
-    while (write_checked_row(node_.row_check, [&] {
-      conflict =
-          writer_.insert_row_unless_conflict(row, action.arbiter_indexes, get_conflict_use(action));
-      return conflict.has_value();
-    })) {
+    while (const std::optional<TableWriter::Conflict> conflict = writer_.insert_row_unless_conflict(
+               row, action.arbiter_indexes, get_conflict_use(action),
+               make_policy_check(node_.row_check))) {
       if (needs_entry_lock(*conflict, action)) {
         if (runtime_.get_access().get_reader().lock_key_if_present(conflict->tree_id,
                                                                    conflict->entry_key))
@@ -339,8 +328,8 @@ class DeleteOperator final : public WriteOperator<DeleteNode> {
   [[nodiscard]] bool can_defer_erasures() const {
     const StatementPlan& plan = executor_.get_plan();
     return !has_other_writer_ && !written_rows_.has_writing_routine &&
-           !plan.effects.calls_routine && !plan.effects.uses_shared_state &&
-           !node_.write_plan->has_triggers && plan.command == CommandKind::kDelete &&
+           !plan.effects.uses_shared_state && !node_.write_plan->has_triggers &&
+           plan.command == CommandKind::kDelete &&
            node_.write_plan->referencing_foreign_keys.empty() &&
            std::ranges::none_of(table_.indexes, &IndexDefinition::has_exclusion);
   }

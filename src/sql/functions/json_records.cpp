@@ -9,6 +9,7 @@
 #include "sql/types/json.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/type_info.h"
+#include "sql/types/type_modifier.h"
 #include "sql/types/value_errors.h"
 
 namespace holdfast::sql {
@@ -30,9 +31,10 @@ Value convert_json(std::string_view json, TypeId type, TypeModifier modifier, co
   }
   if (kind == JsonKind::kString || !is_array_type(type)) {
     const bool is_decoded = kind == JsonKind::kString && type != kJson && type != kJsonb;
-    return convert_value(
-        is_decoded ? Value::from_string(decode_json_string(json)) : Value::from_string(json),
-        kUnknown, type, modifier, context);
+    const Value text =
+        is_decoded ? Value::from_string(decode_json_string(json)) : Value::from_string(json);
+    const std::optional<Value> value = parse_by_modifier(type, modifier, text.get_string());
+    return convert_value(value.value_or(text), value ? type : kUnknown, type, modifier, context);
   }
   if (kind != JsonKind::kArray)
     throw_sql_error(sqlstate::kInvalidTextRepresentation, "expected JSON array");

@@ -28,6 +28,11 @@ Value generate_time_uuid(Arguments arguments, const CallContext& context) {
                                      context.get_format_settings().time_zone);
   const auto microseconds =
       static_cast<std::uint64_t>(subtract_checked(time, kUnixEpochTimestamp, kTimestampTz));
+  // A time before 1970 has wrapped around.
+  if (microseconds / 1000 >> 48 != 0) {
+    throw_sql_error(sqlstate::kDatetimeFieldOverflow,
+                    "timestamp is out of range for UUID version 7");
+  }
   std::string prefix;
   append_big_endian(
       prefix,

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "common/fiber.h"
+#include "sql/binder/expression_analysis.h"
 
 namespace holdfast::sql {
 namespace {
@@ -47,13 +48,20 @@ bool preserves_equality(const Expression& call) {
 // How the results of an expression for two equal rows relate, from the strongest guarantee down.
 enum class Similarity : std::uint8_t { kIdentical, kEqual, kUnknown };
 
+// Equal values of citext can differ as text.
+Similarity relabel_equal_values(TypeId source_type, TypeId target_type) {
+  return source_type == target_type || have_same_family(source_type, target_type)
+             ? Similarity::kEqual
+             : Similarity::kUnknown;
+}
+
 Similarity find_similarity(const Expression& expression, const std::vector<TypedSlot>& columns) {
   check_stack_depth();
   if (expression.kind == ExpressionKind::kSlot) {
     const auto column = std::ranges::find(columns, expression.index, &TypedSlot::slot);
-    return column == columns.end() || has_unique_representation(column->type_id)
-               ? Similarity::kIdentical
-               : Similarity::kEqual;
+    if (column == columns.end() || has_unique_representation(column->type_id))
+      return Similarity::kIdentical;
+    return relabel_equal_values(column->type_id, expression.type_id);
   }
   if (expression.kind == ExpressionKind::kLet) {
     const Expression& value = *expression.arguments[0];
@@ -69,6 +77,8 @@ Similarity find_similarity(const Expression& expression, const std::vector<Typed
   if (similarity != Similarity::kEqual) return similarity;
   if (expression.kind == ExpressionKind::kIsNull) return Similarity::kIdentical;
   if (expression.kind == ExpressionKind::kSubquery) return Similarity::kUnknown;
+  if (expression.kind == ExpressionKind::kCoalesce && expression.arguments.size() == 1)
+    return relabel_equal_values(expression.arguments[0]->type_id, expression.type_id);
   if (expression.function == nullptr) return similarity;
   if (!preserves_equality(expression)) return Similarity::kUnknown;
   return has_unique_representation(expression.type_id) ? Similarity::kIdentical : similarity;

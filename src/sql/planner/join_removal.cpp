@@ -6,6 +6,7 @@
 
 #include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/binder/hierarchy_lowering.h"
 #include "sql/planner/condition_order.h"
 #include "sql/planner/join_graph.h"
 
@@ -61,7 +62,8 @@ bool has_at_most_one_match(const OuterJoin& join) {
   const SlotSet slots = get_assigned_slots(*right);
   return std::ranges::any_of(table->indexes, [&](const BoundIndex& index) {
     return index.definition->is_unique && index.predicate == nullptr && !index.is_outdated &&
-           are_keys_equated(index.keys, conditions, slots);
+           are_keys_equated(index.keys, conditions, slots) &&
+           covers_all_members(*table, *index.definition);
   });
 }
 

@@ -9,6 +9,7 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/planner/condition_order.h"
 #include "sql/planner/constant_operands.h"
+#include "sql/planner/equal_rows.h"
 #include "sql/planner/join_removal.h"
 #include "sql/planner/key_conditions.h"
 #include "sql/planner/prefilters.h"
@@ -248,9 +249,13 @@ void move_having_to_where(BoundQuery& query) {
       if (!is_substitutable(key.value)) unavailable_slots.insert(key.slot);
     }
   }
+  std::vector<TypedSlot> keys;
+  keys.reserve(query.group_keys.size());
+  for (const SlotAssignment& key : query.group_keys) keys.push_back({key.slot, key.value->type_id});
   const bool is_barrier = is_condition_barrier(query);
   std::erase_if(query.having, [&](const ExpressionPtr& condition) {
     if (condition->is_volatile() || condition->has_subquery ||
+        !treats_equal_rows_alike(*condition, keys) ||
         reads_any_slot(*condition, unavailable_slots)) {
       return false;
     }

@@ -338,7 +338,9 @@ class RelationPlanner {
     ExpressionList input_conditions;
     ExpressionList output_conditions;
     for (const ExpressionPtr& condition : conditions_) {
-      const bool can_push_down = node.recursive_cte == nullptr && !condition->is_volatile();
+      const bool can_push_down = node.recursive_cte == nullptr && !condition->is_volatile() &&
+                                 (node.kind != ast::SetOperation::Kind::kIntersect ||
+                                  treats_equal_rows_alike(*condition, node.slots));
       const bool is_except = node.kind == ast::SetOperation::Kind::kExcept;
       (can_push_down && !is_except ? input_conditions : output_conditions).push_back(condition);
       // In the left input of EXCEPT, the condition itself could fail on a row that is removed. In

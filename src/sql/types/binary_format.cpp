@@ -1,5 +1,6 @@
 // The binary half of wire_format.h.
 #include <bit>
+#include <tuple>
 
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
@@ -139,9 +140,16 @@ class BinaryReader : private BinaryInput {
         if (is_finite_timestamp(time)) check_timestamp_range(time > 0 ? time - 1 : time);
         return Value::from_integer(time);
       }
-      case kInterval:
-        return Value::from_interval({read_number<std::int64_t>(), read_number<std::int32_t>(),
-                                     read_number<std::int32_t>()});
+      case kInterval: {
+        const std::tuple fields{read_number<std::int64_t>(), read_number<std::int32_t>(),
+                                read_number<std::int32_t>()};
+        // PostgreSQL 17 and later encode the infinities like this.
+        if (fields == std::tuple(INT64_MAX, INT32_MAX, INT32_MAX) ||
+            fields == std::tuple(INT64_MIN, INT32_MIN, INT32_MIN))
+          throw_unsupported("an infinite interval");
+        return Value::from_interval(
+            {std::get<0>(fields), std::get<1>(fields), std::get<2>(fields)});
+      }
       case kJsonb:
         require_format(read_number<char>() == kJsonbVersion, "unsupported version number");
         return read_text();

@@ -8,6 +8,7 @@
 #include "sql/types/type_info.h"
 #include "sql/types/utf8.h"
 #include "sql/types/value_errors.h"
+#include "sql/types/wire_format.h"
 #include "sql/types/zoned_time.h"
 
 namespace holdfast::sql {
@@ -49,6 +50,20 @@ Value apply_numeric_modifier(NumericModifier modifier, const Value& value) {
 }
 
 }  // namespace
+
+std::optional<Value> parse_by_modifier(TypeId type, TypeModifier modifier, std::string_view text) {
+  if (modifier == kNoTypeModifier) return std::nullopt;
+  if (type == TypeId::kInterval) return Value::from_interval(parse_interval(text, modifier));
+  if (!is_array_type(type) || get_element_type(type) != TypeId::kInterval) return std::nullopt;
+  const Value texts = parse_text_value(TypeId::kTextArray, text, {});
+  std::vector<Value> elements;
+  for (const Value& element : texts.get_elements()) {
+    elements.push_back(element.is_null()
+                           ? Value()
+                           : Value::from_interval(parse_interval(element.get_string(), modifier)));
+  }
+  return Value::from_array(std::move(elements), texts.is_zero_based());
+}
 
 Value apply_type_modifier(TypeId type, TypeModifier modifier, const Value& value,
                           bool is_explicit_cast) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <string_view>
+
 #include "sql/types/value.h"
 
 namespace holdfast::sql {
@@ -9,6 +12,10 @@ namespace holdfast::sql {
 // `is_explicit_cast`, 22001 for a string that is too long.
 Value apply_type_modifier(TypeId type, TypeModifier modifier, const Value& value,
                           bool is_explicit_cast = false);
+
+// Returns the value of `text` if `modifier` decides how it is read: the fields of an interval, also
+// in an array, give a bare number its unit.
+std::optional<Value> parse_by_modifier(TypeId type, TypeModifier modifier, std::string_view text);
 
 // Returns true only if `new_modifier` leaves every value of `old_modifier` unchanged.
 bool is_widening_modifier(TypeId type, TypeModifier old_modifier, TypeModifier new_modifier);

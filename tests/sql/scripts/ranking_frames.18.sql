@@ -9,3 +9,10 @@ SELECT lag(lap) OVER w, ntile(3) OVER w FROM laps WINDOW w AS (ORDER BY lap GROU
 CREATE VIEW moving_sums AS SELECT row_number() OVER w AS position, sum(seconds) OVER w AS total FROM laps WINDOW w AS (ORDER BY lap RANGE 2 PRECEDING);
 SELECT position FROM moving_sums ORDER BY 1;
 SELECT * FROM moving_sums ORDER BY 1;
+-- A time ignores the days and months of an offset.
+CREATE TABLE stops (arrival time);
+INSERT INTO stops VALUES ('00:10'), ('01:00'), ('01:20'), ('13:00'), ('23:50');
+SELECT count(*) OVER (ORDER BY arrival RANGE '1 month 2 days 30 minutes' PRECEDING) FROM stops ORDER BY arrival;
+SELECT count(*) OVER (ORDER BY arrival DESC RANGE BETWEEN '1 day' PRECEDING AND '25 hours' FOLLOWING) FROM stops ORDER BY arrival;
+SELECT count(*) OVER (ORDER BY arrival RANGE '-1 day 1 hour' PRECEDING) FROM stops ORDER BY arrival;
+SELECT count(*) OVER (ORDER BY arrival RANGE '1 day -1 hour' PRECEDING) FROM stops ORDER BY arrival;

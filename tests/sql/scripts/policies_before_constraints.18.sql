@@ -1,0 +1,24 @@
+-- A policy tests the row that is stored, before any constraint does.
+CREATE ROLE north;
+CREATE TABLE tickets (office text, code text, day int, price int CHECK (price > 0), label text GENERATED ALWAYS AS (office || code) STORED, PRIMARY KEY (office, code, day)) PARTITION BY RANGE (day);
+CREATE TABLE early_tickets PARTITION OF tickets FOR VALUES FROM (0) TO (10);
+CREATE TABLE late_tickets PARTITION OF tickets FOR VALUES FROM (10) TO (20);
+INSERT INTO tickets VALUES ('south', 'a', 1, 5), ('south', 'a', 11, 5), ('north', 'a', 1, 5), ('north', 'b', 1, 5);
+ALTER TABLE tickets ENABLE ROW LEVEL SECURITY;
+CREATE POLICY own_office ON tickets USING (label LIKE 'north%');
+GRANT ALL ON tickets TO north;
+CREATE FUNCTION assign_office() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF NEW.price = 7 THEN NEW.office := 'south'; END IF; IF NEW.price = 8 THEN NEW.office := 'north'; END IF; RETURN NEW; END $$;
+CREATE TRIGGER assigns BEFORE INSERT ON late_tickets FOR EACH ROW EXECUTE FUNCTION assign_office();
+SET ROLE north;
+INSERT INTO tickets VALUES ('south', 'a', 1, 5);
+INSERT INTO tickets VALUES ('south', 'z', 1, -5);
+INSERT INTO tickets VALUES ('south', 'a', 1, 5) ON CONFLICT DO NOTHING;
+INSERT INTO tickets VALUES ('north', 'a', 1, 5) ON CONFLICT (office, code, day) DO UPDATE SET office = 'south';
+UPDATE tickets SET office = 'south' WHERE code = 'a';
+UPDATE tickets SET office = 'south', day = 11 WHERE code = 'a';
+UPDATE tickets SET price = 7, day = 12 WHERE code = 'a';
+MERGE INTO tickets USING (VALUES ('a')) source (code) ON tickets.code = source.code WHEN MATCHED THEN UPDATE SET price = 7, day = 12;
+UPDATE tickets SET office = 'south', price = 8, day = 12 WHERE code = 'b';
+INSERT INTO tickets VALUES ('north', 'c', 2, 5);
+RESET ROLE;
+SELECT * FROM tickets ORDER BY office, code, day;
