@@ -270,6 +270,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The READ COMMITTED recheck skipped subqueries, outer joins and sorted outputs](bugs/incomplete-recheck.md)
 - [A REVOKE was incomplete or named the wrong role, and any role could block it](bugs/incomplete-revocations.md)
 - [CREATE INDEX CONCURRENTLY did not end beside fast writers](bugs/index-build-beside-fast-writers.md)
+- [An index kept the entry of a deleted row if its function's result had changed](bugs/index-entry-outlives-row.md)
 - [A primary with other time zone data corrupted an index on a local date](bugs/index-on-other-time-zone-rules.md)
 - [The rebuild of an index after a tzdata update dropped range locks, and a seat was sold twice](bugs/index-rebuild-drops-range-locks.md)
 - [After an interrupted restore, the advice started an empty cluster, or removed votes](bugs/interrupted-restore-cannot-continue.md)

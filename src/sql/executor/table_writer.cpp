@@ -7,12 +7,14 @@
 #include "sql/distribution/row_forwarding.h"
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/deferred_checks.h"
+#include "sql/executor/domain_checks.h"
 #include "sql/executor/erasure_batch.h"
 #include "sql/executor/exclusion_check.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/hierarchy_writer.h"
 #include "sql/executor/row_locking.h"
 #include "sql/executor/row_logger.h"
+#include "sql/executor/stored_index_entries.h"
 #include "sql/index/entry_keys.h"
 #include "sql/index/tokens.h"
 #include "sql/planner/call_effects.h"
@@ -31,11 +33,7 @@ bool has_routine_call(const WritePlan& plan) {
   std::ranges::for_each(plan.checks, add_effects);
   std::ranges::for_each(plan.domain_checks, add_effects);
   std::ranges::for_each(plan.generations, add_effects, &BoundGeneration::value);
-  for (const BoundIndex& index : plan.indexes) {
-    std::ranges::for_each(index.keys, add_effects);
-    add_effects(index.predicate);
-  }
-  return effects.calls_routine;
+  return effects.calls_routine || std::ranges::any_of(plan.indexes, calls_routine);
 }
 
 }  // namespace
@@ -70,6 +68,8 @@ TableWriter::TableWriter(WritePlanPtr plan, StatementRuntime& runtime,
   for (const BoundGeneration& generation : plan_->generations) {
     generation_inputs_.push_back(get_slots(*generation.value));
   }
+  for (const BoundIndex& index : plan_->indexes)
+    index_calls_routine_.push_back(calls_routine(index));
   new_entries_.resize(tree_ids_.size());
   old_entries_.resize(tree_ids_.size());
   new_entries_[0] = {.is_present = true, .is_unique = true};
@@ -433,12 +433,12 @@ void TableWriter::complete_update(std::span<const Value> old_row, std::span<Valu
                                 : old_row[column_index];
   }
   if (check_policies) check_policies();
-  check_constraints(new_row);
+  check_constraints(new_row, old_row, assigned_columns);
 }
 
-void TableWriter::check_constraints(std::span<const Value> row) {
-  if (!plan_->domain_checks.empty()) evaluator_.load_table_row(row);
-  for (const ExpressionPtr& check : plan_->domain_checks) evaluator_.evaluate_expression(*check);
+void TableWriter::check_constraints(std::span<const Value> row, std::span<const Value> old_row,
+                                    std::span<const ColumnNumber> assigned_columns) {
+  check_row_domains(*plan_, evaluator_, old_row, row, assigned_columns, GeneratedValues::kComputed);
   const TableDefinition& table = get_table();
   for (const std::size_t index : not_null_column_indexes_) {
     if (!row[index].is_null()) continue;
@@ -513,7 +513,7 @@ void TableWriter::encode_old_entries(std::string_view key, std::span<const Value
   load_row_if_needed(old_row);
   for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {
     if (is_update && new_entries_[tree_index].is_unchanged) continue;
-    encode_index_entry(get_index_of_tree(tree_index), key, old_row, old_entries_[tree_index]);
+    find_old_entry(get_index_of_tree(tree_index), key, old_row, old_entries_[tree_index]);
   }
   // The statement's own routines include those of policies. Another pair may send one row twice.
   const ExecutionContext& context = runtime_.get_context();
@@ -535,11 +535,32 @@ bool TableWriter::is_row_indexed(const BoundIndex& index) {
 // Precondition: load_row_if_needed(row) was called.
 void TableWriter::encode_index_entry(std::size_t index, std::string_view row_key,
                                      std::span<const Value> row, IndexEntry& entry) {
-  const BoundIndex& bound_index = plan_->indexes[index];
   entry.token_keys.clear();
-  entry.is_present = is_row_indexed(bound_index);
-  if (!entry.is_present) return;
+  entry.is_present = is_row_indexed(plan_->indexes[index]);
+  if (entry.is_present) encode_index_keys(index, row_key, row, entry);
+}
 
+// Precondition: load_row_if_needed(row) was called.
+void TableWriter::find_old_entry(std::size_t index, std::string_view row_key,
+                                 std::span<const Value> row, IndexEntry& entry) {
+  if (!index_calls_routine_[index]) return encode_index_entry(index, row_key, row, entry);
+  const IndexDefinition& definition = get_table().indexes[index];
+  DataAccess& access = runtime_.get_access();
+  // The predicate may keep an expression from failing, so only columns can do without it.
+  if (definition.is_inverted() ||
+      std::ranges::count(definition.keys, 0, &IndexKey::column_number) > 0) {
+    encode_index_entry(index, row_key, row, entry);
+    return correct_computed_entry(definition, row_key, entry, access);
+  }
+  entry.token_keys.clear();
+  encode_index_keys(index, row_key, row, entry);
+  entry.is_present =
+      entry.key.size() <= kMaxKeySize && has_stored_entry(definition, entry.key, row_key, access);
+}
+
+void TableWriter::encode_index_keys(std::size_t index, std::string_view row_key,
+                                    std::span<const Value> row, IndexEntry& entry) {
+  const BoundIndex& bound_index = plan_->indexes[index];
   entry.is_unique = bound_index.definition->is_unique;
   entry.key.clear();
   entry.value.clear();

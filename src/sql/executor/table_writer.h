@@ -142,13 +142,18 @@ class TableWriter {
   void insert_new_entries(std::span<const Value> row);
   // Returns the change that leads from the row `old_key` to that of `new_entries_`.
   [[nodiscard]] RowChange describe_change(std::optional<std::string_view> old_key) const;
-  void check_constraints(std::span<const Value> row);
+  void check_constraints(std::span<const Value> row, std::span<const Value> old_row = {},
+                         std::span<const ColumnNumber> assigned_columns = {});
   // Fills `new_entries_`. `key` is the row's current key, or empty for a new row.
   void encode_new_entries(std::span<const Value> row, std::string_view key = {},
                           std::span<const Value> old_row = {});
   bool is_row_indexed(const BoundIndex& index);
   void encode_index_entry(std::size_t index, std::string_view row_key, std::span<const Value> row,
                           IndexEntry& entry);
+  void encode_index_keys(std::size_t index, std::string_view row_key, std::span<const Value> row,
+                         IndexEntry& entry);
+  void find_old_entry(std::size_t index, std::string_view row_key, std::span<const Value> row,
+                      IndexEntry& entry);
   void evaluate_keys(const BoundIndex& index, std::span<const Value> row);
   void load_row_if_needed(std::span<const Value> row);
   [[nodiscard]] bool try_insert_entry(std::size_t tree_index, ConflictUse use = ConflictUse::kLock);
@@ -176,7 +181,8 @@ class TableWriter {
   std::vector<std::size_t> not_null_column_indexes_;
   std::vector<SlotSet> generation_inputs_;  // Parallel to WritePlan::generations.
   bool has_index_expressions_ = false;
-  bool calls_routine_ = false;  // Between the caller's read of a row and its write.
+  std::vector<bool> index_calls_routine_;  // Parallel to WritePlan::indexes.
+  bool calls_routine_ = false;             // Between the caller's read of a row and its write.
   // These three are indexed by tree index: the table's tree is 0, and the secondary indexes follow.
   std::vector<TreeId> tree_ids_;
   std::vector<IndexEntry> new_entries_;

@@ -1,0 +1,50 @@
+#include "sql/executor/stored_index_entries.h"
+
+#include <algorithm>
+
+#include "sql/planner/call_effects.h"
+
+namespace holdfast::sql {
+
+bool calls_routine(const BoundIndex& index) {
+  PlanEffects effects;
+  if (index.predicate != nullptr) add_call_effects(*index.predicate, effects);
+  for (const ExpressionPtr& key : index.keys) {
+    if (key != nullptr) add_call_effects(*key, effects);
+  }
+  return effects.calls_routine;
+}
+
+bool has_stored_entry(const IndexDefinition& index, std::string_view entry_key,
+                      std::string_view row_key, DataAccess& access) {
+  const std::optional<Entry> entry =
+      access.get_reader().read_entry(index.tree_id, entry_key, ReadMode::kCurrent);
+  return entry && get_indexed_row_key(index, entry_key, entry->value) == row_key;
+}
+
+void correct_computed_entry(const IndexDefinition& index, std::string_view row_key,
+                            TableWriter::IndexEntry& entry, DataAccess& access) {
+  const auto is_stored = [&](const std::string& key) {
+    return has_stored_entry(index, key, row_key, access);
+  };
+  if (entry.is_present ? is_stored(entry.key) : std::ranges::all_of(entry.token_keys, is_stored))
+    return;
+  access.abandon_write_list();
+  entry = {};
+  Scanner scanner(access.get_reader(), index.tree_id, {}, ScanDirection::kForward,
+                  ReadMode::kLatest);
+  while (const Entry* stored = scanner.read_next()) {
+    if (get_indexed_row_key(index, stored->key, stored->value) != row_key) continue;
+    if (index.is_inverted()) {
+      entry.token_keys.emplace_back(stored->key);
+    } else {
+      entry = {.is_present = true,
+               .is_unique = !stored->value.empty(),
+               .key = std::string(stored->key),
+               .value = std::string(stored->value)};
+      return;
+    }
+  }
+}
+
+}  // namespace holdfast::sql
