@@ -15,4 +15,4 @@ order. A fixed gap at each recovery can be lost itself. A test for a non-empty t
 
 **Cost.** One more round trip for the first DDL statement after a recovery.
 
-**Test.** `tests/distributed/test_object_ids.py`.
+**Test.** `tests/distributed/test_object_ids.py` and `test_forced_promotion.py`.

@@ -27,7 +27,8 @@ BranchResolver::BranchResolver(TransactionManager& transactions, const EngineOpt
       resolution_peers_(transactions.scheduler, options, membership),
       erasure_peers_(transactions.scheduler, options, membership),
       resolution_task_(transactions.scheduler.start_task([this] { resolve_old_branches(); })),
-      erasure_task_(transactions.scheduler.start_task([this] { erase_finished_decisions(); })) {}
+      erasure_task_(transactions.scheduler.start_task([this] { erase_finished_decisions(); })),
+      verifier_(transactions, options, membership) {}
 
 void BranchResolver::resolve_old_branches() {
   for (std::set<GlobalTransactionId> earlier_ids;;) {

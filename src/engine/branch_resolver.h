@@ -1,5 +1,6 @@
 #pragma once
 
+#include "engine/pair_verifier.h"
 #include "engine/peer_sessions.h"
 
 namespace holdfast {
@@ -26,6 +27,7 @@ class BranchResolver {
   TimePoint next_warning_time_;
   Task resolution_task_;
   Task erasure_task_;
+  PairVerifier verifier_;  // For the commits of which a forced promotion has lost this pair's part.
 };
 
 }  // namespace holdfast

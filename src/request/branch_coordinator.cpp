@@ -15,6 +15,8 @@ namespace {
 
 using AddressedOperation = sql::DistributionContext::AddressedOperation;
 
+constexpr std::size_t kMessageOverheadSize = 64;
+
 [[noreturn]] void throw_branch_error(PairIndex pair, const postgres::ErrorFields& fields) {
   // The branch may be prepared, but this transaction has not committed, and now never will.
   if (fields.severity == "FATAL") {
@@ -54,7 +56,14 @@ bool changes_catalog(const AddressedOperation& entry) {
   const auto* statement = std::get_if<sql::RepeatedStatement>(&entry.operation);
   return statement != nullptr ? statement->kind == sql::RepeatedStatement::Kind::kDdl
                               : std::holds_alternative<sql::TableDistribution>(entry.operation) ||
-                                    std::holds_alternative<sql::MapReplacement>(entry.operation);
+                                    std::holds_alternative<sql::MapReplacement>(entry.operation) ||
+                                    std::holds_alternative<sql::RepairStart>(entry.operation);
+}
+
+bool has_stored_rows(const AddressedOperation& entry) {
+  return std::holds_alternative<sql::MovedRows>(entry.operation) ||
+         std::holds_alternative<sql::CopiedEntries>(entry.operation) ||
+         std::holds_alternative<sql::RepairedRows>(entry.operation);
 }
 
 void append_operation(std::vector<sql::RemoteOperation>& operations,
@@ -217,7 +226,11 @@ void BranchCoordinator::send_operations(const std::vector<AddressedOperation>& o
     }
     works.push_back(make_signer(session_).sign_message(SignedKind::kWork,
                                                        encode_value(BranchWork(std::move(work)))));
-    sql::check_transfer_size(total_size += works.back().size());
+    // A move cannot split a row, which may fill a whole message.
+    total_size += works.back().size();
+    if (total_size > kMaxPostgresMessageSize - kMessageOverheadSize ||
+        std::ranges::none_of(operations, has_stored_rows))
+      sql::check_transfer_size(total_size);
   }
 
   assign_transaction_id();
@@ -293,6 +306,7 @@ std::vector<std::string_view> BranchCoordinator::read_answers() {
       const auto [type, body] = postgres::take_backend_message(output);
       if (type == postgres::BackendType::kErrorResponse) {
         first_error = first_error.value_or(std::pair(pair, body));
+        if (calls == AwaitedCalls::kRows) edit_branch(pair).needs_prepare = true;
       }
       const auto answer = type == kDirectiveType ? decode_work_answer(body) : std::nullopt;
       if (!answer) continue;

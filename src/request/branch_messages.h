@@ -15,6 +15,7 @@
 #include "request/global_snapshot.h"
 #include "session/session.h"
 #include "sql/distribution/remote_operation.h"
+#include "sql/distribution/shared_state.h"
 #include "txn/commit_decisions.h"
 
 namespace holdfast {
@@ -70,9 +71,28 @@ struct SponsorAnswer {
 // Has the sessions of a SponsorQuery that are open, and no timestamp.
 using SponsorAnswers = std::map<SessionToken, SponsorAnswer>;
 
+// See engine/pair_verifier.h for these three.
+struct StateQuery {
+  bool needs_hashes = false;
+};
+
+struct StateAnswer {
+  bool is_verified = false;
+  ShardMap map;
+  sql::ObjectHashes hashes;
+  bool has_prepared_change = false;  // Of one of those objects.
+};
+
+// To the pair itself.
+struct DifferenceReport {
+  std::string detail;
+  std::string hint;
+};
+
 // The answer to a WaitReport is a WaitVerdict, and that to a SnapshotWork a SnapshotAnswer.
-using BranchWork = std::variant<ContinueWork, OperationWork, VoteWork, FinishWork, OutcomeQuery,
-                                PreparedQuery, WaitReport, SnapshotWork, SponsorQuery>;
+using BranchWork =
+    std::variant<ContinueWork, OperationWork, VoteWork, FinishWork, OutcomeQuery, PreparedQuery,
+                 WaitReport, SnapshotWork, SponsorQuery, StateQuery, DifferenceReport>;
 
 // Precondition: the session belongs to a distributed database.
 inline MessageSigner make_signer(const SessionState& session) {

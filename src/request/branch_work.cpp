@@ -4,6 +4,7 @@
 #include "request/script_window.h"
 #include "request/statement_scope.h"
 #include "request/transaction_block.h"
+#include "sql/distribution/pair_fence.h"
 #include "txn/two_phase_commit.h"
 
 namespace holdfast {
@@ -48,9 +49,14 @@ class WorkVisitor {
 
   WorkOutcome operator()(const VoteWork& work) {
     session_.routing.edit().is_voting = true;
-    if (!work.reference && needs_prepare(session_)) {
+    // After a takeover, the summary claims writes until the write thread has been asked.
+    const auto has_writes = [&](TransactionManager& manager) {
+      return manager.versions.get_table().find_transaction(session_.id) != nullptr;
+    };
+    if (!work.reference && session_.handle->get_summary().has_writes &&
+        call_write_thread(has_writes)) {
       throw_sql_error(sqlstate::kInternalError,
-                      "a branch that must be prepared was asked to commit by itself");
+                      "a branch with writes was asked to commit by itself");
     }
     if (!work.reference) return WorkOutcome::kNeedsCommit;
     const PreparedDescription description{work.reference->format_name(), session_.identity->role_id,
@@ -127,6 +133,28 @@ class WorkVisitor {
       }
       return answers;
     }));
+  }
+
+  WorkOutcome operator()(const StateQuery& query) {
+    return send_answer(call_write_thread([&](TransactionManager& manager) {
+      Interrupts interrupts(manager.scheduler);
+      DataAccess access(manager, SessionId{}, interrupts);
+      StateAnswer answer{
+          sql::is_pair_verified(access),
+          *sql::ShardMapReader(*session_.identity->database).read_map(access, ReadMode::kLatest)};
+      if (query.needs_hashes) answer.hashes = sql::hash_shared_state(access);
+      answer.has_prepared_change = access.has_hidden_prepared_version();
+      return answer;
+    }));
+  }
+
+  WorkOutcome operator()(const DifferenceReport& report) {
+    block_.start_if_idle();
+    session_.handle->call_write_thread([&](Interrupts& interrupts) {
+      DataAccess access(session_.handle->get_link().get_manager(), session_.id, interrupts);
+      sql::store_pair_differences(report.detail, report.hint, access);
+    });
+    return WorkOutcome::kNeedsCommit;
   }
 
  private:

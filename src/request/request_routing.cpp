@@ -68,6 +68,11 @@ void RequestRunner::run_routed_step() {
   was_locking_ = session_.transaction->concurrency_mode == sql::ConcurrencyMode::kTwoPhaseLocking;
   distribution.is_committing = session_.progress->phase == Phase::kCommit;
   distribution.is_copying = session_.copy_in->has_value();
+  const RequestProgress& progress = *session_.progress;
+  distribution.can_continue_copy = progress.query && progress.phase == Phase::kNextCommand;
+  distribution.is_copy_continued = distribution.can_continue_copy && progress.execution.has_started;
+  if (distribution.is_copy_continued && routing.copy_pair)
+    distribution.require_pair(*routing.copy_pair);
   distribution.needs_global_snapshot = needs_global_snapshot(session_);
   distribution.has_global_snapshot = session_.transaction->has_global_snapshot;
   if (routing.timestamp_floor != WallTime{})
@@ -85,6 +90,7 @@ void RequestRunner::run_routed_step() {
       !session_.progress->is_ready_for_query_due)
     distribution.require_pair(kFirstPair);
   run_step();
+  if (distribution.next_copy_pair) session_.routing.edit().copy_pair = distribution.next_copy_pair;
   if (command_type_ == kRoutingInputType || routing.awaited_calls == AwaitedCalls::kVotes) return;
   forget_step_route();
   if (distribution.has_operations()) {
@@ -134,6 +140,18 @@ void RequestRunner::run_routing_input(std::string_view body) {
 bool RequestRunner::defer_completion(std::string_view tag, std::optional<std::uint64_t> row_count) {
   if (!session_.distribution->has_operations()) return false;
   session_.routing.edit().completion = {std::string(tag), row_count};
+  return true;
+}
+
+bool RequestRunner::defer_copy_end(std::uint64_t row_count) {
+  RequestProgress& progress = session_.progress.edit();
+  if (!session_.distribution->next_copy_pair && !session_.routing->copy_pair) {
+    progress.execution = {};
+    return false;
+  }
+  session_.close_portal("");
+  progress.phase = Phase::kNextCommand;
+  progress.execution = {.delivered_row_count = row_count, .has_started = true};
   return true;
 }
 
@@ -225,7 +243,9 @@ void RequestRunner::handle_routed_error(SqlError error) {
   } else if (is_redirect && (session_.progress->phase == Phase::kCommit || *session_.copy_in)) {
     error.sqlstate = sqlstate::kFeatureNotSupported;
   }
+  if (session_.routing->copy_pair) session_.routing.edit().copy_pair.reset();
   if (!session_.distribution->is_signal(error.sqlstate)) {
+    if (session_.distribution->is_copy_continued) session_.progress.edit().execution = {};
     handle_error(std::move(error));
     if (session_.routing->completion) session_.routing.edit().completion.reset();
     forget_step_route();
@@ -285,6 +305,15 @@ bool RequestRunner::needs_gateway() const {
 
 void RequestRunner::finish_routed_reply(ReplyStatus status) {
   session_.has_unsent_notification = false;
+  // The application may commit the value on another pair, while this transaction stays open or
+  // rolls back. A timestamp makes the counter durable, and part of each restore to a later time.
+  if (session_.routing->awaited_calls == AwaitedCalls::kNone &&
+      std::exchange(session_.distribution->has_drawn_value, false) && !has_run_final_commit_) {
+    session_.handle->post_effect([&commits = commits_](TransactionManager& manager, SessionId) {
+      if (commits.are_commits_enabled()) manager.versions.append_timestamp();
+    });
+    session_.handle->get_link().end_effects();  // No session record accounts for it.
+  }
   if (status == ReplyStatus::kComplete && session_.routing->is_called) {
     session_.routing.edit().is_called = false;
     is_active_session_ = false;

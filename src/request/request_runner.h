@@ -123,6 +123,8 @@ class RequestRunner {
   void run_routing_input(std::string_view body);
   // Returns whether other pairs have work to do first.
   bool defer_completion(std::string_view tag, std::optional<std::uint64_t> row_count);
+  // Returns whether the COPY TO, whose rows on this pair have ended, continues on another.
+  bool defer_copy_end(std::uint64_t row_count);
   void finish_calls();
   void continue_snapshot();
   // Returns whether the commit must wait for other pairs.

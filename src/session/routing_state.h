@@ -69,9 +69,10 @@ struct RoutingState {
   // In a commit: the name under which the branches are prepared. Empty if none needs that.
   std::string prepared_name;
   bool has_votes = false;
-  std::uint8_t redirect_count = 0;  // Of the unfinished step.
-  std::uint64_t map_version = 0;    // The latest that has routed that step or its rows.
-  std::string continuation;         // See DistributionContext::set_continuation().
+  std::uint8_t redirect_count = 0;     // Of the unfinished step.
+  std::uint64_t map_version = 0;       // The latest that has routed that step or its rows.
+  std::string continuation;            // See DistributionContext::set_continuation().
+  std::optional<PairIndex> copy_pair;  // The running COPY TO continues there after its rows here.
   SnapshotStage snapshot_stage{};
   std::uint8_t failed_snapshot_count = 0;
   WallTime timestamp_floor;  // The commit gets a later timestamp.

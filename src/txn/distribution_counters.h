@@ -12,4 +12,7 @@ inline constexpr TreeId kIdEpochCounter{96};  // The latest epoch in which the p
 inline constexpr TreeId kIdFloorCounter{97};  // The ids of other epochs are below it.
 inline constexpr TreeId kIdEndCounter{98};    // All ids that it has got are below it.
 
+// The value of kAbandonedHistoryCounter with which the pair was last found equal to the others.
+inline constexpr TreeId kVerifiedHistoryCounter{99};
+
 }  // namespace holdfast

@@ -88,6 +88,15 @@ def test_read_locks_last_until_every_held_cursor_has_its_rows(database):
         assert query_value(reader, "FETCH owners") is None
 
 
+def test_reader_commits_after_a_takeover_of_its_branch(create_database):
+    database = create_database(2)
+    with database.open_connection() as reader:
+        reader.execute("BEGIN")
+        fetch_owners(reader, database.keys)
+        database.cluster.kill_node("primary", 0)
+        reader.execute("COMMIT")
+
+
 def test_takeover_does_not_fail_a_slow_vote(create_database):
     database = create_database(2)
     first_key, second_key = database.keys

@@ -1,13 +1,9 @@
 """No pair gives one tree to two objects, whatever happens to the DDL that chose its id."""
 
-import shutil
-
 import pytest
 from distributed_database import SEAT_COUNT
-from holdfast_tools.cluster import wait_until
-from node_tools import kill_nodes, start_without_waiting
+from node_tools import kill_nodes
 from postgres_tools import query_value, start_call
-from recovery_tools import wait_for_durable_commit, wait_for_promotion
 
 # read_gate() waits while another transaction has written the row of its key.
 GATES = """
@@ -41,29 +37,6 @@ def test_repeated_statement_keeps_its_trees_after_a_takeover(create_database, st
         connection.execute(f"INSERT INTO seats (service_id, seat) VALUES ({key}, 6)")
         assert query_value(connection, "SELECT count(*) FROM seats") == SEAT_COUNT + 1
     assert sum(database.query_each_pair("SELECT holdfast_check_table('seats')")) == SEAT_COUNT + 1
-
-
-def test_ids_that_a_forced_promotion_has_lost_are_not_used_again(create_cluster):
-    cluster = create_cluster(pairs=2, buffer_pool="64MB", arguments=["--database=rail"])
-    spare = cluster.find_node("spare")
-    with cluster.open_connection() as connection:
-        connection.execute("CREATE TABLE stations (code text)")
-        wait_for_durable_commit(cluster, spare)
-        kill_nodes(cluster, [spare])
-        connection.execute("CREATE TABLE refunds AS SELECT generate_series(1, 50) id")
-        lost_id = query_value(connection, "SELECT 'refunds'::regclass::oid")
-    members = [cluster.find_node(role) for role in ("primary", "standby")]
-    kill_nodes(cluster, members)
-    for node in members:
-        shutil.rmtree(node.data_directory)
-    with start_without_waiting(cluster) as command:
-        wait_for_promotion(cluster, "--pair=pair1", "--in-doubt=keep")
-        wait_until(lambda: command.poll() == 0, timeout_s=60)
-    with cluster.open_connection() as connection:
-        connection.execute("CREATE TABLE bookings (id int NOT NULL)")
-        assert query_value(connection, "SELECT 'bookings'::regclass::oid") > lost_id
-        connection.execute("SELECT create_distributed_table('bookings', 'id')")
-        assert query_value(connection, "SELECT count(*) FROM bookings") == 0
 
 
 def test_rollback_from_before_a_restart_drops_no_later_tree(create_database):

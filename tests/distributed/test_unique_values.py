@@ -1,9 +1,10 @@
 """Sequence values and row ids are unique among all pairs."""
 
 import pytest
-from distributed_database import fetch_owners
+from distributed_database import fetch_owners, make_cluster_options, sell_seat
 from postgres_tools import query_column, query_value
 from psycopg import errors
+from recovery_tools import run_command
 
 SCHEMA = """
     DROP TABLE IF EXISTS tickets, notes;
@@ -39,6 +40,28 @@ def test_sequence_repeats_no_value(database, connection, busy_index, statement):
     connection.execute(statement)
     insert_tickets(connection, database.keys, 20)
     assert query_value(connection, "SELECT count(DISTINCT id) FROM tickets") == 260
+
+
+@pytest.mark.parametrize("ending", ["ROLLBACK", "SELECT 1"], ids=["rolled_back", "open"])
+def test_value_of_an_uncommitted_transaction_is_part_of_a_backup(
+    create_database, create_cluster, tmp_path, ending
+):
+    database = create_database(2, spares=0)
+    first_key, second_key = database.keys
+    draw = f"SELECT nextval('numbers') FROM seats WHERE service_id = {first_key} AND seat = 1"
+    with database.open_connection() as generator, database.open_connection() as connection:
+        connection.execute("CREATE SEQUENCE numbers")
+        generator.execute("BEGIN")
+        number = query_value(generator, draw)
+        generator.execute(ending)
+        sell_seat(connection, second_key, str(number))
+        password_path = database.cluster.directory / "secrets/password"
+        arguments = [f"--password-file={password_path}", f"--output={tmp_path / 'backup'}"]
+        run_command(database.cluster, "backup", "--database=rail", *arguments)
+    options = make_cluster_options(2, spares=0)
+    options["arguments"] += ["--restore", *sorted((tmp_path / "backup").iterdir())]
+    with create_cluster(**options).open_connection() as connection:
+        assert query_value(connection, draw) > number
 
 
 def test_setval_resets_every_pair(database, connection):

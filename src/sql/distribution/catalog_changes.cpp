@@ -6,32 +6,12 @@
 #include <string>
 
 #include "common/digest.h"
-#include "sql/catalog/authorizer.h"
-#include "sql/catalog/catalog_encoding.h"
-#include "sql/catalog/catalog_keys.h"
 #include "sql/distribution/distribution_context.h"
+#include "sql/distribution/pair_fence.h"
+#include "sql/distribution/shared_state.h"
 
 namespace holdfast::sql {
 namespace {
-
-constexpr std::string_view kComparisonSetting = "holdfast.compare_catalogs";
-
-// Each pair rebuilds its outdated indexes itself, and has its own position in a sequence.
-std::string clear_local_fields(std::string_view key, std::string_view value) {
-  if (get_key_kind(key) != CatalogKeyKind::kDefinition) return std::string(value);
-  auto definition = decode_catalog_entry<StoredDefinition>(value);
-  if (auto* table = std::get_if<TableDefinition>(&definition)) {
-    for (IndexDefinition& index : table->indexes) {
-      index.tree_id = {};
-      index.function_version.clear();
-      index.needs_rebuild = false;
-    }
-    for (CheckDefinition& check : table->checks) check.needs_revalidation = false;
-  } else {
-    std::get<SequenceDefinition>(definition).first_value = 0;
-  }
-  return encode_catalog_entry(definition);
-}
 
 // A write set with many insertions has undo records only for the first ones.
 void add_inserted_keys(const WriteSet& write_set, DataAccess& access, std::set<std::string>& keys) {
@@ -81,8 +61,7 @@ CatalogChanges::CatalogChanges(ExecutionContext& context) : context_(context) {
 }
 
 std::optional<std::uint64_t> CatalogChanges::compute_expected_hash() const {
-  if (context_.session.get_setting(kComparisonSetting) == "off" && is_administrator(context_))
-    return std::nullopt;
+  if (is_comparison_disabled(context_)) return std::nullopt;
   return compute_hash();
 }
 

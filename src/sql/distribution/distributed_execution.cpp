@@ -13,6 +13,7 @@
 #include "sql/distribution/map_changes.h"
 #include "sql/distribution/object_ids.h"
 #include "sql/distribution/pair_changes.h"
+#include "sql/distribution/pair_repair.h"
 #include "sql/distribution/restore_points.h"
 #include "sql/distribution/row_forwarding.h"
 #include "sql/distribution/shard_move.h"
@@ -75,6 +76,25 @@ void check_route(const StatementRoute& route, const ExecutionContext& context) {
   if (reads_local_snapshot(context) && route.is_volatile) distribution.require_locks();
 }
 
+// The output of such a COPY TO is that of each pair's own rows, so it needs no transfer.
+bool can_copy_in_turn(const StatementCall& call, const StatementRoute& route,
+                      const ExecutionContext& context) {
+  const auto* copy = std::get_if<ast::CopyTo>(&call.statement.get_data().shape->syntax.node);
+  return copy != nullptr && route.is_plain_scan && context.distribution->can_continue_copy &&
+         copy->options.format != ast::CopyOptions::Format::kBinary &&
+         copy->options.header == ast::CopyOptions::Header::kAbsent;
+}
+
+void route_copy_in_turn(ExecutionContext& context) {
+  DistributionContext& distribution = *context.distribution;
+  if (!distribution.is_copy_continued) distribution.require_pair(kFirstPair);
+  if (reads_local_snapshot(context)) distribution.require_locks();
+  distribution.lock_pair_list(context);
+  const std::vector<PairIndex> pairs = distribution.list_other_pairs();
+  const auto next = std::ranges::upper_bound(pairs, distribution.get_own_pair());
+  if (next != pairs.end()) distribution.next_copy_pair = *next;
+}
+
 ExecutionResult run_and_repeat(RepeatedStatement repetition, ExecutionContext& context,
                                absl::FunctionRef<ExecutionResult()> run_locally) {
   DistributionContext& distribution = *context.distribution;
@@ -128,6 +148,10 @@ std::span<const std::string_view> route_statement(const StatementCall& call, Bou
   const StatementRoute& route = plan.get_route();
   check_route(route, context);
   if (!distribution.is_origin()) return {};
+  if (distribution.is_copy_continued) {
+    route_copy_in_turn(context);
+    return {};
+  }
   const bool can_split = plan.get_plan().can_pause || route.is_plain_insert;
   const auto gather_rows = [&] {
     return distribution.require_rows(make_repetition(call, Kind::kRead, context), context);
@@ -138,6 +162,10 @@ std::span<const std::string_view> route_statement(const StatementCall& call, Bou
   if (auto shards =
           require_key_owner(route, plan.get_plan(), call.parameters, bound.literals, context)) {
     bound.shards = std::move(*shards);
+    return {};
+  }
+  if (can_copy_in_turn(call, route, context)) {
+    route_copy_in_turn(context);
     return {};
   }
   if (can_split) return gather_rows();

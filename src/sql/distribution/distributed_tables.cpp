@@ -7,6 +7,7 @@
 #include "distributed/message_signer.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/standard_functions.h"
 #include "sql/distribution/map_changes.h"
 #include "sql/distribution/query_splitter.h"
 #include "sql/executor/table_scanner.h"
@@ -62,19 +63,6 @@ std::optional<std::string> find_key_name(const TableDefinition& table) {
                                  : std::nullopt;
 }
 
-void delete_foreign_rows(CatalogEditor& editor, const TableDefinition& table, const ShardMap& map) {
-  ExecutionContext& context = editor.get_context();
-  StatementRuntime runtime(context);
-  TableWriter writer(
-      bind_write_plan(std::make_shared<TableDefinition>(table), editor.open_binding_context()),
-      runtime, nullptr);
-  for (TableScanner scanner(table, context.access, ReadMode::kLatest); scanner.read_next();) {
-    const Value& key = scanner.get_row()[get_column_index(table.shard_column)];
-    if (map.get_owner(hash_shard_key(key)) != context.distribution->get_own_pair())
-      writer.delete_row(scanner.get_key(), scanner.get_row());
-  }
-}
-
 // Includes the partitions of `root`.
 void distribute_table(CatalogEditor& editor, const TableDefinition& root,
                       ColumnNumber shard_column) {
@@ -89,7 +77,8 @@ void distribute_table(CatalogEditor& editor, const TableDefinition& root,
     table.shard_column = table.get_column(root.get_column(shard_column).name).number;
   }
   editor.check_edited_tables();
-  for (const TableDefinition* table : tables) delete_foreign_rows(editor, *table, map);
+  for (const TableDefinition* table : tables)
+    delete_foreign_rows(*table, map, editor.get_context());
 }
 
 Value create_distributed_table(std::int64_t oid, std::string_view column_name,
@@ -238,6 +227,20 @@ void check_distribution_rules(const TableDefinition& table, CatalogReader& catal
     const TablePtr referencing_table = catalog.find_table(reference.table_id);
     check_foreign_key(*referencing_table,
                       *referencing_table->find_foreign_key(reference.constraint_id), table);
+  }
+}
+
+void delete_foreign_rows(const TableDefinition& table, const ShardMap& map,
+                         ExecutionContext& context) {
+  StatementRuntime runtime(context);
+  CatalogReader catalog(context, ReadMode::kLatest);
+  TableWriter writer(bind_write_plan(std::make_shared<TableDefinition>(table),
+                                     {get_function_registry(), catalog, context}),
+                     runtime, nullptr);
+  for (TableScanner scanner(table, context.access, ReadMode::kLatest); scanner.read_next();) {
+    const Value& key = scanner.get_row()[get_column_index(table.shard_column)];
+    if (map.get_owner(hash_shard_key(key)) != context.distribution->get_own_pair())
+      writer.delete_row(scanner.get_key(), scanner.get_row());
   }
 }
 

@@ -14,6 +14,9 @@ void check_shard_key(const TableDefinition& table);
 // Throws 0A000 if one pair could not enforce a constraint of `table` or one that references it.
 void check_distribution_rules(const TableDefinition& table, CatalogReader& catalog);
 
+// Deletes the rows that `map` assigns to other pairs. No trigger fires, and no foreign key acts.
+void delete_foreign_rows(const TableDefinition& table, const ShardMap& map,
+                         ExecutionContext& context);
 // Turns this pair's copy of a table into its share of the rows. For the write thread.
 void run_operation(const TableDistribution& distribution, ExecutionContext& context);
 // The same as DDL, which a dump can contain.

@@ -9,6 +9,7 @@
 #include "common/digest.h"
 #include "distributed/routing_messages.h"
 #include "sql/distribution/object_ids.h"
+#include "sql/distribution/pair_fence.h"
 #include "sql/types/storage_encoding.h"
 #include "txn/shard_lock.h"
 
@@ -78,6 +79,7 @@ void DistributionContext::start_step(bool is_redirected, std::uint64_t min_map_v
   first_open_index_ = row_change_size_ = 0;
   gathered_results_.reset();
   thrown_signal_ = {};
+  next_copy_pair.reset();
   batch_addresses_.clear();
   key_checks_.clear();
   unaligned_counter_ids.clear();
@@ -93,6 +95,10 @@ std::vector<PairIndex> DistributionContext::list_other_pairs() const {
 const ShardMapPtr& DistributionContext::read_map(const ExecutionContext& context) {
   if (is_changing_map)
     throw_not_distributable("other work in a statement that changes the shard map");
+  if (!is_pair_verified_ && role_ != Role::kInspector) {
+    is_pair_verified_ = is_pair_verified(context.access);
+    if (!is_pair_verified_ && !is_comparison_disabled(context)) require_verified_pair(context);
+  }
   const ShardMapPtr& map = map_reader_.read_map(
       context.access, is_locking(context) ? ReadMode::kLatest : ReadMode::kSnapshot);
   if ((map->version >= min_map_version_ && !map->pairs.empty()) || role_ == Role::kInspector ||

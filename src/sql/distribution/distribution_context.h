@@ -156,7 +156,12 @@ class DistributionContext final : public IdSource {
   bool is_committing = false;    // The step can then send no operation.
   bool is_copying = false;       // The step continues a COPY, and cannot move to another pair.
   bool has_later_rows = false;   // That COPY has further steps.
+  bool has_drawn_value = false;  // From a sequence, since the session's last reply.
   bool is_changing_map = false;  // The step may then route nothing else.
+  // A COPY TO that can continue on another pair runs on each in turn, from the first on.
+  bool can_continue_copy = false;
+  bool is_copy_continued = false;
+  std::optional<PairIndex> next_copy_pair;  // Set by the statement.
   // The number of open exception blocks. They cannot catch the errors of other pairs.
   int subtransaction_depth = 0;
   // Set while DDL runs. The origin records its choices, and a participant repeats them.
@@ -179,6 +184,7 @@ class DistributionContext final : public IdSource {
   PairIndex own_pair_;
   Role role_;
   bool is_redirected_ = false;
+  bool is_pair_verified_ = false;  // No session outlasts the recovery that could change this.
   SqlState thrown_signal_;
   Destination destination_;
   ShardMapReader map_reader_;

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/authorizer.h"
 #include "sql/distribution/pair_changes.h"
+#include "sql/distribution/pair_repair.h"
 #include "sql/distribution/shard_move.h"
 #include "txn/shard_lock.h"
 
@@ -82,6 +83,13 @@ Value remove_pair(std::int64_t pair_number, const CallContext& call) {
   });
 }
 
+Value repair_pair(std::int64_t pair_number, std::int64_t source_number, const CallContext& call) {
+  return run_map_change("holdfast_repair_pair", call, [&](ExecutionContext& context) {
+    start_pair_repair(parse_pair(pair_number), parse_pair(source_number), context);
+    return Value::from_string("");
+  });
+}
+
 const ShardMap& get_map(const CallContext& call) {
   return get_distribution(*call.execution).get_step_map(*call.execution);
 }
@@ -146,6 +154,8 @@ void add_shard_map_functions(FunctionBuilder& builder) {
   builder.add_function("holdfast_activate_pair", {kInt4}, kVoid, call_adapted<activate_pair>,
                        kVolatile);
   builder.add_function("holdfast_remove_pair", {kInt4}, kVoid, call_adapted<remove_pair>,
+                       kVolatile);
+  builder.add_function("holdfast_repair_pair", {kInt4, kInt4}, kVoid, call_adapted<repair_pair>,
                        kVolatile);
 }
 

@@ -11,6 +11,11 @@ namespace holdfast::sql {
 // A step sends about this much, and leaves the rest to a continuation.
 inline constexpr std::size_t kTransferRoundSize = std::size_t{1} << 20;
 
+// Returns whether `next_entry` must wait for the round after that which sends `bytes`.
+inline bool is_round_full(std::string_view bytes, const Entry& next_entry) {
+  return !bytes.empty() && bytes.size() + next_entry.value.size() >= kTransferRoundSize;
+}
+
 // These are for the write thread.
 
 // Returns the latest map, which stays unchanged until the transaction ends.

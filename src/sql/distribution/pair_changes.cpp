@@ -8,6 +8,7 @@
 #include "sql/catalog/catalog_reader.h"
 #include "sql/distribution/map_changes.h"
 #include "sql/distribution/object_ids.h"
+#include "sql/distribution/shared_state.h"
 #include "txn/shard_lock.h"
 
 namespace holdfast::sql {
@@ -40,13 +41,12 @@ PairIndex find_sequence_donor(const ShardMap& map, const PairSlot& joining) {
 std::vector<TreeId> list_copied_trees(CatalogReader& catalog) {
   std::vector<TreeId> tree_ids;
   for (const TablePtr& table : catalog.list_tables()) {
-    if (table->kind != RelationKind::kTable || table->shard_column != 0) continue;
+    if (!is_copied_table(*table)) continue;
     tree_ids.push_back(table->tree_id);
     for (const IndexDefinition& index : table->indexes) {
       if (!index.is_primary) tree_ids.push_back(index.tree_id);
     }
   }
-  std::erase_if(tree_ids, [](TreeId id) { return id < kFirstUserTree; });
   return tree_ids;
 }
 
@@ -65,11 +65,12 @@ bool take_entries(PairCopy& copy, DataAccess& access, std::string& entries) {
   Scanner scanner(access.get_reader(), tree_id, {std::exchange(copy.next_key, {})},
                   ScanDirection::kForward, ReadMode::kLocking);
   while (const Entry* entry = scanner.read_next()) {
-    if (entries.size() >= kTransferRoundSize) {
+    if (is_round_full(entries, *entry)) {
       copy.next_key = entry->key;
       return false;
     }
-    if (tree_id != kCatalogTree || entry->key != make_catalog_key(CatalogKeyKind::kMembership))
+    if (tree_id != kCatalogTree ||
+        !entry->key.starts_with(make_catalog_key(CatalogKeyKind::kMembership)))
       append_encoded(entries, CopiedEntry{tree_id, entry->key, entry->value});
   }
   return true;

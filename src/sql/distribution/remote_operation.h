@@ -155,11 +155,38 @@ struct PairCopy {
 // The continuation of a pair's removal, on that pair.
 struct PairRemoval {};
 
+// See pair_repair.h for the last three.
+
+struct CopiedTableHashes {
+  std::uint64_t definition_hash = 0;
+  std::uint64_t row_hash = 0;
+};
+
+// From the source to the repaired pair.
+struct RepairStart {
+  PairIndex source{};
+  ShardMap map;
+  std::map<ObjectId, CopiedTableHashes> tables;
+};
+
+// The answer, and the continuation on the source.
+struct RepairCopy {
+  PairIndex pair{};
+  std::vector<ObjectId> table_ids;  // The last one is being copied, from `next_key` on.
+  std::string next_key;
+};
+
+struct RepairedRows {
+  std::string changes;  // Encoded RowChanges, all of them insertions.
+  bool is_last = false;
+};
+
 using RemoteOperation =
     std::variant<RowBatch, RepeatedStatement, TableDistribution, SequenceAssignment, SequenceRead,
                  ForwardedNotification, ClockRead, ClockAdvance, MapReplacement, ShardReservation,
                  MovedRows, ShardTransfer, PairListLock, CopiedEntries, PairCopy, PairRemoval,
-                 SequenceAdvance, ObjectIdRead, ObjectIdAdvance>;
+                 SequenceAdvance, ObjectIdRead, ObjectIdAdvance, RepairStart, RepairCopy,
+                 RepairedRows>;
 
 struct OperationResult {
   bool needs_prepare = false;   // See RemoteBranch. It is first, so that it can be decoded alone.

@@ -86,10 +86,9 @@ bool route_insertion(const TableDefinition& table, std::span<const Value> row,
 // of a copied table separately, with equal ids.
 std::int64_t make_row_id(const TableDefinition& table, std::int64_t row_number,
                          const ExecutionContext& context) {
-  constexpr int kRowNumberBitCount = 48;
   const DistributionContext& distribution = *context.distribution;
   if (table.shard_column == 0 && distribution.is_in_ddl()) return row_number;
-  return (std::int64_t{to_integer(distribution.get_own_pair())} << kRowNumberBitCount) + row_number;
+  return to_integer(distribution.get_own_pair()) * (kMaxRowNumber + 1) + row_number;
 }
 
 void require_row_owner(const TableDefinition& table, std::span<const Value> row,

@@ -12,6 +12,8 @@
 
 namespace holdfast::sql {
 
+inline constexpr std::int64_t kMaxRowNumber = (std::int64_t{1} << 48) - 1;
+
 // Precedes each piece of a COPY into `table`. Only the first, which is empty, can change its pair.
 void route_copy_piece(const TableDefinition& table, bool is_last, ExecutionContext& context);
 

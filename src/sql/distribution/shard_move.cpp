@@ -139,8 +139,10 @@ std::vector<TablePtr> lock_distributed_tables(ExecutionContext& context) {
   for (bool has_new_table = true; std::exchange(has_new_table, false);) {
     for (const TablePtr& table : CatalogReader(context).list_tables()) {
       if (table->shard_column == 0 || !locked_ids.insert(table->id).second) continue;
-      tables.push_back(open_written_table(table->id, context)->table);
       has_new_table = true;
+      lock_table(context.access, table->id, LockMode::kRowExclusive);
+      if (CatalogReader(context).find_table(table->id))  // It may have been dropped meanwhile.
+        tables.push_back(open_written_table(table->id, context)->table);
     }
   }
   return tables;
@@ -173,7 +175,7 @@ bool take_rows(TableRange& range, ShardRange shards, TableWriter& writer, DataAc
   while (const Entry* candidate = scanner.read_next()) {
     if (!is_moved(*candidate)) continue;
     range.first_key = candidate->key;
-    if (rows.changes.size() >= kTransferRoundSize) return false;
+    if (is_round_full(rows.changes, *candidate)) return false;
     // A statement without a shard key may be deleting the row.
     access.get_locks().lock_key(table.tree_id, range.first_key, LockMode::kForUpdate);
     const std::optional<Entry> entry =

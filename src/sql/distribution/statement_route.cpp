@@ -41,6 +41,16 @@ bool has_writing_cte(const BoundStatement& statement) {
                              [](const BoundCtePtr& cte) { return cte->query->has_write(); });
 }
 
+bool is_plain_scan(const BoundStatement& statement) {
+  const BoundQuery& query = *statement.query;
+  const auto* join = std::get_if<InnerJoin>(&query.from->node);
+  return join != nullptr && join->inputs.size() == 1 &&
+         std::holds_alternative<TableRelation>(join->inputs[0]->node) && statement.ctes.empty() &&
+         statement.subqueries.empty() && !query.has_write() && !query.is_volatile &&
+         !query.is_aggregated && !query.has_limit() && query.windows.empty() &&
+         query.distinct_keys.empty() && query.order_by.empty();
+}
+
 // Returns whether every row that decides about a written row has the key of that row.
 bool is_partitionable_write(BoundStatement& statement, DataAccess& access) {
   const BoundQuery& query = *statement.query;
@@ -171,6 +181,7 @@ StatementRoute analyze_route(BoundStatement& statement, DataAccess& access) {
   route.locks_copied_rows &= has_locking_clause;  // A write locks every copy.
   route.is_plain_insert =
       std::holds_alternative<InsertNode>(statement.query->write) && !has_writing_cte(statement);
+  route.is_plain_scan = is_plain_scan(statement);
   route.is_partitionable_write = is_partitionable_write(statement, access);
   return route;
 }

@@ -30,6 +30,7 @@ struct StatementRoute {
   bool locks_copied_rows = false;
   bool is_volatile = false;
   bool is_plain_insert = false;  // It has no other write, so it can be split like a query.
+  bool is_plain_scan = false;    // It filters and projects the rows of one table, in any order.
   // An UPDATE or DELETE that each pair can run for its own rows.
   bool is_partitionable_write = false;
 };

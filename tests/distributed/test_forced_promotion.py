@@ -1,0 +1,125 @@
+"""After a forced promotion, a pair serves only once it is equal to the others."""
+
+import shutil
+from contextlib import contextmanager, suppress
+
+import pytest
+from distributed_database import SEAT_COUNT, fetch_owners, sell_seat
+from holdfast_tools.cluster import wait_until
+from node_tools import kill_nodes, start_without_waiting
+from postgres_tools import query_column, query_value
+from psycopg import errors
+from recovery_tools import wait_for_promotion
+
+SEAT_QUERY = "SELECT count(*) FROM seats"
+
+
+@contextmanager
+def lose_commits(database, pair_index):
+    """Yield a connection. The pair then loses both members, and with them the block's commits."""
+    cluster = database.cluster
+    spare = cluster.find_node("spare", pair_index)
+    members = [cluster.find_node(role, pair_index) for role in ("primary", "standby")]
+    end_lsn = members[0].fetch_status()["stream"]["end_lsn"]
+    wait_until(lambda: spare.fetch_status()["stream"]["durable_lsn"] >= end_lsn)
+    kill_nodes(cluster, [spare])
+    with database.open_connection() as connection:
+        yield connection
+    kill_nodes(cluster, members)
+    for node in members:
+        shutil.rmtree(node.data_directory)
+    with start_without_waiting(cluster) as command:
+        wait_for_promotion(cluster, f"--pair=pair{pair_index + 1}", "--in-doubt=keep")
+        assert command.wait(60) == 0
+
+
+def read_refusal(database):
+    with database.open_connection() as connection:
+        with pytest.raises(errors.ObjectNotInPrerequisiteState) as failure:
+            connection.execute(SEAT_QUERY)
+    return failure.value.diag.message_detail
+
+
+def repair_database(database, *statements):
+    """Run `statements` without the comparisons, and wait until the database serves again."""
+    with database.open_connection() as connection:
+        connection.execute("SET holdfast.compare_catalogs = off")
+        for statement in statements:
+            connection.execute(statement)
+
+    def is_serving():
+        with database.open_connection() as connection:
+            with suppress(errors.ObjectNotInPrerequisiteState):
+                return connection.execute(SEAT_QUERY)
+
+    wait_until(is_serving)
+    database.check_pairs()
+
+
+def test_pair_that_has_lost_only_its_own_rows_serves_at_once(create_database):
+    database = create_database(2)
+    with lose_commits(database, 1) as connection:
+        sell_seat(connection, database.keys[1], "Ada")
+    with database.open_connection() as connection:
+        assert fetch_owners(connection, database.keys) == [None, None]
+
+
+@pytest.mark.parametrize("pair_index", [0, 1])
+def test_copied_rows_are_refused_until_they_are_repaired(create_database, pair_index):
+    database = create_database(2)
+    with database.open_connection() as connection:
+        connection.execute("CREATE TABLE fares (price int UNIQUE); INSERT INTO fares VALUES (10)")
+    with lose_commits(database, pair_index) as connection:
+        connection.execute("UPDATE fares SET price = 20; INSERT INTO fares VALUES (30)")
+    assert read_refusal(database).endswith(": the rows of public.fares.")
+    repair_database(database, f"SELECT holdfast_repair_pair({pair_index + 1}, {2 - pair_index})")
+    with database.open_connection() as connection:
+        connection.execute("INSERT INTO fares VALUES (40)")
+        assert query_column(connection, "SELECT price FROM fares") == [20, 30, 40]
+
+
+@pytest.mark.parametrize("target_index", [0, 1], ids=["source", "target"])
+def test_lost_shard_move_is_refused_until_the_map_is_repaired(create_database, target_index):
+    database = create_database(2)
+    key = database.keys[1 - target_index]
+    shard = f"holdfast_key_shard({key})"
+    with lose_commits(database, 1) as connection:
+        connection.execute(f"SELECT holdfast_move_shards({shard}, {shard}, {target_index + 1})")
+    detail = read_refusal(database)
+    assert "the shard map" in detail and ("lost all rows of 1 shards" in detail) == target_index
+    repair_database(database, "SELECT holdfast_repair_pair(2, 1)")
+    with database.open_connection() as connection:
+        assert query_value(connection, SEAT_QUERY) == SEAT_COUNT - 5 * target_index
+        connection.execute(f"INSERT INTO seats VALUES ({key}, 6)")
+
+
+def test_repair_leaves_no_orphan(create_database):
+    database = create_database(2)
+    with database.open_connection() as connection:
+        connection.execute(
+            """INSERT INTO stations VALUES ('Ada'); UPDATE seats SET owner = 'Ada';
+            ALTER TABLE seats ADD FOREIGN KEY (owner) REFERENCES stations ON DELETE SET NULL"""
+        )
+    with lose_commits(database, 1) as connection:
+        connection.execute("DELETE FROM stations")
+    with pytest.raises(errors.ForeignKeyViolation):
+        repair_database(database, "SELECT holdfast_repair_pair(2, 1)")
+    repair_database(database, "UPDATE seats SET owner = NULL", "SELECT holdfast_repair_pair(2, 1)")
+
+
+def test_lost_definitions_are_named_and_their_ids_are_not_used_again(create_database):
+    database = create_database(2)
+    with lose_commits(database, 0) as connection:
+        connection.execute("CREATE ROLE clerk; CREATE TABLE refunds AS SELECT 1 id")
+        lost_id = query_value(connection, "SELECT 'refunds'::regclass::oid")
+    assert "relation public.refunds, role clerk" in read_refusal(database)
+    with pytest.raises(errors.ObjectNotInPrerequisiteState):
+        with database.open_connection() as connection:
+            connection.execute("DROP TABLE IF EXISTS refunds")
+    repair_database(
+        database,
+        "CREATE TABLE bookings (id int)",
+        "DROP TABLE IF EXISTS refunds",
+        "DROP ROLE IF EXISTS clerk",
+    )
+    assert database.query_pair(1, "SELECT 'bookings'::regclass::oid") > lost_id
