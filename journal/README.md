@@ -226,6 +226,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The documented move to a distributed database changed rows](bugs/documented-move-fires-triggers.md)
 - [No backup of a database could be restored after `drain-pair`](bugs/drained-database-cannot-be-restored.md)
 - [A site command reported a draining site as the source, and then no site served](bugs/draining-site-called-the-source.md)
+- [pg_dump failed on a distributed table of over 48 MiB](bugs/dump-exceeds-transfer-limit.md)
 - [PostgreSQL's dump of jsonb_extract_path was refused](bugs/dumped-variadic-path.md)
 - [A dumped view's column took the new name of a renamed enum type](bugs/dumped-view-column-follows-enum.md)
 - [A dumped view could return a newer column under another name, or not be restored](bugs/dumped-view-sees-newer-columns.md)
@@ -283,6 +284,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A rejoining node advised a forced promotion, and then continued by itself](bugs/lagging-record-asks-for-operator.md)
 - [An autocommit SELECT with over 256 KiB of parameters took locks](bugs/large-bind-split-from-execute.md)
 - [A row with over 64 MiB of text could not be restored from an uncompressed archive](bugs/large-copy-data-message.md)
+- [One row of over 48 MiB made every move of its shard fail](bugs/large-row-blocks-move.md)
 - [A session or old row of over 32 MiB kept every restarted node out of the pair](bugs/large-session-blocks-rejoin.md)
 - [A checkpoint's undo was read a page at a time, and held three times](bugs/large-undo-in-checkpoints.md)
 - [A late answer from etcd extended the lease, so a replaced pair acknowledged commits](bugs/late-etcd-answer-extends-lease.md)
@@ -351,6 +353,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A transaction that was prepared after SET ROLE belonged to the login role](bugs/prepared-transaction-owner.md)
 - [A primary that had lost the gateways and etcd kept its role](bugs/primary-without-gateways-and-etcd.md)
 - [Locks and ON CONFLICT needed other privileges than in PostgreSQL](bugs/privileges-of-locks-and-upserts.md)
+- [After a forced promotion, a database silently mixed two states](bugs/promoted-pair-serves-a-mix.md)
 - [A promoted spare that could not reach etcd renewed the lease of the pair that it replaced](bugs/promoted-spare-renews-lease.md)
 - [A forced promotion dropped or revived the last commits of a log, and reported no loss](bugs/promotion-misjudges-last-commits.md)
 - [After the loss of etcd's data, `promote` missed an earlier promotion and reported no loss](bugs/promotion-misses-earlier-promotion.md)
@@ -391,6 +394,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Open: a member that restarts while etcd is down does not bring the replies back](bugs/restart-without-etcd.md)
 - [A restarted statement paid for its first attempt](bugs/restarted-statement-leftovers.md)
 - [A backup that was restored into a retired node could not become a pair](bugs/restore-into-retired-node.md)
+- [A restored database returned sequence values that its rows had](bugs/restore-repeats-sequence-values.md)
 - [A restored subscription without a position accepted an advanced slot](bugs/restored-subscription-skips-gap.md)
 - [A resumed commit turned a complete reply into a partial one](bugs/resumed-commit-partial-reply.md)
 - [A site that was lost during its promotion deposed the site that had been promoted since](bugs/returning-site-deposes-later-promotion.md)
