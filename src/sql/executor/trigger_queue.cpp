@@ -91,18 +91,23 @@ TriggerEvent get_row_event(std::span<const Value> old_row, std::span<const Value
   return new_row.empty() ? TriggerEvent::kDelete : TriggerEvent::kUpdate;
 }
 
-// The subject is the event, and the old and the new record.
+// The subject is the event, the old and the new record, and the id and the name of the role.
 ForeignKeyCheck encode_event(ObjectId table_id, ObjectId constraint_id, TriggerEvent event,
-                             const Value& old_row, const Value& new_row) {
+                             const Value& old_row, const Value& new_row,
+                             const ExecutionContext& context) {
   ForeignKeyCheck stored{table_id, constraint_id, ForeignKeyCheck::Kind::kTriggerEvent};
-  for (const Value& value : {Value::from_integer(to_integer(event)), old_row, new_row})
+  for (const Value& value :
+       {Value::from_integer(to_integer(event)), old_row, new_row,
+        Value::from_integer(to_integer(context.role_id)), Value::from_string(context.user_name)})
     append_stored_value(stored.subject, value);
   return stored;
 }
 
-std::array<Value, 3> decode_event(const ForeignKeyCheck& stored) {
+std::array<Value, 5> decode_event(const ForeignKeyCheck& stored) {
   std::string_view input = stored.subject;
-  return {read_stored_value(input), read_stored_value(input), read_stored_value(input)};
+  std::array<Value, 5> values;
+  for (Value& value : values) read_stored_value(input, value);
+  return values;
 }
 
 }  // namespace
@@ -228,9 +233,9 @@ void TriggerQueue::record_change(Target& target, Value old_row, Value new_row,
 void TriggerQueue::postpone_events() {
   for (const Event& change : events_) {
     const ObjectId table_id = change.target->plan->table->id;
-    store_deferred_check(
-        encode_event(table_id, table_id, change.target->event, change.old_row, change.new_row),
-        runtime_.get_access());
+    store_deferred_check(encode_event(table_id, table_id, change.target->event, change.old_row,
+                                      change.new_row, runtime_.get_context()),
+                         runtime_.get_access());
   }
   events_.clear();
   targets_.clear();
@@ -240,7 +245,7 @@ void TriggerQueue::load_postponed_events(const WritePlanPtr& plan) {
   std::set<ObjectId> table_ids = {plan->table->id};
   for (const auto& [id, member_plan] : plan->member_plans) table_ids.insert(id);
   take_stored_checks(table_ids, runtime_.get_access(), [&](const ForeignKeyCheck& stored) {
-    auto [event, old_row, new_row] = decode_event(stored);
+    auto [event, old_row, new_row, role_id, role_name] = decode_event(stored);
     const WritePlanPtr& owner =
         stored.table_id == plan->table->id ? plan : plan->member_plans.at(stored.table_id);
     if (Target* target = open_target(owner, TriggerEvent::kInsert))
@@ -294,9 +299,9 @@ void TriggerQueue::fire_row_trigger(const Event& event, const TriggerDefinition&
                                .is_deferrable = trigger.is_deferrable,
                                .is_initially_deferred = trigger.is_initially_deferred},
           context.access)) {
-    return store_deferred_check(
-        encode_event(table.id, trigger.constraint_id, target.event, event.old_row, event.new_row),
-        context.access);
+    return store_deferred_check(encode_event(table.id, trigger.constraint_id, target.event,
+                                             event.old_row, event.new_row, context),
+                                context.access);
   }
   target.is_closed |= trigger.has_transition_table();
   context.get_routines().call_trigger(
@@ -319,9 +324,17 @@ void fire_deferred_trigger(const ForeignKeyCheck& event, ExecutionContext& conte
   const auto trigger =
       std::ranges::find(table->triggers, event.constraint_id, &TriggerDefinition::constraint_id);
   if (trigger == table->triggers.end()) return;
-  const auto [kind, old_row, new_row] = decode_event(event);
+  const auto [kind, old_row, new_row, role_id, role_name] = decode_event(event);
+  // As in PostgreSQL, it runs as the role that has queued it, and cannot select another.
+  ExecutionContext trigger_context = context.make_nested_context();
+  if (const auto id = static_cast<RoleId>(role_id.get_integer()); id != context.role_id) {
+    trigger_context.role_id = id;
+    trigger_context.user_name = role_name.get_string();
+    trigger_context.is_security_definer = true;
+  }
   context.get_routines().call_trigger(
-      {*table, *trigger, static_cast<TriggerEvent>(kind.get_integer()), old_row, new_row}, context);
+      {*table, *trigger, static_cast<TriggerEvent>(kind.get_integer()), old_row, new_row},
+      trigger_context);
 }
 
 void fire_truncate_triggers(const TableDefinition& table, TriggerTiming timing,
