@@ -98,6 +98,7 @@ class PairClient {
   void send_request(ClientSession& session, Duration age);
   void resend_unanswered();
   void resend_waiter_batch();
+  void deliver_hint(const SessionToken& token);
   void resend_worker_requests(WorkerRouter::WorkerIndex index);
   [[nodiscard]] ClientSession* find_session(const SessionToken& token) const;
   void handle_message(const EngineMessageView& message);
