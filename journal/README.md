@@ -213,6 +213,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [DDL in a routine replaced the trees of a running statement, and pending events kept old row formats](bugs/ddl-under-running-statements.md)
 - [After a change of the option `user`, default privileges failed, applied to nobody, or reached the wrong role](bugs/default-privileges-after-rename.md)
 - [Deferred checks before a takeover counted as waiting for a standby](bugs/deferred-checks-shorten-commit-wait.md)
+- [A deferred trigger ran as the role at COMMIT](bugs/deferred-trigger-role.md)
 - [Deferred triggers ran inside the commit step, after its validation](bugs/deferred-triggers-after-validation.md)
 - [A default or a view could name a sequence that was being dropped or renamed](bugs/definition-names-dropped-relation.md)
 - [`pair delete` without `--force` ended open transactions while the primary was paused](bugs/delete-assumes-no-sessions.md)
@@ -224,6 +225,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Comparing a date after the year 294276 with a timestamp failed](bugs/distant-date-comparison-refused.md)
 - [A serializable ON CONFLICT DO NOTHING deadlocked with a one-row statement](bugs/do-nothing-locks-row-and-entry.md)
 - [The documented move to a distributed database changed rows](bugs/documented-move-fires-triggers.md)
+- [Routines ignored a domain's scale, and COPY its default](bugs/domain-modifier-and-default-ignored.md)
 - [No backup of a database could be restored after `drain-pair`](bugs/drained-database-cannot-be-restored.md)
 - [A site command reported a draining site as the source, and then no site served](bugs/draining-site-called-the-source.md)
 - [pg_dump failed on a distributed table of over 48 MiB](bugs/dump-exceeds-transfer-limit.md)
@@ -345,6 +347,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A locking cursor evaluated expressions too often](bugs/paused-query-repeats-expressions.md)
 - [A subscriber that did not read filled the gateway](bugs/paused-subscriber-fills-gateway.md)
 - [The planner removed a needed join, and split a `citext` group](bugs/planner-trusts-partial-uniqueness.md)
+- [PL/pgSQL gave other values than PostgreSQL, or refused valid code](bugs/plpgsql-values.md)
 - [Conditions, errors, `pg_locks` and EXPLAIN showed rows that a policy hides](bugs/policies-reveal-hidden-values.md)
 - [WITH CHECK missed a moved row, and followed the unique checks of a table with a generated column](bugs/policy-checked-on-another-row.md)
 - [Three kinds of condition on a join view or EXCEPT still scanned and locked a whole table](bugs/prefilters-without-indexes.md)
@@ -392,6 +395,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A restarted statement repeated its calls to advisory locks and sequences](bugs/restart-repeated-advisory-calls.md)
 - [A takeover repeated setval, so nextval returned values twice](bugs/restart-repeated-setval.md)
 - [Open: a member that restarts while etcd is down does not bring the replies back](bugs/restart-without-etcd.md)
+- [The EXCEPTION blocks of a restarted statement released too much and too little](bugs/restarted-exception-blocks.md)
 - [A restarted statement paid for its first attempt](bugs/restarted-statement-leftovers.md)
 - [A backup that was restored into a retired node could not become a pair](bugs/restore-into-retired-node.md)
 - [A restored database returned sequence values that its rows had](bugs/restore-repeats-sequence-values.md)
@@ -405,6 +409,8 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A default that rounded past the last timestamp made its table unreadable](bugs/rounded-default-blocks-table.md)
 - [A distributed connection stopped surviving crashes after one shortage of shared memory](bugs/routed-connection-loses-its-journal.md)
 - [A routine's LOCK TABLE or DDL replaced a REPEATABLE READ snapshot](bugs/routine-replaces-transaction-snapshot.md)
+- [A routine's rows and names disagreed with its statements](bugs/routine-rows-converted-by-position.md)
+- [A routine's lock_timeout and READ ONLY had no effect](bugs/routine-settings-without-effect.md)
 - [A routine's statement that met DDL was skipped, yet reported success](bugs/routine-write-lost-beside-ddl.md)
 - [A function that deleted the updated row crashed the primary or corrupted an index](bugs/routine-writes-row-before-its-update.md)
 - [Row filters were combined without regard to the operations that their publications publish](bugs/row-filters-ignore-operations.md)

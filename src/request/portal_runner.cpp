@@ -159,6 +159,7 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
   } catch (sql::TransactionEnd& end) {
     transaction_end = std::move(end);
   }
+  stage_notices(environment_, session_);
   if (transaction_end) {
     stage_string(environment_, session_, transaction_end->suspended_call);
     scope->finish_step();

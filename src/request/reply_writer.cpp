@@ -29,8 +29,9 @@ static_assert(std::max(sql::kMaxDateTimeSize, sql::kMaxSmallNumericSize) <=
 
 }  // namespace
 
-void append_notice(Session& session, postgres::Severity severity, const SqlError& notice) {
-  const std::string level = *session.settings->find_value("client_min_messages");
+void append_notice(Session& session, const Settings& settings, postgres::Severity severity,
+                   const SqlError& notice) {
+  const std::string level = *settings.find_value("client_min_messages");
   using enum postgres::Severity;
   postgres::Severity max_severity = kDebug;
   for (const auto& [name, value] : {std::pair{"error", kError},
@@ -42,9 +43,22 @@ void append_notice(Session& session, postgres::Severity severity, const SqlError
   }
   if (severity > max_severity && severity != kInfo) return;
   // A function can raise a notice for each row, and a step cannot pause for them.
-  if (session.reply.get_size_with_output() >= 2 * kChunkSize) return;
+  constexpr std::size_t kMaxNoticeSize = std::size_t{64} << 20;
+  const std::size_t old_size = session.reply.get_notice_size();
+  if (old_size >= kMaxNoticeSize) return;
   std::string message;
   postgres::append_error(message, notice, severity);
+  if (old_size + message.size() >= kMaxNoticeSize) {
+    postgres::append_error(
+        message,
+        {sqlstate::kWarning,
+         "further notices of this statement are omitted, because it has raised 64 MiB of them"},
+        kWarning);
+  }
+  // The output and the list of its notices each have a copy.
+  if (needs_fragments(old_size + message.size()))
+    session.handle->get_link().get_manager().memory_budget.check_reply_growth(
+        2 * (old_size + message.size()));
   session.reply.append_notice(message);
 }
 

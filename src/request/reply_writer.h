@@ -11,7 +11,11 @@
 namespace holdfast {
 
 // Appends a NoticeResponse to the reply, unless client_min_messages suppresses it.
-void append_notice(Session& session, postgres::Severity severity, const SqlError& notice);
+void append_notice(Session& session, const Settings& settings, postgres::Severity severity,
+                   const SqlError& notice);
+inline void append_notice(Session& session, postgres::Severity severity, const SqlError& notice) {
+  append_notice(session, *session.settings, severity, notice);
+}
 
 // Appends a RowDescription, or NoData if `description` has no columns.
 void append_result_description(std::string& output, const sql::StatementDescription& description,

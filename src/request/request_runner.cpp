@@ -230,6 +230,12 @@ void RequestRunner::finish_reply(ReplyStatus status) {
 }
 
 void RequestRunner::handle_error(SqlError error) {
+  if (needs_fragments(session_.reply.get_notice_size())) [[unlikely]] {
+    session_.reply.discard_rows();
+    stage_parts(environment_, session_,
+                {session_.reply.get_accepted_bytes(), session_.reply.get_output()}, nullptr);
+    session_.reply.keep_output_on_error();
+  }
   ++environment_.statistics.error_count;
   record_failure(error);
   convert_error_position(error);

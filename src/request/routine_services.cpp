@@ -48,6 +48,7 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
   }
 
   ~StepSavepoint() override {
+    scope_.context_.is_read_only = is_read_only_;  // READ ONLY ends with its subtransaction.
     if (scope_.session_.distribution) --scope_.session_.distribution->subtransaction_depth;
   }
 
@@ -58,7 +59,9 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
     if (session.distribution) session.distribution->roll_back_operations(operation_mark_);
     access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
       TransactionManager& manager = access.get_manager();
-      if (session.transaction->keeps_every_lock()) {
+      if (is_behind_earlier_attempt()) {
+        manager.versions.reserve_writes(session.id, first_write_id_);
+      } else if (session.transaction->keeps_every_lock()) {
         manager.versions.reserve_writes(session.id, first_write_id_);
         manager.locks.cancel_wait(session.id);
       } else {
@@ -68,7 +71,7 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
         require_commit_record(manager, session.id);
     });
     scope_.changed_settings_ = std::move(settings_);
-    scope_.update_format_settings();
+    scope_.copy_present_settings();
     if (!scope_.role_names_.empty()) scope_.apply_role_settings();
     std::erase_if(scope_.routine_cursors_, [&](const auto& entry) {
       return !std::ranges::binary_search(cursor_names_, entry.first);
@@ -76,7 +79,18 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
   }
 
  private:
+  // Until a restart meets another transaction, it may only repeat what an earlier attempt has done.
+  // The locks, the keys and the queue entry that this one got later must then stay.
+  [[nodiscard]] bool is_behind_earlier_attempt() const {
+    const LockClient& locks = scope_.access_.get_locks();
+    return scope_.session_.attempt.is_resumed() &&
+           (!locks.has_met_conflict() ||
+            (locks.get_lock_wait_count() == 0 &&
+             locks.get_lock_state().find_waiter(scope_.session_.id) != nullptr));
+  }
+
   StatementScope& scope_;
+  bool is_read_only_ = scope_.context_.is_read_only;
   WriteId first_write_id_;
   std::size_t operation_mark_ = 0;
   SavepointNumber first_released_number_{UINT64_MAX};
@@ -89,8 +103,7 @@ std::optional<SavepointNumber> StatementScope::start_lock_group() {
   const SavepointNumber number = session_.transaction->get_savepoint_number(
       session_.counters->savepoint_count + ++subtransaction_count_);
   access_.get_locks().set_savepoint_number(number);
-  // A restart may rely on a lock that an earlier attempt took under a higher number.
-  return session_.attempt.is_resumed() ? std::nullopt : std::optional(number);
+  return number;
 }
 
 std::unique_ptr<sql::Subtransaction> StatementScope::begin_subtransaction() {
@@ -110,7 +123,7 @@ std::string_view StatementScope::get_search_path() const {
 std::optional<std::string> StatementScope::exchange_local_setting(
     const std::string& name, const std::optional<std::string>& value) {
   std::optional<std::string> previous = edit_settings().exchange_local_value(name, value);
-  update_format_settings();
+  copy_present_settings();
   return previous;
 }
 
@@ -142,9 +155,10 @@ std::vector<std::string> StatementScope::list_channels() const {
   return names;
 }
 
-void StatementScope::update_format_settings() {
+void StatementScope::copy_present_settings() {
   format_settings_ =
       get_present_settings().get_parsed_values().format.copy_with_time(context_.transaction_time);
+  access_.get_locks().set_lock_timeout(get_present_settings().get_parsed_values().lock_timeout);
 }
 
 sql::RoutineCursors& StatementScope::get_routine_cursors() {

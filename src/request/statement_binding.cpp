@@ -8,15 +8,30 @@
 #include "request/string_staging.h"
 #include "request/transaction_block.h"
 #include "session/setting_definitions.h"
+#include "sql/cache/statement_cache.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/large_values.h"
+#include "sql/functions/value_conversion.h"
+#include "sql/resolver/binding_context.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/type_info.h"
 #include "sql/types/utf8.h"
 
 namespace holdfast {
 namespace {
+
+// As in PostgreSQL, a type in the list of a PREPARE keeps its length or scale only in a domain.
+sql::TypeModifier find_parameter_modifier(const sql::Statement& statement, std::size_t index,
+                                          const sql::ExecutionContext& context) {
+  const auto* prepare =
+      std::get_if<sql::ast::SessionStatement>(&statement.get_data().shape->syntax.node);
+  if (prepare == nullptr || index >= prepare->parameter_types.size()) return sql::kNoTypeModifier;
+  sql::CatalogReader catalog(context);
+  const sql::ast::TypeName& name = prepare->parameter_types[index];
+  const sql::ResolvedType type = sql::resolve_type_or_domain(name, catalog);
+  return type.domain_id != sql::kNoObject ? type.type_modifier : sql::kNoTypeModifier;
+}
 
 using postgres::BackendType;
 using postgres::Format;
@@ -254,12 +269,18 @@ Portal StatementBinder::resolve_execute_command(Portal portal) {
   StatementScope scope(environment_, session_, Purpose::kDescription);
   const std::vector<std::optional<std::string>> arguments =
       environment_.sql.evaluate_arguments(statement, source->parameter_types, scope.get_context());
+  const std::optional<sql::Statement>& target = get_statement(*source);
   std::string parameters;
   for (std::size_t index = 0; index < arguments.size(); ++index) {
-    sql::append_stored_value(parameters, parse_parameter(source->parameter_types[index],
-                                                         arguments[index], Format::kBinary));
+    const sql::TypeId type = source->parameter_types[index];
+    const sql::Value value = parse_parameter(type, arguments[index], Format::kBinary);
+    const sql::TypeModifier modifier =
+        target && !sql::is_user_type(type)
+            ? find_parameter_modifier(*target, index, scope.get_context())
+            : sql::kNoTypeModifier;
+    sql::append_stored_value(parameters,
+                             sql::convert_value(value, type, type, modifier, scope.get_context()));
   }
-  const std::optional<sql::Statement>& target = get_statement(*source);
   if (target && find_command<sql::ExecuteCommand>(*target) != nullptr) {
     throw_unsupported("EXECUTE of a prepared EXECUTE statement");
   }

@@ -105,11 +105,15 @@ class StatementScope final : private sql::SessionServices {
   // Defined in routine_services.cpp.
   class StepSavepoint;
   void audit_nested_statement(const sql::StatementData& statement) override;
+  bool is_transaction_read_only() const override { return context_.is_read_only; }
   std::string_view get_search_path() const override;
   std::optional<std::string> exchange_local_setting(
       const std::string& name, const std::optional<std::string>& value) override;
   std::unique_ptr<sql::Subtransaction> begin_subtransaction() override;
   sql::RoutineCursors& get_routine_cursors() override;
+  std::uint64_t take_cursor_number() override {
+    return session_.counters->cursor_count + ++cursor_count_;
+  }
   bool has_portal(std::string_view name) const override;
   void add_channel(std::string_view channel, std::int64_t batch_number) override;
   void remove_channel(std::string_view channel) override;
@@ -133,7 +137,8 @@ class StatementScope final : private sql::SessionServices {
   [[nodiscard]] const Settings& get_present_settings() const {
     return changed_settings_ ? *changed_settings_ : *session_.settings;
   }
-  void update_format_settings();
+  // Follows a change of the settings, of which the context and the DataAccess have copies.
+  void copy_present_settings();
 
   // Returns `function(effects)`, which runs on the write thread.
   template <typename Function>
@@ -160,6 +165,7 @@ class StatementScope final : private sql::SessionServices {
   // The sequence calls of such lists. They enter the effect log before the next other effect.
   std::vector<std::pair<SequenceReadCall, sql::SequencePosition>> unlogged_reads_;
   std::uint64_t subtransaction_count_ = 0;
+  std::uint64_t cursor_count_ = 0;
   sql::RoutineCursors routine_cursors_;
   std::set<std::string> role_names_;  // Owns each one that a context has referred to.
 };

@@ -22,6 +22,13 @@ inline void stage_string(SessionEnvironment& environment, Session& session, std:
     stage_parts(environment, session, {bytes}, access);
 }
 
+// Stages the reply if the step's notices have made it large.
+inline void stage_notices(SessionEnvironment& environment, Session& session) {
+  ReplyBuffer& reply = session.reply;
+  if (needs_fragments(reply.get_notice_size())) [[unlikely]]
+    stage_parts(environment, session, {reply.get_accepted_bytes(), reply.get_output()}, nullptr);
+}
+
 inline void stage_portal(SessionEnvironment& environment, Session& session, const Portal& portal,
                          DataAccess* access = nullptr) {
   stage_string(environment, session, portal.source->text, access);

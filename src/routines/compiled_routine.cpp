@@ -2,6 +2,7 @@
 
 #include "common/overloaded.h"
 #include "routines/program_parser.h"
+#include "sql/binder/domain_lowering.h"
 #include "sql/catalog/routines.h"
 #include "sql/resolver/binding_context.h"
 #include "sql/types/type_info.h"
@@ -12,27 +13,34 @@ namespace {
 
 using sql::ResolvedType;
 
+// `collation` receives that of a referenced column or variable.
 ResolvedType resolve_reference(const TypeReference& reference, const CompiledRoutine& routine,
-                               sql::CatalogReader& catalog) {
+                               sql::Collation& collation, sql::CatalogReader& catalog) {
   const std::vector<std::string>& names = reference.names;
   if (reference.is_row) {
     return {sql::make_row_type(
-        catalog.get_table({names.size() > 1 ? names[names.size() - 2] : "", names.back()})->id)};
+        sql::get_row_relation({names.size() > 1 ? names[names.size() - 2] : "", names.back()},
+                              catalog)
+            ->id)};
   }
   if (const auto match = routine.program.find_variable(reference.scope, names)) {
     const VariableType& type = routine.variable_types[match->variable];
+    collation = type.collation;
     if (match->name_count == names.size()) return {type.id, type.modifier, type.domain_id};
     if (const auto index = type.layout ? type.layout->find_field(names.back()) : std::nullopt) {
       const sql::RecordField& field = type.layout->fields[*index];
+      collation = field.collation;
       return {field.type_id, field.type_modifier, field.domain_id};
     }
   }
   const sql::ColumnDefinition column = sql::get_referenced_column(names, catalog);
+  collation = column.get_collation();
   return {column.type_id, column.type_modifier, column.domain_id};
 }
 
 ResolvedType resolve_declared_type(const VariableDeclaration& declaration,
-                                   const CompiledRoutine& routine, sql::CatalogReader& catalog) {
+                                   const CompiledRoutine& routine, sql::Collation& collation,
+                                   sql::CatalogReader& catalog) {
   return std::visit(
       Overloaded{[](TypeId type) { return ResolvedType{type}; },
                  [&](const sql::ast::TypeName& name) {
@@ -45,7 +53,7 @@ ResolvedType resolve_declared_type(const VariableDeclaration& declaration,
                        declaration.name, sql::format_type_name(type.type_id));
                  },
                  [&](const TypeReference& reference) {
-                   ResolvedType type = resolve_reference(reference, routine, catalog);
+                   ResolvedType type = resolve_reference(reference, routine, collation, catalog);
                    if (reference.is_array && type.domain_id != sql::kNoObject)
                      throw_unsupported("an array of a domain");
                    if (reference.is_array && !sql::is_array_type(type.type_id))
@@ -65,10 +73,12 @@ ResolvedType resolve_declared_type(const VariableDeclaration& declaration,
       declaration.type);
 }
 
-VariableType describe_type(ResolvedType type, sql::CatalogReader& catalog) {
-  return {type.type_id, type.type_modifier,
-          sql::is_row_type(type.type_id) ? read_layout(type.type_id, catalog) : nullptr,
-          type.domain_id};
+// Adds the row type to `layouts`.
+VariableType describe_type(ResolvedType type, RowLayoutSet& layouts, sql::CatalogReader& catalog) {
+  layouts.add_type(type.type_id, catalog);
+  return {type.type_id,
+          sql::find_domain_modifier(type.domain_id, catalog).value_or(type.type_modifier),
+          layouts.find_layout(type.type_id), type.domain_id};
 }
 
 std::string describe_routine(const sql::RoutineDefinition& definition,
@@ -87,17 +97,25 @@ CompiledPtr compile_routine(sql::RoutinePtr definition, const CallSignature& sig
   const auto routine = std::make_shared<CompiledRoutine>(CompiledRoutine{
       .definition = std::move(definition),
       .argument_types = {signature.argument_types.begin(), signature.argument_types.end()},
+      .collation = signature.collation,
       .trigger_table_id = signature.trigger_table_id});
   const sql::RoutineDefinition& source = *routine->definition;
   routine->program = parse_program(source, [&] { context.access.check_interrupts(); });
   routine->description = describe_routine(source, catalog);
+  const auto layouts = std::make_shared<RowLayoutSet>();
   routine->result_type = describe_type(
       {.type_id = sql::instantiate_type(source.result_type, source, routine->argument_types),
        .domain_id = source.result_domain_id},
-      catalog);
+      *layouts, catalog);
   if (source.result_type == TypeId::kRecord && source.has_output_parameter()) {
-    routine->result_type.layout = std::make_shared<const RowLayout>(
-        TypeId::kRecord, sql::list_output_fields(source, routine->argument_types));
+    std::vector<sql::RecordField> fields = sql::list_output_fields(source, routine->argument_types);
+    for (sql::RecordField& field : fields) {
+      field.type_modifier =
+          describe_type({field.type_id, field.type_modifier, field.domain_id}, *layouts, catalog)
+              .modifier;
+    }
+    routine->result_type.layout =
+        std::make_shared<const RowLayout>(TypeId::kRecord, std::move(fields));
   }
   for (VariableIndex index = 0; index < source.parameters.size(); ++index) {
     if (sql::is_input_mode(source.parameters[index].mode))
@@ -105,13 +123,18 @@ CompiledPtr compile_routine(sql::RoutinePtr definition, const CallSignature& sig
     if (sql::is_output_mode(source.parameters[index].mode))
       routine->output_variables.push_back(index);
   }
-  for (const VariableDeclaration& declaration : routine->program.variables) {
-    routine->variable_types.push_back(
-        describe_type(resolve_declared_type(declaration, *routine, catalog), catalog));
+  routine->variable_types.assign(signature.variable_types.begin(), signature.variable_types.end());
+  for (const VariableDeclaration& declaration :
+       std::span(routine->program.variables).subspan(signature.variable_types.size())) {
+    sql::Collation collation = signature.collation;
+    const ResolvedType type = resolve_declared_type(declaration, *routine, collation, catalog);
+    routine->variable_types.emplace_back(describe_type(type, *layouts, catalog)).collation =
+        collation;
   }
   for (const EmbeddedSql& statement : routine->program.statements)
     routine->statements.emplace_back(statement);
-  routine->read_set = catalog.get_read_set();
+  layouts->read_set = routine->read_set = catalog.get_read_set();
+  routine->layouts = layouts;
   return routine;
 }
 

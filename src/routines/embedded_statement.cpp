@@ -8,6 +8,7 @@
 #include "routines/routine_runtime.h"
 #include "sql/cache/plan_cache.h"
 #include "sql/executor/evaluator.h"
+#include "sql/executor/row_locking.h"
 #include "sql/nested_execution.h"
 #include "sql/planner/planner.h"
 #include "sql/resolver/collation_derivation.h"
@@ -26,6 +27,12 @@ sql::ObjectId get_transition_trigger_id(const ExecutionContext& context) {
   return context.trigger != nullptr && context.trigger->trigger.has_transition_table()
              ? context.trigger->trigger.id
              : sql::kNoObject;
+}
+
+sql::ValueType make_variable_type(TypeId type, sql::Collation collation) {
+  return collation == sql::Collation::kDefault
+             ? sql::make_value_type({type})
+             : sql::make_value_type({type}, sql::DerivedCollation{collation});
 }
 
 sql::NameConflictRule read_conflict_setting(const sql::SessionServices& session) {
@@ -102,10 +109,13 @@ class ScopeResolver final : public sql::VariableSource {
     auto [variable, name_count] = *find_variable(names);
     const TypedValue& current = scope_.values[variable];
     VariableUse use{variable, current.type, current.layout};
-    sql::ValueType type = sql::make_value_type({current.type});
+    sql::ValueType type = make_variable_type(
+        current.type, scope_.program != nullptr ? scope_.declared_types[variable].collation
+                                                : sql::Collation::kDefault);
     if (name_count < names.size()) {
       use.field_index = get_field_index(current, names[name_count - 1], names[name_count]);
-      type = sql::make_value_type({current.layout->field_types[*use.field_index]});
+      const sql::RecordField& field = current.layout->fields[*use.field_index];
+      type = make_variable_type(field.type_id, field.collation);
       ++name_count;
     } else if (current.type == TypeId::kRecord && current.layout) {
       type.row_type =
@@ -221,6 +231,21 @@ EmbeddedStatement::EmbeddedStatement(const EmbeddedSql& source)
 
 EmbeddedStatement::PlanPtr EmbeddedStatement::get_plan(const VariableScope& scope,
                                                        ExecutionContext& context) {
+  if (!scope.owner.is_newer_than_snapshot()) return find_or_make_plan(scope, context);
+  // The migration that has replaced the body may also have given its names other meanings.
+  try {
+    PlanPtr plan = find_or_make_plan(scope, context);
+    if (plan->prepared->get_read_set().is_current(context.access, ReadMode::kLatest)) return plan;
+  } catch (const SqlException& exception) {
+    const std::string_view code = exception.get_error().sqlstate.code;
+    if (!code.starts_with("42") && code != sqlstate::kInvalidSchemaName.code) throw;
+  }
+  sql::throw_concurrent_definition_change();
+}
+
+EmbeddedStatement::PlanPtr EmbeddedStatement::find_or_make_plan(const VariableScope& scope,
+                                                                ExecutionContext& context) {
+  scope.owner.update_layouts();
   const auto match = std::ranges::find_if(plans_, [&](const PlanPtr& plan) {
     return plan->prepared->get_read_set().matches_session(context) &&
            plan->transition_trigger_id == get_transition_trigger_id(context) &&
@@ -239,6 +264,8 @@ EmbeddedStatement::PlanPtr EmbeddedStatement::get_plan(const VariableScope& scop
     std::erase(plans_, plan);
   }
   PlanPtr plan = make_plan(scope, context);
+  // Planning may have waited for DDL.
+  while (scope.owner.update_layouts()) plan = make_plan(scope, context);
   if (plans_.size() == kMaxPlanCount) plans_.erase(plans_.begin());
   return plans_.emplace_back(std::move(plan));
 }
@@ -261,7 +288,7 @@ EmbeddedStatement::PlanPtr EmbeddedStatement::make_plan(const VariableScope& sco
     std::vector<sql::RecordField> fields;
     for (const sql::ResultColumn& column : *planned.columns) {
       fields.push_back({column.name, static_cast<sql::ColumnNumber>(fields.size() + 1),
-                        column.type_id, column.type_modifier});
+                        column.type_id, column.type_modifier, column.collation});
     }
     plan->layout = std::make_shared<const RowLayout>(TypeId::kRecord, std::move(fields));
   }
@@ -313,8 +340,11 @@ QueryResult EmbeddedStatement::run_query(const VariableScope& scope, RowLimits l
           TypeId::kRecord, std::vector<sql::RecordField>{{"QUERY PLAN", 1, TypeId::kText}});
     }
     result.has_row_count = execution->row_count.has_value();
+    result.is_write = plan->prepared->get_plan().command != sql::CommandKind::kSelect;
     if (result.has_row_count) {
-      result.row_count = *execution->row_count;
+      // A query with a data-modifying WITH clause runs to its end.
+      result.row_count = result.is_write ? *execution->row_count
+                                         : std::min(*execution->row_count, limits.max_read_count);
     } else if (result.layout) {
       result.row_count = result.values.get_values().size() / result.layout->fields.size();
     }
@@ -325,6 +355,7 @@ QueryResult EmbeddedStatement::run_query(const VariableScope& scope, RowLimits l
 std::uint64_t EmbeddedStatement::run_utility(const VariableScope& scope,
                                              ExecutionContext& context) const {
   context.session.audit_nested_statement(data_);
+  scope.owner.update_layouts();
   // As in PostgreSQL, no other utility statement sees the variables.
   ScopeResolver resolver(scope, name_scope_, nullptr);
   const bool has_query = std::get_if<sql::ast::CreateTableAs>(

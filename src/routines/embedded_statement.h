@@ -26,16 +26,32 @@ struct QueryResult {
   ValueBuffer values;           // Row after row.
   std::uint64_t row_count = 0;  // Returned or affected. It includes the rows that were not kept.
   bool has_row_count = false;
+  bool is_write = false;  // INSERT, UPDATE, DELETE or MERGE.
 
   [[nodiscard]] std::span<const Value> get_row(std::uint64_t index) const {
     return values.get_values().subspan(index * layout->fields.size(), layout->fields.size());
   }
 };
 
+// The call that runs a statement.
+class StatementOwner {
+ public:
+  // Converts the values of the scope if the statement's view has other row types than they have,
+  // and returns whether it has. May suspend.
+  virtual bool update_layouts() = 0;
+  // Returns whether the routine was created or replaced after the snapshot of its statements.
+  [[nodiscard]] virtual bool is_newer_than_snapshot() const = 0;
+
+ protected:
+  ~StatementOwner() = default;
+};
+
 // The variables that a statement may read.
 struct VariableScope {
+  StatementOwner& owner;
   const Program* program;  // Null for dynamic SQL, in which $n is values[n - 1].
   std::span<const TypedValue> values;
+  std::span<const VariableType> declared_types;  // Empty for dynamic SQL.
 };
 
 struct RowLimits {
@@ -61,7 +77,8 @@ class EmbeddedStatement {
 
   // Precondition of the following functions: the statement has a query.
 
-  // Returns a plan that is current in the view of `context`.
+  // Returns a plan that is current in the view of `context`, as the values of `scope` then are.
+  // Throws 40001 if that view precedes both the routine and a change of what the statement names.
   PlanPtr get_plan(const VariableScope& scope, ExecutionContext& context);
   // Returns the result's columns, or null.
   static const LayoutPtr& get_layout(const Plan& plan);
@@ -77,6 +94,7 @@ class EmbeddedStatement {
   QueryResult run_query(const VariableScope& scope, RowLimits limits, ExecutionContext& context);
 
  private:
+  PlanPtr find_or_make_plan(const VariableScope& scope, ExecutionContext& context);
   PlanPtr make_plan(const VariableScope& scope, ExecutionContext& context) const;
 
   sql::StatementData data_;

@@ -17,12 +17,21 @@ struct StoredVariable {
   StoredLayout layout;
 };
 
+struct StoredType {
+  TypeId id;
+  sql::TypeModifier modifier;
+  StoredLayout layout;
+  sql::ObjectId domain_id;
+  sql::Collation collation;
+};
+
 struct StoredLoop {
   std::int64_t next;
   std::int64_t last;
   std::int64_t step;
   bool has_iterated;
   bool is_over_array;
+  TypeId target_type;
   StoredLayout layout;
   std::string values;
 };
@@ -34,6 +43,9 @@ struct StoredCall {
   std::uint64_t row_count;
   std::vector<VariableIndex> call_targets;
   std::string callee;
+  std::vector<StoredLayout> layouts;
+  std::vector<StoredLayout> caller_layouts;
+  std::vector<StoredType> variable_types;
   std::vector<StoredVariable> variables;
   std::vector<StoredLoop> loops;
 };
@@ -46,10 +58,28 @@ LayoutPtr load_layout(const StoredLayout& layout) {
   return layout ? std::make_shared<const RowLayout>(layout->first, layout->second) : nullptr;
 }
 
+std::vector<StoredLayout> store_layouts(const RowLayoutSet& set) {
+  std::vector<StoredLayout> stored;
+  stored.reserve(set.layouts.size());
+  for (const auto& [type, layout] : set.layouts) stored.push_back(store_layout(layout));
+  return stored;
+}
+
+LayoutSetPtr load_layouts(std::span<const StoredLayout> stored) {
+  const auto set = std::make_shared<RowLayoutSet>();
+  for (const StoredLayout& layout : stored) set->layouts[layout->first] = load_layout(layout);
+  return set;
+}
+
 // Omits the rows of past iterations.
 StoredLoop store_loop(const LoopState& loop) {
-  StoredLoop stored{loop.next,         loop.last,          loop.step,
-                    loop.has_iterated, loop.is_over_array, store_layout(loop.rows.layout)};
+  StoredLoop stored{loop.next,
+                    loop.last,
+                    loop.step,
+                    loop.has_iterated,
+                    loop.is_over_array,
+                    loop.target_type,
+                    store_layout(loop.rows.layout)};
   if (!stored.layout) return stored;
   stored.last -= std::exchange(stored.next, 0);
   for (std::int64_t index = loop.next; index <= loop.last; ++index) {
@@ -68,7 +98,12 @@ std::string encode_suspended_call(const SuspendedCall& call) {
                     frame.next_instruction,
                     frame.row_count,
                     frame.call_targets,
-                    call.callee};
+                    call.callee,
+                    store_layouts(*frame.layouts),
+                    store_layouts(*frame.caller_layouts)};
+  for (const VariableType& type : call.variable_types)
+    stored.variable_types.push_back(
+        {type.id, type.modifier, store_layout(type.layout), type.domain_id, type.collation});
   for (const TypedValue& variable : frame.variables) {
     stored.variables.push_back({.type = variable.type, .layout = store_layout(variable.layout)});
     sql::append_stored_value(stored.variables.back().value, variable.value);
@@ -81,7 +116,14 @@ SuspendedCall decode_suspended_call(std::string_view bytes, ExecutionContext& co
   auto stored = decode_value<StoredCall>(bytes);
   Frame frame{.next_instruction = stored.next_instruction,
               .row_count = stored.row_count,
-              .call_targets = std::move(stored.call_targets)};
+              .call_targets = std::move(stored.call_targets),
+              .layouts = load_layouts(stored.layouts),
+              .caller_layouts = load_layouts(stored.caller_layouts)};
+  std::vector<VariableType> variable_types;
+  variable_types.reserve(stored.variable_types.size());
+  for (const StoredType& type : stored.variable_types)
+    variable_types.push_back(
+        {type.id, type.modifier, load_layout(type.layout), type.domain_id, type.collation});
   for (const StoredVariable& variable : stored.variables) {
     std::string_view input = variable.value;
     frame.variables.push_back(
@@ -93,13 +135,15 @@ SuspendedCall decode_suspended_call(std::string_view bytes, ExecutionContext& co
                            loop.step,
                            loop.has_iterated,
                            loop.is_over_array,
+                           loop.target_type,
                            {load_layout(loop.layout)}});
     for (std::string_view input = loop.values; !input.empty();)
       frame.loops.back().rows.values.append_value(sql::read_stored_value(input), context);
   }
   return {std::make_shared<const sql::RoutineDefinition>(
               sql::decode_catalog_entry<sql::RoutineDefinition>(stored.definition)),
-          std::move(stored.argument_types), std::move(frame), std::move(stored.callee)};
+          std::move(stored.argument_types), std::move(variable_types), std::move(frame),
+          std::move(stored.callee)};
 }
 
 }  // namespace holdfast::routines

@@ -42,9 +42,12 @@ Interpreter::Interpreter(RoutineRuntime& runtime, CompiledPtr routine, Execution
     context_.role_id = routine_->definer->id;
     context_.user_name = routine_->definer->name;
   }
+  is_newer_than_snapshot_ = routine_->is_newer_than_view(caller);
+  frame_.caller_layouts = frame_.layouts =
+      is_newer_than_snapshot_ ? routine_->layouts->read_current_layouts(caller) : routine_->layouts;
   frame_.variables.reserve(routine_->variable_types.size());
   for (const VariableType& type : routine_->variable_types)
-    frame_.variables.push_back({{}, type.id, type.layout});
+    frame_.variables.push_back({{}, type.id, get_current_type(type).layout});
   frame_.loops.resize(program_.loop_count);
   set_found(false);
 }
@@ -54,6 +57,15 @@ void Interpreter::set_arguments(sql::Arguments arguments) {
     assign_target({routine_->input_variables[index]},
                   {arguments[index], routine_->argument_types[index]});
   }
+}
+
+Value Interpreter::run_program() {
+  if (is_newer_than_snapshot_ &&
+      choose_view_mode(definition_, context_) == NestedView::Mode::kLatest) {
+    view_.start_statement();
+    is_newer_than_snapshot_ = false;
+  }
+  return continue_program({});
 }
 
 Value Interpreter::resume_program(Frame frame, std::string_view callee) {
@@ -77,9 +89,9 @@ Value Interpreter::continue_program(std::string_view callee) {
     } catch (SqlException& exception) {
       error = std::move(exception.get_error());
     } catch (sql::TransactionEnd& end) {
-      end.suspended_call =
-          encode_suspended_call({routine_->definition, routine_->argument_types, std::move(frame_),
-                                 std::move(end.suspended_call)});
+      end.suspended_call = encode_suspended_call({routine_->definition, routine_->argument_types,
+                                                  routine_->variable_types, std::move(frame_),
+                                                  std::move(end.suspended_call)});
       throw;
     }
     if (error) handle_error(std::move(*error));
@@ -99,8 +111,13 @@ void Interpreter::run_instructions() {
 }
 
 void Interpreter::execute_operation(const Assign& assign) {
-  if (assign.value) return assign_target(assign.target, evaluate_expression(*assign.value));
-  const VariableType& type = routine_->variable_types[assign.target.variable];
+  if (assign.value) {
+    TypedValue value = evaluate_expression(*assign.value);
+    if (assign.is_string_literal) value.type = TypeId::kUnknown;
+    assign_target(assign.target, std::move(value));
+    return track_row_type(frame_.variables[assign.target.variable].type);
+  }
+  const VariableType type = get_variable_type(assign.target.variable);
   sql::check_domain_value(type.domain_id, {}, context_);
   frame_.variables[assign.target.variable] = {{}, type.id, type.layout};
 }
@@ -108,8 +125,10 @@ void Interpreter::execute_operation(const Assign& assign) {
 void Interpreter::execute_operation(const Jump& jump) {
   if (!jump.condition ||
       (jump.is_assertion && context_.session.get_setting("plpgsql.check_asserts") == "off") ||
-      evaluate_expression(*jump.condition, TypeId::kBool).is_true() != jump.is_negated)
+      evaluate_expression(*jump.condition, TypeId::kBool).is_true() != jump.is_negated) {
     frame_.next_instruction = jump.destination;
+    for (const LoopIndex loop : jump.ended_loops) execute_operation(EndLoop{loop});
+  }
 }
 
 void Interpreter::execute_operation(const StartIntegerLoop& start) {
@@ -158,6 +177,8 @@ void Interpreter::execute_operation(const StartArrayLoop& start) {
 void Interpreter::execute_operation(const Iterate& iterate) {
   LoopState& loop = frame_.loops[iterate.loop];
   if (loop.step > 0 ? loop.next > loop.last : loop.next < loop.last) {
+    if (!loop.has_iterated && loop.rows.layout && !loop.is_over_array)
+      assign_row(iterate.targets, {}, loop.rows.layout);
     frame_.next_instruction = iterate.destination;
     return;
   }
@@ -165,7 +186,11 @@ void Interpreter::execute_operation(const Iterate& iterate) {
   loop.has_iterated = true;
   const LayoutPtr& layout = loop.rows.layout;
   if (!layout) return frame_.variables[iterate.targets[0].variable].value.assign_integer(current);
-  if (!loop.is_over_array) return assign_row(iterate.targets, loop.rows.get_row(current), layout);
+  if (!loop.is_over_array) {
+    if (iterate.targets.size() == 1 && iterate.targets[0].path.empty())
+      loop.target_type = routine_->variable_types[iterate.targets[0].variable].id;
+    return assign_row(iterate.targets, loop.rows.get_row(current), layout);
+  }
   TypedValue element{loop.rows.get_row(current)[0], layout->field_types[0]};
   if (iterate.targets.size() == 1) return assign_target(iterate.targets[0], std::move(element));
   element = convert_to_type(element, {TypeId::kRecord}, context_);
@@ -180,8 +205,9 @@ void Interpreter::execute_operation(const EndLoop& end) {
 void Interpreter::execute_operation(const Return& result) {
   Value value = result.value ? convert_result(evaluate_expression(*result.value))
                              : collect_output_parameters();
-  if (result.is_next) return result_rows_.append_value(std::move(value), context_);
-  result_ = std::move(value);
+  if (result.is_next)
+    return result_rows_.append_value(convert_for_caller(std::move(value)), context_);
+  result_ = definition_.returns_set ? Value() : convert_for_caller(std::move(value));
 }
 
 void Interpreter::execute_operation(const EndTransaction& end) {
@@ -199,7 +225,7 @@ void Interpreter::execute_operation(const EndTransaction& end) {
 
 void Interpreter::assign_target(const Target& target, TypedValue source) {
   const VariableDeclaration& declaration = program_.variables[target.variable];
-  const VariableType& type = routine_->variable_types[target.variable];
+  const VariableType type = get_variable_type(target.variable);
   TypedValue& variable = frame_.variables[target.variable];
   if (!target.path.empty()) {
     absl::InlinedVector<PathStep, 2> path;
@@ -223,7 +249,7 @@ void Interpreter::assign_target(const Target& target, TypedValue source) {
 
 void Interpreter::assign_row(std::span<const Target> targets, std::span<const Value> row,
                              const LayoutPtr& layout) {
-  const VariableType& type = routine_->variable_types[targets[0].variable];
+  const VariableType type = get_variable_type(targets[0].variable);
   if (targets.size() == 1 && targets[0].path.empty() && sql::is_record_type(type.id)) {
     const LayoutPtr& target_layout = type.layout ? type.layout : layout;
     Value record = target_layout->convert_row(row, layout->field_types, context_);
@@ -240,9 +266,8 @@ void Interpreter::assign_row(std::span<const Target> targets, std::span<const Va
 
 Value Interpreter::convert_result(TypedValue source) {
   const bool is_trigger = definition_.result_type == TypeId::kTrigger;
-  const VariableType& type = is_trigger
-                                 ? routine_->variable_types[to_integer(TriggerVariable::kNew)]
-                                 : routine_->result_type;
+  const VariableType type = is_trigger ? get_variable_type(to_integer(TriggerVariable::kNew))
+                                       : get_current_type(routine_->result_type);
   if (!source.value.is_null() && sql::is_record_type(type.id)) {
     if (!sql::is_record_type(source.type)) {
       throw_sql_error(sqlstate::kDatatypeMismatch,

@@ -11,7 +11,7 @@ class RoutineRuntime;
 
 // One call of a routine. It runs in its caller's task, with its own copy of the ExecutionContext.
 // Every function may suspend and throw SqlException.
-class Interpreter final : private sql::RunningRoutine {
+class Interpreter final : private sql::RunningRoutine, private StatementOwner {
  public:
   Interpreter(RoutineRuntime& runtime, CompiledPtr routine, ExecutionContext& caller);
 
@@ -23,7 +23,7 @@ class Interpreter final : private sql::RunningRoutine {
 
   // Returns the result, or for a set-returning function the array of the results. Throws
   // sql::TransactionEnd at COMMIT and ROLLBACK.
-  Value run_program() { return continue_program({}); }
+  Value run_program();
   Value resume_program(Frame frame, std::string_view callee);
 
   // Plans the statements of an SQL function, and checks its result type. Runs nothing.
@@ -57,8 +57,22 @@ class Interpreter final : private sql::RunningRoutine {
   Value convert_result(TypedValue source);
   [[nodiscard]] Value collect_output_parameters() const;
 
+  // interpreter_layouts.cpp: row types that change during the call. See row_layouts.h.
+  [[nodiscard]] VariableType get_current_type(VariableType type) const;
+  [[nodiscard]] VariableType get_variable_type(VariableIndex variable) const {
+    return get_current_type(routine_->variable_types[variable]);
+  }
+  bool update_layouts() override;
+  // For a type that no declaration names.
+  void track_row_type(TypeId type);
+  void replace_layouts(LayoutSetPtr layouts);
+  Value convert_for_caller(Value result);
+
   // interpreter_queries.cpp: embedded SQL and cursors.
-  [[nodiscard]] VariableScope get_scope() const { return {&program_, frame_.variables}; }
+  [[nodiscard]] VariableScope get_scope() {
+    return {*this, &program_, frame_.variables, routine_->variable_types};
+  }
+  [[nodiscard]] bool is_newer_than_snapshot() const override { return is_newer_than_snapshot_; }
   EmbeddedStatement& start_statement(SqlIndex index);
   TypedValue evaluate_expression(SqlIndex index);
   Value evaluate_expression(SqlIndex index, TypeId type);
@@ -97,6 +111,7 @@ class Interpreter final : private sql::RunningRoutine {
   const bool can_end_transaction_;
   ExecutionContext context_;
   NestedView view_;
+  bool is_newer_than_snapshot_ = false;
   std::string search_path_;  // Owns context_.search_path.
 
   Frame frame_;
@@ -104,6 +119,7 @@ class Interpreter final : private sql::RunningRoutine {
   // For the context of errors. It is valid while the statement runs, and after it has failed.
   const EmbeddedStatement* running_statement_ = nullptr;
   std::shared_ptr<std::vector<EmbeddedStatement>> dynamic_statements_;  // Of the latest EXECUTE.
+  std::vector<TypedValue> dynamic_arguments_;                           // Likewise.
   bool is_raising_again_ = false;
   std::vector<OpenBlock> open_blocks_;
   std::vector<SqlError> handled_errors_;  // By BlockIndex.

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "common/scoped_assignment.h"
@@ -16,8 +18,18 @@ namespace holdfast::routines {
 using sql::throw_formatted_error;
 namespace ast = sql::ast;
 
+namespace {
+
+bool is_call_or_block(const ast::Statement& syntax) {
+  return std::holds_alternative<ast::CallProcedure>(syntax.node) ||
+         std::holds_alternative<ast::DoBlock>(syntax.node);
+}
+
+}  // namespace
+
 EmbeddedStatement& Interpreter::start_statement(SqlIndex index) {
   if (const auto& refusal = program_.statements[index].refusal) throw SqlException(*refusal);
+  context_.is_read_only = context_.session.is_transaction_read_only();
   if (!context_.is_security_definer) context_.session.copy_roles(context_);
   if (const std::string_view path = context_.session.get_search_path();
       path != context_.search_path)
@@ -56,11 +68,14 @@ QueryResult Interpreter::run_query(const Query& query, RowLimits limits) {
   arguments.reserve(query.arguments.size());
   for (const SqlIndex argument : query.arguments)
     arguments.push_back(convert_to_type(evaluate_expression(argument), {}, context_));
+  dynamic_arguments_ = std::move(arguments);
+  const absl::Cleanup clear_arguments = [this] { dynamic_arguments_.clear(); };
   dynamic_statements_ = runtime_.get_dynamic_statements(*text, context_);
   QueryResult result;
   for (EmbeddedStatement& statement : *dynamic_statements_) {
     start_statement(query.sql);
-    result = run_statement(statement, {nullptr, arguments}, {limits.max_kept_count});
+    result =
+        run_statement(statement, {*this, nullptr, dynamic_arguments_}, {limits.max_kept_count});
   }
   return result;
 }
@@ -88,10 +103,9 @@ QueryResult Interpreter::run_statement(EmbeddedStatement& statement, const Varia
   if (!context_.allows_nested_lists) context_.access.abandon_write_list();
   view_.start_statement();
   const bool is_call = std::holds_alternative<ast::CallProcedure>(syntax.node);
-  const ScopedAssignment allow_end(
-      context_.can_end_transaction,
-      can_end_transaction_ && scope.program != nullptr && open_blocks_.empty() &&
-          (is_call || std::holds_alternative<ast::DoBlock>(syntax.node)));
+  const ScopedAssignment allow_end(context_.can_end_transaction,
+                                   can_end_transaction_ && scope.program != nullptr &&
+                                       open_blocks_.empty() && is_call_or_block(syntax));
   frame_.call_targets.clear();
   QueryResult result;
   if (const auto* session_statement = std::get_if<ast::SessionStatement>(&syntax.node)) {
@@ -132,7 +146,8 @@ void Interpreter::execute_operation(const RunQuery& run) {
   RowLimits limits{.max_kept_count = returns_rows ? UINT64_MAX : 0};
   if (run.kind == kReturnFirstRow) limits = {1, 1};
   const QueryResult rows = run_query(run.query, limits);
-  frame_.row_count = rows.row_count;
+  if (run.query.is_dynamic || !is_call_or_block(routine_->statements[run.query.sql].get_syntax()))
+    frame_.row_count = rows.row_count;
   if (returns_rows || (rows.has_row_count && !run.query.is_dynamic)) set_found(rows.row_count > 0);
   if (returns_rows) return return_rows(rows);
   if (run.kind == kStatement && rows.layout && !run.query.is_dynamic) {
@@ -151,8 +166,7 @@ void Interpreter::assign_into_targets(const RunQuery& run) {
     throw_sql_error(sqlstate::kSyntaxError, "INTO used with a command that cannot return data");
   if (rows.row_count == 0 && run.is_strict)
     throw_sql_error(sqlstate::kNoDataFound, "query returned no rows");
-  // Without STRICT, only INSERT, UPDATE and DELETE continue after the first row.
-  if (rows.row_count > 1 && (run.is_strict || !run.query.is_dynamic))
+  if (rows.row_count > 1 && (run.is_strict || (rows.is_write && !run.query.is_dynamic)))
     throw_sql_error(sqlstate::kTooManyRows, "query returned more than one row");
   assign_row(run.targets, rows.row_count == 0 ? sql::Arguments() : rows.get_row(0), rows.layout);
 }
@@ -164,7 +178,7 @@ void Interpreter::assign_call_targets(std::span<const Value> row, std::span<cons
 }
 
 void Interpreter::return_rows(const QueryResult& rows) {
-  const VariableType& type = routine_->result_type;
+  const VariableType type = get_current_type(routine_->result_type);
   const bool has_fields = check_result_columns(rows.layout.get());
   const auto make_result = [&](std::uint64_t index) {
     const std::span<const TypeId> types = rows.layout->field_types;
@@ -175,17 +189,17 @@ void Interpreter::return_rows(const QueryResult& rows) {
     return record;
   };
   if (!definition_.returns_set) {
-    result_ = rows.row_count == 0 ? Value() : make_result(0);
+    result_ = rows.row_count == 0 ? Value() : convert_for_caller(make_result(0));
     return;
   }
   for (std::uint64_t index = 0; index < rows.row_count; ++index) {
     context_.access.check_interrupts();
-    result_rows_.append_value(make_result(index), context_);
+    result_rows_.append_value(convert_for_caller(make_result(index)), context_);
   }
 }
 
 bool Interpreter::check_result_columns(const RowLayout* layout) const {
-  const VariableType& type = routine_->result_type;
+  const VariableType type = get_current_type(routine_->result_type);
   const bool is_sql = definition_.language == sql::RoutineLanguage::kSql;
   const auto make_error = [&](std::string detail) {
     if (!is_sql)
@@ -270,8 +284,9 @@ void Interpreter::execute_operation(const OpenCursor& open) {
   const auto is_in_use = [&](std::string_view candidate) {
     return cursors.contains(candidate) || context_.session.has_portal(candidate);
   };
-  for (std::size_t number = cursors.size() + 1; name.is_null(); ++number) {
-    const std::string candidate = fmt::format("<unnamed portal {}>", number);
+  while (name.is_null()) {
+    const std::string candidate =
+        fmt::format("<unnamed portal {}>", context_.session.take_cursor_number());
     if (!is_in_use(candidate)) name = Value::from_string(candidate);
   }
   if (is_in_use(name.get_string()))

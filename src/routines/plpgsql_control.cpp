@@ -114,6 +114,9 @@ void PlpgsqlParser::parse_exit(bool is_continue) {
                           label);
   }
   Jump jump{construct->loop_start.value_or(0)};
+  for (auto inner = constructs_.rbegin(); inner != construct; ++inner) {
+    if (inner->loop) jump.ended_loops.push_back(*inner->loop);
+  }
   if (tokens_.accept_word("when")) jump.condition = parse_expression({";"});
   const InstructionIndex index = emit_instruction(jump);
   if (!is_continue) construct->exit_jumps.push_back(index);
@@ -192,7 +195,7 @@ void PlpgsqlParser::parse_foreach(const std::string& label) {
 void PlpgsqlParser::parse_iterations(const std::string& label, Iterate iterate) {
   const LoopIndex loop = iterate.loop;
   const InstructionIndex start = emit_instruction(std::move(iterate));
-  parse_loop_body({label, start});
+  parse_loop_body({.label = label, .loop_start = start, .loop = loop});
   const InstructionIndex end = emit_instruction(EndLoop{loop});
   std::get<Iterate>(program_.instructions[start].operation).destination = end;
 }

@@ -27,6 +27,7 @@ class PlpgsqlParser {
     std::string label;
     std::optional<InstructionIndex> loop_start;
     std::vector<InstructionIndex> exit_jumps;
+    std::optional<LoopIndex> loop;  // Of FOR and FOREACH.
   };
 
   // plpgsql_blocks.cpp: blocks, declarations, and what all statements use.

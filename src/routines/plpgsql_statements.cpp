@@ -8,6 +8,15 @@
 namespace holdfast::routines {
 namespace {
 
+bool is_string_literal(const EmbeddedSql& expression) {
+  namespace ast = sql::ast;
+  const ast::QueryPtr& query = std::get<ast::QueryPtr>(expression.syntax.node);
+  const auto* select = query ? std::get_if<ast::Select>(&query->body) : nullptr;
+  if (select == nullptr || select->items.size() != 1 || !select->items[0].expression) return false;
+  const auto* literal = std::get_if<ast::Literal>(&select->items[0].expression->node);
+  return literal != nullptr && literal->kind == ast::Literal::Kind::kString;
+}
+
 using sql::throw_formatted_error;
 
 // Both are indexed by Diagnostic.
@@ -76,7 +85,8 @@ void PlpgsqlParser::parse_assignment() {
   statement_name_ = "assignment";
   Target target = parse_target();
   expect_assignment_operator(tokens_);
-  emit_instruction(Assign{std::move(target), parse_expression({";"})});
+  const SqlIndex value = parse_expression({";"});
+  emit_instruction(Assign{std::move(target), value, is_string_literal(program_.statements[value])});
 }
 
 void PlpgsqlParser::parse_sql_statement() {

@@ -77,14 +77,16 @@ struct Target {
 
 struct Assign {
   Target target;
-  std::optional<SqlIndex> value;  // Absent: the variable returns to its declared state.
+  std::optional<SqlIndex> value;   // Absent: the variable returns to its declared state.
+  bool is_string_literal = false;  // Then the value is input for the type of the target.
 };
 
 struct Jump {
   InstructionIndex destination = 0;
   std::optional<SqlIndex> condition;
-  bool is_negated = false;    // It jumps unless the condition is true.
-  bool is_assertion = false;  // It always jumps while plpgsql.check_asserts is off.
+  bool is_negated = false;             // It jumps unless the condition is true.
+  bool is_assertion = false;           // It always jumps while plpgsql.check_asserts is off.
+  std::vector<LoopIndex> ended_loops;  // Those whose EndLoop it skips.
 };
 
 // The three following instructions initialize a loop, and Iterate advances it.

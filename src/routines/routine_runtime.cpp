@@ -46,26 +46,46 @@ class SettingScope {
   std::vector<std::pair<std::string, std::optional<std::string>>> replaced_values_;
 };
 
+// The names of a body mean what they meant for the statements of `context`, unless its definition,
+// which `definition_read_set` covers, is newer than their snapshot.
+ReadMode choose_name_mode(const sql::CatalogReadSet& definition_read_set,
+                          const ExecutionContext& context) {
+  const ReadMode mode = sql::get_catalog_read_mode(context.concurrency_mode);
+  return definition_read_set.is_current(context.access, mode) ? mode : ReadMode::kLatest;
+}
+
+// Returns whether the session of `caller` has the temporary objects that `routine` has found.
+bool matches_session(const CompiledRoutine& routine, const ExecutionContext& caller) {
+  ExecutionContext context = caller.make_nested_context();
+  context.search_path = routine.search_path;
+  if (routine.definer) context.role_id = routine.definer->id;
+  return routine.read_set.matches_session(context);
+}
+
 // Looks up the types of the variables with the role and the search path of the body.
 CompiledPtr compile_as_callee(sql::RoutinePtr definition, const CallSignature& signature,
-                              ExecutionContext& caller) {
+                              ExecutionContext& caller,
+                              sql::CatalogReadSet definition_read_set = {}) {
   ExecutionContext context = caller.make_nested_context();
   const auto setting = std::ranges::find(definition->settings, "search_path",
                                          &std::pair<std::string, std::string>::first);
   const bool has_own_path = setting != definition->settings.end();
   const std::string search_path(has_own_path ? setting->second : caller.session.get_search_path());
   context.search_path = search_path;
-  sql::CatalogReader catalog(context, ReadMode::kLatest);
   std::optional<sql::RoleDefinition> definer;
   if (definition->is_security_definer) {
-    definer = context.authorizer.get_schema_owner(catalog);
+    sql::CatalogReader roles(context, ReadMode::kLatest);
+    definer = context.authorizer.get_schema_owner(roles);
+    definition_read_set.merge_entries(roles.get_read_set());
     context.role_id = definer->id;
     context.user_name = definer->name;
   }
+  const ReadMode mode = choose_name_mode(definition_read_set, context);
+  sql::CatalogReader catalog(context, mode);
   // A stored body runs as its text, with the present names, qualified.
   ExecutionContext naming_context = context.make_nested_context();
   naming_context.search_path = {};
-  sql::CatalogReader names(naming_context, ReadMode::kLatest);
+  sql::CatalogReader names(naming_context, mode);
   if (definition->body_form != sql::BodyForm::kString) {
     const auto printed = std::make_shared<sql::RoutineDefinition>(*definition);
     printed->body = sql::format_body_statements(*definition, {names, naming_context});
@@ -73,6 +93,8 @@ CompiledPtr compile_as_callee(sql::RoutinePtr definition, const CallSignature& s
   }
   CompiledPtr routine = compile_routine(definition, signature, catalog, context);
   routine->read_set.merge_entries(names.get_read_set());
+  routine->definition_read_set = std::move(definition_read_set);
+  routine->search_path = search_path;
   routine->definer = std::move(definer);
   routine->caller_role_id = caller.role_id;
   routine->caller_search_path = caller.session.get_search_path();
@@ -89,13 +111,18 @@ CompiledPtr RoutineRuntime::get_compiled_routine(sql::ObjectId routine_id,
   const std::string_view key(reinterpret_cast<const char*>(ids.data()), sizeof(ids));
   const auto is_match = [&](const CompiledPtr& routine) {
     return routine->caller_role_id == context.role_id &&
+           routine->collation == signature.collation &&
            routine->caller_search_path == context.session.get_search_path() &&
-           std::ranges::equal(routine->argument_types, signature.argument_types);
+           std::ranges::equal(routine->argument_types, signature.argument_types) &&
+           matches_session(*routine, context);
   };
   if (const std::vector<CompiledPtr>* routines = cache.find_value(key)) {
     const auto match = std::ranges::find_if(*routines, is_match);
     CompiledPtr routine = match != routines->end() ? *match : nullptr;
-    if (routine && routine->read_set.is_current(context.access, ReadMode::kLatest)) return routine;
+    if (routine && routine->definition_read_set.is_current(context.access, ReadMode::kLatest) &&
+        routine->read_set.is_current(context.access,
+                                     choose_name_mode(routine->definition_read_set, context)))
+      return routine;
   }
   // As in PostgreSQL, a call runs the latest definition under any snapshot.
   sql::CatalogReader catalog(context.access, ReadMode::kLatest);
@@ -103,8 +130,8 @@ CompiledPtr RoutineRuntime::get_compiled_routine(sql::ObjectId routine_id,
   if (!definition)
     sql::throw_formatted_error(sqlstate::kUndefinedFunction, "function with OID {} does not exist",
                                to_integer(routine_id));
-  std::vector<CompiledPtr> routines = {compile_as_callee(definition, signature, context)};
-  routines[0]->read_set.merge_entries(catalog.get_read_set());
+  std::vector<CompiledPtr> routines = {
+      compile_as_callee(definition, signature, context, catalog.get_read_set())};
   if (const std::vector<CompiledPtr>* others = cache.find_value(key))
     std::ranges::remove_copy_if(*others, std::back_inserter(routines), is_match);
   routines.resize(std::min(routines.size(), kMaxCompilationCount));
@@ -114,9 +141,10 @@ CompiledPtr RoutineRuntime::get_compiled_routine(sql::ObjectId routine_id,
 }
 
 Value RoutineRuntime::call_routine(sql::ObjectId routine_id, sql::Arguments arguments,
-                                   std::span<const TypeId> argument_types,
+                                   std::span<const TypeId> argument_types, sql::Collation collation,
                                    ExecutionContext& context) {
-  const CompiledPtr routine = get_compiled_routine(routine_id, {argument_types}, context);
+  const CompiledPtr routine =
+      get_compiled_routine(routine_id, {argument_types, collation}, context);
   const sql::RoutineDefinition& definition = *routine->definition;
   if (!definition.is_executable_by_public &&
       !sql::has_any_privilege(context, routine_id, sql::kExecutePrivilege)) {
@@ -184,7 +212,11 @@ void RoutineRuntime::run_block(std::string_view body, ExecutionContext& context)
 Value RoutineRuntime::resume_call(std::string_view suspended_call, ExecutionContext& context) {
   const ScopedAssignment allow_end(context.can_end_transaction, true);
   SuspendedCall call = decode_suspended_call(suspended_call, context);
-  return Interpreter(*this, compile_as_callee(call.definition, {call.argument_types}, context),
+  return Interpreter(*this,
+                     compile_as_callee(call.definition,
+                                       {.argument_types = call.argument_types,
+                                        .variable_types = call.variable_types},
+                                       context),
                      context)
       .resume_program(std::move(call.frame), call.callee);
 }

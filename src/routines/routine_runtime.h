@@ -14,7 +14,8 @@ class RoutineRuntime final : public sql::RoutineRunner {
   using StatementList = std::shared_ptr<std::vector<EmbeddedStatement>>;
 
   Value call_routine(sql::ObjectId routine_id, sql::Arguments arguments,
-                     std::span<const TypeId> argument_types, ExecutionContext& context) override;
+                     std::span<const TypeId> argument_types, sql::Collation collation,
+                     ExecutionContext& context) override;
   Value call_trigger(const sql::TriggerCall& call, ExecutionContext& context) override;
   void call_event_trigger(sql::ObjectId routine_id, ExecutionContext& context) override;
   void run_block(std::string_view body, ExecutionContext& context) override;

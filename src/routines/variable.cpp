@@ -62,9 +62,12 @@ RowLayout::RowLayout(TypeId record_type, std::vector<sql::RecordField> record_fi
 }
 
 bool RowLayout::operator==(const RowLayout& other) const {
-  return this == &other || (type == other.type && field_types == other.field_types &&
-                            std::ranges::equal(fields, other.fields, {}, &sql::RecordField::name,
-                                               &sql::RecordField::name));
+  return this == &other ||
+         (type == other.type && field_types == other.field_types &&
+          std::ranges::equal(fields, other.fields, {}, &sql::RecordField::name,
+                             &sql::RecordField::name) &&
+          std::ranges::equal(fields, other.fields, {}, &sql::RecordField::collation,
+                             &sql::RecordField::collation));
 }
 
 std::optional<std::size_t> RowLayout::find_field(std::string_view name) const {

@@ -42,6 +42,7 @@ struct VariableType {
   sql::TypeModifier modifier = sql::kNoTypeModifier;
   LayoutPtr layout;  // Set for a row type.
   sql::ObjectId domain_id = sql::kNoObject;
+  sql::Collation collation = sql::Collation::kDefault;
 };
 
 // The value of a variable or an expression.

@@ -50,6 +50,7 @@ class ReplyBuffer {
     notices_ += message;
   }
   [[nodiscard]] bool has_unaccepted_notices() const { return !notices_.empty(); }
+  [[nodiscard]] std::size_t get_notice_size() const { return notices_.size(); }
   // Exempts the output so far from discard_rows().
   void keep_output_on_error() {
     kept_size_ = output_.size();

@@ -115,6 +115,7 @@ struct SessionCounters {
   std::uint64_t savepoint_count = 0;
   std::uint64_t row_chunk_count = 0;
   QueryNumber query_count = 0;
+  std::uint64_t cursor_count = 0;  // Of those whose names routines have generated.
 };
 
 struct SequenceValues {

@@ -212,6 +212,8 @@ class SessionServices {
 
   // Gives `context` the roles that SET ROLE and SET SESSION AUTHORIZATION have selected by now.
   virtual void copy_roles(struct ExecutionContext& /*context*/) const {}
+  // Unlike the copy in a routine's context, this follows set_config in any routine.
+  [[nodiscard]] virtual bool is_transaction_read_only() const { return true; }
   // The present value of the setting. It is valid until a setting changes.
   [[nodiscard]] virtual std::string_view get_search_path() const { HOLDFAST_UNREACHABLE(); }
   // Replaces or removes the canonical value that SET LOCAL assigns, and returns the previous one.
@@ -223,6 +225,8 @@ class SessionServices {
   virtual std::unique_ptr<Subtransaction> begin_subtransaction() { HOLDFAST_UNREACHABLE(); }
   // Those that are open at the end of the step become portals.
   virtual RoutineCursors& get_routine_cursors() { HOLDFAST_UNREACHABLE(); }
+  // For the name of a cursor. The session returns no number twice.
+  virtual std::uint64_t take_cursor_number() { throw_unsupported("a cursor outside a session"); }
   [[nodiscard]] virtual bool has_portal(std::string_view /*name*/) const { return false; }
   // See ExecutionContext::cursor_object_ids.
   [[nodiscard]] virtual std::vector<TreeId> list_cursor_objects() const { return {}; }

@@ -6,6 +6,7 @@
 #include "sql/execution_context.h"
 #include "sql/functions/function.h"
 #include "sql/trigger_kinds.h"
+#include "sql/types/collation.h"
 
 namespace holdfast::sql {
 
@@ -58,8 +59,10 @@ class RoutineRunner {
   virtual ~RoutineRunner() = default;
 
   // Returns the result, or for a set-returning function NULL or an array of the results.
+  // `collation` is that of the arguments.
   virtual Value call_routine(TreeId routine_id, Arguments arguments,
-                             std::span<const TypeId> argument_types, ExecutionContext& context) = 0;
+                             std::span<const TypeId> argument_types, Collation collation,
+                             ExecutionContext& context) = 0;
   // Returns a record or NULL. The record may have any fields.
   virtual Value call_trigger(const TriggerCall& call, ExecutionContext& context) = 0;
   // Precondition: context.event_trigger is set.

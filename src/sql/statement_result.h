@@ -14,6 +14,7 @@
 #include "distributed/shard_map.h"
 #include "sql/execution_context.h"
 #include "sql/open_query.h"
+#include "sql/types/collation.h"
 #include "sql/types/value.h"
 
 namespace holdfast::sql {
@@ -24,6 +25,7 @@ struct ResultColumn {
   std::int32_t type_modifier = -1;
   std::uint32_t table_oid = 0;
   std::int16_t column_number = 0;
+  Collation collation = Collation::kDefault;
 
   bool operator==(const ResultColumn&) const = default;
 };

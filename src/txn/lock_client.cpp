@@ -153,8 +153,10 @@ bool LockClient::has_inserted_key(TreeId tree_id, std::string_view key) {
 
 bool LockClient::acquire_lock(const LockRequest& request, WaitPolicy policy,
                               std::optional<Ticket> earlier_ticket) {
+  const bool had_met_conflict = std::exchange(has_met_conflict_, true);  // A deadlock throws.
   const LockResult result = task_.get_manager().locks.acquire_lock(
       task_.get_session_id(), request, policy, task_.get_interrupts().get_signal(), earlier_ticket);
+  has_met_conflict_ = had_met_conflict || result != LockResult::kGranted;
   if (policy == WaitPolicy::kNoWait) {
     LockState& locks = task_.get_manager().locks.get_state();
     result == LockResult::kGranted ? locks.expose_lock(task_.get_session_id(), request)

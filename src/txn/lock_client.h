@@ -86,6 +86,9 @@ class LockClient {
   }
 
   [[nodiscard]] Duration get_lock_timeout() const { return lock_timeout_; }
+  void set_lock_timeout(Duration timeout) { lock_timeout_ = timeout; }
+  // Returns whether a request of the statement has waited, failed or closed a deadlock.
+  [[nodiscard]] bool has_met_conflict() const { return has_met_conflict_; }
   // Counts the lock requests of the statement that had to wait.
   [[nodiscard]] std::uint64_t get_lock_wait_count() const { return lock_wait_count_; }
   // Like lock_key(), but stays in the queue only briefly at a time, so that later requests pass.
@@ -189,6 +192,7 @@ class LockClient {
   const VersionResolver& resolver_;
   TransactionQuota& quota_;
   Duration lock_timeout_;
+  bool has_met_conflict_ = false;
   SavepointNumber savepoint_number_;
   std::uint64_t lock_wait_count_ = 0;
   bool has_skipped_claim_ = false;

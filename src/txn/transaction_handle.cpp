@@ -1,5 +1,7 @@
 #include "txn/transaction_handle.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace holdfast {
 namespace {
 
@@ -35,19 +37,26 @@ void TransactionHandle::call_write_thread(absl::FunctionRef<void(Interrupts&)> f
   Signal completion(link_.get_scheduler());
   // A long wait of the call also occupies this task's stack.
   const bool has_reserve_stack = link_.get_scheduler().has_reserve_stack();
-  const auto run_without_long_waits = [&](Interrupts& interrupts) {
-    link_.get_manager().scheduler.inherit_reserve_stack();
+  bool has_thrown_interrupt = false;
+  const auto run_function = [&](Interrupts& interrupts) {
+    if (has_reserve_stack) link_.get_manager().scheduler.inherit_reserve_stack();
+    const absl::Cleanup compare_counts = [&, count = interrupts.get_thrown_count()] {
+      has_thrown_interrupt = interrupts.get_thrown_count() != count;
+    };
     function(interrupts);
   };
-  WorkerLink::Call call{.function = has_reserve_stack ? run_without_long_waits : function,
-                        .session_id = session_id_,
-                        .completion = &completion};
+  WorkerLink::Call call{
+      .function = run_function, .session_id = session_id_, .completion = &completion};
   link_.start_call(call);
   if (const SqlError* error = interrupts_.find_error()) link_.interrupt_call(call, *error);
   call_ = &call;
   completion.wait_for_notification();
   call_ = nullptr;
   summary_ = call.summary;
+  // A routine may handle a cancel or a timeout, so the worker must not throw it again.
+  if (const SqlError* error = interrupts_.find_error();
+      has_thrown_interrupt && error != nullptr && error->sqlstate == sqlstate::kQueryCanceled)
+    interrupts_.clear_error();
   if (call.failure) std::rethrow_exception(call.failure);
 }
 

@@ -5,6 +5,7 @@
 #include <array>
 #include <utility>
 
+#include "sql/binder/domain_lowering.h"
 #include "sql/binder/query_lowering.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/catalog/standard_functions.h"
@@ -16,7 +17,7 @@
 namespace holdfast::sql {
 namespace {
 
-std::vector<QueryColumn> describe_columns(const ResolvedQuery& query) {
+std::vector<QueryColumn> describe_columns(const ResolvedQuery& query, CatalogReader& catalog) {
   std::vector<QueryColumn> columns;
   for (const resolved::OutputColumn& output : query.outputs) {
     const ValueType& type = output.value->type;
@@ -26,8 +27,9 @@ std::vector<QueryColumn> describe_columns(const ResolvedQuery& query) {
           fmt::format("could not determine which collation to use for column \"{}\"", output.name),
           "Use the COLLATE clause to set the collation explicitly.");
     }
-    columns.push_back(
-        {output.name, {type.id, type.modifier, type.domain_id}, type.collation.collation});
+    const TypeModifier modifier =
+        find_domain_modifier(type.domain_id, catalog).value_or(type.modifier);
+    columns.push_back({output.name, {type.id, modifier, type.domain_id}, type.collation.collation});
   }
   return columns;
 }
@@ -84,14 +86,14 @@ ViewQuery define_view_query(const ast::Query& query, const BindingContext& conte
   decode_query(encode_query(tree));  // Fails now if the tree is too deep.
   tree->primary_key_table_ids.assign(state.primary_key_table_ids.begin(),
                                      state.primary_key_table_ids.end());
-  return {encode_query(tree), describe_columns(*tree)};
+  return {encode_query(tree), describe_columns(*tree, context.catalog)};
 }
 
 QueryDescription describe_query(const ast::Query& query, const BindingContext& context) {
   const ResolvedQueryPtr tree = resolve_query(query, {}, context).query;
   BinderState state{.context = context, .reads_rows = false};
   lower_query(state, *tree);
-  QueryDescription description{describe_columns(*tree)};
+  QueryDescription description{describe_columns(*tree, context.catalog)};
   for (const TableLock& lock : state.statement.table_locks) {
     description.relation_ids.push_back(lock.table_id);
   }

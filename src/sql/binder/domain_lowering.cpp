@@ -52,6 +52,11 @@ ExpressionPtr bind_domain_checks(BinderState& state, ObjectId domain_id, Express
   return make_let(slot, std::move(value), std::move(result));
 }
 
+std::optional<TypeModifier> find_domain_modifier(ObjectId domain_id, CatalogReader& catalog) {
+  const TablePtr domain = domain_id != kNoObject ? catalog.find_table(domain_id) : nullptr;
+  return domain ? std::optional(domain->columns[0].type_modifier) : std::nullopt;
+}
+
 StoredExpression find_effective_default(const ColumnDefinition& column, CatalogReader& catalog) {
   if (!column.default_expression.is_empty() || column.domain_id == kNoObject)
     return column.default_expression;

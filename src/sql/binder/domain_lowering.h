@@ -6,6 +6,8 @@ namespace holdfast::sql {
 
 // Returns `value`, or fails with 23502 or 23514 if that violates a constraint of the domain.
 ExpressionPtr bind_domain_checks(BinderState& state, ObjectId domain_id, ExpressionPtr value);
+// Returns the length or the scale that a domain gives its base type, or nothing for kNoObject.
+std::optional<TypeModifier> find_domain_modifier(ObjectId domain_id, CatalogReader& catalog);
 // Returns the default of `column`, or else that of its domain.
 StoredExpression find_effective_default(const ColumnDefinition& column, CatalogReader& catalog);
 

@@ -75,8 +75,14 @@ class NodeLowering {
     return lower_subquery(scope_, expression_, node);
   }
   ExpressionPtr operator()(const resolved::Cast& node) {
-    if (node.domain_id != kNoObject)
-      return bind_domain_checks(state_, node.domain_id, lower_argument(0));
+    if (node.domain_id != kNoObject) {
+      ExpressionPtr value = lower_argument(0);
+      // The argument of a routine has only the base type.
+      const auto modifier = find_domain_modifier(node.domain_id, state_.context.catalog);
+      if (modifier && modifier != expression_.type.modifier)
+        value = build_cast(state_, value, {value->type_id, *modifier});
+      return bind_domain_checks(state_, node.domain_id, std::move(value));
+    }
     return build_cast(state_, lower_argument(0), {expression_.type.id, expression_.type.modifier},
                       node);
   }

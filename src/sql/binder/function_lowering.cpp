@@ -6,6 +6,7 @@
 #include "sql/functions/json_records.h"
 #include "sql/functions/routine_calls.h"
 #include "sql/resolved/row_types.h"
+#include "sql/resolver/collation_derivation.h"
 
 namespace holdfast::sql {
 namespace {
@@ -21,8 +22,9 @@ ExpressionPtr make_call(const Function& function, TypeId type, ExpressionList ar
   return make_expression(std::move(call));
 }
 
-ExpressionPtr make_routine_id(ObjectId id) {
-  return make_constant(Value::from_integer(to_integer(id)), TypeId::kRegproc);
+ExpressionPtr make_routine_id(ObjectId id, Collation collation = Collation::kDefault) {
+  return make_constant(encode_callee(id, collation),
+                       collation == Collation::kDefault ? TypeId::kRegproc : TypeId::kInt8);
 }
 
 void record_routine_call(BinderState& state, const Function& caller) {
@@ -85,7 +87,10 @@ ExpressionPtr build_resolved_call(BinderState& state, const ResolvedExpression& 
   }
   const Function& function = routine ? get_routine_caller(routine->volatility) : get_callee(call);
   if (routine) {
-    inputs.insert(inputs.begin(), make_routine_id(routine->id));
+    const DerivedCollation input = derive_collation(call.arguments).value_or(DerivedCollation());
+    inputs.insert(inputs.begin(),
+                  make_routine_id(routine->id, input.is_indeterminate() ? Collation::kDefault
+                                                                        : input.collation));
     record_routine_call(state, function);
   } else if (call.find_node<resolved::Call>()->syntax == resolved::CallSyntax::kVariadic) {
     inputs.insert(inputs.begin(), make_routine_id(ObjectId{to_integer(function.id)}));

@@ -74,6 +74,7 @@ std::vector<ResultColumn> describe_outputs(const ResolvedQuery& query) {
   columns.reserve(query.outputs.size());
   for (const resolved::OutputColumn& output : query.outputs) {
     columns.push_back({output.name, output.value->type.id, output.value->type.modifier});
+    columns.back().collation = output.value->type.collation.collation;
   }
   return columns;
 }

@@ -239,12 +239,20 @@ std::vector<RecordField> list_output_fields(const RoutineDefinition& routine,
   return fields;
 }
 
+TablePtr get_row_relation(const ast::RelationName& name, CatalogReader& catalog) {
+  const std::optional<RelationEntry> entry = catalog.find_relation(name.schema, name.name);
+  const TablePtr type = entry && entry->kind == RelationKind::kCompositeType
+                            ? catalog.find_table(entry->id)
+                            : nullptr;
+  return type ? type : catalog.get_table(name);
+}
+
 ColumnDefinition get_referenced_column(std::span<const std::string> names, CatalogReader& catalog) {
   if (names.size() < 2)
     throw_formatted_error(sqlstate::kUndefinedObject, "variable \"{}\" does not exist",
                           names.back());
-  return catalog
-      .get_table({names.size() > 2 ? names[names.size() - 3] : "", names[names.size() - 2]})
+  return get_row_relation(
+             {names.size() > 2 ? names[names.size() - 3] : "", names[names.size() - 2]}, catalog)
       ->get_column(names.back());
 }
 

@@ -35,6 +35,8 @@ TypeId instantiate_type(TypeId type, const RoutineDefinition& routine,
                         std::span<const TypeId> input_types);
 std::vector<RecordField> list_output_fields(const RoutineDefinition& routine,
                                             std::span<const TypeId> input_types);
+// Returns the table, view or composite type of `name%ROWTYPE`.
+TablePtr get_row_relation(const ast::RelationName& name, CatalogReader& catalog);
 // Returns the column of `table.column%TYPE`.
 ColumnDefinition get_referenced_column(std::span<const std::string> names, CatalogReader& catalog);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/encoding.h"
+#include "sql/binder/domain_lowering.h"
 #include "sql/binder/row_security.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/index_versions.h"
@@ -131,8 +132,9 @@ class PieceLoader {
         context_(context),
         targets_(resolve_targets(statement, writer.get_table())),
         row_(writer.get_table().columns.size()) {
+    CatalogReader catalog(context);
     for (const ColumnDefinition& column : writer.get_table().columns) {
-      if (!column.default_expression.is_empty() &&
+      if (!column.is_dropped && !find_effective_default(column, catalog).is_empty() &&
           std::ranges::count(targets_, &column, &FieldTarget::column) == 0) {
         defaulted_columns_.push_back(column.number);
       }

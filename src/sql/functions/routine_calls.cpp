@@ -10,11 +10,15 @@
 namespace holdfast::sql {
 namespace {
 
+constexpr std::int64_t kRoutineIdLimit = std::int64_t{1} << 56;
+
 Value call_routine(Arguments arguments, const CallContext& context) {
   ExecutionContext& execution = *context.execution;
-  return execution.get_routines().call_routine(static_cast<TreeId>(arguments[0].get_integer()),
-                                               arguments.subspan(1),
-                                               context.argument_types.subspan(1), execution);
+  const std::int64_t callee = arguments[0].get_integer();
+  return execution.get_routines().call_routine(
+      static_cast<TreeId>(callee % kRoutineIdLimit), arguments.subspan(1),
+      context.argument_types.subspan(1), static_cast<Collation>(callee / kRoutineIdLimit),
+      execution);
 }
 
 class RoutineAccumulator final : public Accumulator {
@@ -120,6 +124,11 @@ Value check_row(Arguments arguments, const CallContext& /*context*/) {
 
 }  // namespace
 
+Value encode_callee(TreeId routine_id, Collation collation) {
+  return Value::from_integer(static_cast<std::int64_t>(routine_id) +
+                             to_integer(collation) * kRoutineIdLimit);
+}
+
 const Function& get_routine_caller(Volatility volatility) {
   static const std::array kCallers = {
       make_caller("call of an immutable routine", Volatility::kImmutable),
@@ -148,7 +157,7 @@ Value call_any_routine(TreeId routine_id, Arguments arguments, const CallContext
       get_function_registry().find_function(FunctionId{to_integer(routine_id)});
   if (builtin == nullptr)
     return context.execution->get_routines().call_routine(
-        routine_id, arguments, context.argument_types, *context.execution);
+        routine_id, arguments, context.argument_types, Collation::kDefault, *context.execution);
   if (builtin->is_strict && std::ranges::any_of(arguments, &Value::is_null)) return {};
   return call_scalar_function(*builtin, arguments, context);
 }

@@ -2,12 +2,16 @@
 
 #include "common/ids.h"
 #include "sql/functions/function.h"
+#include "sql/types/collation.h"
 
 namespace holdfast::sql {
 
 // The internal functions through which a plan calls stored routines.
 
-// Its arguments are the id of the routine, then the values of all input parameters. For a
+// Combines the id of a routine with the collation of its arguments. With the default one, the
+// result is the id.
+Value encode_callee(TreeId routine_id, Collation collation);
+// Its arguments are such a value, then the values of all input parameters. For a
 // set-returning routine it returns an array of the results.
 const Function& get_routine_caller(Volatility volatility);
 // Implements the aggregates of CREATE AGGREGATE. Three values precede their arguments: the id of

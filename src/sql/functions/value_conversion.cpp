@@ -8,6 +8,7 @@
 #include "sql/functions/large_values.h"
 #include "sql/functions/routine_calls.h"
 #include "sql/resolved/row_types.h"
+#include "sql/types/interval.h"
 #include "sql/types/type_info.h"
 #include "sql/types/type_modifier.h"
 
@@ -38,6 +39,14 @@ Value convert_type(const Value& value, TypeId source_type, TypeId target_type,
 Value convert_value(const Value& value, TypeId source_type, TypeId target_type,
                     TypeModifier target_modifier, ExecutionContext& execution) {
   if (value.is_null()) return {};
+  // The modifier gives a bare number its unit.
+  if (source_type == TypeId::kUnknown && target_type == TypeId::kInterval &&
+      target_modifier != kNoTypeModifier) {
+    return apply_type_modifier(
+        target_type, target_modifier,
+        Value::from_interval(parse_interval(value.get_string(), target_modifier)),
+        /*is_explicit_cast=*/false);
+  }
   Value result =
       source_type == target_type ? value : convert_type(value, source_type, target_type, execution);
   if (target_modifier == kNoTypeModifier || result.is_null()) return result;

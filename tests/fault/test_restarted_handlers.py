@@ -1,0 +1,80 @@
+"""The EXCEPTION blocks of a statement that a takeover restarts keep and release the right locks."""
+
+import pytest
+from postgres_tools import query_column, start_call
+from psycopg import errors
+
+SCHEMA = """
+CREATE TABLE seats (id int PRIMARY KEY, holder text);
+INSERT INTO seats SELECT generate_series(1, 3);
+CREATE FUNCTION take_seat(name text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    BEGIN
+        INSERT INTO seats VALUES (9), (3);
+    EXCEPTION WHEN unique_violation THEN PERFORM pg_sleep(0.3);
+    END;
+    INSERT INTO seats VALUES (4, name);
+    UPDATE seats SET holder = name WHERE id = 1 AND holder IS NULL;
+END $$;
+CREATE FUNCTION lock_seats() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    LOOP
+        BEGIN
+            FOR seat IN 1..3 LOOP PERFORM FROM seats WHERE id = seat FOR UPDATE; END LOOP;
+            RETURN;
+        EXCEPTION WHEN deadlock_detected THEN PERFORM pg_sleep(0.05);
+        END;
+    END LOOP;
+END $$"""
+
+
+def open_connections(cluster, count):
+    connections = [cluster.open_connection() for _ in range(count)]
+    connections[0].execute(SCHEMA)
+    for connection in connections:
+        connection.execute("SET default_transaction_isolation = 'read committed'")
+    return connections
+
+
+def start_waiter(cluster, connection, statement, waiter_count):
+    call = start_call(connection.execute, statement)
+    cluster.wait_for_lock_waiters(waiter_count)
+    return call
+
+
+def replace_primary(cluster):
+    cluster.kill_node("primary")
+    cluster.start_processes()
+    cluster.wait_until_in_sync()
+
+
+def test_routine_keeps_its_key_and_its_queue_position(cluster):
+    holder, first, updater, inserter = open_connections(cluster, 4)
+    holder.execute("BEGIN; SELECT FROM seats WHERE id = 1 FOR UPDATE")
+    call = start_waiter(cluster, first, "SELECT take_seat('first')", 1)
+    update = start_waiter(
+        cluster, updater, "UPDATE seats SET holder = 'later' WHERE id = 1 AND holder IS NULL", 2
+    )
+    insert = start_waiter(cluster, inserter, "INSERT INTO seats VALUES (4, 'later')", 3)
+    replace_primary(cluster)
+    holder.execute("COMMIT")
+
+    call.result(timeout=30), update.result(timeout=30)
+    with pytest.raises(errors.UniqueViolation):
+        insert.result(timeout=30)
+    holders = query_column(holder, "SELECT holder FROM seats WHERE id IN (1, 4)")
+    assert holders == ["first", "first"]
+
+
+def test_deadlock_handler_releases_the_locks_of_its_block(cluster):
+    holder, caller, opponent = open_connections(cluster, 3)
+    holder.execute("BEGIN; SELECT FROM seats WHERE id = 2 FOR UPDATE")
+    opponent.execute("BEGIN; SELECT FROM seats WHERE id = 3 FOR UPDATE")
+    call = start_waiter(cluster, caller, "SELECT lock_seats()", 1)
+    replace_primary(cluster)
+    request = start_waiter(cluster, opponent, "SELECT FROM seats WHERE id = 1 FOR UPDATE", 2)
+    holder.execute("COMMIT")
+
+    request.result(timeout=20)
+    opponent.execute("COMMIT")
+    call.result(timeout=20)
