@@ -269,7 +269,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An unrelated UPDATE changed a generated column](bugs/generated-column-recomputed.md)
 - [The SQL generator never produced the statements behind many wrong answers](bugs/generator-missed-statement-kinds.md)
 - [The privilege functions refused WITH GRANT OPTION](bugs/grant-option-in-privilege-functions.md)
+- [Grouping sets took different expressions for one key](bugs/grouping-sets-confuse-keys.md)
 - [Errors still revealed the rows that a view hides](bugs/hidden-row-errors.md)
+- [An identity column needed a privilege on its sequence](bugs/identity-needs-sequence-privilege.md)
 - [The READ COMMITTED recheck skipped subqueries, outer joins and sorted outputs](bugs/incomplete-recheck.md)
 - [A REVOKE was incomplete or named the wrong role, and any role could block it](bugs/incomplete-revocations.md)
 - [CREATE INDEX CONCURRENTLY did not end beside fast writers](bugs/index-build-beside-fast-writers.md)
@@ -367,6 +369,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Quadratic planner steps did not yield, and the primary aborted](bugs/quadratic-planning.md)
 - [A query of a materialized view failed instead of waiting for its first REFRESH](bugs/query-fails-beside-first-refresh.md)
 - [The independent check accepted any delay before a waiter entered its queue](bugs/queue-entry-not-checked.md)
+- [Time input refused the quotes around a value](bugs/quoted-time-input.md)
 - [A routine's error code restarted its statement for ever](bugs/raised-code-taken-for-routing.md)
 - [`row_number()` with a frame offset crashed the primary](bugs/ranking-function-locates-frame.md)
 - [A pair that was deleted or renamed during its creation left a record under the old name](bugs/record-of-released-name.md)

@@ -16,6 +16,7 @@
 #include "sql/binder/domain_lowering.h"
 #include "sql/binder/enum_lowering.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/binder/grouping_sets.h"
 #include "sql/binder/write_lowering.h"
 #include "sql/resolved/row_types.h"
 #include "sql/types/type_info.h"
@@ -241,7 +242,8 @@ ExpressionPtr lower_expression(Scope& scope, const ResolvedPtr& expression) {
   if (expression == nullptr) return nullptr;
   check_stack_depth();
   scope.state.check_interrupts();
-  return std::visit(NodeLowering(scope, *expression), expression->node);
+  ExpressionPtr value = std::visit(NodeLowering(scope, *expression), expression->node);
+  return scope.grouping_keys.empty() ? value : mark_grouping_key(scope, expression, value);
 }
 
 ExpressionList lower_expressions(Scope& scope, const ResolvedList& expressions) {

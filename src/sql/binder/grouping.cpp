@@ -9,6 +9,7 @@
 #include "common/fiber.h"
 #include "sql/binder/binder_state.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/binder/hierarchy_lowering.h"
 
 namespace holdfast::sql {
 namespace {
@@ -47,7 +48,7 @@ void collect_determined_slots(const Relation& relation, const BoundQuery& query,
     collect_determined_slots(*outer_join->right, query, slots);
   } else if (const auto* table = std::get_if<TableRelation>(&relation.node)) {
     if (table->table->find_primary_key() != nullptr &&
-        (table->members.empty() || table->table->is_partitioned()) &&
+        covers_all_members(*table, *table->table->find_primary_key()) &&
         std::ranges::all_of(table->indexes.front().keys, [&](const ExpressionPtr& key) {
           return find_assignment(query.group_keys, key) != nullptr;
         })) {
@@ -100,11 +101,8 @@ void apply_grouping(BinderState& state, const ResolvedQuery& source, BoundQuery&
   if (source.grouping_sets.empty()) collect_determined_slots(*query.from, query, determined_slots);
 
   const ExpressionRewriter replace_input = [&](const ExpressionPtr& node) -> ExpressionPtr {
-    // A grouping set can also replace a constant key with NULL.
-    if (!node->has_slot && !node->is_volatile() &&
-        (source.grouping_sets.empty() ||
-         std::ranges::count(query.group_keys, node, &SlotAssignment::value) == 0))
-      return node;
+    // mark_grouping_key() has given a slot to a constant key, which a set can replace with NULL.
+    if (!node->has_slot && !node->is_volatile()) return node;
     state.check_interrupts();
     if (const SlotAssignment* key = find_group_key(query, node)) {
       return make_slot_like(key->slot, *node);

@@ -2,6 +2,7 @@
 
 #include "sql/binder/call_builder.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/resolved/tree_encoding.h"
 
 namespace holdfast::sql {
 namespace {
@@ -17,7 +18,10 @@ std::unique_ptr<Accumulator> create_no_accumulator() {
 
 std::size_t get_key_index(const BoundQuery& query, const ExpressionPtr& value) {
   const auto key = std::ranges::find_if(query.group_keys, [&](const SlotAssignment& other) {
-    return are_keys_equal(other.value, value);
+    const bool is_marked_constant =
+        other.value->kind == ExpressionKind::kLet && !other.value->arguments[1]->has_slot;
+    return are_keys_equal(other.value, value) ||
+           (is_marked_constant && are_keys_equal(other.value->arguments[1], value));
   });
   if (key != query.group_keys.end())
     return static_cast<std::size_t>(key - query.group_keys.begin());
@@ -68,7 +72,51 @@ ExpressionPtr repeat_input_rows(BinderState& state, const std::vector<KeySet>& s
   return is_input_row;
 }
 
+// Whether a cast is written does not matter.
+bool is_same_key(const ResolvedPtr& left, const ResolvedPtr& right) {
+  if (left->node.index() != right->node.index() || left->type.id != right->type.id) return false;
+  if (!left->has_node<resolved::Cast>()) return are_trees_equal(left, right);
+  return left->type.modifier == right->type.modifier &&
+         is_same_key(left->arguments[0], right->arguments[0]);
+}
+
+// A constant or a parameter within a larger expression keeps its value.
+bool is_whole_item(const ResolvedQuery& query, const ResolvedPtr& expression) {
+  return std::ranges::count(query.outputs, expression, &resolved::OutputColumn::value) > 0 ||
+         std::ranges::count(query.order_by, expression, &resolved::SortKey::value) > 0 ||
+         std::ranges::count(query.group_by, expression) > 0;
+}
+
 }  // namespace
+
+ResolvedList list_grouping_keys(const ResolvedQuery& source) {
+  ResolvedList keys;
+  if (source.grouping_sets.empty()) return keys;
+  for (const ResolvedPtr& key : source.group_by) {
+    const auto* output = key->find_node<resolved::Output>();
+    const ResolvedPtr& value = output != nullptr ? source.outputs.at(output->index).value : key;
+    if (!value->has_node<resolved::Column>()) keys.push_back(value);
+  }
+  return keys;
+}
+
+ExpressionPtr mark_grouping_key(Scope& scope, const ResolvedPtr& source,
+                                const ExpressionPtr& value) {
+  // With other values, the same text would have other keys.
+  if (source->has_node<resolved::Constant>()) require_constant_literals(*value);
+  if (source->has_node<resolved::Constant, resolved::Parameter>() &&
+      !is_whole_item(*scope.source, source))
+    return value;
+  if (value->has_slot && value->type_id != kBool &&
+      !source->has_node<resolved::Cast, resolved::Collate>())
+    return value;
+  const auto key = std::ranges::find_if(
+      scope.grouping_keys, [&](const ResolvedPtr& other) { return is_same_key(other, source); });
+  if (key == scope.grouping_keys.end()) return value;
+  // Negative, unlike the numbers of separate_grouped_outputs().
+  const Value number = Value::from_integer(key - scope.grouping_keys.end());
+  return make_let(scope.state.statement.allocate_slot(), make_constant(number, kInt4), value);
+}
 
 void separate_grouped_outputs(BinderState& state, const ResolvedQuery& source, BoundQuery& query) {
   if (source.grouping_sets.empty()) return;

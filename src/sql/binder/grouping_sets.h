@@ -4,9 +4,19 @@
 // becomes a further group key. A key that the set lacks is NULL.
 
 #include "sql/binder/binder_state.h"
+#include "sql/binder/scope.h"
 #include "sql/resolved/resolved_query.h"
 
 namespace holdfast::sql {
+
+// Returns the value for Scope::grouping_keys.
+ResolvedList list_grouping_keys(const ResolvedQuery& source);
+
+// A set replaces its absent keys with NULL, so it matters which expression is a key. Lowering makes
+// `x` and `x::int8` alike, and finds `x = 1` in `NULLIF(x, 1)`. So if `source` is such a key, this
+// gives `value`, its lowered form, a shape that only the same key has.
+ExpressionPtr mark_grouping_key(Scope& scope, const ResolvedPtr& source,
+                                const ExpressionPtr& value);
 
 // Grouping sets treat two outputs as separate keys even if they have the same expression. This
 // makes such expressions unequal, without changing their values. Call it before any use of an

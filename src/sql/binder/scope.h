@@ -40,7 +40,8 @@ struct Scope {
   std::vector<ScopeCte> ctes;               // Parallel to source->ctes.
   std::span<const ExpressionPtr> operands;  // The values of resolved::Operand.
   ExpressionList
-      column_defaults;  // For the target of a write. An element is null until it is used.
+      column_defaults;         // For the target of a write. An element is null until it is used.
+  ResolvedList grouping_keys;  // Of grouping sets, in the clauses that follow the grouping.
   const class WriteTarget* write_target = nullptr;
 
   [[nodiscard]] Scope make_child() {

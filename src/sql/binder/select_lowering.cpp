@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "common/scoped_assignment.h"
 #include "sql/binder/call_lowering.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/expression_lowering.h"
@@ -39,6 +40,7 @@ void lower_order_by(Scope& scope) {
 }
 
 void lower_limit(Scope& scope) {
+  const ScopedAssignment reads_no_row(scope.grouping_keys, {});
   scope.query->offset = lower_expression(scope, scope.source->offset);
   scope.query->limit = lower_expression(scope, scope.source->limit);
 }
@@ -162,9 +164,13 @@ void lower_select(Scope& scope) {
   BoundQuery& query = *scope.query;
   scope.matches_subqueries |= source.is_distinct || !source.group_by.empty();
   lower_from_items(scope);
+  scope.grouping_keys = list_grouping_keys(source);
   lower_outputs(scope);
   separate_grouped_outputs(scope.state, source, query);
-  lower_conjuncts(scope, source.where, query.conditions);
+  {
+    const ScopedAssignment precedes_grouping(scope.grouping_keys, {});
+    lower_conjuncts(scope, source.where, query.conditions);
+  }
   lower_conjuncts(scope, source.having, query.having);
   lower_order_by(scope);
   const ExpressionList group_keys = lower_group_by(scope);

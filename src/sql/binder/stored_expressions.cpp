@@ -3,9 +3,11 @@
 #include <algorithm>
 
 #include "sql/binder/domain_lowering.h"
+#include "sql/binder/expression_analysis.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/expression_lowering.h"
 #include "sql/catalog/index_versions.h"
+#include "sql/catalog/sequences.h"
 #include "sql/resolved/dependencies.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolver/resolver.h"
@@ -112,7 +114,15 @@ ExpressionPtr bind_column_default(BinderState& state, const ColumnDefinition& co
     return make_constant({}, column.type_id, column.type_modifier);
   }
   Scope scope{.state = state};
-  return lower_stored_expression(scope, expression, make_column_options(nullptr, column));
+  ExpressionPtr value =
+      lower_stored_expression(scope, expression, make_column_options(nullptr, column));
+  if (column.identity == IdentityKind::kNone) return value;
+  return rewrite_expression(value, [](const ExpressionPtr& node) -> ExpressionPtr {
+    if (node->function == nullptr || node->function->name != "nextval") return nullptr;
+    Expression call = *node;
+    call.function = &get_identity_function();
+    return make_expression(std::move(call));
+  });
 }
 
 std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& table,

@@ -4,6 +4,7 @@
 // lock the sequence in ROW EXCLUSIVE mode.
 
 #include "sql/catalog/catalog_reader.h"
+#include "sql/functions/function.h"
 
 namespace holdfast::sql {
 
@@ -18,8 +19,11 @@ SequencePosition read_sequence_position(ObjectId id, ExecutionContext& context);
 void check_sequence_privilege(const SequenceDefinition& sequence, PrivilegeSet privileges,
                               const ExecutionContext& context);
 
-// nextval. Throws 2200H at the end of the range, and 25006 in a read-only transaction.
-std::int64_t advance_sequence(ObjectId id, ExecutionContext& context);
+// nextval. Throws 2200H at the end of the range, and 25006 in a read-only transaction. The role
+// needs one of `privileges`, unless that is 0.
+std::int64_t advance_sequence(ObjectId id, PrivilegeSet privileges, ExecutionContext& context);
+// Replaces nextval in the default of an identity column, for which the right to write suffices.
+const Function& get_identity_function();
 
 // setval. Throws 22003 if `value` is out of range.
 void set_sequence_position(ObjectId id, std::int64_t value, bool is_called,

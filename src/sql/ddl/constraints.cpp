@@ -39,7 +39,7 @@ void add_check(CatalogEditor& editor, TableDefinition& table, const ast::Constra
           .referenced_columns;
   if (check.name.empty()) {
     std::vector<std::string> column_names;
-    if (check.referenced_columns.size() == 1) {
+    if (check.referenced_columns.size() == 1 && table.kind != RelationKind::kDomain) {
       column_names.push_back(table.get_column(check.referenced_columns.front()).name);
     }
     check.name = choose_object_name(editor, table, column_names, "check");

@@ -29,7 +29,8 @@ bool get_optional_flag(Arguments arguments, std::size_t index) {
 // Sequences.
 
 Value evaluate_nextval(Arguments arguments, const CallContext& context) {
-  return Value::from_integer(advance_sequence(get_object_id(arguments[0]), *context.execution));
+  return Value::from_integer(advance_sequence(
+      get_object_id(arguments[0]), kUsagePrivilege | kUpdatePrivilege, *context.execution));
 }
 
 Value evaluate_currval(Arguments arguments, const CallContext& context) {
@@ -213,7 +214,9 @@ FunctionTable make_catalog_functions() {
   using enum TypeId;
   constexpr Volatility kStable = Volatility::kStable;
   constexpr Volatility kVolatile = Volatility::kVolatile;
-  return {.functions = {
+  return {
+      .functions =
+          {
               {"nextval", {kRegclass}, kInt8, evaluate_nextval, kVolatile},
               {"currval", {kRegclass}, kInt8, evaluate_currval, kVolatile},
               {"lastval", {}, kInt8, evaluate_lastval, kVolatile},
@@ -248,7 +251,8 @@ FunctionTable make_catalog_functions() {
                .result_type = kText,
                .create_generator = list_keywords,
                .output_columns = {{"word", kText}}},
-          }};
+          },
+      .internal_functions = {&get_identity_function()}};
 }
 
 }  // namespace holdfast::sql

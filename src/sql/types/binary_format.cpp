@@ -1,9 +1,9 @@
 // The binary half of wire_format.h.
 #include <bit>
-#include <tuple>
 
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
+#include "sql/types/interval.h"
 #include "sql/types/numeric.h"
 #include "sql/types/type_codec.h"
 #include "sql/types/type_info.h"
@@ -141,14 +141,10 @@ class BinaryReader : private BinaryInput {
         return Value::from_integer(time);
       }
       case kInterval: {
-        const std::tuple fields{read_number<std::int64_t>(), read_number<std::int32_t>(),
+        const Interval interval{read_number<std::int64_t>(), read_number<std::int32_t>(),
                                 read_number<std::int32_t>()};
-        // PostgreSQL 17 and later encode the infinities like this.
-        if (fields == std::tuple(INT64_MAX, INT32_MAX, INT32_MAX) ||
-            fields == std::tuple(INT64_MIN, INT32_MIN, INT32_MIN))
-          throw_unsupported("an infinite interval");
-        return Value::from_interval(
-            {std::get<0>(fields), std::get<1>(fields), std::get<2>(fields)});
+        if (is_infinity_encoding(interval)) throw_unsupported("an infinite interval");
+        return Value::from_interval(interval);
       }
       case kJsonb:
         require_format(read_number<char>() == kJsonbVersion, "unsupported version number");

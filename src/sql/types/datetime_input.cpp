@@ -6,6 +6,7 @@
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
 #include "sql/types/format_settings.h"
+#include "sql/types/quoted_input.h"
 #include "sql/types/time_zone_database.h"
 #include "sql/types/value_errors.h"
 
@@ -32,7 +33,7 @@ class DateTimeParser {
   DateTimeParser(TypeId type, std::string_view text, const FormatSettings& settings)
       : type_(type),
         text_(text),
-        input_(ascii::trim_spaces(text)),
+        input_(trim_quotes(text)),
         zone_(settings.time_zone),
         is_day_first_(settings.is_day_first),
         current_time_(settings.transaction_time),

@@ -6,6 +6,7 @@
 
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
+#include "sql/types/quoted_input.h"
 #include "sql/types/time_unit.h"
 #include "sql/types/value_errors.h"
 
@@ -79,7 +80,7 @@ class IntervalParser {
  public:
   IntervalParser(std::string_view text, TypeModifier modifier, InputRules rules)
       : text_(text),
-        input_(ascii::trim_spaces(text)),
+        input_(trim_quotes(text)),
         range_(get_field_range(modifier)),
         has_strict_numbers_(rules >= InputRules::kThirdRelease) {}
 
@@ -92,8 +93,11 @@ class IntervalParser {
     }
     require_syntax(used_units_ != 0 && !needs_hours_);
     const int sign = is_ago_ ? -1 : 1;
-    return {narrow_field<std::int64_t>(sign * microseconds_),
-            narrow_field<std::int32_t>(sign * days_), narrow_field<std::int32_t>(sign * months_)};
+    const Interval interval{narrow_field<std::int64_t>(sign * microseconds_),
+                            narrow_field<std::int32_t>(sign * days_),
+                            narrow_field<std::int32_t>(sign * months_)};
+    if (is_infinity_encoding(interval)) throw_field_overflow();
+    return interval;
   }
 
  private:

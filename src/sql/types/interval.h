@@ -13,6 +13,13 @@
 // The interval type. Arithmetic throws 22008 on overflow.
 namespace holdfast::sql {
 
+// PostgreSQL 17 and later reserve these two values for the infinities.
+inline bool is_infinity_encoding(const Interval& interval) {
+  return interval.days == interval.months &&
+         ((interval.days == INT32_MAX && interval.microseconds == INT64_MAX) ||
+          (interval.days == INT32_MIN && interval.microseconds == INT64_MIN));
+}
+
 // The length of a month wherever intervals are compared, scaled or justified.
 inline constexpr std::int64_t kDaysPerMonth = 30;
 

@@ -2,3 +2,11 @@
 CREATE TYPE validity AS (days interval day, transfer interval minute to second, steps interval hour[]);
 SELECT '(5,1:2,"{3,NULL}")'::validity;
 SELECT * FROM jsonb_to_record('{"days": "5", "steps": "{3}"}') AS fields (days interval day, steps interval hour[]);
+-- Times and intervals ignore the quotes around them.
+SELECT to_json(date '2031-05-06')::text::date, to_json(timestamptz '2031-05-06 07:08+02')::text::timestamptz, '"infinity"'::timestamp;
+SELECT quote_literal(time '07:08')::time, quote_literal(interval '2 days 3 hours')::interval;
+SELECT '""'::date;
+-- An unnamed CHECK of a domain is named after the domain alone.
+CREATE DOMAIN coach AS int CHECK (VALUE > 0) CHECK (VALUE < 20);
+ALTER DOMAIN coach DROP CONSTRAINT coach_check1;
+SELECT 30::coach;

@@ -102,6 +102,7 @@ class ServerPair:
     """One session on each server. `differences` describes each request whose outcomes differed."""
 
     def __init__(self, postgres_uri, holdfast_uri):
+        self.uris = (postgres_uri, holdfast_uri)
         self.postgres = pq.PGconn.connect(postgres_uri.encode())
         self.holdfast = pq.PGconn.connect(holdfast_uri.encode())
         self.connections = (self.postgres, self.holdfast)
