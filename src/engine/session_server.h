@@ -6,6 +6,7 @@
 #include <span>
 
 #include "engine/login_server.h"
+#include "engine/notification_cleaner.h"
 #include "engine/worker_pool.h"
 
 namespace holdfast {
@@ -73,6 +74,7 @@ class SessionServer {
   WorkerPool workers_;
   ClientIdSet connected_client_ids_;
   LoginServer logins_;
+  NotificationCleaner notification_cleaner_{transactions_, sessions_, workers_};
 
   // Keeps all versions until each inherited session has pinned its snapshot.
   std::optional<Snapshot> purge_blocker_;

@@ -4,9 +4,23 @@
 
 #include <algorithm>
 
+#include "protocol/postgres_messages.h"
+#include "storage/disk_space.h"
 #include "txn/transaction_handle.h"
 
 namespace holdfast {
+namespace {
+
+std::string omit_reply(std::string_view encoded_outcome) {
+  Decoder decoder(encoded_outcome);
+  CommitOutcome outcome{decoder.read_value<WallTime>(), decoder.read_value<SequenceNumber>()};
+  postgres::append_error(outcome.reply,
+                         {sqlstate::kTransactionResolutionUnknown,
+                          "the request has committed, but its reply was too large to store"});
+  return encode_value(outcome);
+}
+
+}  // namespace
 
 SessionToken hash_session_token(const SessionToken& token) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
@@ -18,7 +32,19 @@ SessionToken hash_session_token(const SessionToken& token) {
 
 void store_commit_outcome(DataAccess& access, const SessionToken& token_hash,
                           std::string_view encoded_outcome) {
-  access.get_writer().put_entry(kCommitOutcomeTree, encode_value(token_hash), encoded_outcome);
+  const std::string key = encode_value(token_hash);
+  try {
+    // A reply stays for many minutes, so a large one must not take the space of rows.
+    const DiskSpace& space = access.get_manager().versions.get_pages().get_disk_space();
+    if (encoded_outcome.size() > storage::kPageSize)
+      space.check_level(SpaceLevel::kLow, encoded_outcome.size() + space.get_reserve_size() / 2);
+    access.get_writer().put_entry(kCommitOutcomeTree, key, encoded_outcome);
+    return;
+  } catch (const SqlException& exception) {
+    const auto& code = exception.get_error().sqlstate;
+    if (code != sqlstate::kDiskFull && code != sqlstate::kProgramLimitExceeded) throw;
+  }
+  access.get_writer().put_entry(kCommitOutcomeTree, key, omit_reply(encoded_outcome));
 }
 
 bool try_commit_by_list(TransactionHandle& handle, ListCommitter& committer,

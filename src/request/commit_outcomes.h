@@ -23,6 +23,8 @@ struct CommitOutcome {
 SessionToken hash_session_token(const SessionToken& token);
 
 // These may suspend.
+
+// Replaces a reply for which the disk has no space with an error, so that the commit succeeds.
 void store_commit_outcome(DataAccess& access, const SessionToken& token_hash,
                           std::string_view encoded_outcome);
 // Stores the outcome and commits, without a task of the write thread. Returns false if the commit

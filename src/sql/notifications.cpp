@@ -7,6 +7,7 @@
 #include "sql/executor/deferred_checks.h"
 #include "sql/functions/function_builder.h"
 #include "sql/types/key_encoding.h"
+#include "storage/disk_space.h"
 #include "txn/system_trees.h"
 
 namespace holdfast::sql {
@@ -65,7 +66,10 @@ void send_notification(std::string_view channel, std::string_view payload,
   }
   const std::string entry = encode_value(
       Notification{std::string(channel), std::string(payload), access.get_session_id()});
-  access.run_on_write_thread([&] { store_pending_notification(entry, access); });
+  access.run_on_write_thread([&] {
+    access.get_manager().versions.get_pages().get_disk_space().check_level(SpaceLevel::kFull);
+    store_pending_notification(entry, access);
+  });
 }
 
 void start_listening(std::string_view channel, ExecutionContext& context) {
@@ -115,7 +119,7 @@ ReadOutcome read_notifications(DataAccess& access, std::int64_t& position, std::
     Decoder decoder(slot ? slot->value : std::string_view());
     const auto number = slot ? decoder.read_value<std::int64_t>() : 0;
     if (number > ++position) return ReadOutcome::kOverrun;
-    if (number < position) continue;  // The batch was rolled back.
+    if (number < position) continue;  // The batch was rolled back, or precedes the LISTEN.
     size += slot->value.size();
     while (!decoder.is_at_end()) consume(decoder.read_value<Notification>());
   }
@@ -123,6 +127,33 @@ ReadOutcome read_notifications(DataAccess& access, std::int64_t& position, std::
 } catch (const SqlException& exception) {
   if (exception.get_error().sqlstate != sqlstate::kLockNotAvailable) throw;
   return ReadOutcome::kBlocked;
+}
+
+std::optional<std::int64_t> find_last_stored_batch(const VersionStore& versions) {
+  const std::optional<std::int64_t> number = versions.get_counter(kNotificationTree);
+  return number > versions.get_counter(kErasedNotificationCounter) ? number : std::nullopt;
+}
+
+void erase_notifications(TransactionManager& manager, std::int64_t last_number) {
+  VersionStore& versions = manager.versions;
+  const auto is_overwritten = [&](std::int64_t number) {
+    return number + kNotificationRingSize <= versions.get_counter(kNotificationTree).value_or(0);
+  };
+  for (std::int64_t number = std::max(versions.get_counter(kErasedNotificationCounter).value_or(0),
+                                      last_number - kNotificationRingSize) +
+                             1;
+       number <= last_number; ++number) {
+    manager.scheduler.yield_if_due();
+    const std::string key = make_slot_key(number);
+    TreeSlot slot(versions.get_pages(), kNotificationTree, key, 0);
+    if (slot.get_value() && !is_overwritten(number)) {
+      if (versions.get_table().find_write_set(decode_version(*slot.get_value()).write_id) !=
+          nullptr)
+        return;
+      versions.expire_entry(slot, {kNotificationTree, key});
+    }
+    versions.set_counter(kErasedNotificationCounter, number);
+  }
 }
 
 FunctionTable make_notification_functions() {

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <set>
 
 #include "sql/execution_context.h"
@@ -13,9 +14,9 @@ namespace holdfast::sql {
 // savepoints and is mirrored.
 //
 // A transaction's notifications wait in kDeferredCheckTree. Just before its commit record they move
-// to kNotificationTree, as batches with consecutive numbers. That tree is a ring, which nobody
-// cleans. A listener reads it in order and stops at the first batch whose commit is pending, so
-// committers share no lock.
+// to kNotificationTree, as batches with consecutive numbers. That tree is a ring. A listener
+// reads it in order and stops at the first batch whose commit is pending, so committers share no
+// lock. The primary erases the batches that every listener has passed.
 
 // The number of batches that a listener may lag.
 inline constexpr std::int64_t kNotificationRingSize = std::int64_t{1} << 20;
@@ -47,6 +48,11 @@ enum class ReadOutcome : std::uint8_t {
 // Consumes about `max_size` bytes of the batches after `position`, and advances that.
 ReadOutcome read_notifications(DataAccess& access, std::int64_t& position, std::size_t max_size,
                                absl::FunctionRef<void(const Notification&)> consume);
+
+// Returns nothing if every batch is erased.
+std::optional<std::int64_t> find_last_stored_batch(const VersionStore& versions);
+// Erases the batches up to `last_number`, but stops at the first whose write is not purged.
+void erase_notifications(TransactionManager& manager, std::int64_t last_number);
 
 // pg_notify and pg_listening_channels.
 FunctionTable make_notification_functions();

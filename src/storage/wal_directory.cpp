@@ -22,6 +22,7 @@ constexpr FileFormat kSegmentFormat{"HOLDFWAL", kFormatVersions.written,
 constexpr const char* kSpareSuffix = ".spare";
 constexpr std::size_t kMaxSpareCount = 8;
 constexpr std::size_t kZeroFillSize = std::size_t{256} << 10;
+constexpr std::size_t kRestartSize = std::size_t{2} << 20;
 
 struct SegmentHeader {
   SegmentNumber number;
@@ -261,16 +262,20 @@ void WalDirectory::prepare_next_file() {
 }
 
 // Writing to allocated blocks lets a commit's sync skip the file system's journal. A bulk load that
-// is waiting for the file gains nothing from that, so it ends the fill. A nearly full disk
-// gets none, so that the node can restart.
+// is waiting for the file gains nothing from that, so it ends the fill. A nearly full disk gets
+// only a small one: recover_log() frees it, so that the node can restart without any other space.
 void WalDirectory::fill_with_zeros(File& file) {
   std::uint64_t size = file.get_size();
   if (size > 2 * segment_size_) file.set_size(segment_size_);
-  if (size >= segment_size_ || disk_.measure_space().free_size < 4 * segment_size_) return;
+  if (size >= segment_size_) return;
+  const std::uint64_t free_size = disk_.measure_space().free_size;
+  const std::size_t fill_size =
+      free_size >= 4 * segment_size_ ? segment_size_ : std::min(kRestartSize, segment_size_);
+  if (free_size < 4 * fill_size) return;
   const AlignedBuffer zeros(std::min(kZeroFillSize, segment_size_));
   std::memset(zeros.get_data(), 0, zeros.get_size());
-  for (; size < segment_size_ && !is_next_file_awaited_; size += zeros.get_size()) {
-    file.write_at(size, zeros.get_bytes(0, std::min(zeros.get_size(), segment_size_ - size)));
+  for (; size < fill_size && !is_next_file_awaited_; size += zeros.get_size()) {
+    file.write_at(size, zeros.get_bytes(0, std::min(zeros.get_size(), fill_size - size)));
   }
 }
 

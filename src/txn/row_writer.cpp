@@ -25,14 +25,29 @@ void check_entry_size(std::string_view key, std::string_view value) {
   }
 }
 
-// DROP, TRUNCATE and COMMIT need the system trees, so only new definitions are refused there.
+// Returns the level from which the write of a system tree is refused. DROP, TRUNCATE and the end of
+// a transaction must succeed at every level, so the small writes that they need are exempt.
+std::optional<SpaceLevel> find_refused_level(const WriteRecord& record, std::size_t stored_size) {
+  constexpr std::size_t kMaxExemptGrowthSize = 64;
+  constexpr std::size_t kMaxExemptOutcomeSize = 256;
+  if (!record.payload || record.tree_id == kDecisionTree) return std::nullopt;
+  if (record.tree_id == kCommitOutcomeTree) {
+    if (record.payload->size() <= kMaxExemptOutcomeSize) return std::nullopt;
+    return SpaceLevel::kFull;
+  }
+  if (record.tree_id == kCatalogTree) {
+    if (record.payload->size() > stored_size + kMaxExemptGrowthSize) return SpaceLevel::kFull;
+    if (stored_size > 0) return std::nullopt;
+  }
+  // A delete may need such an entry, for example for a deferred check.
+  return SpaceLevel::kExhausted;
+}
+
 void check_disk_space(const DiskSpace& space, const WriteRecord& record, std::size_t stored_size) {
-  constexpr std::size_t kMaxCatalogGrowthSize = 64;
   if (record.tree_id >= kFirstUserTree) {
     space.check_level(record.payload ? SpaceLevel::kFull : SpaceLevel::kExhausted, stored_size);
-  } else if (record.tree_id == kCatalogTree && record.payload &&
-             record.payload->size() > stored_size + kMaxCatalogGrowthSize) {
-    space.check_level(SpaceLevel::kFull);
+  } else if (const std::optional<SpaceLevel> level = find_refused_level(record, stored_size)) {
+    space.check_level(*level);
   }
 }
 

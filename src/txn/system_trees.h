@@ -22,6 +22,8 @@ inline constexpr TreeId kIndexBuildLockSpace{15};
 
 // A counter without a tree: the number of restores and forced promotions in the pair's history.
 inline constexpr TreeId kAbandonedHistoryCounter{64};
+// Another: the last batch of kNotificationTree that was erased.
+inline constexpr TreeId kErasedNotificationCounter{65};
 
 // Equal to PostgreSQL's first OID for user objects, so that ids also serve as OIDs.
 inline constexpr TreeId kFirstUserTree{16384};

@@ -45,6 +45,11 @@ void TransactionQuota::check_memory_limits(std::size_t added_size) {
              memory_size, manager.transaction_memory_limit),
          .hint = "Split the work into several transactions."});
   }
+  // The commit of a decision writes only its outcome, and frees the prepared transaction's memory.
+  if (const PreparedTransaction* prepared =
+          manager.versions.get_prepared_transactions().find_by_session(session_id);
+      prepared != nullptr && prepared->state != PreparedState::kPreparing)
+    return;
   manager.charge_memory();
   MemoryCharge added_charge(manager.memory_budget);
   added_charge.set_size(added_size);

@@ -7,6 +7,8 @@
 #include <string>
 #include <utility>
 
+#include "storage/disk_space.h"
+
 namespace holdfast {
 namespace {
 
@@ -35,6 +37,13 @@ void start_prepare(TransactionManager& manager, SessionId session_id,
                         .message = "maximum number of prepared transactions reached",
                         .detail = fmt::format("A pair holds at most {}.", kMaxPreparedCount),
                         .hint = "Commit or roll back those in pg_prepared_xacts."});
+  }
+  // A client may never decide its transaction. A coordinator does, and a DROP needs its branches.
+  if (description.coordinator.empty()) {
+    manager.versions.get_pages().get_disk_space().check_level(SpaceLevel::kExhausted);
+    // The part that is kept for small consumers remains for the statements that list and end it.
+    manager.charge_memory();
+    manager.memory_budget.check_growth("transaction", MemoryBudget::kSmallConsumerSize + 1);
   }
   manager.versions.assign_transaction_id(session_id);
   manager.versions.append_prepare({session_id, *holder_id, std::move(description)});
@@ -69,6 +78,7 @@ void log_prepared_locks(TransactionManager& manager, SessionId session_id, Inter
       append_encoded(chunk, *request);
     }
     if (chunk.size() >= kLockChunkSize) {
+      manager.versions.get_pages().get_disk_space().check_level(SpaceLevel::kFull, chunk.size());
       append_chunk();
       manager.charge_memory();
       manager.memory_budget.check_growth("transaction", record.chunk_index * kLockChunkSize);

@@ -29,8 +29,6 @@
 
 namespace holdfast {
 
-class ChunkedDecoder;
-
 enum class CallerThread : std::uint8_t { kWriteThread, kWorker };
 
 // Keeps the locks of prepared transactions in step with their writes, on every node. It is called
@@ -214,7 +212,6 @@ class VersionStore {
     return state_;
   }
   void restore_checkpoint(std::string_view checkpoint);
-  void restore_outcome_state(ChunkedDecoder& decoder);
   void emit_record(const DataRecord& record);
   [[nodiscard]] bool needs_abort_record(SessionId session_id) const {
     return transaction_ids_.find_id(session_id) || prepared_.find_by_session(session_id) != nullptr;
