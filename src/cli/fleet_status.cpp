@@ -46,6 +46,8 @@ ordered_json summarize_node(const DirectoryNode& node, std::string_view role, co
       {"role", status.is_null() ? "unreachable" : role},
       {"ready", get_field(status, "/ready") == true},
       {"activity", get_field(status, "/activity")},
+      {"disk_available_size", get_field(status, "/disk/available_size")},
+      {"disk_reserve_size", get_field(status, "/disk/reserve_size")},
       {"release", get_field(status, "/release")},
       {"epoch", get_field(status, "/epoch")},
       {"lag_size", find_lag_size(primary_status, node.name)},
@@ -81,8 +83,17 @@ std::set<std::string> list_differing_settings(const std::vector<DirectoryNode>& 
   return names;
 }
 
-ordered_json summarize_arbiter(const DirectoryNode& node, const json& status) {
-  return {{"name", node.name}, {"machine", node.machine}, {"reachable", !status.is_null()}};
+// Only the primary knows whether the arbiter's peer port and disk work.
+ordered_json summarize_arbiter(const DirectoryNode& node, const json& status,
+                               const json& primary_status) {
+  const json voters = get_field(primary_status, "/voters");
+  const bool is_rejected = std::any_of(voters.begin(), voters.end(), [&](const json& voter) {
+    return voter.at("name") == node.name && voter.at("reachable") == false;
+  });
+  return {{"name", node.name},
+          {"machine", node.machine},
+          {"reachable", !status.is_null()},
+          {"voting", !status.is_null() && !is_rejected}};
 }
 
 ordered_json summarize_pair_nodes(const FleetDirectory& directory, PairId pair_id,
@@ -124,13 +135,13 @@ ordered_json summarize_pair_nodes(const FleetDirectory& directory, PairId pair_i
         summarize_node(nodes[index], pair.nodes[index].role, status, primary_status);
     if (!is_in_pair(status)) {
       node["ready"] = false;
-    } else if (primary_status.is_null() && result["operator_command"].is_null()) {
+    } else if (result["operator_command"].is_null()) {
       result["operator_command"] = get_field(status, "/operator_command");
     }
     result["nodes"].push_back(std::move(node));
   }
   for (const DirectoryNode& node : directory.list_arbiters(pair_id)) {
-    result["arbiters"].push_back(summarize_arbiter(node, statuses[node.name]));
+    result["arbiters"].push_back(summarize_arbiter(node, statuses[node.name], primary_status));
   }
   return result;
 }
@@ -185,6 +196,18 @@ std::string align_columns(const std::vector<Row>& rows) {
   return text;
 }
 
+// A statement fails when it reaches the reserve, and its rollback returns the disk to above that.
+std::string format_disk_note(const std::string& pair_name, const ordered_json& node) {
+  const ordered_json& available_size = node.at("disk_available_size");
+  const ordered_json& reserve_size = node.at("disk_reserve_size");
+  if (available_size.is_null() || available_size >= 2 * reserve_size.get<std::uint64_t>())
+    return {};
+  return fmt::format(
+      "{}: the disk of node {} is {}: {} are available, and a member refuses writes below {}\n",
+      pair_name, format_cell(node.at("name")), available_size < reserve_size ? "full" : "low",
+      format_size_cell(available_size), format_size_cell(reserve_size));
+}
+
 std::string format_pair_notes(const ordered_json& pair) {
   const std::string name = pair.at("name");
   std::string notes;
@@ -195,10 +218,13 @@ std::string format_pair_notes(const ordered_json& pair) {
         name, format_cell(pair.at("id")));
   }
   for (const ordered_json& arbiter : pair.at("arbiters")) {
-    if (arbiter.at("reachable") == false)
-      notes +=
-          fmt::format("{}: arbiter {} is unreachable\n", name, format_cell(arbiter.at("name")));
+    if (arbiter.at("voting") == true) continue;
+    notes += fmt::format("{}: arbiter {} {}\n", name, format_cell(arbiter.at("name")),
+                         arbiter.at("reachable") == true
+                             ? "cannot vote; check its disk and its peer address"
+                             : "is unreachable");
   }
+  for (const ordered_json& node : pair.at("nodes")) notes += format_disk_note(name, node);
   for (const ordered_json& voter_name : pair.at("pending_voters")) {
     notes += fmt::format("{}: voter {} has not stored the pair's record yet\n", name,
                          format_cell(voter_name));

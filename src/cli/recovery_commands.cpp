@@ -21,6 +21,8 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 // A node may first load its state, for up to 1.5 s.
 constexpr Duration kInspectionTimeout = std::chrono::seconds(4);
 constexpr Duration kOpeningTimeout = std::chrono::seconds(10);
+// A node that has been confirmed names any other obstacle within this time.
+constexpr Duration kConfirmationTimeout = std::chrono::seconds(2);
 // The promoted node first replays its WAL.
 constexpr std::chrono::minutes kRecoveryTimeout{10};
 
@@ -225,6 +227,19 @@ void confirm_recovery(const AdminOptions& options, const std::string& pair_name)
         "no node of pair {} waits for a confirmation; see `holdfast status`", pair.get_name()));
   }
   pair.send_to_nodes(pair.get_data_nodes(), RecoveryConfirmation{});
+  const auto deadline = std::chrono::steady_clock::now() + kConfirmationTimeout;
+  std::vector<ReplicaStatus> statuses;
+  const auto has_primary = [&] {
+    return std::ranges::count(statuses, Role::kPrimary, &ReplicaStatus::role) > 0;
+  };
+  for (; !has_primary() && std::chrono::steady_clock::now() < deadline; statuses = list_statuses())
+    std::this_thread::sleep_for(kPollInterval);
+  for (const ReplicaStatus& status : statuses) {
+    if (has_primary() || status.operator_action == OperatorAction::kNone) continue;
+    throw std::runtime_error(
+        fmt::format("the confirmation does not suffice for pair {}: {}; see `holdfast status`",
+                    pair.get_name(), status.activity));
+  }
   fmt::print("Pair {} recovers without its absent nodes. Follow it with `holdfast status`.\n",
              pair.get_name());
 }

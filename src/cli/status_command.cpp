@@ -50,11 +50,14 @@ bool can_commit(const nlohmann::ordered_json& pair) {
 
 std::vector<std::string> list_unready_pairs(const nlohmann::ordered_json& summary) {
   const auto is_ready = [](const nlohmann::ordered_json& node) { return node.at("ready") == true; };
+  const auto is_voting = [](const auto& arbiter) { return arbiter.at("voting") == true; };
   std::vector<std::string> names;
   for (const nlohmann::ordered_json& pair : summary.at("pairs")) {
     const nlohmann::ordered_json& nodes = pair.at("nodes");
+    const nlohmann::ordered_json& arbiters = pair.at("arbiters");
     if (!can_commit(pair) || !pair.at("pending_voters").empty() ||
-        !std::all_of(nodes.begin(), nodes.end(), is_ready)) {
+        !std::all_of(nodes.begin(), nodes.end(), is_ready) ||
+        !std::all_of(arbiters.begin(), arbiters.end(), is_voting)) {
       names.push_back(pair.at("name"));
     }
   }
@@ -115,10 +118,10 @@ void print_status(const AdminOptions& options, const StatusFlags& flags) {
 
 void add_status_command(CLI::App& parent) {
   const auto flags = std::make_shared<StatusFlags>();
-  const OptionDefinition wait_option =
-      define_scalar("wait", "DURATION",
-                    "First wait until every node of every pair is ready; fail after this time",
-                    flags->wait_timeout, parse_duration);
+  const OptionDefinition wait_option = define_scalar(
+      "wait", "DURATION",
+      "First wait until every node and arbiter of every pair is ready; fail after this time",
+      flags->wait_timeout, parse_duration);
   CLI::App& command =
       add_admin_command(parent, "status", "Show the state of every pair and node", {wait_option},
                         [flags](const AdminOptions& options) {

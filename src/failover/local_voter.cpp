@@ -49,10 +49,12 @@ void LocalVoter::advance_last_commit(Position position, const EpochHistory& hist
   store_.advance_last_commit(position);
 }
 
-void LocalVoter::sync_state() {
+void LocalVoter::sync_state(TimePoint deadline) {
   const std::uint64_t sequence_number = store_.get_current().sequence_number;
   store_.request_sync();
-  synced_.wait_until([&] { return store_.get_synced().sequence_number >= sequence_number; });
+  while (store_.get_synced().sequence_number < sequence_number &&
+         synced_.wait_until_deadline(deadline)) {
+  }
 }
 
 void LocalVoter::accept_subscription(const VoterSubscription& subscription,

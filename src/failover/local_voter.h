@@ -47,8 +47,8 @@ class LocalVoter {
   // `position` is published, and `history` is empty or that of a log with its epoch. Cheap enough
   // for every commit.
   void advance_last_commit(Position position, const EpochHistory& history);
-  // Suspends until the current state is on disk.
-  void sync_state();
+  // Suspends until the current state is on disk, or until `deadline`.
+  void sync_state(TimePoint deadline = TimePoint::max());
 
   void accept_subscription(const VoterSubscription& subscription,
                            std::unique_ptr<PeerChannel> channel);

@@ -35,13 +35,18 @@ std::optional<std::string> find_role_change_error(const Configuration& previous,
       return "commits are published without a standby";
   }
   if (is_same_node && !previous.standby && previous.start_position != Position{} &&
-      next.primary.resources.has_other_hardware(previous.primary.resources)) {
+      next.primary.resources.has_other_hardware(previous.primary.resources) &&
+      !has_same_socket(next.primary.resources, previous.primary.resources)) {
     return "the only member is replaced by a node on other hardware";
   }
   return std::nullopt;
 }
 
 }  // namespace
+
+bool has_same_socket(const ExclusiveResources& first, const ExclusiveResources& second) {
+  return first.socket_id != 0 && first.socket_id == second.socket_id;
+}
 
 bool is_quorum(const Configuration& record, const VoterConditions& answers, QuorumRule rule) {
   std::size_t vote_count = 0;

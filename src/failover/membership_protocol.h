@@ -74,6 +74,10 @@ enum class QuorumRule : std::uint8_t {
 bool is_quorum(const Configuration& record, const VoterConditions& answers,
                QuorumRule rule = QuorumRule::kStandard);
 
+// Returns whether two processes have bound one address of one running kernel. The earlier one has
+// then ended, whichever hardware ids they report.
+bool has_same_socket(const ExclusiveResources& first, const ExclusiveResources& second);
+
 // Returns why `next` must not follow `previous`.
 std::optional<std::string> find_successor_error(const Configuration& previous,
                                                 const Configuration& next);

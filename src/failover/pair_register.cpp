@@ -107,6 +107,12 @@ QuorumState PairRegister::get_quorum_state() const {
              : QuorumState::kUnreachable;
 }
 
+bool PairRegister::would_lose_quorum(const Configuration& successor) const {
+  return has_quorum(context_.timeouts.voter_silence) &&
+         !is_quorum(complete_successor(successor),
+                    list_reachable_voters(context_.timeouts.voter_silence));
+}
+
 std::vector<VoterStatus> PairRegister::list_voters() const {
   const VoterConditions conditions = list_reachable_voters(context_.timeouts.voter_silence);
   std::vector<VoterStatus> statuses;

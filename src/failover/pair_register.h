@@ -49,6 +49,8 @@ class PairRegister {
   [[nodiscard]] const std::map<std::string, VoterLink>& get_links() const { return links_; }
   [[nodiscard]] std::vector<VoterStatus> list_voters() const;
   [[nodiscard]] QuorumState get_quorum_state() const;
+  // Returns whether the reachable voters are a quorum now, but would be none under `successor`.
+  [[nodiscard]] bool would_lose_quorum(const Configuration& successor) const;
   // Returns whether a reachable voter lacks the continuity id that the record names for it.
   [[nodiscard]] bool has_discontinuous_voter() const;
   // Returns whether a voter has accepted a successor that names this node as a member.

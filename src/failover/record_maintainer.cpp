@@ -15,6 +15,8 @@ RecordMaintainer::RecordMaintainer(NodeContext& context, const ReplicaResources&
 void RecordMaintainer::maintain_record() {
   while (true) {
     context_.scheduler.sleep_for(context_.timeouts.tick);
+    register_.propose_records(
+        [this](const Configuration& current) { return make_late_exit_record(current); });
     const Configuration& record = register_.get_record();
     const bool is_renewal_due = (record.primary == context_.self || record.is_replica()) &&
                                 register_.has_discontinuous_voter();
@@ -39,6 +41,24 @@ bool RecordMaintainer::has_running_member() const {
          std::ranges::any_of(peers_.get_live_statuses(), is_member, &PeerStatus::member);
 }
 
+bool RecordMaintainer::has_unrecorded_exit(const std::optional<Member>& member) const {
+  const Incarnation incarnation =
+      register_.get_voter().get_store().get_current().exited_incarnation;
+  return member && incarnation != Incarnation{} &&
+         *member == Member{context_.self.node_name, incarnation} &&
+         member->resources != ExclusiveResources{};
+}
+
+std::optional<Configuration> RecordMaintainer::make_late_exit_record(
+    const Configuration& record) const {
+  const bool was_primary = has_unrecorded_exit(record.primary);
+  if (record.is_deleted || (!was_primary && !has_unrecorded_exit(record.get_mirror())))
+    return std::nullopt;
+  Configuration next = record;
+  (was_primary ? next.primary : next.standby ? *next.standby : *next.candidate).resources = {};
+  return next;
+}
+
 void RecordMaintainer::record_exit(TimePoint deadline) {
   task_ = {};
   register_.propose_records(
@@ -50,6 +70,8 @@ void RecordMaintainer::record_exit(TimePoint deadline) {
   if (const std::optional<Configuration> record = make_exit_record(register_.get_record())) {
     context_.logger.warn("no quorum of the voters has confirmed the last position, {}",
                          format_position(record->start_position));
+    register_.get_voter().get_store().set_exited_incarnation(context_.self.incarnation);
+    register_.get_voter().sync_state(context_.loop.get_time() + context_.timeouts.failure);
   }
 }
 

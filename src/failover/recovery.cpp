@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "failover/membership_protocol.h"
+
 namespace holdfast {
 namespace {
 
@@ -31,6 +33,16 @@ std::optional<Remain> check_quorum(const Observation& observation,
 Remain wait_for_partner(const Member& partner) {
   return wait_for(
       fmt::format("waiting for node {} to continue alone or to restart", partner.node_name));
+}
+
+// A confirmation does not replace the log of a member.
+Remain wait_for_absent_partner(const Observation& observation, const Member& partner,
+                               const FailoverTimeouts& timeouts) {
+  const bool has_operator =
+      observation.quorum == QuorumState::kUnconfirmedMajority || observation.is_recovery_confirmed;
+  if (observation.uptime < (has_operator ? timeouts.silent_witness : timeouts.opening_witness))
+    return wait_for_partner(partner);
+  return wait_for_operator(wait_for_partner(partner).activity + "; it does not answer");
 }
 
 bool is_corrupt(const LogDescription& log) {
@@ -86,8 +98,7 @@ std::optional<std::string> find_later_epoch(const Observation& observation,
 // The empty root directories of two file systems may have the same id.
 bool has_succeeded_member(const PeerStatus& node, const Member& member) {
   const ExclusiveResources& held = node.member.resources;
-  return member.resources == ExclusiveResources{} ||
-         (held.socket_id != 0 && held.socket_id == member.resources.socket_id) ||
+  return member.resources == ExclusiveResources{} || has_same_socket(held, member.resources) ||
          (held.directory_id == member.resources.directory_id &&
           !held.has_other_hardware(member.resources) &&
           (held.address_id == member.resources.address_id || member.resources.address_id == 0) &&
@@ -359,15 +370,16 @@ Transition select_pair_recovery(const Observation& observation, const Configurat
   const PeerStatus* peer = find_node(observation.live_peers, partner.node_name);
   const LogDescription& log = observation.self.log;
   // A rename restarts the replicas. This process has held its disk since it was a member, so its
-  // log has every commit.
-  if (peer == nullptr && observation.detached_member == own_member &&
+  // log has every commit. A partner that answers may still have a stalled disk or reach no quorum.
+  if ((peer == nullptr || peer->member != partner) && observation.detached_member == own_member &&
       observation.uptime >= timeouts.partner_after_rename &&
       log.condition == DataCondition::kIntact &&
       log.contains_position(configuration.start_position) &&
       observation.self.missing_commits.empty()) {
     return Recover{log.end_position.lsn};
   }
-  if (peer == nullptr || peer->member == partner || peer->configuration != configuration ||
+  if (peer == nullptr) return wait_for_absent_partner(observation, partner, timeouts);
+  if (peer->member == partner || peer->configuration != configuration ||
       peer->log.condition == DataCondition::kClosed) {
     return wait_for_partner(partner);
   }
@@ -451,6 +463,13 @@ Transition select_without_role(const Observation& observation, const Configurati
   if (configuration.primary.node_name != node_name &&
       (!configuration.standby || configuration.standby->node_name != node_name)) {
     return select_as_spare(observation, configuration, timeouts);
+  }
+  if (observation.quorum == QuorumState::kUnconfirmedMajority && configuration.standby &&
+      !observation.detached_member) {
+    const Member& partner = configuration.primary.node_name == node_name ? *configuration.standby
+                                                                         : configuration.primary;
+    if (find_node(observation.live_peers, partner.node_name) == nullptr)
+      return wait_for_absent_partner(observation, partner, timeouts);
   }
   if (auto remain = check_quorum(observation, timeouts)) return std::move(*remain);
   return configuration.standby

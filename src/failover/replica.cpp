@@ -428,11 +428,12 @@ void Replica::Implementation::start_shutdown(std::function<void()> on_finished) 
 
 void Replica::Implementation::start_exit(std::function<void()> on_finished, Duration max_duration) {
   if (!controller_) return;
-  const Duration timeout = std::min(max_duration, context_.timeouts.exit_record);
+  const Duration timeout =
+      std::min(std::max(max_duration, context_.timeouts.failure), context_.timeouts.exit_record);
   exit_task_ = context_.scheduler.start_task([this, timeout, on_finished = std::move(on_finished)] {
     // A primary that is handing over has given up its role, but is still in the record.
     const bool is_member = role_log_.get_role() != Role::kSpare || is_named_in_record();
-    if (is_member && timeout > Duration{}) {
+    if (is_member) {
       tick_timer_.cancel();
       controller_.reset();
       if (PrimaryStream* primary = resources_.get_primary()) primary->stop_serving();
@@ -625,6 +626,12 @@ ReplicaStatus Replica::Implementation::get_status() const {
   const bool is_following = receiver != nullptr && receiver->is_established() &&
                             receiver->get_silence() < context_.timeouts.failure;
   status.has_quorum = register_.get_quorum_state() == QuorumState::kReachable;
+  // The primary can then change no voter, although its controller waits for nothing.
+  if (status.role == Role::kPrimary && status.operator_action == OperatorAction::kNone &&
+      register_.get_quorum_state() == QuorumState::kUnconfirmedMajority) {
+    status.operator_action = OperatorAction::kConfirmRecovery;
+    status.activity += ", but without a quorum, because a voter has rebooted";
+  }
   status.voters = register_.list_voters();
   status.is_distributed = is_distributed_;
   if (status.record->is_replica() && last_complete_time_) {

@@ -51,7 +51,9 @@ bool RoleController::is_seeking_candidate() const {
 }
 
 bool RoleController::requests_takeover() const {
-  return configuration_.primary == context_.self && quorum_wait_epoch_ == register_.get_epoch() &&
+  if (configuration_.primary != context_.self || quorum_wait_epoch_ != register_.get_epoch())
+    return false;
+  return context_.disk.get_wait_time(context_.clock) > context_.timeouts.disk ||
          context_.clock.get_time_since(quorum_wait_start_time_) >=
              context_.timeouts.quorum_wait + 2 * register_.get_ballot_duration();
 }
@@ -148,9 +150,13 @@ std::optional<MemberReplacement> RoleController::find_replacement(
     const auto is_spare = [&](const Member& follower) { return follower == spare.member; };
     if (&spare == standby || spare.is_stopping || primary->find_candidate(is_spare) == nullptr)
       continue;
-    if (!admission_.is_suitable(spare)) continue;
-    if (auto replacement =
-            select_replacement(make_status_(), *standby, spare, context_.timeouts.slow_latency)) {
+    if (spare.requests_demotion) continue;
+    // A backoff keeps the roles from flapping, which does not justify commits of seconds.
+    const bool is_in_backoff = !admission_.is_suitable(spare);
+    const Duration slow_latency =
+        is_in_backoff ? context_.timeouts.working_disk : context_.timeouts.slow_latency;
+    if (auto replacement = select_replacement(make_status_(), *standby, spare, slow_latency);
+        replacement && (replacement->is_member_slow || !is_in_backoff)) {
       return replacement->member == member ? replacement : std::nullopt;
     }
   }
@@ -173,7 +179,10 @@ void RoleController::execute_transition(const transition::Remain& remain) {
   // This node's copy of the record may lag, and must not make an operator force a promotion.
   if (remain.operator_action == OperatorAction::kPromote && remain.activity != activity_ &&
       !make_status_().is_promotion_overdue) {
-    if (!register_.check_quorum({})) {
+    // A member that lacks its partner gains nothing from a confirmation.
+    if (!register_.check_quorum({}) &&
+        !(register_.get_quorum_state() == QuorumState::kUnconfirmedMajority &&
+          configuration_.has_member(context_.self.node_name))) {
       report_step(wait_for_quorum(register_.get_quorum_state()));
       load_state_if_requested();
       return;
@@ -219,6 +228,7 @@ void RoleController::execute_transition(const transition::TakeOver& take_over) {
   const bool is_silent = is_partner_lost(health, context_.timeouts) && !health.is_known_dead;
   const EpochKind kind = is_silent ? EpochKind::kTakeoverAfterSilence : EpochKind::kContinuation;
   const std::optional<Mirror> candidate = search_.find_candidate(make_admission_filter());
+  proposal_start_time_ = context_.loop.get_time();
   // This stops the acknowledgements before anything else, and so fences the primary.
   const Position start_position = resources_.prepare_promotion();
   const LocalData& data = *resources_.get_data();
@@ -245,8 +255,10 @@ void RoleController::execute_transition(const transition::Evict& evict) {
     start_silence_backoff(partner);
   }
   const Lsn published_lsn = resources_.get_primary()->disable_commits();
-  const Position start_position = resources_.get_data()->get_log().sync_entries();
+  // The sync has no timeout, so the standby takes over if it stalls.
   record_quorum_wait();
+  proposal_start_time_ = context_.loop.get_time();
+  const Position start_position = resources_.get_data()->get_log().sync_entries();
   if (!start_epoch(start_position, published_lsn, EpochKind::kContinuation, candidate)) return;
   context_.record_mark(CoverageMark::kEvictionFinished);
   context_.logger.info("epoch {}: evicted the standby in {:.1f} ms, because {}",
@@ -349,7 +361,7 @@ bool RoleController::start_epoch(Position start_position, Lsn published_lsn, Epo
     next.voided_epoch = configuration_.epoch;
   }
   set_published_epoch(next, configuration_, resources_.describe_log());
-  proposal_start_time_ = context_.loop.get_time();
+  if (!proposal_start_time_) proposal_start_time_ = context_.loop.get_time();
   const bool is_chosen = propose_roles(next);
   proposal_start_time_.reset();
   search_.finish_search();

@@ -90,6 +90,7 @@ bool RoleController::reclaim_role() {
   const Mirror candidate = search_.find_candidate(make_admission_filter())
                                .value_or(*resources_.get_source()->get_mirror());
   record_quorum_wait();
+  proposal_start_time_ = context_.loop.get_time();
   const Lsn published_lsn = resources_.get_data()->get_state()->get_published_lsn();
   if (start_epoch(resources_.prepare_promotion(), published_lsn, EpochKind::kContinuation,
                   candidate)) {

@@ -149,7 +149,7 @@ Transition select_as_mirror(const Observation& observation, const Configuration&
       primary->configuration.epoch == configuration.epoch &&
       observation.disk_wait_time < timeouts.working_disk) {
     return select_after_search(
-        TakeOver{fmt::format("node {} reaches no quorum of the voters", primary->member.node_name)},
+        TakeOver{fmt::format("node {} cannot change the record", primary->member.node_name)},
         observation, timeouts);
   }
   return Remain{.activity = "mirroring node " + configuration.primary.node_name};

@@ -57,13 +57,15 @@ std::optional<PairId> parse_voter_file_name(std::string_view file_name) {
 
 std::string format_voter_slot(const StoredVoter& voter) {
   const std::optional<Proposal>& accepted = voter.state.accepted_proposal;
-  const Json header{{"format_version", kFormatVersion},
-                    {"sequence_number", voter.sequence_number},
-                    {"creation_id", voter.state.creation_id},
-                    {"promised_ballot", format_ballot(voter.state.promised_ballot)},
-                    {"accepted_ballot", accepted ? format_ballot(accepted->ballot) : Json()},
-                    {"last_commit_epoch", voter.last_commit.epoch},
-                    {"last_commit_lsn", voter.last_commit.lsn}};
+  Json header{{"format_version", kFormatVersion},
+              {"sequence_number", voter.sequence_number},
+              {"creation_id", voter.state.creation_id},
+              {"promised_ballot", format_ballot(voter.state.promised_ballot)},
+              {"accepted_ballot", accepted ? format_ballot(accepted->ballot) : Json()},
+              {"last_commit_epoch", voter.last_commit.epoch},
+              {"last_commit_lsn", voter.last_commit.lsn}};
+  if (voter.exited_incarnation != Incarnation{})
+    header["exited_incarnation"] = voter.exited_incarnation;
   std::string slot =
       fmt::format("{}\n{}\n", header.dump(), format_configuration(voter.state.record));
   if (accepted) slot += format_configuration(accepted->successor) + '\n';
@@ -86,7 +88,8 @@ std::optional<StoredVoter> parse_voter_slot(std::string_view slot) try {
                     .state = {.record = parse_record(take_line(text)),
                               .promised_ballot = parse_ballot(header.at("promised_ballot")),
                               .creation_id = header.at("creation_id")},
-                    .last_commit = {header.at("last_commit_epoch"), header.at("last_commit_lsn")}};
+                    .last_commit = {header.at("last_commit_epoch"), header.at("last_commit_lsn")},
+                    .exited_incarnation = header.value("exited_incarnation", Incarnation{})};
   if (const Json& ballot = header.at("accepted_ballot"); !ballot.is_null())
     voter.state.accepted_proposal = {parse_ballot(ballot), parse_record(take_line(text))};
   return voter;

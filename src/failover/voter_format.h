@@ -21,6 +21,8 @@ struct StoredVoter {
   std::uint64_t sequence_number = 0;  // The slot with the higher one is current.
   VoterState state;
   Position last_commit;  // The highest published position that the voter has been told of.
+  // The last member on this disk that has exited in order, or 0. See RecordMaintainer.
+  Incarnation exited_incarnation{};
 };
 
 std::string make_voter_file_name(PairId pair_id);

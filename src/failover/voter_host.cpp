@@ -20,6 +20,7 @@ class VoterHost::Implementation {
 
   [[nodiscard]] std::vector<Configuration> list_records() const;
   [[nodiscard]] bool is_continuous() const;
+  [[nodiscard]] bool is_disk_working() const;
   LocalVoter& install_record(const Configuration& record);
   AdminReply change_record(PairId pair_id, const RecordChange& change, Duration timeout);
   void set_address_hints(AddressHints addresses) { address_hints_ = std::move(addresses); }
@@ -111,6 +112,11 @@ bool VoterHost::Implementation::is_continuous() const {
   });
 }
 
+bool VoterHost::Implementation::is_disk_working() const {
+  return std::ranges::all_of(
+      registers_, [](const auto& entry) { return entry.second.get_voter().is_disk_working(); });
+}
+
 LocalVoter& VoterHost::Implementation::install_record(const Configuration& record) {
   if (const std::optional<std::string> error = find_record_error(record))
     throw std::runtime_error(*error);
@@ -128,6 +134,11 @@ AdminReply VoterHost::Implementation::change_record(PairId pair_id, const Record
   const RecordId initial_id = pair_register->get_record().get_id();
   const auto make_successor = [&](const Configuration& current) {
     Configuration next = apply_record_change(current, change);
+    // The change may have waited for the return of the voter that it removes.
+    if (next.voters != current.voters && pair_register->would_lose_quorum(next)) {
+      throw std::runtime_error(fmt::format(
+          "cannot change pair {}: the voters that answer would be no quorum", current.name));
+    }
     const bool is_done = next == current && (current.get_id() > initial_id || current.is_deleted);
     return is_done ? std::nullopt : std::optional(std::move(next));
   };
@@ -234,6 +245,8 @@ std::vector<Configuration> VoterHost::list_records() const {
 }
 
 bool VoterHost::is_continuous() const { return implementation_->is_continuous(); }
+
+bool VoterHost::is_disk_working() const { return implementation_->is_disk_working(); }
 
 void VoterHost::install_record(const Configuration& record) {
   implementation_->install_record(record);

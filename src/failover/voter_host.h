@@ -60,6 +60,9 @@ class VoterHost {
   // After a reboot, the node is not ready before that, because it could not stand in for another.
   [[nodiscard]] bool is_continuous() const;
 
+  // Returns false while a voter's file cannot be written, so that the node cannot vote.
+  [[nodiscard]] bool is_disk_working() const;
+
   // Adopts `record` unless a later one is known. It must be a pair's only first record, a record
   // that the voters chose, or that of a forced promotion. Data nodes pass it on to the other
   // voters. Does not suspend. Throws std::runtime_error with the result of find_record_error().

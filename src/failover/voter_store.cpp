@@ -86,6 +86,7 @@ bool VoterStore::load_file() {
   // Continuity memory stays behind until the caller has renewed the id, in case of a crash.
   current_.sequence_number = std::max(current_.sequence_number, stored.sequence_number);
   current_.state = std::move(stored.state);
+  current_.exited_incarnation = stored.exited_incarnation;
   return false;
 }
 
@@ -101,6 +102,11 @@ void VoterStore::set_state(VoterState state) {
   const std::string slot = format_voter_slot(current_);
   std::memcpy(&region_[memory_slot_index_ * kVoterSlotSize], slot.data(), slot.size());
   memory_slot_index_ = 1 - memory_slot_index_;
+}
+
+void VoterStore::set_exited_incarnation(Incarnation incarnation) {
+  current_.exited_incarnation = incarnation;
+  set_state(current_.state);
 }
 
 void VoterStore::advance_last_commit(Position position) {

@@ -37,6 +37,7 @@ class VoterStore {
   [[nodiscard]] bool is_disk_working() const;
 
   void set_state(VoterState state);
+  void set_exited_incarnation(Incarnation incarnation);
   // Has no effect unless `position` is higher than the stored one. Cheap enough for every commit.
   void advance_last_commit(Position position);
   // Makes the next sync include the last commit, even if the state is unchanged.

@@ -67,11 +67,21 @@ std::optional<DirectoryNode> choose_arbiter(const FleetDirectory& directory, Pai
   for (const auto& [other_id, pair] : directory.pairs) {
     for (const DirectoryVoter& voter : pair.voters) ++pair_counts_by_node[voter.node_name];
   }
+  // Data nodes of two other pairs may both be primaries. With this pair's own, the loss of all
+  // primaries would then take a majority of the voters.
+  const auto is_of_other_pair = [&](const DirectoryNode& node) {
+    return node.state == NodeState::kAssigned && node.pair_id != pair_id;
+  };
+  const auto adds_second_pair = [&](const DirectoryNode& node) {
+    return is_of_other_pair(node) && std::ranges::any_of(voters, [&](const DirectoryNode& voter) {
+             return is_of_other_pair(voter) && voter.pair_id != node.pair_id;
+           });
+  };
   return std::ranges::min(candidates, {}, [&](const DirectoryNode& node) {
     // A node that declares no zone may be in that of a voter.
     return std::tuple(node.zone.empty() ? 1 : count_zone_voters(voters, node.zone),
-                      std::ranges::count(present_arbiters, node) == 0, !node.is_dedicated_arbiter,
-                      pair_counts_by_node[node.name]);
+                      adds_second_pair(node), std::ranges::count(present_arbiters, node) == 0,
+                      !node.is_dedicated_arbiter, pair_counts_by_node[node.name]);
   });
 }
 

@@ -143,6 +143,7 @@ void FleetAgent::maintain_pair(const ReplicaReport& report) {
     // A later entry shows that the report is outdated.
     const DirectoryPair* pair = fleet_.get_directory().find_pair(report.record.pair_id);
     if (pair == nullptr || pair->record_id > get_directory_rank(report.record)) return;
+    run_action("superseded entries", [&] { maintainer_.erase_superseded_entries(report.record); });
     run_action("data nodes", [&] { maintainer_.repair_data_nodes(report.view); });
     run_action("arbiters", [&] { maintainer_.repair_arbiters(report.view); });
   }

@@ -143,6 +143,31 @@ void PairMaintainer::repair_arbiters(const PairView& view) {
   change_voters(view.pair_id, change);
 }
 
+void PairMaintainer::erase_superseded_entries(const Configuration& record) {
+  const FleetDirectory& directory = fleet_.get_directory();
+  for (const auto& [pair_id, entry] : directory.pairs) {
+    const bool has_same_name = entry.name == record.name;
+    if (pair_id == record.pair_id || entry.is_deleted || entry.is_new() ||
+        (!has_same_name && !entry.has_data_node(record.primary.node_name)))
+      continue;
+    const auto has_left = [&, data_id = DataId{entry.data_id}, id = pair_id](const NodeLog& node) {
+      if (node.record) return node.record->pair_id != id && node.log.data_id != data_id;
+      return has_same_name && node.log.condition == DataCondition::kEmpty;
+    };
+    if (!std::ranges::all_of(fetch_node_logs(fleet_, directory.list_data_nodes(pair_id),
+                                             FleetClient::kLivenessTimeout),
+                             has_left))
+      continue;
+    spdlog::info("erasing the entry of pair {} (id {}), because none of its nodes has its data",
+                 entry.name, format_pair_id(pair_id));
+    fleet_.update_directory([id = pair_id, stale_entry = entry](FleetDirectory& current) {
+      if (current.pairs.contains(id) && current.pairs.at(id) == stale_entry)
+        current.pairs.erase(id);
+    });
+    return;  // `directory` has changed.
+  }
+}
+
 void PairMaintainer::change_voters(PairId pair_id, VoterChange change) {
   spdlog::info("changing the voters: adding [{}], removing [{}]",
                fmt::join(change.added_voters | std::views::transform(&Voter::node_name), ", "),

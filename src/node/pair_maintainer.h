@@ -36,6 +36,10 @@ class PairMaintainer {
   // Also updates the addresses of voters that have moved.
   void repair_arbiters(const PairView& view);
 
+  // For the primary. A restore of etcd can bring back the entry of a deleted pair, whose name or
+  // nodes this pair has taken. A node that still runs the other pair publishes its entry again.
+  void erase_superseded_entries(const Configuration& record);
+
   // Returns the ready nodes to which the member `node_name` should give its role.
   std::vector<std::string> list_successors(const ReplicaReport& report,
                                            const std::string& node_name);

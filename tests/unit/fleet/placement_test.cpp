@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
 #include "unit/fleet/fleet_fixture.h"
 
@@ -49,6 +50,22 @@ TEST_F(PlacementTest, CreatesPairsFromLiveNodesUntilThePoolIsEmpty) {
   expect_refusal([&] { add_pair("second", 1); }, "the pool has 2");
   add_pair("second", 0);
   EXPECT_THAT(list_pair("second"), ElementsAre("e", "f"));
+}
+
+TEST_F(PlacementTest, AtMostOneArbiterCanBeAPrimary) {
+  live_nodes.erase("x");
+  add_nodes({"a", "b", "c", "d", "e", "f", "g", "h", "i"});
+  const std::array pair_ids{add_pair("east", 1), add_pair("north", 1), add_pair("west", 1)};
+  change_pair(pair_ids[0], [](DirectoryPair& pair) {
+    std::erase_if(pair.voters, std::mem_fn(&DirectoryVoter::is_arbiter));
+    pair.voters.insert(pair.voters.end(), {{"d", "", true}, {"g", "", true}});
+  });
+  for (const PairId pair_id : pair_ids) {
+    const std::vector<std::string> names = choose_arbiters(pair_id);
+    ASSERT_EQ(names.size(), 2U);
+    EXPECT_EQ(directory.get_node(names[0]).pair_id, directory.get_node(names[1]).pair_id);
+    EXPECT_EQ(choose_arbiters(pair_id), names);
+  }
 }
 
 TEST_F(PlacementTest, RefusesNodesThatShareAMachineOrAZone) {
