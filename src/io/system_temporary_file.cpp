@@ -24,8 +24,11 @@ Result check_result(Result result) {
 
 class SystemTemporaryFile final : public TemporaryFile {
  public:
-  SystemTemporaryFile(std::filesystem::path directory, std::uint64_t min_free_size)
-      : directory_(std::move(directory)), min_free_size_(min_free_size) {}
+  SystemTemporaryFile(std::filesystem::path directory, std::uint64_t min_free_size,
+                      const std::atomic<std::uint64_t>& pending_size)
+      : directory_(std::move(directory)),
+        min_free_size_(min_free_size),
+        pending_size_(pending_size) {}
 
   void write_at(std::uint64_t offset, std::string_view bytes) override {
     const int descriptor = open_descriptor();
@@ -63,7 +66,8 @@ class SystemTemporaryFile final : public TemporaryFile {
     check_result(fstatvfs(descriptor, &status));
     const std::uint64_t free_size = status.f_bavail * status.f_frsize;
     const std::uint64_t reserved_size =
-        std::min<std::uint64_t>(min_free_size_, status.f_blocks * status.f_frsize / 2);
+        std::min<std::uint64_t>(min_free_size_, status.f_blocks * status.f_frsize / 2) +
+        pending_size_;
     if (free_size < reserved_size + written_size) {
       throw DiskError(fmt::format("{} bytes are free, and {} are reserved for tables and the WAL",
                                   free_size, reserved_size));
@@ -72,6 +76,7 @@ class SystemTemporaryFile final : public TemporaryFile {
 
   const std::filesystem::path directory_;
   const std::uint64_t min_free_size_;
+  const std::atomic<std::uint64_t>& pending_size_;
   std::mutex mutex_;
   FileDescriptor descriptor_;
 };
@@ -79,8 +84,11 @@ class SystemTemporaryFile final : public TemporaryFile {
 }  // namespace
 
 TemporaryFileFactory make_temporary_file_factory(const std::filesystem::path& directory,
-                                                 std::uint64_t min_free_size) {
-  return [=] { return std::make_unique<SystemTemporaryFile>(directory, min_free_size); };
+                                                 std::uint64_t min_free_size,
+                                                 const std::atomic<std::uint64_t>& pending_size) {
+  return [=, &pending_size] {
+    return std::make_unique<SystemTemporaryFile>(directory, min_free_size, pending_size);
+  };
 }
 
 }  // namespace holdfast

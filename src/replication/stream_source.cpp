@@ -121,16 +121,19 @@ void StreamSource::trim_log(Lsn needed_lsn) {
   const bool is_transferring =
       last_transfer_time_ &&
       context_.loop.get_time() - *last_transfer_time_ < kTransferRetentionTime;
-  const WalRetentionSlot peer_slot(
-      data_.get_log().get_retention(), needed_lsn,
-      context_.options.wal_retention_size * (is_transferring ? kTransferRetentionFactor : 1));
-  std::uint64_t max_size = std::numeric_limits<std::uint64_t>::max();
-  if (data_.get_space_level() >= SpaceLevel::kLow) {
-    const std::uint64_t transfer_size =
-        is_transferring ? data_.get_store().get_disk_space().get_reserve_size() / 4 : 0;
-    max_size = std::max(context_.options.checkpoint_wal_size, transfer_size);
-  }
-  data_.get_log().trim_entries(max_size);
+  const DiskSpace& space = data_.get_store().get_disk_space();
+  const std::uint64_t low_space_size = std::max(context_.options.checkpoint_wal_size,
+                                                is_transferring ? space.get_reserve_size() / 4 : 0);
+  std::uint64_t peer_size =
+      context_.options.wal_retention_size * (is_transferring ? kTransferRetentionFactor : 1);
+  if (space.get_level() >= SpaceLevel::kLow) peer_size = std::min(peer_size, low_space_size);
+  const WalRetentionSlot peer_slot(data_.get_log().get_retention(), needed_lsn, peer_size);
+  // A peer can copy the data instead, but a slot or an archive loses changes. So a large
+  // transaction is refused before it costs them their WAL.
+  const bool is_short_of_space =
+      space.is_low_without_undo() || space.get_level() >= SpaceLevel::kExhausted;
+  data_.get_log().trim_entries(is_short_of_space ? low_space_size
+                                                 : std::numeric_limits<std::uint64_t>::max());
 }
 
 void StreamSource::handle_tick() {

@@ -77,6 +77,19 @@ SpaceLevel DiskSpace::get_level(std::uint64_t added_undo_size) const {
   return available_size >= reserve_size_ / 2 ? SpaceLevel::kFull : SpaceLevel::kExhausted;
 }
 
+std::uint64_t DiskSpace::get_pending_size() const {
+  return get_size_of_pages(pool_.get_dirty_count()) + compute_undo_reservation(get_undo_size());
+}
+
+bool DiskSpace::is_low_without_undo() const {
+  const std::int64_t stored_undo_size =
+      committed_undo_size_ + (checkpoint_ ? checkpoint_->staged_metadata_size : 0);
+  return get_level() >= SpaceLevel::kLow &&
+         compute_free_size() + stored_undo_size + get_punchable_size() +
+                 get_size_of_pages(file_.count_replaced_blocks()) <
+             2 * reserve_size_;
+}
+
 bool DiskSpace::has_reclaimable_pages() const {
   const std::int64_t obsolete_undo_size =
       std::max<std::int64_t>(committed_undo_size_ - get_undo_size(), 0);

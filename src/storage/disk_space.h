@@ -70,6 +70,10 @@ class DiskSpace {
   [[nodiscard]] std::uint64_t get_available_size() const;
   [[nodiscard]] std::uint64_t get_reserve_size() const { return reserve_size_; }
   [[nodiscard]] SpaceLevel get_level(std::uint64_t added_undo_size = 0) const;
+  // Returns the bytes that the file system still reports as free, but that are not available.
+  [[nodiscard]] std::uint64_t get_pending_size() const;
+  // Returns whether space would stay low after the open transactions and a checkpoint have ended.
+  [[nodiscard]] bool is_low_without_undo() const;
   // Returns whether a checkpoint would free more than it takes.
   [[nodiscard]] bool has_reclaimable_pages() const;
   // Returns whether space is low, and a pinned checkpoint would keep much of it from being freed.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "storage/storage_error.h"
 
 namespace holdfast {
 namespace {
@@ -240,7 +241,7 @@ void WalReader::open_segment(std::shared_ptr<const WalSegment> segment) {
   truncation_count_ = log_->truncation_count_;
 }
 
-std::optional<WalEntry> WalReader::read_entry() {
+std::optional<WalEntry> WalReader::read_entry() try {
   while (!is_overtaken() && last_lsn_ < log_->end_position_.lsn) {
     if (!is_scanner_current()) open_segment(*log_->find_segment_after(last_lsn_));
     const WalSegment& segment = scanner_->get_segment();
@@ -265,6 +266,9 @@ std::optional<WalEntry> WalReader::read_entry() {
     log_->scheduler_.yield_if_due();
   }
   return std::nullopt;
+} catch (const CorruptionError&) {
+  log_->damage_ = {last_lsn_, std::current_exception()};
+  throw;
 }
 
 }  // namespace holdfast

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <exception>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -60,6 +61,13 @@ class WriteAheadLog {
   // Returns the bytes stored after `lsn`, accurate to a segment.
   [[nodiscard]] std::uint64_t get_size_after(Lsn lsn) const;
 
+  struct Damage {
+    Lsn lsn;  // A reader could not continue after this one.
+    std::exception_ptr error;
+  };
+  // Returns the last CorruptionError of any WalReader.
+  [[nodiscard]] const std::optional<Damage>& get_damage() const { return damage_; }
+
   // Removes the files that await reuse, in the background.
   void remove_spare_files() { directory_.remove_spare_files(); }
 
@@ -103,6 +111,7 @@ class WriteAheadLog {
   std::uint64_t started_sync_count_ = 0;
   std::uint64_t completed_sync_count_ = 0;
   bool is_writing_ = false;
+  std::optional<Damage> damage_;
   std::function<void()> durability_observer_;
   Signal work_added_;
   Signal work_completed_;

@@ -1,0 +1,71 @@
+"""A large transaction or a damaged WAL on one node costs no slot its changes."""
+
+import re
+from contextlib import suppress
+from pathlib import Path
+
+import psycopg
+import psycopg2
+from change_stream import ChangeStream
+from disk_faults import invert_bytes, limit_disk_capacity, preload_injector
+from holdfast_tools.cluster import wait_until
+from node_tools import wait_until_settled
+
+MEBIBYTE = 1 << 20
+
+
+def create_slot(connection):
+    connection.execute("CREATE TABLE sales (id int PRIMARY KEY, note text)")
+    connection.execute("CREATE PUBLICATION feed FOR TABLE sales")
+    connection.execute("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
+
+
+def load_archive(connection, mebibyte_count):
+    connection.execute("CREATE TABLE archive (note text)")
+    for _ in range(mebibyte_count):
+        connection.execute(
+            "INSERT INTO archive SELECT repeat('x', 1000) FROM generate_series(1, 1000)"
+        )
+
+
+def try_statement(connection, statement):
+    with suppress(psycopg.errors.DiskFull):
+        return connection.execute(statement)
+
+
+def test_large_update_keeps_the_slot(create_cluster, monkeypatch):
+    preload_injector(monkeypatch)
+    cluster = create_cluster(spares=0, buffer_pool="16MB")
+    cluster.restart_with_node_options(disk_reserve="32MB", checkpoint_wal_size="8MB")
+    for node in cluster.fetch_pair().nodes:
+        limit_disk_capacity(node, 360 * MEBIBYTE)
+    connection = cluster.open_connection()
+    load_archive(connection, 90)
+    create_slot(connection)
+    try_statement(connection, "UPDATE archive SET note = upper(note)")
+    wait_until(lambda: try_statement(connection, "INSERT INTO sales VALUES (1)"))
+    with ChangeStream(cluster.uri) as stream:
+        assert stream.read_new_rows() == [("1", None)]
+
+
+def test_damaged_wal_of_the_primary_is_replaced(cluster):
+    cluster.restart_with_node_options(checkpoint_interval="500ms")
+    connection = cluster.open_connection()
+    create_slot(connection)
+    connection.execute("INSERT INTO sales VALUES (1, 'damaged ' || 'on disk')")
+    # The row leaves the WAL's buffers.
+    load_archive(connection, 40)
+    wait_until_settled(cluster)
+    primary = cluster.find_node("primary")
+    for path in Path(primary.data_directory).glob("wal-*[0-9]"):
+        if offsets := [
+            match.start() for match in re.finditer(b"damaged on disk", path.read_bytes())
+        ]:
+            invert_bytes(path, offsets)
+
+    def read_first_rows():
+        with suppress(psycopg2.Error), ChangeStream(cluster.uri) as stream:
+            return stream.read_new_rows()
+
+    assert wait_until(read_first_rows) == [("1", "damaged on disk")]
+    wait_until(lambda: "installed the data copy" in cluster.get_log_path(primary).read_text())
