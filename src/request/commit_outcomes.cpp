@@ -32,6 +32,7 @@ SessionToken hash_session_token(const SessionToken& token) {
 
 void store_commit_outcome(DataAccess& access, const SessionToken& token_hash,
                           std::string_view encoded_outcome) {
+  access.assert_write_thread();
   const std::string key = encode_value(token_hash);
   try {
     // A reply stays for many minutes, so a large one must not take the space of rows.

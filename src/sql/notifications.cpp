@@ -67,6 +67,7 @@ void send_notification(std::string_view channel, std::string_view payload,
   const std::string entry = encode_value(
       Notification{std::string(channel), std::string(payload), access.get_session_id()});
   access.run_on_write_thread([&] {
+    access.assert_write_thread();
     access.get_manager().versions.get_pages().get_disk_space().check_level(SpaceLevel::kFull);
     store_pending_notification(entry, access);
   });
