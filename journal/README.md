@@ -338,6 +338,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An outdated directory cache made a crash or upgrade close connections](bugs/outdated-directory-cache-ends-connections.md)
 - [After a restore of etcd, a name served a deleted or another database, or the nodes exited](bugs/outdated-directory-names.md)
 - [The schema owner could replace a cast between built-in types](bugs/owner-replaces-builtin-cast.md)
+- [A pair could not resume after a reboot, a new hardware id or an orderly stop](bugs/pair-cannot-resume.md)
 - [Pairs gave equal ids to rows without a primary key](bugs/pairs-have-equal-row-ids.md)
 - [A new increment or setval made pairs return sequence values again](bugs/pairs-repeat-sequence-values.md)
 - [Concurrent DDL dropped a table on some pairs only](bugs/pairs-resolve-ddl-separately.md)
@@ -356,6 +357,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Prepared statements resolved 'now' to 1970, and kept literals of a former column type](bugs/prepared-literals-rewritten.md)
 - [pgjdbc's ROLLBACK was refused for lack of memory](bugs/prepared-rollback-refused.md)
 - [A transaction that was prepared after SET ROLE belonged to the login role](bugs/prepared-transaction-owner.md)
+- [Prepared transactions that filled the memory limit could not end](bugs/prepared-transactions-at-memory-limit.md)
 - [A primary that had lost the gateways and etcd kept its role](bugs/primary-without-gateways-and-etcd.md)
 - [Locks and ON CONFLICT needed other privileges than in PostgreSQL](bugs/privileges-of-locks-and-upserts.md)
 - [After a forced promotion, a database silently mixed two states](bugs/promoted-pair-serves-a-mix.md)
@@ -402,6 +404,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A restarted statement paid for its first attempt](bugs/restarted-statement-leftovers.md)
 - [A backup that was restored into a retired node could not become a pair](bugs/restore-into-retired-node.md)
 - [A restored database returned sequence values that its rows had](bugs/restore-repeats-sequence-values.md)
+- [A restore of etcd revived a deleted pair](bugs/restored-etcd-revives-deleted-pair.md)
 - [A restored subscription without a position accepted an advanced slot](bugs/restored-subscription-skips-gap.md)
 - [A resumed commit turned a complete reply into a partial one](bugs/resumed-commit-partial-reply.md)
 - [A site that was lost during its promotion deposed the site that had been promoted since](bugs/returning-site-deposes-later-promotion.md)
@@ -436,6 +439,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Open: members on old disks resume without a commit if every witness is silent](bugs/silent-witnesses.md)
 - [A site's promotion discarded an acknowledged commit that had arrived](bugs/site-promotion-voids-arrived-commit.md)
 - [A deadlock with the creation of a slot was never detected](bugs/slot-creation-deadlock.md)
+- [One sort, one UPDATE or one damaged byte stopped a replication slot](bugs/slot-lost-to-transient-space.md)
 - [A commit was in neither the snapshot nor the stream of a new slot](bugs/slot-misses-commit-beside-publication.md)
 - [With a slow etcd, a primary did not hand over](bugs/slow-etcd-handover.md)
 - [With a slow etcd, a takeover waited for three requests in a row](bugs/slow-etcd-takeover.md)
@@ -450,6 +454,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Open: a spare that restarts while etcd is down stops the pair's replies](bugs/spare-restart-without-etcd.md)
 - [Before Linux 6.13, stacks beyond the first 16,384 had no guard page](bugs/stacks-without-guard.md)
 - [A renamed enum label was stored again, and DDL on a type broke the tables that use it](bugs/stale-enum-label-and-changed-row-type.md)
+- [A stalled or slow disk beside a role change stopped the pair](bugs/stalled-disk-beside-role-change.md)
 - [A node with a stalled disk was ready, was never replaced, and made `backup` hang](bugs/stalled-disk-counts-as-healthy.md)
 - [A standby reported that its pair could commit while the primary held all replies](bugs/standby-in-sync-without-lease.md)
 - [A member with slow reads delayed requests without end, and the healthy spare did not replace it](bugs/standby-with-slow-reads-stays.md)
@@ -457,6 +462,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [`ROW(w.*, w.*, ...)` took a node past its memory bound](bugs/stars-expand-without-limit.md)
 - [`holdfast status` advised emptying the only copy of commits that a promotion had given up](bugs/status-advises-emptying-only-copy.md)
 - [`status` reported a pair in sync while an expired lease held every reply](bugs/status-ignores-expired-lease.md)
+- [`status` and `confirm-recovery` reported what was false](bugs/status-reports-false-health.md)
 - [A script of SET statements filled the primary's memory with frames](bugs/steps-mirror-without-flow-control.md)
 - [An orderly stop during a handover was not recorded](bugs/stop-during-handover-not-recorded.md)
 - [Indexes and CHECK constraints of 0.1.0 made valid writes fail after the upgrade](bugs/stored-expressions-of-first-release.md)
@@ -473,6 +479,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An update of a partitioned table without a key stopped a subscription for good](bugs/subscription-stops-on-partitioned-table.md)
 - [A subscription applied changes through a table's former types and key](bugs/subscription-uses-stale-definitions.md)
 - [A syntax error repeated the password](bugs/syntax-error-repeats-password.md)
+- [Notifications, commit outcomes and prepared locks filled every disk](bugs/system-trees-fill-the-disk.md)
 - [PostgreSQL's dump of a view with a whole-row reference was refused](bugs/table-name-as-type.md)
 - [A query failed with 42P01 although its table always existed](bugs/table-replaced-during-binding.md)
 - [A short takeover aborted a COMMIT that had run for over 5 s](bugs/takeover-aborts-slow-vote.md)
@@ -507,6 +514,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A sorted cursor with a volatile output took its stable outputs from later settings](bugs/volatile-cursor-uses-later-settings.md)
 - [Volatile calls in window keys and group keys ran once for each mention](bugs/volatile-keys.md)
 - [Volatile outputs ran for unfetched rows, and not for those that OFFSET skips](bugs/volatile-outputs-of-unfetched-rows.md)
+- [The choice of voters left a pair without a quorum](bugs/voters-leave-no-quorum.md)
 - [Without a spare, a healthy primary waited 1.75 s, and could lose its role to a cut-off standby](bugs/wait-without-a-spare.md)
 - [A concurrent index build that only waited counted as the cause of silent primaries](bugs/waiting-index-build-counts-as-stall.md)
 - [Deadlocks through a session lock or concurrent DDL were never found](bugs/waits-outside-the-wait-graph.md)

@@ -8,7 +8,7 @@ from postgres_tools import query_column, query_value
 def prepare_updates(connection, count):
     for index in range(count):
         connection.execute(
-            f"""BEGIN; UPDATE seats SET note = '' WHERE id BETWEEN {100 * index} AND {100 * index + 99};
+            f"""BEGIN; UPDATE seats SET note = '' WHERE id >= {index}00 AND id <= {index}99;
                 PREPARE TRANSACTION '{index}'"""
         )
 

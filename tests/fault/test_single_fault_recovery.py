@@ -75,7 +75,7 @@ def test_spare_in_backoff_replaces_a_member_whose_syncs_take_seconds(create_clus
     cluster = create_cluster()
     connection = cluster.open_connection()
     connection.execute("CREATE TABLE sales (id int)")
-    # Each node is silent three times in a short time, so that its backoff doubles beyond the timeout.
+    # Each follower is silent three times, so that its backoff doubles beyond the timeout below.
     for _ in range(6):
         wait_until_settled(cluster)
         with cluster.pause_node("standby") as node:
