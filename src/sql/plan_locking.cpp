@@ -45,6 +45,52 @@ void reject_outdated_policies(const PreparedPlan& plan, ExecutionContext& contex
   }
 }
 
+bool lock_and_revalidate_plan(const PreparedPlan& plan, const ast::Statement& syntax,
+                              ExecutionContext& context) {
+  DataAccess& access = context.access;
+  // The holder of a table lock may have committed rows, DDL or a REVOKE since the snapshot was
+  // taken, even if this statement finds no contention.
+  const auto revalidate_plan = [&] {
+    if (context.concurrency_mode == ConcurrencyMode::kStatementSnapshot)
+      access.get_reader().refresh_snapshot();
+    if (!plan.get_read_set().is_current(access, ReadMode::kLatest)) return false;
+    // A tree that was built after the snapshot would look empty.
+    if (is_in_snapshot_phase(context) &&
+        !plan.get_read_set().is_current(access, ReadMode::kSnapshot))
+      throw_concurrent_definition_change();
+    check_all_privileges(context, plan.get_plan().required_privileges);
+    return true;
+  };
+  if (can_omit_table_locks(plan.get_plan(), context) && revalidate_plan()) return true;
+  for (const TableLock& lock : plan.get_plan().table_locks) {
+    lock_table(access, lock.table_id, lock.mode);
+  }
+  lock_scanned_indexes(plan.get_plan(), context);
+  if (revalidate_plan()) return true;
+
+  // The transaction's or the cursor's snapshot still shows the old definition.
+  if (context.concurrency_mode == ConcurrencyMode::kStatementSnapshot)
+    access.get_reader().refresh_snapshot();
+  if (plan.get_read_set().is_current(access, get_catalog_read_mode(context.concurrency_mode))) {
+    if (!syntax.has_write_or_lock &&
+        context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking) {
+      reject_outdated_policies(plan, context);
+      return true;
+    }
+    const auto is_written = [&](ObjectId table_id) {
+      return std::ranges::any_of(plan.get_plan().table_locks, [&](const TableLock& lock) {
+        return lock.table_id == table_id && lock.mode != LockMode::kAccessShare;
+      });
+    };
+    if (!has_only_harmless_changes(plan.get_read_set(), context, is_written))
+      throw_concurrent_definition_change();
+    check_all_privileges(context, plan.get_plan().required_privileges);
+    reject_outdated_policies(plan, context);
+    return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool is_in_snapshot_phase(const ExecutionContext& context) {
@@ -84,53 +130,15 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax,
     return true;
   }
   rebuild_outdated_indexes(plan.get_outdated_table_ids(), context);
-  catch_up_new_indexes(context);
-  DataAccess& access = context.access;
-  // The holder of a table lock may have committed rows, DDL or a REVOKE since the snapshot was
-  // taken, even if this statement finds no contention.
-  const auto revalidate_plan = [&] {
-    if (context.concurrency_mode == ConcurrencyMode::kStatementSnapshot)
-      access.get_reader().refresh_snapshot();
-    if (!plan.get_read_set().is_current(access, ReadMode::kLatest)) return false;
-    // A tree that was built after the snapshot would look empty.
-    if (is_in_snapshot_phase(context) &&
-        !plan.get_read_set().is_current(access, ReadMode::kSnapshot))
-      throw_concurrent_definition_change();
-    check_all_privileges(context, plan.get_plan().required_privileges);
-    return true;
-  };
-  if (can_omit_table_locks(plan.get_plan(), context) && revalidate_plan()) return true;
-  for (const TableLock& lock : plan.get_plan().table_locks) {
-    lock_table(access, lock.table_id, lock.mode);
-  }
-  // DROP INDEX CONCURRENTLY locks no table. A snapshot keeps its index, but the latest rows do not.
-  if (context.concurrency_mode == ConcurrencyMode::kTwoPhaseLocking) {
-    for (const ObjectId index_id : plan.get_plan().scanned_index_ids)
-      lock_table(access, index_id, LockMode::kAccessShare);
-  }
-  if (revalidate_plan()) return true;
+  if (!lock_and_revalidate_plan(plan, syntax, context)) return false;
+  prepare_new_indexes(plan.get_plan(), context);
+  return true;
+}
 
-  // The transaction's or the cursor's snapshot still shows the old definition.
-  if (context.concurrency_mode == ConcurrencyMode::kStatementSnapshot)
-    access.get_reader().refresh_snapshot();
-  if (plan.get_read_set().is_current(access, get_catalog_read_mode(context.concurrency_mode))) {
-    if (!syntax.has_write_or_lock &&
-        context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking) {
-      reject_outdated_policies(plan, context);
-      return true;
-    }
-    const auto is_written = [&](ObjectId table_id) {
-      return std::ranges::any_of(plan.get_plan().table_locks, [&](const TableLock& lock) {
-        return lock.table_id == table_id && lock.mode != LockMode::kAccessShare;
-      });
-    };
-    if (!has_only_harmless_changes(plan.get_read_set(), context, is_written))
-      throw_concurrent_definition_change();
-    check_all_privileges(context, plan.get_plan().required_privileges);
-    reject_outdated_policies(plan, context);
-    return true;
-  }
-  return false;
+void lock_scanned_indexes(const StatementPlan& plan, ExecutionContext& context) {
+  if (context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking) return;
+  for (const ObjectId index_id : plan.scanned_index_ids)
+    lock_table(context.access, index_id, LockMode::kAccessShare);
 }
 
 }  // namespace holdfast::sql

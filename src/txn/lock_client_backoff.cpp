@@ -3,13 +3,12 @@
 #include <algorithm>
 
 #include "txn/lock_client.h"
+#include "txn/provisional_lock.h"
 
 namespace holdfast {
 namespace {
 
 constexpr Duration kAttemptInterval = std::chrono::milliseconds(100);
-// No other lock has this number, so a release from it affects none.
-constexpr SavepointNumber kProvisionalNumber{UINT64_MAX};
 
 using Holder = LockBackoff::Holder;
 

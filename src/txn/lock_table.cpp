@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/sql_error.h"
+#include "txn/provisional_lock.h"
 #include "txn/shard_lock.h"
 #include "txn/system_trees.h"
 #include "txn/table_lock_key.h"
@@ -285,6 +286,9 @@ void LockTable::release_turn(SessionId session_id) {
 }
 
 void LockTable::release_transaction_locks(SessionId session_id, SavepointNumber first_number) {
+  if (first_number != SavepointNumber{} && first_number != kProvisionalNumber &&
+      has_provisional_lock(state_, session_id))
+    return;
   const SessionLocks* locks = state_.find_session(session_id);
   if (locks != nullptr && !locks->transaction_locks.empty() &&
       locks->transaction_locks.rbegin()->first >= first_number) {

@@ -9,6 +9,7 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -25,6 +26,18 @@ namespace holdfast {
 
 using WriteSetList = std::vector<std::shared_ptr<WriteSet>>;
 
+// How far a transaction has updated the indexes of concurrent builds; see index_build_gate.h. It is
+// not mirrored, because a repeated catch-up changes nothing.
+struct IndexCatchUpLog {
+  // By index tree, ascending: the transaction's last write set at the end of each catch-up. The
+  // index agrees with the write sets up to that one, unless that one has been undone.
+  std::map<TreeId, std::vector<WriteId>> last_write_ids;
+  // Only catch-ups have written the sets after the first of these, up to the second.
+  WriteId last_statement_write_id{};
+  WriteId last_catch_up_write_id{};
+  bool is_running = false;
+};
+
 // A transaction that has writes and is not yet published. It summarizes its write sets, which have
 // usually left the CPU cache by its next statement.
 struct Transaction {
@@ -36,6 +49,7 @@ struct Transaction {
   WriteId last_write_id{};  // That of the last element of `write_sets`.
   std::size_t memory_size = 0;
   absl::InlinedVector<std::shared_ptr<WriteSet>, 5> write_sets;  // Ascending, and never empty.
+  mutable std::shared_ptr<IndexCatchUpLog> index_catch_ups;      // Null before the first one.
 
   [[nodiscard]] bool is_committing() const { return state == WriteState::kCommitting; }
 };

@@ -143,6 +143,18 @@ std::vector<TablePtr> CatalogEditor::lock_hierarchy(ObjectId root_id, LockMode m
   return tables;
 }
 
+CatalogEditor::ReferenceScope::~ReferenceScope() {
+  for (auto& ids = editor_.referenced_ids_; ids.size() > outer_count_; ids.pop_back())
+    editor_.definitions_by_id_[ids.back()].is_referenced = false;
+}
+
+StoredDefinition& CatalogEditor::reference_definition(ObjectId id) {
+  EditedDefinition& edited = definitions_by_id_[id];
+  if (!std::exchange(edited.is_referenced, true)) referenced_ids_.push_back(id);
+  unflushed_ids_.insert(id);
+  return edited.definition;
+}
+
 StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
   DataAccess& access = get_access();
   const std::string key = make_definition_key(id);
@@ -153,7 +165,7 @@ StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
   access.get_reader().refresh_snapshot();
   if (const auto edited = definitions_by_id_.find(id); edited != definitions_by_id_.end()) {
     if (is_at_least(mode, edited->second.lock_mode)) edited->second.lock_mode = mode;
-    return edited->second.definition;
+    return reference_definition(id);
   }
   const std::optional<Entry> entry =
       access.get_reader().read_entry(kCatalogTree, key, ReadMode::kLocking);
@@ -170,7 +182,8 @@ StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
   edited.derived_entries = derive_entries(edited.definition);
   if (const auto* table = std::get_if<TableDefinition>(&edited.definition))
     edited_tables_.add_table(*table);
-  return definitions_by_id_.emplace(id, std::move(edited)).first->second.definition;
+  definitions_by_id_.emplace(id, std::move(edited));
+  return reference_definition(id);
 }
 
 TableDefinition& CatalogEditor::edit_table(ObjectId id, LockMode mode) {
@@ -247,13 +260,13 @@ TableDefinition& CatalogEditor::create_table(const ast::RelationName& name, Rela
   const ObjectId id = register_relation(name, kind);
   const TreeId tree_id =
       kind == RelationKind::kTable ? get_access().get_writer().allocate_id() : kNoObject;
-  return definitions_by_id_[id].definition.emplace<TableDefinition>(TableDefinition{
+  return reference_definition(id).emplace<TableDefinition>(TableDefinition{
       .id = id, .schema = name.schema, .name = name.name, .kind = kind, .tree_id = tree_id});
 }
 
 SequenceDefinition& CatalogEditor::create_sequence(const ast::RelationName& name) {
   const ObjectId id = register_relation(name, RelationKind::kSequence);
-  return definitions_by_id_[id].definition.emplace<SequenceDefinition>(
+  return reference_definition(id).emplace<SequenceDefinition>(
       SequenceDefinition{.id = id, .schema = name.schema, .name = name.name});
 }
 
@@ -368,21 +381,26 @@ void CatalogEditor::check_table_change(const EditedDefinition& edited,
   check_row_type_change(old_table, table, catalog);
 }
 
+void CatalogEditor::store_definition(ObjectId id, EditedDefinition& edited) {
+  auto* table = std::get_if<TableDefinition>(&edited.definition);
+  if (table != nullptr) update_not_null_names(*table);
+  std::string value = encode_catalog_entry(edited.definition);
+  if (value == edited.stored_value) return;
+  CatalogReader catalog(get_access(), ReadMode::kLatest);
+  if (table != nullptr && !context_.session.get_temporary_schema().name.empty())
+    check_persistence(*table, catalog);
+  if (table != nullptr && !edited.stored_value.empty()) check_table_change(edited, catalog);
+  if (table != nullptr) edited_tables_.add_table(*table);
+  get_access().get_writer().put_entry(kCatalogTree, make_definition_key(id), value);
+  update_derived_entries(edited, derive_entries(edited.definition));
+  edited.stored_value = std::move(value);
+}
+
 void CatalogEditor::flush_changes() {
-  for (auto& [id, edited] : definitions_by_id_) {
-    if (edited.is_removed) continue;
-    auto* table = std::get_if<TableDefinition>(&edited.definition);
-    if (table != nullptr) update_not_null_names(*table);
-    std::string value = encode_catalog_entry(edited.definition);
-    if (value == edited.stored_value) continue;
-    CatalogReader catalog(get_access(), ReadMode::kLatest);
-    if (table != nullptr && !context_.session.get_temporary_schema().name.empty())
-      check_persistence(*table, catalog);
-    if (table != nullptr && !edited.stored_value.empty()) check_table_change(edited, catalog);
-    if (table != nullptr) edited_tables_.add_table(*table);
-    get_access().get_writer().put_entry(kCatalogTree, make_definition_key(id), value);
-    update_derived_entries(edited, derive_entries(edited.definition));
-    edited.stored_value = std::move(value);
+  for (auto id = unflushed_ids_.begin(); id != unflushed_ids_.end();) {
+    EditedDefinition& edited = definitions_by_id_.at(*id);
+    if (!edited.is_removed) store_definition(*id, edited);
+    id = edited.is_referenced && !edited.is_removed ? std::next(id) : unflushed_ids_.erase(id);
   }
   get_access().advance_command();
 }

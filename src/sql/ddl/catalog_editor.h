@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "sql/binder/table_expressions.h"
@@ -26,6 +27,22 @@ namespace holdfast::sql {
 // that this statement calls.
 class CatalogEditor {
  public:
+  // Promises that no reference which the editor returns during its lifetime is written through
+  // afterwards. Otherwise each flush encodes every edited definition to find the changed ones, so a
+  // loop over many tables has one in each iteration.
+  class ReferenceScope {
+   public:
+    explicit ReferenceScope(CatalogEditor& editor)
+        : editor_(editor), outer_count_(editor.referenced_ids_.size()) {}
+    ReferenceScope(const ReferenceScope&) = delete;
+    ReferenceScope& operator=(const ReferenceScope&) = delete;
+    ~ReferenceScope();
+
+   private:
+    CatalogEditor& editor_;
+    std::size_t outer_count_;
+  };
+
   // Only bind_under_locks() passes `parameters` on.
   explicit CatalogEditor(ExecutionContext& context, ParameterValues parameters = {})
       : context_(context), parameters_(parameters) {}
@@ -130,11 +147,14 @@ class CatalogEditor {
     std::string stored_value;
     CatalogValues derived_entries;  // Those of `stored_value`.
     bool is_removed = false;
+    bool is_referenced = false;  // It is in `referenced_ids_`.
     LockMode lock_mode = LockMode::kAccessExclusive;
   };
 
   void update_derived_entries(EditedDefinition& edited, CatalogValues entries) const;
   void check_table_change(const EditedDefinition& edited, CatalogReader& catalog) const;
+  StoredDefinition& reference_definition(ObjectId id);
+  void store_definition(ObjectId id, EditedDefinition& edited);
   StoredDefinition& edit_definition(ObjectId id, LockMode mode);
   ObjectId register_relation(const ast::RelationName& name, RelationKind kind);
   void check_restriction(std::string_view schema) const;
@@ -148,6 +168,8 @@ class CatalogEditor {
   bool sends_notices_ = true;
   std::optional<CatalogReader> reader_;
   std::map<ObjectId, EditedDefinition> definitions_by_id_;
+  std::vector<ObjectId> referenced_ids_;  // Those of the innermost ReferenceScope are last.
+  std::set<ObjectId> unflushed_ids_;  // Of the definitions that may differ from the stored ones.
   std::vector<RelationEntry> created_relations_;
   ObjectId first_changed_id_ = kNoObject;
   ObjectId first_named_id_ = kNoObject;

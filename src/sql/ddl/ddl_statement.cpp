@@ -36,6 +36,8 @@
 #include "sql/resolved/tree_walk.h"
 #include "sql/types/range.h"
 #include "sql/types/type_info.h"
+#include "sql/types/value_errors.h"
+#include "txn/provisional_lock.h"
 
 namespace holdfast::sql {
 namespace {
@@ -239,6 +241,37 @@ void check_vacuum_tables(CatalogEditor& editor, const ast::Vacuum& statement) {
   }
 }
 
+bool takes_provisional_lock(const ast::DdlStatement& statement) {
+  return std::visit(Overloaded{[](const ast::CreateIndex& node) { return node.is_concurrent; },
+                               [](const ast::Drop& node) { return node.is_concurrent; },
+                               [](const ast::ChangeHierarchy& node) { return node.is_concurrent; },
+                               [](const ast::ChangePublication& node) {
+                                 return node.action == decltype(node.action)::kCreate;
+                               },
+                               [](const auto&) { return false; }},
+                    statement);
+}
+
+// Calls `run`, and releases the provisional lock that a failure of `statement` leaves.
+void run_with_provisional_lock(const ast::DdlStatement& statement, ExecutionContext& context,
+                               absl::FunctionRef<void()> run) {
+  if (!takes_provisional_lock(statement)) return run();
+  LockClient& locks = context.access.get_locks();
+  // The statement would release the lock of the one that has fired the trigger.
+  if (context.event_trigger != nullptr &&
+      has_provisional_lock(locks.get_lock_state(), context.access.get_session_id())) {
+    throw_formatted_error(sqlstate::kActiveSqlTransaction,
+                          "this {} cannot run in an event trigger of concurrent DDL",
+                          get_command_tag(statement));
+  }
+  try {
+    run();
+  } catch (const SqlException&) {
+    locks.release_provisional_lock();
+    throw;
+  }
+}
+
 }  // namespace
 
 ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
@@ -314,7 +347,9 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
       [&](const ast::LockTable& node) { lock_tables(editor, node); },
       [&](const ast::Vacuum& node) { check_vacuum_tables(editor, node); }};
   fire_event_triggers(editor, statement, {kCommandStartEvent, result.command_tag});
-  call_with_type_names(context, [&] { std::visit(run_node, statement); });
+  run_with_provisional_lock(statement, context, [&] {
+    call_with_type_names(context, [&] { std::visit(run_node, statement); });
+  });
   grant_on_created_relations(editor);
   editor.flush_changes();
   if (context.distribution != nullptr) editor.check_edited_tables();

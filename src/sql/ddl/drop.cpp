@@ -93,6 +93,7 @@ class ObjectDropper {
     drop_dependents(index_id, target_);
     for (const ChildTable& link : table.children) {
       if (!table.is_partitioned()) break;
+      const CatalogEditor::ReferenceScope references(editor_);
       TableDefinition& child = editor_.edit_table(link.id);
       if (const IndexDefinition* part = find_attached_index(child, index_id))
         drop_index(child, part->id);
@@ -115,6 +116,7 @@ class ObjectDropper {
 
   void drop_foreign_key(TableDefinition& table, ObjectId key_id) {
     for (const ChildTable& link : table.children) {
+      const CatalogEditor::ReferenceScope references(editor_);
       TableDefinition& child = editor_.edit_table(link.id);
       const auto part =
           std::ranges::find(child.foreign_keys, key_id, &ForeignKeyDefinition::parent_id);
@@ -298,6 +300,7 @@ class ObjectDropper {
       if (!named_ids_.contains(entry.table_id) && !named_ids_.contains(entry.dependent_id)) {
         require_cascade(describe_dependent(*table, entry), description);
       }
+      const CatalogEditor::ReferenceScope references(editor_);
       drop_dependent(editor_.edit_table(entry.table_id), entry);
     }
   }
@@ -399,6 +402,15 @@ bool can_drop_beside_writers(CatalogEditor& editor, const RelationEntry& entry) 
          !table->is_partitioned();
 }
 
+// Waits for the serializable readers of the index. The provisional lock lasts until the commit,
+// which follows at once.
+void lock_dropped_index(CatalogEditor& editor, ObjectId index_id) {
+  const std::string key = make_table_lock_key(index_id);
+  editor.get_access().get_locks().lock_key_with_backoff(
+      kTableLockSpace, key, LockMode::kAccessExclusive,
+      make_deadlock_probe(key, LockMode::kAccessExclusive, editor.get_context()));
+}
+
 void drop_named_relation(CatalogEditor& editor, ObjectDropper& dropper,
                          const RelationEntry& entry) {
   if (entry.kind == RelationKind::kIndex) {
@@ -433,20 +445,16 @@ std::optional<RelationEntry> lock_relation_with_backoff(CatalogEditor& editor,
   LockClient& locks = editor.get_access().get_locks();
   locks.release_provisional_lock();
   const std::string table_key = make_table_lock_key(entry->table_id);
-  const auto make_probe = [&](const std::string& key) {
-    return make_deadlock_probe(key, LockMode::kAccessExclusive, editor.get_context());
-  };
+  const auto probe_deadlock =
+      make_deadlock_probe(table_key, LockMode::kAccessExclusive, editor.get_context());
   if (can_drop_beside_writers(editor, *entry)) {
-    const std::string index_key = make_table_lock_key(entry->id);
-    // The provisional lock lasts until the commit, which follows at once.
     if (!locks.wait_for_current_holders(kTableLockSpace, table_key, LockMode::kAccessExclusive,
-                                        make_probe(table_key)))
-      locks.lock_key_with_backoff(kTableLockSpace, index_key, LockMode::kAccessExclusive,
-                                  make_probe(index_key));
+                                        probe_deadlock))
+      lock_dropped_index(editor, entry->id);
     return editor.lock_relation(name, LockMode::kShareUpdateExclusive);
   }
   locks.lock_key_with_backoff(kTableLockSpace, table_key, LockMode::kAccessExclusive,
-                              make_probe(table_key));
+                              probe_deadlock);
   entry = editor.lock_relation(name, LockMode::kAccessExclusive);
   locks.release_provisional_lock();
   return entry;
@@ -455,10 +463,14 @@ std::optional<RelationEntry> lock_relation_with_backoff(CatalogEditor& editor,
 void drop_relations(CatalogEditor& editor, const ast::Drop& statement) {
   std::vector<RelationEntry> entries;
   std::set<ObjectId> ids;
+  // The wait for a later name must not block the users of an earlier one, so the indexes are locked
+  // again after the last wait.
+  const bool locks_indexes_last = statement.is_concurrent && statement.names.size() > 1;
   for (const ast::RelationName& name : statement.names) {
     const auto entry = statement.is_concurrent
                            ? lock_relation_with_backoff(editor, name)
                            : editor.lock_relation(name, LockMode::kAccessExclusive);
+    if (locks_indexes_last) editor.get_access().get_locks().release_provisional_lock();
     if (entry) {
       if (editor.open_reader().get_declared_kind(*entry) != statement.kind)
         throw_wrong_kind(name.name, statement.kind);
@@ -476,6 +488,11 @@ void drop_relations(CatalogEditor& editor, const ast::Drop& statement) {
     editor.send_notice(message + ", skipping");
   }
   for (const RelationEntry& entry : entries) {
+    if (locks_indexes_last && can_drop_beside_writers(editor, entry))
+      lock_dropped_index(editor, entry.id);
+  }
+  for (const RelationEntry& entry : entries) {
+    const CatalogEditor::ReferenceScope references(editor);
     ObjectDropper dropper(editor, statement.is_cascade, describe_relation(entry.kind, entry.name),
                           ids);
     drop_named_relation(editor, dropper, entry);

@@ -208,6 +208,7 @@ void rebuild_indexes(CatalogEditor& editor, const ast::Reindex& statement) {
   if (entry.kind != statement.kind) throw_wrong_kind(entry.name, statement.kind);
   std::set<ObjectId> index_ids = {entry.id};
   for (const TablePtr& member : editor.lock_hierarchy(entry.table_id, LockMode::kAccessExclusive)) {
+    const CatalogEditor::ReferenceScope references(editor);
     TableDefinition& table = editor.edit_table(member->id);
     for (IndexDefinition& index : table.indexes) {
       const bool is_selected = entry.kind == RelationKind::kTable || index.id == entry.id ||

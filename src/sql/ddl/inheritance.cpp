@@ -354,6 +354,7 @@ void alter_descendants(CatalogEditor& editor, TableDefinition& table,
       !numbers.empty())
     converted_columns[table.id] = std::move(numbers);
   for (const ChildTable& link : old_table.children) {
+    const CatalogEditor::ReferenceScope references(editor);
     TableDefinition& child = editor.edit_child(table, link.id);
     const std::vector<ast::AlterTableAction> child_actions =
         ChildActionBuilder(editor, old_table, table, child).build_actions(actions);
@@ -379,8 +380,10 @@ void run_actions_recursively(CatalogEditor& editor, TableDefinition& table,
   ConvertedColumns converted_columns;
   alter_descendants(editor, table, actions, is_only, converted_columns);
   // A foreign key can reference a partitioned table, so all partitions are converted first.
-  for (const auto& [id, numbers] : converted_columns)
+  for (const auto& [id, numbers] : converted_columns) {
+    const CatalogEditor::ReferenceScope references(editor);
     revalidate_foreign_keys(editor, editor.edit_table(id), numbers);
+  }
 }
 
 // Drops the defaults of the partitions that depend on the identity sequence of `column_name`.
@@ -506,9 +509,11 @@ void propagate_constraints(CatalogEditor& editor, const TableDefinition& old_tab
                            const TableDefinition& table, bool is_only) {
   if (table.children.empty()) return;
   if (!is_only) {
-    for (const ChildTable& link : table.children)
+    for (const ChildTable& link : table.children) {
+      const CatalogEditor::ReferenceScope references(editor);
       update_child_constraints(editor, old_table, table, editor.edit_child(table, link.id),
                                MissingChecks::kAdded);
+    }
     return;
   }
   for (const CheckDefinition& check : table.checks) {

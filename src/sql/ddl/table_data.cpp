@@ -17,9 +17,11 @@
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/fixed_snapshot.h"
 #include "sql/executor/foreign_key_enforcer.h"
+#include "sql/executor/index_catch_up.h"
 #include "sql/executor/run_plan.h"
 #include "sql/executor/table_scanner.h"
 #include "sql/executor/table_writer.h"
+#include "sql/plan_locking.h"
 #include "sql/planner/planner.h"
 #include "sql/statistics/statement_statistics.h"
 #include "txn/change_feed.h"
@@ -381,6 +383,7 @@ void validate_domain_values(CatalogEditor& editor, const TableDefinition& table)
   if (table.kind == RelationKind::kDomain) {
     reject_domain_in_stored_record(table, editor.open_reader());
     for (const DependencyEntry& entry : editor.open_reader().list_dependents(table.id)) {
+      const CatalogEditor::ReferenceScope references(editor);
       if (entry.dependent_kind == DependentKind::kColumn)
         validate_domain_values(editor, editor.edit_table(entry.table_id, LockMode::kShare));
     }
@@ -430,6 +433,7 @@ std::uint64_t insert_query_rows(CatalogEditor& editor, const TableDefinition& ta
     for (const TableLock& lock : plan->table_locks) {
       lock_table(editor.get_access(), lock.table_id, lock.mode);
     }
+    lock_scanned_indexes(*plan, editor.get_context());
   };
   editor.bind_under_locks(bind_and_lock);
   if (!outdated_ids.empty()) {
@@ -437,6 +441,7 @@ std::uint64_t insert_query_rows(CatalogEditor& editor, const TableDefinition& ta
     is_rebuilt = true;
     editor.bind_under_locks(bind_and_lock);
   }
+  catch_up_new_indexes(editor.get_context());
   DiscardingSink sink;
   return run_plan(plan, editor.get_context(), sink);
 }

@@ -1,12 +1,15 @@
 #include "sql/executor/index_catch_up.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <set>
 #include <utility>
 
 #include "sql/catalog/standard_functions.h"
+#include "sql/executor/row_locking.h"
 #include "sql/executor/table_writer.h"
-#include "txn/transaction_handle.h"
+#include "sql/planner/plan.h"
 
 namespace holdfast::sql {
 namespace {
@@ -15,14 +18,30 @@ std::vector<IndexBuildId> list_marks(DataAccess& access) {
   return access.get_locks().get_lock_state().list_index_marks(access.get_session_id());
 }
 
+const Transaction* find_transaction(DataAccess& access) {
+  access.assert_write_thread();
+  return access.get_manager().versions.get_table().find_transaction(access.get_session_id());
+}
+
+bool has_written_tree(const WriteSet& write_set, TreeId tree_id, DataAccess& access) {
+  RecordLog<UndoRecord>::Cursor cursor;
+  while (const std::optional<UndoRecord> record = write_set.get_undo_log().read_record(cursor)) {
+    if (record->tree_id == tree_id) return true;
+    access.check_interrupts();
+  }
+  return std::ranges::count(write_set.inserted_ranges, tree_id, &InsertedRange::tree_id) > 0;
+}
+
 class IndexCatchUp {
  public:
   // `index` is a position in TableDefinition::indexes.
-  IndexCatchUp(ExecutionContext& context, WritePlanPtr plan, std::size_t index)
+  IndexCatchUp(ExecutionContext& context, WritePlanPtr plan, std::size_t index,
+               WriteSetList write_sets)
       : access_(context.access),
         runtime_(context),
         writer_(std::move(plan), runtime_, nullptr),
-        index_(index) {}
+        index_(index),
+        write_sets_(std::move(write_sets)) {}
 
   // All removals come first, because the rows may have swapped unique keys.
   void update_index() {
@@ -66,12 +85,7 @@ class IndexCatchUp {
   }
 
   void visit_own_writes(WriteVisitor visit) {
-    access_.assert_write_thread();
-    const Transaction* transaction =
-        access_.get_manager().versions.get_table().find_transaction(access_.get_session_id());
-    if (transaction == nullptr) return;
-    for (const auto& write_set :
-         WriteSetList(transaction->write_sets.begin(), transaction->write_sets.end())) {
+    for (const auto& write_set : write_sets_) {
       RecordLog<UndoRecord>::Cursor cursor;
       while (const std::optional<UndoRecord> record =
                  write_set->get_undo_log().read_record(cursor)) {
@@ -105,42 +119,139 @@ class IndexCatchUp {
   StatementRuntime runtime_;
   TableWriter writer_;
   const std::size_t index_;
+  const WriteSetList write_sets_;
   const TreeId table_tree_id_ = writer_.get_table().tree_id;
   const TreeId index_tree_id_ = writer_.get_table().indexes[index_].tree_id;
   Row row_ = Row(writer_.get_table().columns.size());
 };
 
-// Has no effect unless the build has committed.
+// The index of a committed build, and what the transaction's earlier catch-ups have done for it.
+class NewIndex {
+ public:
+  // Returns nothing unless the build has committed and the transaction has writes.
+  static std::optional<NewIndex> find_index(ExecutionContext& context, IndexBuildId build_id) {
+    if (find_transaction(context.access) == nullptr) return std::nullopt;
+    TablePtr table = CatalogReader(context.access, ReadMode::kLatest).find_table(build_id.table_id);
+    if (!table) return std::nullopt;
+    const auto index =
+        std::ranges::find(table->indexes, build_id.index_tree_id, &IndexDefinition::tree_id);
+    if (index == table->indexes.end()) return std::nullopt;
+    const auto position = static_cast<std::size_t>(index - table->indexes.begin());
+    return NewIndex(context, std::move(table), position);
+  }
+
+  // Returns whether the reader's view has all writes of the transaction's statements.
+  [[nodiscard]] bool is_view_current() const {
+    return get_last_statement_write_id() < access_.get_reader().get_write_id_limit();
+  }
+
+  // Returns whether the index agrees with the rows in the reader's view.
+  [[nodiscard]] bool is_complete_in_view() const {
+    return list_pending_write_sets(access_.get_reader().get_write_id_limit()).empty();
+  }
+
+  void catch_up() {
+    // The index's expression may query its table.
+    if (std::exchange(log_->is_running, true)) return;
+    const absl::Cleanup end_catch_up = [&] { log_->is_running = false; };
+    access_.advance_command();
+    const WriteId last_statement_write_id = get_last_statement_write_id();
+    while (!last_write_ids_.empty() && !has_write_set(last_write_ids_.back()))
+      last_write_ids_.pop_back();
+    if (WriteSetList write_sets = list_pending_write_sets(access_.get_next_write_id());
+        !write_sets.empty()) {
+      CatalogReader catalog(access_, ReadMode::kLatest);
+      IndexCatchUp(context_, bind_write_plan(table_, {get_function_registry(), catalog, context_}),
+                   position_, std::move(write_sets))
+          .update_index();
+      access_.advance_command();
+    }
+    const WriteId last_write_id = get_transaction().last_write_id;
+    if (last_write_ids_.empty() || last_write_ids_.back() != last_write_id)
+      last_write_ids_.push_back(last_write_id);
+    log_->last_statement_write_id = last_statement_write_id;
+    log_->last_catch_up_write_id = last_write_id;
+  }
+
+ private:
+  NewIndex(ExecutionContext& context, TablePtr table, std::size_t position)
+      : context_(context), table_(std::move(table)), position_(position) {}
+
+  [[nodiscard]] const Transaction& get_transaction() const { return *find_transaction(access_); }
+
+  [[nodiscard]] std::shared_ptr<IndexCatchUpLog> open_log() const {
+    std::shared_ptr<IndexCatchUpLog>& log = get_transaction().index_catch_ups;
+    if (!log) log = std::make_shared<IndexCatchUpLog>();
+    return log;
+  }
+
+  [[nodiscard]] bool has_write_set(WriteId id) const {
+    return std::ranges::binary_search(get_transaction().write_sets, id, {}, &WriteSet::id);
+  }
+
+  [[nodiscard]] WriteId get_last_statement_write_id() const {
+    const WriteId id = get_transaction().last_write_id;
+    return id == log_->last_catch_up_write_id ? log_->last_statement_write_id : id;
+  }
+
+  // Returns the write sets below `limit` that change the table after the last catch-up below it.
+  [[nodiscard]] WriteSetList list_pending_write_sets(WriteId limit) const {
+    const auto end = std::ranges::lower_bound(last_write_ids_, limit);
+    const auto last_catch_up = std::find_if(std::reverse_iterator(end), last_write_ids_.rend(),
+                                            [&](WriteId id) { return has_write_set(id); });
+    const WriteId handled_id = last_catch_up != last_write_ids_.rend() ? *last_catch_up : WriteId{};
+    const auto& all_sets = get_transaction().write_sets;
+    WriteSetList write_sets(std::ranges::upper_bound(all_sets, handled_id, {}, &WriteSet::id),
+                            std::ranges::lower_bound(all_sets, limit, {}, &WriteSet::id));
+    std::erase_if(write_sets, [&](const std::shared_ptr<WriteSet>& write_set) {
+      return !has_written_tree(*write_set, table_->tree_id, access_);
+    });
+    return write_sets;
+  }
+
+  ExecutionContext& context_;
+  DataAccess& access_ = context_.access;
+  TablePtr table_;
+  std::size_t position_;  // In TableDefinition::indexes.
+  std::shared_ptr<IndexCatchUpLog> log_ = open_log();
+  std::vector<WriteId>& last_write_ids_ = log_->last_write_ids[table_->indexes[position_].tree_id];
+};
+
 void catch_up_index(ExecutionContext& context, IndexBuildId build_id) {
-  CatalogReader catalog(context.access, ReadMode::kLatest);
-  const TablePtr table = catalog.find_table(build_id.table_id);
-  if (!table) return;
-  const auto index =
-      std::ranges::find(table->indexes, build_id.index_tree_id, &IndexDefinition::tree_id);
-  if (index == table->indexes.end()) return;
-  context.access.advance_command();
-  IndexCatchUp(context, bind_write_plan(table, {get_function_registry(), catalog, context}),
-               static_cast<std::size_t>(index - table->indexes.begin()))
-      .update_index();
-  context.access.advance_command();
+  if (std::optional<NewIndex> index = NewIndex::find_index(context, build_id)) index->catch_up();
+}
+
+void prepare_index_for_routine(const StatementPlan& plan, ExecutionContext& context,
+                               IndexBuildId build_id) {
+  // The functions of a writing plan can no longer catch up once it has written a row.
+  if (std::ranges::none_of(plan.table_locks, [&](const TableLock& lock) {
+        return lock.table_id == build_id.table_id || lock.mode == LockMode::kRowExclusive;
+      }))
+    return;
+  std::optional<NewIndex> index = NewIndex::find_index(context, build_id);
+  if (!index) return;
+  if (index->is_view_current()) return index->catch_up();
+  if (std::ranges::count(plan.scanned_tree_ids, build_id.index_tree_id) > 0 &&
+      !index->is_complete_in_view())
+    throw_concurrent_definition_change();
+}
+
+void visit_marks(DataAccess& access, absl::FunctionRef<void(IndexBuildId)> visit) {
+  if (!access.get_locks().may_have_index_marks()) return;
+  access.run_on_write_thread([&] { std::ranges::for_each(list_marks(access), visit); });
 }
 
 }  // namespace
 
 void catch_up_new_indexes(ExecutionContext& context) {
-  DataAccess& access = context.access;
-  if (!access.get_locks().may_have_index_marks()) return;
-  // Later statements maintain the indexes, unless a plan from before a build can still run.
-  const bool is_lasting = context.allows_write_list &&
-                          context.concurrency_mode != ConcurrencyMode::kTransactionSnapshot;
-  access.run_on_write_thread([&] {
-    const LockState& locks = access.get_locks().get_lock_state();
-    const std::uint64_t mark_count = locks.get_index_mark_count();
-    const bool have_builds_ended = locks.get_index_gates().empty();
-    for (const IndexBuildId build_id : list_marks(access)) catch_up_index(context, build_id);
-    if (is_lasting && have_builds_ended)
-      access.get_locks().set_handled_index_mark_count(mark_count);
-  });
+  visit_marks(context.access, [&](IndexBuildId build_id) { catch_up_index(context, build_id); });
+}
+
+void prepare_new_indexes(const StatementPlan& plan, ExecutionContext& context) {
+  if (context.caller == nullptr) return catch_up_new_indexes(context);
+  if (plan.table_locks.empty()) return;
+  visit_marks(context.access,
+              [&](IndexBuildId build_id) { prepare_index_for_routine(plan, context, build_id); });
 }
 
 void catch_up_before_commit(ExecutionContext& context) {
