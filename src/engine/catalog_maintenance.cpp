@@ -3,6 +3,7 @@
 #include <spdlog/logger.h>
 
 #include <chrono>
+#include <map>
 #include <vector>
 
 #include "sql/ddl/temporary_objects.h"
@@ -64,31 +65,59 @@ bool has_session(const sql::SchemaDefinition& schema, const SessionTable& sessio
          schema.name == sql::make_temporary_schema_name(session->id, session->identity->start_time);
 }
 
-void drop_abandoned_schemas(TransactionManager& transactions, CommitCoordinator& commits,
-                            const SessionTable& sessions) {
+std::vector<sql::SchemaDefinition> list_abandoned_schemas(TransactionManager& transactions,
+                                                          const SessionTable& sessions) {
+  Interrupts interrupts(transactions.scheduler);
+  DataAccess access(transactions, kMaintenanceSessionId, interrupts);
+  auto schemas =
+      sql::CatalogStore(access, ReadMode::kLatest)
+          .list_entries<sql::SchemaDefinition>(sql::make_schema_key(sql::kTemporarySchemaPrefix));
+  std::erase_if(schemas,
+                [&](const sql::SchemaDefinition& schema) { return has_session(schema, sessions); });
+  return schemas;
+}
+
+void drop_schema(TransactionManager& transactions, CommitCoordinator& commits,
+                 const std::string& name) {
+  constexpr Duration kLockTimeout = std::chrono::seconds(2);
   Interrupts interrupts(transactions.scheduler);
   {
-    DataAccess access(transactions, kMaintenanceSessionId, interrupts);
-    auto schemas =
-        sql::CatalogStore(access, ReadMode::kLatest)
-            .list_entries<sql::SchemaDefinition>(sql::make_schema_key(sql::kTemporarySchemaPrefix));
-    std::erase_if(schemas, [&](const sql::SchemaDefinition& schema) {
-      return has_session(schema, sessions);
-    });
-    if (schemas.empty()) return;
+    DataAccess access(transactions, kMaintenanceSessionId, interrupts,
+                      {.lock_timeout = kLockTimeout});
     sql::MigrationSession session(access, ReadMode::kLatest);
-    for (const sql::SchemaDefinition& schema : schemas)
-      sql::drop_temporary_schema(schema.name, session.get_context());
+    sql::drop_temporary_schema(name, session.get_context());
   }
   commits.commit_transaction(kMaintenanceSessionId, interrupts,
                              transactions.scheduler.get_loop().get_time(), [] {});
+}
+
+// Each schema has its own transaction, so that one which cannot be dropped keeps no other.
+void drop_abandoned_schemas(TransactionManager& transactions, CommitCoordinator& commits,
+                            const SessionTable& sessions,
+                            std::map<std::string, TimePoint>& retry_times, spdlog::logger* logger) {
+  EventLoop& loop = transactions.scheduler.get_loop();
+  std::erase_if(retry_times, [&](const auto& entry) { return entry.second <= loop.get_time(); });
+  for (const sql::SchemaDefinition& schema : list_abandoned_schemas(transactions, sessions)) {
+    if (retry_times.contains(schema.name)) continue;
+    try {
+      drop_schema(transactions, commits, schema.name);
+    } catch (const SqlException& exception) {
+      retry_times[schema.name] = loop.get_time() + kRetryInterval;
+      if (logger != nullptr) {
+        logger->warn("could not drop temporary objects of schema {}, and will retry: {}",
+                     schema.name, exception.get_error().message);
+      }
+    }
+    end_transaction(transactions);
+  }
 }
 
 }  // namespace
 
 void maintain_catalog(TransactionManager& transactions, CommitCoordinator& commits,
                       const SessionTable& sessions, spdlog::logger* logger) {
-  end_transaction(transactions);  // That of a former primary.
+  end_transaction(transactions);                 // That of a former primary.
+  std::map<std::string, TimePoint> retry_times;  // By the name of a schema.
   for (bool is_migrated = false;;) {
     Duration interval = kCleanupInterval;
     try {
@@ -97,7 +126,7 @@ void maintain_catalog(TransactionManager& transactions, CommitCoordinator& commi
         end_transaction(transactions);
         is_migrated = true;
       }
-      drop_abandoned_schemas(transactions, commits, sessions);
+      drop_abandoned_schemas(transactions, commits, sessions, retry_times, logger);
     } catch (const SqlException& exception) {
       interval = kRetryInterval;
       if (logger != nullptr) {

@@ -1,5 +1,7 @@
 #include "sql/ddl/temporary_objects.h"
 
+#include <set>
+
 #include "sql/ddl/drop.h"
 #include "sql/ddl/schema_ddl.h"
 #include "sql/ddl/table_data.h"
@@ -9,6 +11,27 @@
 #include "txn/transaction_manager.h"
 
 namespace holdfast::sql {
+namespace {
+
+// New trees take object ids, which are never reused, so only a large table gets them.
+void delete_all_rows(CatalogEditor& editor, const TableDefinition& table) {
+  constexpr std::uint64_t kMaxErasedEntryCount = 4096;
+  DataAccess& access = editor.get_access();
+  std::set<TreeId> tree_ids = {table.tree_id};
+  for (const IndexDefinition& index : table.indexes) tree_ids.insert(index.tree_id);
+  std::uint64_t entry_count = 0;
+  for (const TreeId id : tree_ids) entry_count += access.get_reader().estimate_entry_count(id);
+  if (entry_count > kMaxErasedEntryCount) return replace_trees(access, editor.edit_table(table.id));
+  for (const TreeId id : tree_ids) {
+    std::vector<std::string> keys;
+    for (Scanner scanner(access.get_reader(), id, {}, ScanDirection::kForward, ReadMode::kLatest);
+         const Entry* entry = scanner.read_next();)
+      keys.emplace_back(entry->key);
+    for (const std::string& key : keys) access.get_writer().erase_entry(id, key);
+  }
+}
+
+}  // namespace
 
 std::string open_temporary_schema(CatalogEditor& editor, std::string_view object_name) {
   ExecutionContext& context = editor.get_context();
@@ -83,7 +106,7 @@ void run_commit_actions(ExecutionContext& context) {
     const TablePtr table = editor.open_reader().find_table(id);
     if (!table) continue;
     if (table->commit_action == CommitAction::kDeleteRows) {
-      replace_trees(context.access, editor.edit_table(id));
+      delete_all_rows(editor, *table);
     } else {
       drop_relations(
           editor,

@@ -1,0 +1,55 @@
+"""Emptying and removing temporary tables uses up nothing, and cannot be stopped by one session."""
+
+import pytest
+from holdfast_tools.cluster import wait_until
+from postgres_tools import query_value
+
+
+@pytest.mark.parametrize("isolation", ["read committed", "repeatable read", "serializable"])
+def test_on_commit_delete_rows_takes_no_ids_for_few_rows(create_cluster, isolation):
+    connection = create_cluster(spares=0).open_connection()
+    connection.execute(f"SET default_transaction_isolation = '{isolation}'")
+    connection.execute(
+        """CREATE TEMPORARY TABLE cart (id int PRIMARY KEY, seat int UNIQUE, tags int[])
+            ON COMMIT DELETE ROWS;
+        CREATE INDEX ON cart USING gin (tags);
+        CREATE TEMPORARY TABLE notes (body text) ON COMMIT DELETE ROWS"""
+    )
+
+    def fill_tables(row_count):
+        connection.execute(
+            f"""BEGIN; INSERT INTO notes VALUES ('');
+            INSERT INTO cart SELECT n, n, ARRAY[n] FROM generate_series(1, {row_count}) n;
+            DECLARE held CURSOR WITH HOLD FOR SELECT FROM cart; COMMIT"""
+        )
+        assert connection.execute("MOVE ALL IN held; CLOSE held").rowcount == row_count
+        for name in ("cart", "notes"):
+            assert query_value(connection, f"SELECT holdfast_check_table('{name}')") == 0
+
+    def allocate_id(name):
+        connection.execute(f"CREATE TABLE {name} ()")
+        return query_value(connection, f"SELECT '{name}'::regclass::oid::bigint")
+
+    first_id = allocate_id("earlier")
+    for _ in range(50):
+        fill_tables(2)
+    assert allocate_id("later") - first_id < 10
+    fill_tables(5000)
+
+
+def test_schema_that_cannot_be_dropped_keeps_no_other(create_cluster):
+    cluster = create_cluster(spares=0)
+    with cluster.open_connection() as connection:
+        # Dropping the key's type rewrites the table, whose index needs a session.
+        connection.execute(
+            """CREATE TYPE pg_temp.zone AS ENUM ('inner');
+            CREATE FUNCTION negate(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN -$1; END';
+            CREATE TABLE tariffs (zone pg_temp.zone PRIMARY KEY, fare int);
+            CREATE INDEX ON tariffs (negate(fare)); INSERT INTO tariffs VALUES ('inner', 2)"""
+        )
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TEMPORARY TABLE cart (id int)")
+    observer = cluster.open_connection()
+    query = "SELECT count(*) FROM pg_class WHERE relname = 'cart'"
+    wait_until(lambda: query_value(observer, query) == 0)
