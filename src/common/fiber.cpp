@@ -10,6 +10,7 @@
 #include <exception>
 #include <new>
 #include <string>
+#include <unordered_map>
 #include <unordered_set>
 #include <utility>
 #include <vector>
@@ -48,6 +49,10 @@ constexpr std::size_t kMaxGuardedStackCount = 16384;
 // other threads' cores, and a backlog soon needs the stack again (journal/separate-machines.md).
 constexpr std::size_t kRetainedStackCount = 1024;
 constexpr std::chrono::milliseconds kUnmapInterval{5};
+// An idle stack keeps its touched pages down to this depth. A thread keeps the second size of the
+// deeper ones of all its stacks, for statements that reach them regularly.
+constexpr std::size_t kShallowSize = std::size_t{64} << 10;
+constexpr std::size_t kMaxRetainedDeepSize = std::size_t{16} << 20;
 // Under RLIMIT_AS or strict overcommit, stacks leave this much address space to the heap.
 constexpr std::size_t kHeapHeadroomSize = std::size_t{256} << 20;
 // Each mmap locks the address space against all threads (journal/lock-queues.md).
@@ -100,6 +105,8 @@ class StackPool {
   void release_stack(std::byte* stack, std::size_t size) {
     ASAN_UNPOISON_MEMORY_REGION(stack + size - kGuardSize, kGuardSize);
     if (size != kStackSize) return unmap_stack(stack, size);
+    if (deep_size_ > kMaxRetainedDeepSize && forget_depth(stack))
+      madvise(stack + kGuardSize, kStackSize - kGuardSize - kShallowSize, MADV_DONTNEED);
     idle_stacks_.push_back(stack);
     if (idle_stacks_.size() <= kRetainedStackCount) return;
     const auto now = std::chrono::steady_clock::now();
@@ -108,11 +115,24 @@ class StackPool {
     trim_idle_stacks(idle_stacks_.size() - 1);
   }
 
+  // `deep_size` is how far `stack` is in use beyond kShallowSize.
+  void record_depth(const std::byte* stack, std::size_t deep_size) {
+    std::size_t& max_size = deep_sizes_[stack];
+    if (deep_size > max_size) deep_size_ += deep_size - std::exchange(max_size, deep_size);
+  }
+
   [[nodiscard]] bool has_guard(const std::byte* stack) const {
     return unguarded_stacks_.empty() || !unguarded_stacks_.contains(stack);
   }
 
  private:
+  // Returns whether `stack` had been used beyond kShallowSize.
+  bool forget_depth(const std::byte* stack) {
+    const auto entry = deep_sizes_.extract(stack);
+    if (entry) deep_size_ -= entry.mapped();
+    return !entry.empty();
+  }
+
   bool add_idle_stacks(std::size_t count) {
     std::byte* const stacks = map_stacks(kStackSize, count);
     for (std::size_t index = 0; stacks != nullptr && index < count; ++index)
@@ -138,6 +158,7 @@ class StackPool {
 
   void unmap_stack(std::byte* stack, std::size_t size) {
     munmap(stack, size);
+    forget_depth(stack);
     unguarded_stacks_.erase(stack);
     --stack_count_;
     --process_stack_count;
@@ -150,6 +171,8 @@ class StackPool {
 
   std::vector<std::byte*> idle_stacks_;
   std::unordered_set<const std::byte*> unguarded_stacks_;
+  std::unordered_map<const std::byte*, std::size_t> deep_sizes_;
+  std::size_t deep_size_ = 0;  // The sum of those.
   std::size_t stack_count_ = 0;
   std::uint64_t observed_shortage_count_ = shortage_count;
   std::chrono::steady_clock::time_point next_unmap_time_;
@@ -265,7 +288,13 @@ void call_with_extra_stack(std::size_t extra_stack_size, const std::function<voi
 }
 
 void check_stack_depth() {
-  if (std::less<const void*>{}(__builtin_frame_address(0), current_stack_limit)) {
+  constexpr std::size_t kDeepRegionSize = kStackSize - kStackReserve - kShallowSize;
+  const auto frame = reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0));
+  const auto limit = reinterpret_cast<std::uintptr_t>(current_stack_limit);
+  if (frame >= limit + kDeepRegionSize || current_stack_limit == nullptr) [[likely]]
+    return;
+  stack_pool.record_depth(current_stack_limit - kStackReserve, limit + kDeepRegionSize - frame);
+  if (frame < limit) {
     throw SqlException({.sqlstate = sqlstate::kStatementTooComplex,
                         .message = "stack depth limit exceeded",
                         .hint = "Reduce the nesting of the statement or value."});

@@ -17,6 +17,13 @@ void append_notification(std::string& output, const sql::Notification& notificat
   postgres::append_message(output, postgres::BackendType::kNotificationResponse, body);
 }
 
+bool has_reply_memory(const MemoryBudget& budget, std::size_t reply_size) try {
+  budget.check_reply_growth(reply_size);
+  return true;
+} catch (const SqlException&) {
+  return false;
+}
+
 }  // namespace
 
 // The suspended statement enters the stream with the end of this step, and so before the commit
@@ -52,8 +59,10 @@ void RequestRunner::forget_suspended_statement() {
 
 void RequestRunner::deliver_notifications() {
   const auto& channels = session_.settings->assigned.channels;
-  std::int64_t position =
+  constexpr int kSliceCount = 4;
+  const std::int64_t first_position =
       std::max(*session_.notification_position, std::ranges::min(std::views::values(channels)));
+  std::int64_t position = first_position;
   std::string messages;
   auto outcome = sql::ReadOutcome::kBlocked;
   // An announcement during the read sets it again.
@@ -62,17 +71,32 @@ void RequestRunner::deliver_notifications() {
     StatementScope scope(environment_, session_, StatementScope::Purpose::kDescription);
     DataAccess& access = scope.get_context().access;
     access.run_on_write_thread([&] {
-      outcome = sql::read_notifications(
-          access, position, kChunkSize / 2, [&](const sql::Notification& notification) {
-            const auto channel = channels.find(notification.channel);
-            if (channel != channels.end() && position > channel->second)
-              append_notification(messages, notification);
-          });
+      const auto append_own_notification = [&](const sql::Notification& notification) {
+        const auto channel = channels.find(notification.channel);
+        if (channel != channels.end() && position > channel->second)
+          append_notification(messages, notification);
+      };
+      // Every listener reads every batch, so one that lags yields like a long statement.
+      for (int slice_count = 1;; ++slice_count) {
+        outcome = sql::read_notifications(access, position, kChunkSize / 2 / kSliceCount,
+                                          append_own_notification);
+        if (outcome != sql::ReadOutcome::kHasMore || slice_count == kSliceCount) break;
+        access.get_scheduler().yield_now();
+      }
       if (outcome != sql::ReadOutcome::kOverrun) return;
       // Only the end of its session tells a client that it has missed notifications.
       environment_.directory.deliver_signal(
           {session_.id, session_.reply.get_sequence_number(), sql::SessionSignal::kTerminate});
     });
+    if (messages.size() > MemoryBudget::kSmallReplySize) {
+      if (has_reply_memory(access.get_memory_budget(), messages.size())) {
+        session_.may_have_notifications = true;  // An idle session keeps its last reply.
+      } else {
+        outcome = sql::ReadOutcome::kBlocked;  // The next hint repeats the delivery.
+        position = first_position;
+        messages.clear();
+      }
+    }
   } catch (const SqlException&) {
     outcome = sql::ReadOutcome::kBlocked;  // A late cancel must not fail a finished statement.
   }

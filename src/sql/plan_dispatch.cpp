@@ -33,6 +33,7 @@ bool run_on_best_thread(ExecutablePlan& plan, const PauseOptions& pause, Executi
   const absl::Cleanup discard_values = [&] {
     if (!context.access.is_on_write_thread()) context.access.get_writer().discard_drawn_values();
   };
+  if (allows_list) context.access.pace_round_trips();
   if (allows_list && try_run_speculatively(plan.get_speculation_backoff(), context, sink,
                                            [&](RowSink& buffer) { result = run(buffer); }))
     return result;

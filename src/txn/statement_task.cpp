@@ -16,7 +16,15 @@ StatementTask::StatementTask(TransactionHandle& handle)
   thread_.scheduler = &handle.get_link().get_scheduler();
 }
 
+void StatementTask::pace_round_trips() {
+  constexpr std::uint32_t kRoundTripsPerYield = 16;
+  if (!is_on_write_thread() && find_worker_link()->has_thread() && find_write_list() == nullptr &&
+      ++round_trip_count_ % kRoundTripsPerYield == 0)
+    get_scheduler().yield_now();
+}
+
 void StatementTask::call_write_thread(absl::FunctionRef<void()> function) {
+  pace_round_trips();
   thread_.handle->call_write_thread([&](Interrupts& interrupts) {
     // The worker's pin is at most as new as any snapshot that the call takes.
     std::optional<Snapshot> snapshot_pin;

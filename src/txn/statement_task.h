@@ -112,6 +112,9 @@ class StatementTask {
     if (is_near_heap_bound() && session_id_ != SessionId{}) [[unlikely]]
       thread_.scheduler->check_task_heap();
   }
+  // Precedes a call or a write list. The worker resumes after those with a high priority and a new
+  // time slice, so a statement that keeps making them must also yield like any long one.
+  void pace_round_trips();
   // Throws 53200 if the node cannot keep the statement during a wait that a client controls.
   void check_long_wait() const;
   void sleep_for(Duration duration);
@@ -133,6 +136,7 @@ class StatementTask {
 
   TransactionManager& manager_;
   SessionId session_id_;
+  std::uint32_t round_trip_count_ = 0;
   TransactionHandle* session_handle_ = nullptr;
   std::optional<Snapshot> snapshot_pin_;
   ThreadResources thread_;

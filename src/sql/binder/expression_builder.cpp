@@ -47,6 +47,12 @@ ExpressionPtr make_expression(Expression expression) {
         sqlstate::kStatementTooComplex,
         fmt::format("an expression can be nested at most {} levels deep", kMaxExpressionDepth));
   }
+  // A shared argument counts each time, as it does for every walk of the tree.
+  constexpr std::size_t kMaxNodeCount = std::size_t{1} << 23;
+  if (expression.node_count > kMaxNodeCount) {
+    throw_sql_error(sqlstate::kStatementTooComplex,
+                    fmt::format("an expression can expand to at most {} nodes", kMaxNodeCount));
+  }
   return std::make_shared<const Expression>(std::move(expression));
 }
 

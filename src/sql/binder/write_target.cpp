@@ -26,12 +26,37 @@ TriggerEvent get_write_event(const resolved::Write& write) {
                                                          : TriggerEvent::kDelete;
 }
 
+ExpressionList make_check_arguments(ExpressionPtr condition, SqlState sqlstate,
+                                    std::string_view message) {
+  return {std::move(condition), make_constant(Value::from_string(sqlstate.code), TypeId::kText),
+          make_constant(Value::from_string(message), TypeId::kText)};
+}
+
 ExpressionPtr build_row_check(BinderState& state, ExpressionPtr condition, SqlState sqlstate,
                               std::string_view message) {
-  return build_call(
-      state, get_row_check_function(), TypeId::kBool,
-      {std::move(condition), make_constant(Value::from_string(sqlstate.code), TypeId::kText),
-       make_constant(Value::from_string(message), TypeId::kText)});
+  return build_call(state, get_row_check_function(), TypeId::kBool,
+                    make_check_arguments(std::move(condition), sqlstate, message));
+}
+
+// Each view repeats the columns of the next for each use, so their size can grow exponentially.
+// A column that is too large fails when it is evaluated, because most writes use few of them.
+ExpressionPtr limit_view_column(ExpressionPtr value) {
+  constexpr std::size_t kMaxNodeCount = 65536;
+  if (value->node_count <= kMaxNodeCount) return value;
+  const ExpressionPtr null = make_constant({}, value->type_id, value->type_modifier);
+  const std::string message =
+      fmt::format("a column of a written view can expand to at most {} nodes", kMaxNodeCount);
+  // build_call() would evaluate it at once, and not suppress this error.
+  Expression call{.kind = ExpressionKind::kCall,
+                  .type_id = TypeId::kBool,
+                  .arguments = make_check_arguments(make_boolean(false),
+                                                    sqlstate::kStatementTooComplex, message),
+                  .function = &get_row_check_function()};
+  call.argument_types = call.function->parameter_types;
+  return make_expression({.kind = ExpressionKind::kCase,
+                          .type_id = value->type_id,
+                          .type_modifier = value->type_modifier,
+                          .arguments = {make_expression(std::move(call)), null, null}});
 }
 
 bool reads_target(const ResolvedQuery& statement) {
@@ -236,7 +261,7 @@ ExpressionList WriteTarget::lower_views(
     Scope row_scope = make_row_scope(scope_, *view.query, std::exchange(values, {}));
     visit_view(level, row_scope);
     for (const resolved::OutputColumn& output : view.query->outputs)
-      values.push_back(lower_expression(row_scope, output.value));
+      values.push_back(limit_view_column(lower_expression(row_scope, output.value)));
   }
   return values;
 }

@@ -146,6 +146,7 @@ Value parse_record(std::span<const RecordField> fields, std::string_view bytes, 
                                  ? split_record_text(bytes, fields.size())
                                  : split_binary_record(bytes, fields.size());
   std::vector<Value> values(fields.size());
+  std::size_t size = 0;
   for (std::size_t index = 0; index < fields.size(); ++index) {
     if (!inputs[index]) continue;
     const RecordField& field = fields[index];
@@ -163,6 +164,8 @@ Value parse_record(std::span<const RecordField> fields, std::string_view bytes, 
       value = apply_type_modifier(field.type_id, field.type_modifier, value,
                                   /*is_explicit_cast=*/false);
     }
+    check_value_size(size += value.get_heap_size());
+    context.access.check_interrupts();
   }
   check_field_domains(fields, values, context);
   return make_record_value(fields, std::move(values));

@@ -120,6 +120,7 @@ ResolvedType resolve_result_type(CatalogEditor& editor, const RoutineDefinition&
 
 void change_setting(const ExecutionContext& context, RoutineDefinition& routine,
                     const ast::RoutineSetting& change) {
+  context.access.check_interrupts();
   if (change.name.empty()) return routine.settings.clear();
   if (is_role_setting(change.name))
     throw_unsupported("SET " + change.name + " as a clause of a routine");
@@ -130,7 +131,14 @@ void change_setting(const ExecutionContext& context, RoutineDefinition& routine,
     throw_formatted_error(sqlstate::kInsufficientPrivilege,
                           "permission denied to set parameter \"{}\"", setting.name);
   std::erase_if(routine.settings, [&](const auto& entry) { return entry.first == setting.name; });
-  if (setting.value) routine.settings.emplace_back(setting.name, *setting.value);
+  if (!setting.value) return;
+  // No session could apply more.
+  constexpr std::size_t kMaxSettingCount = 1000;
+  if (routine.settings.size() >= kMaxSettingCount) {
+    throw_formatted_error(sqlstate::kProgramLimitExceeded, "a routine can have at most {} settings",
+                          kMaxSettingCount);
+  }
+  routine.settings.emplace_back(setting.name, *setting.value);
 }
 
 void apply_options(const ExecutionContext& context, RoutineDefinition& routine,

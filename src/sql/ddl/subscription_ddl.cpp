@@ -198,6 +198,7 @@ class SubscriptionEditor {
     std::vector<std::string>& names = subscription_.publications;
     if (statement_.action == kReplace) names.clear();
     for (const std::string& name : statement_.publications) {
+      editor_.get_access().check_interrupts();
       const bool was_present = std::erase(names, name) > 0;
       if (was_present != (statement_.action == kRemove)) {
         throw_formatted_error(

@@ -1,5 +1,6 @@
 // Functions and aggregates that build json, which is normalized if the result type is jsonb.
 #include "sql/functions/builtin_functions.h"
+#include "sql/functions/large_values.h"
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
 #include "sql/types/json.h"
@@ -75,10 +76,14 @@ std::string format_key(Arguments arguments, std::size_t index, const CallContext
   return format_scalar(type, arguments[index], context.get_format_settings());
 }
 
-Value make_document(std::string_view json, const CallContext& context) {
+Value parse_document(std::string_view json, const CallContext& context) {
   if (context.result_type == kJsonb) return Value::from_string(normalize_jsonb(json));
   validate_json(json);  // Enforces kMaxJsonDepth.
   return Value::from_string(json);
+}
+
+Value make_document(std::string_view json, const CallContext& context) {
+  return convert_large_bytes<parse_document>(json, context);
 }
 
 Value convert_to_json(Arguments arguments, const CallContext& context) {

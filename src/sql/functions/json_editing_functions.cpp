@@ -1,5 +1,6 @@
 #include "common/fiber.h"
 #include "sql/functions/builtin_functions.h"
+#include "sql/functions/large_values.h"
 #include "sql/types/ascii.h"
 #include "sql/types/json.h"
 #include "sql/types/value_errors.h"
@@ -24,8 +25,13 @@ void append_without_nulls(std::string& output, std::string_view json, bool strip
   writer.finish_container();
 }
 
+Value convert_to_jsonb(std::string_view json, const CallContext& /*context*/) {
+  return Value::from_string(normalize_jsonb(json));
+}
+
 Value make_result(const std::string& json, const CallContext& context) {
-  return Value::from_string(context.result_type == kJsonb ? normalize_jsonb(json) : json);
+  return context.result_type == kJsonb ? convert_large_bytes<convert_to_jsonb>(json, context)
+                                       : Value::from_string(json);
 }
 
 Value strip_nulls(Arguments arguments, const CallContext& context) {

@@ -89,6 +89,13 @@ Value call_in_background(ScalarFunction evaluate, Arguments arguments, const Cal
       [&access] { access.check_interrupts(); });
 }
 
+Value call_in_background_if_large(ScalarFunction evaluate, Arguments arguments,
+                                  const CallContext& context) {
+  return std::ranges::any_of(arguments, is_large_string)
+             ? call_in_background(evaluate, arguments, context)
+             : evaluate(arguments, context);
+}
+
 Value parse_input_value(Scheduler& scheduler, TypeId type, std::string_view bytes,
                         InputFormat format, const FormatSettings& settings,
                         const std::function<void()>& check_interrupts) {

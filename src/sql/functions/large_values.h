@@ -17,6 +17,10 @@ Value call_with_large_argument(const Function& function, Arguments arguments,
 
 // Calls `evaluate` in a job, without an execution. May suspend. No argument may be a list.
 Value call_in_background(ScalarFunction evaluate, Arguments arguments, const CallContext& context);
+// Likewise if an argument is large, and otherwise directly. For the part of a stable function or an
+// aggregate that does not depend on the session.
+Value call_in_background_if_large(ScalarFunction evaluate, Arguments arguments,
+                                  const CallContext& context);
 
 // Returns function.evaluate(arguments, context). May suspend. Precondition: `context.execution`.
 inline Value call_scalar_function(const Function& function, Arguments arguments,
@@ -37,6 +41,18 @@ enum class InputFormat : std::uint8_t { kText, kBinary };
 Value parse_input_value(Scheduler& scheduler, TypeId type, std::string_view bytes,
                         InputFormat format, const FormatSettings& settings,
                         const std::function<void()>& check_interrupts = {});
+
+// Returns `kConvert(bytes, context)`, from a job if `bytes` is large. May suspend.
+template <Value (*kConvert)(std::string_view, const CallContext&)>
+Value convert_large_bytes(std::string_view bytes, const CallContext& context) {
+  if (bytes.size() < Value::kLargeSize) return kConvert(bytes, context);
+  const Value argument = Value::from_string(bytes);
+  return call_in_background(
+      [](Arguments arguments, const CallContext& job_context) {
+        return kConvert(arguments[0].get_string(), job_context);
+      },
+      {&argument, 1}, context);
+}
 
 inline bool is_large_string(const Value& value) {
   return value.get_kind() == Value::Kind::kHeapString && value.get_heap_size() >= Value::kLargeSize;

@@ -1,4 +1,5 @@
 #include "sql/functions/builtin_functions.h"
+#include "sql/functions/large_values.h"
 #include "sql/types/range.h"
 #include "sql/types/type_info.h"
 #include "sql/types/value_archive.h"
@@ -117,6 +118,10 @@ void add_bound_functions(FunctionBuilder& builder, TypeId type, std::string_view
   });
 }
 
+Value merge_ranges(std::string_view encoded_ranges, const CallContext& /*context*/) {
+  return encode_ranges(normalize_ranges(decode_ranges(Value::from_string(encoded_ranges))));
+}
+
 // The concatenation of encoded ranges is the encoding of their unsorted list.
 class UnionAccumulator final : public Accumulator {
  public:
@@ -125,9 +130,8 @@ class UnionAccumulator final : public Accumulator {
     encoded_ranges_ += arguments[0].get_string();
     check_value_size(encoded_ranges_.size());
   }
-  [[nodiscard]] Value get_result(const CallContext& /*context*/) const override {
-    if (!has_rows_) return {};
-    return encode_ranges(normalize_ranges(decode_ranges(Value::from_string(encoded_ranges_))));
+  [[nodiscard]] Value get_result(const CallContext& context) const override {
+    return has_rows_ ? convert_large_bytes<merge_ranges>(encoded_ranges_, context) : Value();
   }
   [[nodiscard]] std::size_t get_heap_size() const override { return encoded_ranges_.size(); }
   void serialize_state(ValueArchive& archive) override {

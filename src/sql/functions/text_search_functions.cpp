@@ -1,7 +1,10 @@
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
+#include "sql/functions/large_values.h"
 #include "sql/functions/parsed_arguments.h"
 #include "sql/text_search/lexemes.h"
 #include "sql/text_search/matching.h"
@@ -17,20 +20,25 @@ namespace {
 using enum TypeId;
 using Kind = SearchQuery::Kind;
 
-// Removes a leading argument of type regconfig. Without one, the session's default applies.
-SearchConfiguration take_configuration(Arguments& arguments, const CallContext& context) {
-  if (context.argument_types[0] != kRegconfig) {
-    return parse_search_configuration(
-        context.execution->session.get_setting("default_text_search_config").value_or("english"));
-  }
+// Removes the leading argument of type regconfig.
+SearchConfiguration take_configuration(Arguments& arguments) {
   return parse_search_configuration(std::exchange(arguments, arguments.subspan(1))[0].get_string());
+}
+
+// Calls the immutable `kEvaluate` with the session's configuration before `arguments`.
+template <ScalarFunction kEvaluate>
+Value call_with_default_configuration(Arguments arguments, const CallContext& context) {
+  absl::InlinedVector<Value, 3> all_arguments = {Value::from_string(
+      context.execution->session.get_setting("default_text_search_config").value_or("english"))};
+  all_arguments.insert(all_arguments.end(), arguments.begin(), arguments.end());
+  return call_in_background_if_large(kEvaluate, all_arguments, context);
 }
 
 // Advances `position` past each word of `text`. Returns whether any of them is not a stop word.
 bool append_words(SearchDocument& document, SearchConfiguration configuration,
-                  std::string_view text, int& position) {
+                  std::string_view text, int& position, const CallContext& context) {
   bool has_lexeme = false;
-  for (std::string& lexeme : list_lexemes(configuration, text)) {
+  for (std::string& lexeme : list_lexemes(configuration, text, context)) {
     ++position;
     if (lexeme.empty()) continue;
     document[std::move(lexeme)].push_back({position});
@@ -40,10 +48,10 @@ bool append_words(SearchDocument& document, SearchConfiguration configuration,
 }
 
 Value convert_text_to_document(Arguments arguments, const CallContext& context) {
-  const SearchConfiguration configuration = take_configuration(arguments, context);
+  const SearchConfiguration configuration = take_configuration(arguments);
   SearchDocument document;
   int position = 0;
-  append_words(document, configuration, arguments[0].get_string(), position);
+  append_words(document, configuration, arguments[0].get_string(), position, context);
   return encode_document(std::move(document));
 }
 
@@ -64,7 +72,7 @@ unsigned parse_json_filter(std::string_view json) {
 }
 
 Value convert_json_to_document(Arguments arguments, const CallContext& context) {
-  const SearchConfiguration configuration = take_configuration(arguments, context);
+  const SearchConfiguration configuration = take_configuration(arguments);
   const unsigned mask =
       parse_json_filter(arguments.size() > 1 ? arguments[1].get_string() : R"("string")");
   SearchDocument document;
@@ -76,7 +84,8 @@ Value convert_json_to_document(Arguments arguments, const CallContext& context) 
     const JsonKind kind = json.starts_with(':') ? JsonKind::kObject : get_json_kind(token);
     if ((mask >> to_integer(kind) & 1) == 0) continue;
     if (append_words(document, configuration,
-                     token[0] == '"' ? decode_json_string(token) : std::string(token), position))
+                     token[0] == '"' ? decode_json_string(token) : std::string(token), position,
+                     context))
       ++position;  // No phrase matches across two values.
   }
   return encode_document(std::move(document));
@@ -88,9 +97,9 @@ SearchQuery make_operand(std::string_view text) {
 
 template <SearchQuery (*kParse)(std::string_view), Kind kConjunction>
 Value convert_text_to_query(Arguments arguments, const CallContext& context) {
-  const SearchConfiguration configuration = take_configuration(arguments, context);
+  const SearchConfiguration configuration = take_configuration(arguments);
   return encode_search_query(
-      normalize_query(configuration, kParse(arguments[0].get_string()), kConjunction));
+      normalize_query(configuration, kParse(arguments[0].get_string()), kConjunction, context));
 }
 
 SearchQuery decode_query_bytes(std::string_view bytes) {
@@ -98,15 +107,20 @@ SearchQuery decode_query_bytes(std::string_view bytes) {
 }
 
 Value match_document(Arguments arguments, const CallContext& context) {
-  const Value document = context.argument_types[0] == kText
-                             ? convert_text_to_document(arguments, context)
-                             : arguments[0];
-  const Value query =
-      context.argument_types[1] == kText
-          ? convert_text_to_query<make_operand, Kind::kAnd>(arguments.subspan(1), context)
-          : arguments[1];
+  const Value& document = arguments[0];
+  const Value& query = arguments[1];
   const auto tree = parse_repeated_argument<decode_query_bytes>(query.get_string());
-  return Value::from_bool(matches_query(decode_queried_lexemes(document, *tree), *tree));
+  return Value::from_bool(matches_query(decode_queried_lexemes(document, *tree), *tree, context));
+}
+
+Value match_text(Arguments arguments, const CallContext& context) {
+  const std::array operands = {
+      call_with_default_configuration<convert_text_to_document>(arguments.first(1), context),
+      context.argument_types[1] == kText
+          ? call_with_default_configuration<convert_text_to_query<make_operand, Kind::kAnd>>(
+                arguments.subspan(1), context)
+          : arguments[1]};
+  return call_in_background_if_large(match_document, operands, context);
 }
 
 template <Kind kKind>
@@ -199,34 +213,38 @@ Value rank_document(Arguments arguments, const CallContext& context) {
   return Value::from_float(kComputeRank(document, *query, options, context));
 }
 
+template <ScalarFunction kEvaluate>
+void add_conversion(FunctionBuilder& builder, std::string_view name, std::vector<TypeId> types,
+                    TypeId result_type) {
+  builder.add_function(name, types, result_type, call_with_default_configuration<kEvaluate>,
+                       Volatility::kStable);
+  types.insert(types.begin(), kRegconfig);
+  builder.add_function(name, types, result_type, kEvaluate);
+}
+
 void add_conversions(FunctionBuilder& builder) {
-  const auto add_conversion = [&](std::string_view name, std::vector<TypeId> types,
-                                  TypeId result_type, ScalarFunction evaluate) {
-    builder.add_function(name, types, result_type, evaluate, Volatility::kStable);
-    types.insert(types.begin(), kRegconfig);
-    builder.add_function(name, types, result_type, evaluate);
-  };
-  add_conversion("to_tsvector", {kText}, kTsVector, convert_text_to_document);
+  add_conversion<convert_text_to_document>(builder, "to_tsvector", {kText}, kTsVector);
   for (const TypeId type : {kJson, kJsonb}) {
-    add_conversion("to_tsvector", {type}, kTsVector, convert_json_to_document);
-    add_conversion(type == kJson ? "json_to_tsvector" : "jsonb_to_tsvector", {type, kJsonb},
-                   kTsVector, convert_json_to_document);
+    add_conversion<convert_json_to_document>(builder, "to_tsvector", {type}, kTsVector);
+    add_conversion<convert_json_to_document>(
+        builder, type == kJson ? "json_to_tsvector" : "jsonb_to_tsvector", {type, kJsonb},
+        kTsVector);
   }
-  add_conversion("to_tsquery", {kText}, kTsQuery,
-                 convert_text_to_query<parse_search_query, Kind::kPhrase>);
-  add_conversion("plainto_tsquery", {kText}, kTsQuery,
-                 convert_text_to_query<make_operand, Kind::kAnd>);
-  add_conversion("phraseto_tsquery", {kText}, kTsQuery,
-                 convert_text_to_query<make_operand, Kind::kPhrase>);
-  add_conversion("websearch_to_tsquery", {kText}, kTsQuery,
-                 convert_text_to_query<parse_web_query, Kind::kPhrase>);
+  add_conversion<convert_text_to_query<parse_search_query, Kind::kPhrase>>(builder, "to_tsquery",
+                                                                           {kText}, kTsQuery);
+  add_conversion<convert_text_to_query<make_operand, Kind::kAnd>>(builder, "plainto_tsquery",
+                                                                  {kText}, kTsQuery);
+  add_conversion<convert_text_to_query<make_operand, Kind::kPhrase>>(builder, "phraseto_tsquery",
+                                                                     {kText}, kTsQuery);
+  add_conversion<convert_text_to_query<parse_web_query, Kind::kPhrase>>(
+      builder, "websearch_to_tsquery", {kText}, kTsQuery);
 }
 
 void add_search_operators(FunctionBuilder& builder) {
   builder.add_operator("@@", {kTsVector, kTsQuery}, kBool, match_document);
   builder.add_operator("@@", {kTsQuery, kTsVector}, kBool, call_commuted<match_document>);
   for (const TypeId type : {kText, kTsQuery})
-    builder.add_operator("@@", {kText, type}, kBool, match_document, Volatility::kStable);
+    builder.add_operator("@@", {kText, type}, kBool, match_text, Volatility::kStable);
   builder.add_operator("||", {kTsVector, kTsVector}, kTsVector,
                        call_adapted<concatenate_documents>);
   builder.add_operator("&&", {kTsQuery, kTsQuery}, kTsQuery, combine_arguments<Kind::kAnd>);

@@ -5,6 +5,7 @@
 
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
+#include "sql/functions/large_values.h"
 #include "sql/types/trigrams.h"
 #include "sql/types/wire_format.h"
 
@@ -93,8 +94,10 @@ double get_threshold(Measure measure, const CallContext& context) {
 }
 
 template <Measure kMeasure>
-bool are_similar(string_view left, string_view right, const CallContext& context) {
-  return compute_similarity<kMeasure>(left, right, context) >= get_threshold(kMeasure, context);
+Value test_similarity(Arguments arguments, const CallContext& context) {
+  const Value similarity =
+      call_in_background_if_large(call_adapted<compute_similarity<kMeasure>>, arguments, context);
+  return Value::from_bool(similarity.get_float() >= get_threshold(kMeasure, context));
 }
 
 Value show_trigrams(string_view text) {
@@ -107,7 +110,7 @@ Value show_trigrams(string_view text) {
 // `operators` are those for a match and for the distance, and then their commutators.
 template <Measure kMeasure>
 void add_measure(FunctionBuilder& builder, string_view name, std::array<string_view, 4> operators) {
-  constexpr ScalarFunction kMatch = call_adapted<are_similar<kMeasure>>;
+  constexpr ScalarFunction kMatch = test_similarity<kMeasure>;
   constexpr ScalarFunction kDistance = call_adapted<compute_distance<kMeasure>>;
   builder.add_function(name, {kText, kText}, kFloat4, call_adapted<compute_similarity<kMeasure>>);
   builder.add_operator(operators[0], {kText, kText}, kBool, kMatch, Volatility::kStable);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "sql/functions/builtin_functions.h"
+#include "sql/functions/large_values.h"
 #include "sql/types/utf8.h"
 
 namespace holdfast::sql {
@@ -54,13 +55,18 @@ void append_without_accent(std::string& output, char32_t character) {
                                 : character);
 }
 
-Value remove_accents(Arguments arguments, const CallContext& /*context*/) {
+Value replace_characters(std::string_view text, const CallContext& context) {
   std::string output;
-  for (std::string_view text = arguments.back().get_string(); !text.empty();) {
+  while (!text.empty()) {
     const char32_t character = read_code_point(text);
+    if (character >= 0x80) context.check_interrupts();
     (character < 0x80 ? append_code_point : append_without_accent)(output, character);
   }
   return Value::from_string(output);
+}
+
+Value remove_accents(Arguments arguments, const CallContext& context) {
+  return convert_large_bytes<replace_characters>(arguments.back().get_string(), context);
 }
 
 }  // namespace

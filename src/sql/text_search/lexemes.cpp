@@ -176,10 +176,10 @@ struct NormalizedQuery {
 };
 
 SearchQuery expand_operand(SearchConfiguration configuration, const SearchQuery& operand,
-                           Kind conjunction) {
+                           Kind conjunction, const CallContext& context) {
   SearchQuery query;
   int distance = 0;
-  for (std::string& lexeme : list_lexemes(configuration, operand.lexeme)) {
+  for (std::string& lexeme : list_lexemes(configuration, operand.lexeme, context)) {
     ++distance;
     if (lexeme.empty()) continue;
     query = combine_queries(conjunction, std::move(query),
@@ -193,13 +193,13 @@ SearchQuery expand_operand(SearchConfiguration configuration, const SearchQuery&
 }
 
 NormalizedQuery normalize_node(SearchConfiguration configuration, const SearchQuery& node,
-                               Kind conjunction) {
+                               Kind conjunction, const CallContext& context) {
   check_stack_depth();
-  if (node.operands.empty()) return {expand_operand(configuration, node, conjunction)};
-  NormalizedQuery left = normalize_node(configuration, node.operands[0], conjunction);
+  if (node.operands.empty()) return {expand_operand(configuration, node, conjunction, context)};
+  NormalizedQuery left = normalize_node(configuration, node.operands[0], conjunction, context);
   if (node.kind == Kind::kNot)
     return {negate_query(std::move(left.query)), left.leading_gap, left.trailing_gap};
-  NormalizedQuery right = normalize_node(configuration, node.operands[1], conjunction);
+  NormalizedQuery right = normalize_node(configuration, node.operands[1], conjunction, context);
   const bool has_left = left.query.kind != Kind::kEmpty;
   const bool has_right = right.query.kind != Kind::kEmpty;
   if (node.kind != Kind::kPhrase && !(has_left && has_right)) return has_left ? left : right;
@@ -270,9 +270,11 @@ SearchConfiguration parse_search_configuration(string_view name) {
   throw_unsupported("text search configuration " + quote_input(name));
 }
 
-std::vector<std::string> list_lexemes(SearchConfiguration configuration, string_view text) {
+std::vector<std::string> list_lexemes(SearchConfiguration configuration, string_view text,
+                                      const CallContext& context) {
   LexemeList list{configuration};
   while (!text.empty()) {
+    context.check_interrupts();
     const std::size_t word_size = measure_word(text);
     text.remove_prefix(word_size > kMaxLexemeSize
                            ? word_size
@@ -283,8 +285,8 @@ std::vector<std::string> list_lexemes(SearchConfiguration configuration, string_
 }
 
 SearchQuery normalize_query(SearchConfiguration configuration, const SearchQuery& query,
-                            Kind conjunction) {
-  return normalize_node(configuration, query, conjunction).query;
+                            Kind conjunction, const CallContext& context) {
+  return normalize_node(configuration, query, conjunction, context).query;
 }
 
 SearchQuery parse_web_query(string_view text) {

@@ -46,22 +46,27 @@ struct PhraseMatches {
   }
 };
 
-PhraseMatches match_phrase(const SearchDocument& document, const SearchQuery& query) {
+PhraseMatches match_phrase(const SearchDocument& document, const SearchQuery& query,
+                           const CallContext& context) {
   check_stack_depth();
+  context.check_interrupts();
   PhraseMatches result;
+  // Inserting unordered positions one at a time would take quadratic time.
+  boost::container::small_vector<int, 8> positions;
   if (query.kind == Kind::kLexeme) {
     for (const DocumentEntry* entry : find_entries(document, query)) {
       if (entry->second.empty()) return {.is_unknown = true};
       for (const WordPosition position : entry->second) {
-        if (accepts_weight(query, position)) result.positions.insert(position.number);
+        if (accepts_weight(query, position)) positions.push_back(position.number);
       }
     }
+    result.positions.insert(positions.begin(), positions.end());
     return result;
   }
-  const PhraseMatches left = match_phrase(document, query.operands[0]);
+  const PhraseMatches left = match_phrase(document, query.operands[0], context);
   if (query.kind == Kind::kNot)
     return left.is_unknown ? left : PhraseMatches{left.positions, !left.is_complement, left.width};
-  const PhraseMatches right = match_phrase(document, query.operands[1]);
+  const PhraseMatches right = match_phrase(document, query.operands[1], context);
   const auto combine_results = [&](bool has_left, bool has_right) {
     return query.kind == Kind::kOr ? has_left || has_right : has_left && has_right;
   };
@@ -78,10 +83,11 @@ PhraseMatches match_phrase(const SearchDocument& document, const SearchQuery& qu
   const auto test_position = [&](int position) {
     if (combine_results(left.ends_at(position - left_offset),
                         right.ends_at(position - right_offset)) != result.is_complement)
-      result.positions.insert(position);
+      positions.push_back(position);
   };
   for (const int position : left.positions) test_position(position + left_offset);
   for (const int position : right.positions) test_position(position + right_offset);
+  result.positions.insert(positions.begin(), positions.end());
   return result;
 }
 
@@ -202,18 +208,20 @@ Iterator find_cover_end(const Iterator& begin, const Iterator& end, const Search
     context.check_interrupts();
     for (const std::string& lexeme : occurrence.lexemes)
       cover[lexeme].push_back(occurrence.position);
-    return matches_query(cover, query);
+    return matches_query(cover, query, context);
   });
 }
 
 }  // namespace
 
-bool matches_query(const SearchDocument& document, const SearchQuery& query) {
+bool matches_query(const SearchDocument& document, const SearchQuery& query,
+                   const CallContext& context) {
   const auto matches_operand = [&](const SearchQuery& operand) {
-    return matches_query(document, operand);
+    return matches_query(document, operand, context);
   };
   switch (query.kind) {
     case Kind::kLexeme:
+      if (query.is_prefix) context.check_interrupts();
       return std::ranges::any_of(find_entries(document, query), [&](const DocumentEntry* entry) {
         return entry->second.empty() ||
                std::ranges::any_of(entry->second, [&](WordPosition position) {
@@ -225,7 +233,7 @@ bool matches_query(const SearchDocument& document, const SearchQuery& query) {
     case Kind::kAnd:
       return std::ranges::all_of(query.operands, matches_operand);
     case Kind::kPhrase:
-      return match_phrase(document, query).has_match();
+      return match_phrase(document, query, context).has_match();
     default:
       return std::ranges::any_of(query.operands, matches_operand);
   }

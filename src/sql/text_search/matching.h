@@ -7,7 +7,8 @@
 
 namespace holdfast::sql {
 
-bool matches_query(const SearchDocument& document, const SearchQuery& query);
+bool matches_query(const SearchDocument& document, const SearchQuery& query,
+                   const CallContext& context);
 
 struct RankOptions {
   std::array<float, 4> weights = {0.1F, 0.2F, 0.4F, 1.0F};  // Indexed by WordPosition::weight.

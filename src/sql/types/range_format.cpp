@@ -53,9 +53,14 @@ class RangeParser {
     require_syntax(consume_token('{'), "Missing left brace.");
     RangeSet ranges;
     if (consume_token('}')) return ranges;
+    std::size_t size = 0;
     do {
-      for (Range& range : parse_range()) ranges.push_back(std::move(range));
-      check_value_size(ranges.size() * sizeof(Range));
+      for (Range& range : parse_range()) {
+        size +=
+            sizeof(Range) + range.lower.value.get_heap_size() + range.upper.value.get_heap_size();
+        ranges.push_back(std::move(range));
+      }
+      check_value_size(size);
     } while (consume_token(','));
     require_syntax(consume_token('}'), "Expected comma or end of multirange.");
     return normalize_ranges(std::move(ranges));
