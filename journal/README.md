@@ -187,8 +187,10 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [COMMIT in a serializable CALL ended every node of a pair](bugs/commit-in-serializable-call.md)
 - [COMMIT returned while other pairs still held its locks](bugs/commit-returns-before-branches.md)
 - [After a takeover, an acknowledged commit still held its locks](bugs/committed-locks-after-takeover.md)
+- [The input of a multirange or a record exceeded the node's memory](bugs/composite-input-exceeds-memory.md)
 - [Concatenating text and an integer was refused in an index or a generated column](bugs/concatenation-not-immutable.md)
 - [Concurrent index builds, concurrent drops and VALIDATE CONSTRAINT blocked writers](bugs/concurrent-ddl-blocks-writers.md)
+- [DROP INDEX CONCURRENTLY of two indexes dropped the first under a scan](bugs/concurrent-drop-of-two-indexes.md)
 - [ON CONFLICT did not find a partial index with a time literal](bugs/conflict-target-misses-partial-index.md)
 - [ON CONFLICT missed a partial index with a NULL operand after a type change](bugs/conflict-target-with-null-operand.md)
 - [A condition on a parameter did not guard a cast in the ON clause of an outer join](bugs/constant-guard-in-outer-join.md)
@@ -243,6 +245,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Adding an etcd member after a double failure stopped the promoted pair](bugs/etcd-member-after-forced-cluster.md)
 - [An exiting primary stored a commit in etcd that never existed](bugs/exiting-primary-witnesses-false-commit.md)
 - [A power failure brought an expired base back without its log](bugs/expiry-is-not-synced.md)
+- [A write through nested views aborted the primary](bugs/exponential-view-columns.md)
 - [After a failed FETCH, the cursor continued behind rows that the client had discarded](bugs/failed-fetch-skips-rows.md)
 - [An upgrade to an address in use ended every connection](bugs/failed-gateway-start-ends-connections.md)
 - [An operand that always fails showed whether a view hides a matching row](bugs/failing-operand-reveals-hidden-row.md)
@@ -270,11 +273,15 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The SQL generator never produced the statements behind many wrong answers](bugs/generator-missed-statement-kinds.md)
 - [The privilege functions refused WITH GRANT OPTION](bugs/grant-option-in-privilege-functions.md)
 - [Grouping sets took different expressions for one key](bugs/grouping-sets-confuse-keys.md)
+- [An exception handler released the lock of a concurrent index build or drop](bugs/handler-releases-index-gate.md)
 - [Errors still revealed the rows that a view hides](bugs/hidden-row-errors.md)
 - [An identity column needed a privilege on its sequence](bugs/identity-needs-sequence-privilege.md)
+- [Idle listeners stalled all requests, and took the memory of small transactions](bugs/idle-listeners-stall-and-fill-memory.md)
+- [Idle stacks kept the primary out of memory](bugs/idle-stacks-keep-pages.md)
 - [The READ COMMITTED recheck skipped subqueries, outer joins and sorted outputs](bugs/incomplete-recheck.md)
 - [A REVOKE was incomplete or named the wrong role, and any role could block it](bugs/incomplete-revocations.md)
 - [CREATE INDEX CONCURRENTLY did not end beside fast writers](bugs/index-build-beside-fast-writers.md)
+- [The catch-up with a concurrent index ran inside every nested statement](bugs/index-catch-up-in-nested-statements.md)
 - [An index kept the entry of a deleted row if its function's result had changed](bugs/index-entry-outlives-row.md)
 - [A primary with other time zone data corrupted an index on a local date](bugs/index-on-other-time-zone-rules.md)
 - [The rebuild of an index after a tzdata update dropped range locks, and a seat was sold twice](bugs/index-rebuild-drops-range-locks.md)
@@ -332,6 +339,8 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A cascade deleted rows that a NO ACTION key protects](bugs/no-action-after-cascades.md)
 - [NULLIF converted a date or a timestamp to the other argument's type](bugs/nullif-converts-time.md)
 - [COPY and arrays did not accept the names of regclass, regtype and regnamespace](bugs/object-names-in-copy-and-arrays.md)
+- [ON COMMIT DELETE ROWS used up object ids](bugs/on-commit-delete-rows-uses-ids.md)
+- [One temporary schema stopped the removal of all](bugs/one-temporary-schema-stops-cleanup.md)
 - [A faulty machine could become the only member, and then two healthy nodes could not serve](bugs/only-member-window.md)
 - [COPY accepted parameters](bugs/open-session-differences.md)
 - [Orphans committed under a valid foreign key on partitions, or after a large serializable read](bugs/orphans-under-partitioned-foreign-key.md)
@@ -350,6 +359,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A locking cursor evaluated expressions too often](bugs/paused-query-repeats-expressions.md)
 - [A subscriber that did not read filled the gateway](bugs/paused-subscriber-fills-gateway.md)
 - [The planner removed a needed join, and split a `citext` group](bugs/planner-trusts-partial-uniqueness.md)
+- [CREATE TABLE AS and queries of all pairs scanned an index without its lock](bugs/plans-without-index-locks.md)
 - [PL/pgSQL gave other values than PostgreSQL, or refused valid code](bugs/plpgsql-values.md)
 - [Conditions, errors, `pg_locks` and EXPLAIN showed rows that a policy hides](bugs/policies-reveal-hidden-values.md)
 - [WITH CHECK missed a moved row, and followed the unique checks of a table with a generated column](bugs/policy-checked-on-another-row.md)
@@ -412,11 +422,13 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The rollback of very many writing statements stalled every session of the pair](bugs/rollback-of-many-statements.md)
 - [On low disks, one ROLLBACK made all nodes reload their data, and every session ended](bugs/rollback-reloads-all-nodes.md)
 - [A request that had committed was answered with "rolled back"](bugs/rollback-reported-for-committed-request.md)
+- [Routines that kept handling errors stalled other sessions](bugs/round-trips-evade-time-slices.md)
 - [A default that rounded past the last timestamp made its table unreadable](bugs/rounded-default-blocks-table.md)
 - [A distributed connection stopped surviving crashes after one shortage of shared memory](bugs/routed-connection-loses-its-journal.md)
 - [A routine's LOCK TABLE or DDL replaced a REPEATABLE READ snapshot](bugs/routine-replaces-transaction-snapshot.md)
 - [A routine's rows and names disagreed with its statements](bugs/routine-rows-converted-by-position.md)
 - [A routine's lock_timeout and READ ONLY had no effect](bugs/routine-settings-without-effect.md)
+- [CREATE FUNCTION with 150,000 SET clauses aborted the primary](bugs/routine-with-many-settings.md)
 - [A routine's statement that met DDL was skipped, yet reported success](bugs/routine-write-lost-beside-ddl.md)
 - [A function that deleted the updated row crashed the primary or corrupted an index](bugs/routine-writes-row-before-its-update.md)
 - [Row filters were combined without regard to the operations that their publications publish](bugs/row-filters-ignore-operations.md)
@@ -486,6 +498,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A takeover counted as idle time and as waiting for a standby, and lock_timeout started again](bugs/takeover-counted-against-timeouts.md)
 - [`--target-lsn` restored another timeline's commits, or another frame](bugs/target-lsn-is-ambiguous.md)
 - [`--target-name` restored the pairs of a database to different times](bugs/target-name-gives-two-times.md)
+- [Text search of a large value aborted the primary](bugs/text-search-in-one-step.md)
 - [The time in `2024-01-15-10:30:00` was taken for a zone offset](bugs/time-after-hyphen.md)
 - [`SET TIME ZONE INTERVAL '2' HOUR` set an offset of two seconds](bugs/time-zone-interval-fields.md)
 - [With hundreds of gateway threads, TLS handshakes timed out and kept a restarted node out of the pair](bugs/tls-handshakes-repeat.md)

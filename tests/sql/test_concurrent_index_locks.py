@@ -1,4 +1,4 @@
-"""Concurrent DDL keeps its last lock until it commits, and a drop waits for every plan that scans."""
+"""Concurrent DDL keeps its last lock until it commits, and a drop waits for every scan."""
 
 import pytest
 from holdfast_tools.cluster import wait_until

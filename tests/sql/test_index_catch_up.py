@@ -25,7 +25,7 @@ def cluster(create_cluster):
 
 
 def open_writer(cluster, isolation, key="price", before_end=lambda writer: None):
-    """Return a transaction that has inserted the seats 1 to 3 before the end of a build on `key`."""
+    """Return a transaction that has inserted seats 1 to 3 before the end of a build on `key`."""
     blocker, writer, builder = (cluster.open_connection() for _ in range(3))
     blocker.execute("BEGIN; LOCK seats IN ROW EXCLUSIVE MODE")
     build = start_call(builder.execute, f"CREATE INDEX CONCURRENTLY new_index ON seats ({key})")
