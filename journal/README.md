@@ -242,6 +242,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Open: after etcd has lost its data, a failure or restart of the spare stops the pair](bugs/empty-etcd-stops-pair.md)
 - [An ended custom setting was empty on one pair and unknown on the others](bugs/ended-setting-differs-between-pairs.md)
 - [Expressions were merged or kept apart by their shape alone](bugs/equal-expressions.md)
+- [The planner's estimate of a tall tree aborted the primary](bugs/estimate-of-tall-tree-is-exponential.md)
 - [Adding an etcd member after a double failure stopped the promoted pair](bugs/etcd-member-after-forced-cluster.md)
 - [An exiting primary stored a commit in etcd that never existed](bugs/exiting-primary-witnesses-false-commit.md)
 - [A power failure brought an expired base back without its log](bugs/expiry-is-not-synced.md)

@@ -75,8 +75,10 @@ double TreeEstimator::count_leaves(const PageReference& reference, int level) co
   if (node->is_leaf()) return 1;
   const int child_level = static_cast<int>(node->get_level()) - 1;
   const std::uint32_t last_index = node->get_entry_count();
-  return last_index * count_leaves(node->get_child(last_index / 2), child_level) +
-         count_leaves(node->get_child(last_index), child_level);
+  const double last_count = count_leaves(node->get_child(last_index), child_level);
+  // Visiting an only child twice would take time exponential in the length of a chain of them.
+  if (last_index == 0) return last_count;
+  return last_index * count_leaves(node->get_child(last_index / 2), child_level) + last_count;
 }
 
 void TreeEstimator::add_interval(const PageReference& reference, int level, KeyInterval interval,

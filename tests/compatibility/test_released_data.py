@@ -1,6 +1,7 @@
 """Opens the data directories, etcd records and backups that released versions wrote."""
 
 import json
+import time
 
 import psycopg
 import pytest
@@ -169,6 +170,22 @@ def test_released_catalog_keeps_its_behaviour(create_cluster, tmp_path, release,
     cluster.stop_processes()
     cluster.start_processes()
     check_schemas()
+
+
+def test_planner_estimates_a_tall_tree_that_is_almost_empty(create_cluster, tmp_path):
+    """The purge leaves chains of inner nodes with one child each."""
+    fixture_directory = COMPATIBILITY_DIRECTORY / "damaged/tall_tree"
+    cluster = open_data_directories(create_cluster, fixture_directory, tmp_path)
+    with cluster.open_connection() as connection:
+        connection.execute(
+            "INSERT INTO paths SELECT repeat('x', 2680) || n, '' "
+            "FROM generate_series(9840, 7000, -1) n"
+        )
+        connection.execute("DELETE FROM paths WHERE right(path, 4)::int NOT IN (7000, 9999)")
+        for index in range(20):
+            time.sleep(0.1)
+            query = f"SELECT length(body) AS size_{index} FROM paths ORDER BY path"
+            assert connection.execute(query).fetchall() == [(0,), (0,)]
 
 
 def test_tree_of_the_former_maximum_height_opens_and_grows(create_cluster, tmp_path):
