@@ -163,6 +163,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After ALTER COLUMN TYPE, IN, BETWEEN and CASE compared in other types than in PostgreSQL](bugs/altered-type-keeps-shorthands.md)
 - [A restore gave the data of a drill copy, or of a deposed site](bugs/archive-mixes-two-sites.md)
 - [An array from an int2vector started at 1 once it was stored or combined](bugs/array-lower-bound.md)
+- [Triggers had the wrong list of assigned columns](bugs/assigned-columns-of-triggers.md)
 - [An attached partition did not draw from its parent's identity, and a copy of a partition did](bugs/attached-partition-identity.md)
 - [An expiring certificate authority had no warning](bugs/authority-expires-without-warning.md)
 - [Open: a backlog on a member's link delays commits and large requests beyond 3 s](bugs/backlog-on-a-members-link.md)
@@ -196,7 +197,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A condition on a parameter did not guard a cast in the ON clause of an outer join](bugs/constant-guard-in-outer-join.md)
 - [A released literal changed its meaning if it was cast through text or concatenated](bugs/constant-text-read-by-new-rules.md)
 - [A restore dropped a U+FEFF at the start of a table's first value](bugs/copy-drops-leading-byte-order-mark.md)
+- [COPY refused a view with an INSTEAD OF trigger](bugs/copy-into-view-refused.md)
 - [A table that PostgreSQL rewrote before its initial copy arrived empty](bugs/copy-misses-rewritten-table.md)
+- [Each piece of a large COPY acted as a statement](bugs/copy-pieces-as-statements.md)
 - [A cursor bound its text again at each FETCH](bugs/cursor-bound-again.md)
 - [A locking cursor locked all remaining rows at once if it could not keep a buffer across a pause](bugs/cursor-cannot-keep-buffers.md)
 - [DECLARE accepted a data-modifying WITH clause, and pg_cursors was absent](bugs/cursor-declaration-and-listing.md)
@@ -228,6 +231,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A serializable ON CONFLICT DO NOTHING deadlocked with a one-row statement](bugs/do-nothing-locks-row-and-entry.md)
 - [The documented move to a distributed database changed rows](bugs/documented-move-fires-triggers.md)
 - [Routines ignored a domain's scale, and COPY its default](bugs/domain-modifier-and-default-ignored.md)
+- [Domains and inherited NOT NULL were skipped, or checked on the wrong columns](bugs/domains-checked-on-stored-rows.md)
 - [No backup of a database could be restored after `drain-pair`](bugs/drained-database-cannot-be-restored.md)
 - [A site command reported a draining site as the source, and then no site served](bugs/draining-site-called-the-source.md)
 - [pg_dump failed on a distributed table of over 48 MiB](bugs/dump-exceeds-transfer-limit.md)
@@ -237,6 +241,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The dump of a view over a join with an alias could not be restored after ADD COLUMN](bugs/dumped-view-with-join-alias.md)
 - [ON CONFLICT DO NOTHING waited for a transaction that only locked the row](bugs/duplicate-waits-for-row-locker.md)
 - [A cancel that overtook its request was lost in a takeover](bugs/early-cancel-lost-in-takeover.md)
+- [A large INSERT accepted a key that its own function had deleted](bugs/early-check-misses-routine-write.md)
 - [Conditions and arguments ran on rows that should not have reached them](bugs/early-evaluation.md)
 - [An etcd member without its data voted, and a pair served without acknowledged commits](bugs/empty-etcd-member-votes.md)
 - [Open: after etcd has lost its data, a failure or restart of the spare stops the pair](bugs/empty-etcd-stops-pair.md)
@@ -254,6 +259,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [FETCH failed after a REVOKE](bugs/fetch-checks-privileges.md)
 - [After a restart or a forced promotion, the first pair chose ids that other pairs had](bugs/first-pair-reuses-object-ids.md)
 - [A float's cast to text was refused in an index](bugs/float-text-in-index.md)
+- [A foreign key action was no statement of its own](bugs/foreign-key-action-is-a-statement.md)
 - [Deleting a referenced row left orphans if a referencing row moved during the scan](bugs/foreign-key-scan-missed-moved-rows.md)
 - [`format` refused a width that is given as an argument](bugs/format-width-argument.md)
 - [Other pairs executed forwarded rows again](bugs/forwarded-rows-executed-again.md)

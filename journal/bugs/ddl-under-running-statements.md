@@ -22,6 +22,9 @@ The first version listed only the ids of the edited tables. The test then showed
 an index. Refusing every change of a used table was rejected: PostgreSQL lets a trigger create an inheriting or referencing table, and
 applications rely on that.
 
+A tester of the fix found two regressions. A mere reader of a partition prevented `ATTACH` and `DETACH`, so writers now have a mark of their own. An `AFTER`
+trigger could not drop the partition that a cascade had emptied, so an action keeps its table only if it has triggers or queued further actions.
+
 **Cost.** PostgreSQL accepts `RENAME VALUE` and `DROP TYPE ... CASCADE` under a running statement, because it stores no labels in rows. Here they fail.
 
 **Test.** `tests/sql/test_nested_ddl.py` crosses 16 kinds of running statement with 23 DDL statements.

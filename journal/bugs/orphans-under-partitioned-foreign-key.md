@@ -11,8 +11,9 @@ only the parent. A snapshot writer took new references to a table that it does n
 before it converted the partitions. Validation tested for a transaction snapshot, and missed the snapshot phase, whose snapshot is as fixed.
 
 **Fix.** A new key locks the referenced hierarchy. References to the ancestor of a written partition are no harmless change. `ALTER TABLE` validates
-foreign keys after all descendants are converted, which also lets a partitioned table convert both sides of a reference to itself. DDL tests
-`has_fixed_snapshot`, and fails with 40001 if the rows differ from that snapshot.
+foreign keys after all descendants are converted, which also lets a partitioned table convert both sides of a reference to itself. In the snapshot
+phase, a key is validated on the latest rows. The first fix failed with 40001 there if the rows differed from the snapshot. A tester showed that every retry
+then failed too while the table had writers, also for `CREATE INDEX`.
 
 **Cost.** `ADD FOREIGN KEY`, and a new partition of a referencing table, wait for the writers of the referenced partitions, as in PostgreSQL.
 

@@ -27,6 +27,9 @@ struct TriggerCall {
   Value old_row;  // Each is a record or NULL.
   Value new_row;
   const TransitionTables* transition_tables = nullptr;
+  bool is_in_action = false;  // A foreign key action, which counts as a trigger, is firing it.
+  std::span<const std::int16_t>
+      assigned_columns;  // Their numbers, for a BEFORE UPDATE row trigger.
 };
 
 // Thrown by COMMIT or ROLLBACK in a procedure or a DO block, if

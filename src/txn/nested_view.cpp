@@ -30,6 +30,15 @@ void NestedView::start_statement() {
   reader.refresh_snapshot();
 }
 
+std::optional<WriteId> NestedView::save_statement_view(DataAccess& access) {
+  const WriteId limit = access.get_reader().get_write_id_limit();
+  return limit < WriteList::kFirstWriteId ? std::optional(limit) : std::nullopt;
+}
+
+void NestedView::restore_statement_view(DataAccess& access, WriteId write_id_limit) {
+  access.get_reader().resolver_.set_write_id_limit(write_id_limit);
+}
+
 NestedView::~NestedView() {
   if (!caller_) return;
   SnapshotReader& reader = access_.get_reader();

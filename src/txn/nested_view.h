@@ -24,6 +24,12 @@ class NestedView {
 
   void start_statement();
 
+  // For a statement that writes in several steps, each with another DataAccess. The first function
+  // returns what the second needs to hide the writes since then from the statement and from its
+  // non-volatile routines, or nothing if a write list has yet to get its ids.
+  static std::optional<WriteId> save_statement_view(DataAccess& access);
+  static void restore_statement_view(DataAccess& access, WriteId write_id_limit);
+
  private:
   struct CallerView {
     CommitSequence snapshot_sequence;

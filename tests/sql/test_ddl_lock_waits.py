@@ -260,3 +260,22 @@ def test_query_waits_for_the_first_refresh(sessions, begin):
     sessions[0].execute("CREATE MATERIALIZED VIEW days AS SELECT day FROM runs WITH NO DATA")
     sessions[1].execute("SET default_transaction_isolation = 'read committed'")
     assert run_beside(sessions, "REFRESH MATERIALIZED VIEW days", f"{begin} TABLE days") is None
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["CREATE INDEX ON tickets (day)", "ALTER TABLE tickets ALTER day TYPE bigint", ADD_FOREIGN_KEY],
+)
+def test_routine_alters_a_table_with_newer_rows_after_a_large_read(sessions, statement):
+    writer, migration = sessions
+    writer.execute("INSERT INTO agents SELECT generate_series(1, 30000)")
+    writer.execute(
+        f"""CREATE FUNCTION migrate() RETURNS void LANGUAGE plpgsql AS
+            $$ BEGIN {statement}; END $$"""
+    )
+    migration.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+    migration.execute("SELECT sum(id) FROM agents")
+    writer.execute("INSERT INTO tickets VALUES (1, 1)")
+    migration.execute("SELECT migrate()")
+    assert query_column(migration, "SELECT run_id FROM tickets WHERE day = 1") == [1, 1]
+    migration.execute("COMMIT")

@@ -160,15 +160,7 @@ def test_literal_that_resembles_a_stored_enum_reference_is_kept(cluster):
 
 @pytest.mark.parametrize(
     "statement",
-    [
-        "INSERT INTO unassigned_sales DEFAULT VALUES",
-        pytest.param(
-            "DELETE FROM sold_trains",
-            marks=pytest.mark.xfail(
-                raises=psycopg.errors.IntegrityError, reason="docs/known-issues.md"
-            ),
-        ),
-    ],
+    ["INSERT INTO unassigned_sales DEFAULT VALUES", "DELETE FROM sold_trains"],
     ids=["identity", "foreign_key_action"],
 )
 def test_partition_is_written_like_its_parent(server_uris, statement):

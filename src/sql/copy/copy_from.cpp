@@ -26,6 +26,7 @@
 #include "sql/types/type_modifier.h"
 #include "sql/types/utf8.h"
 #include "sql/types/wire_format.h"
+#include "txn/nested_view.h"
 
 namespace holdfast::sql {
 namespace {
@@ -38,6 +39,7 @@ struct CopyState {
   bool has_header_line = false;
   bool has_reported_empty_row = false;
   std::string schema;  // Set by the first piece, because a new table may later hide the target.
+  std::optional<WriteId> write_id_limit;  // That of the first piece.
 };
 
 // The column that one field of the input is loaded into.
@@ -70,7 +72,11 @@ TablePtr resolve_table(const ast::CopyFrom& statement, CatalogReader& catalog,
   }
   catalog.check_schema_usage(statement.table.schema);
   TablePtr table = catalog.get_table({statement.table.schema, statement.table.name});
-  if (table->kind != RelationKind::kTable || table->is_materialized_view()) {
+  const bool has_insert_trigger = std::ranges::any_of(table->triggers, [](const auto& trigger) {
+    return trigger.timing == TriggerTiming::kInsteadOf && trigger.has_event(TriggerEvent::kInsert);
+  });
+  if (!has_insert_trigger &&
+      (table->kind != RelationKind::kTable || table->is_materialized_view())) {
     throw_sql_error(
         sqlstate::kWrongObjectType,
         fmt::format("cannot copy to {} \"{}\"",
@@ -134,7 +140,9 @@ class PieceLoader {
         row_(writer.get_table().columns.size()) {
     CatalogReader catalog(context);
     for (const ColumnDefinition& column : writer.get_table().columns) {
-      if (!column.is_dropped && !find_effective_default(column, catalog).is_empty() &&
+      if (!column.is_dropped &&
+          (!find_effective_default(column, catalog).is_empty() ||
+           find_identity_owner(writer.get_table(), column, catalog)) &&
           std::ranges::count(targets_, &column, &FieldTarget::column) == 0) {
         defaulted_columns_.push_back(column.number);
       }
@@ -211,7 +219,7 @@ class PieceLoader {
       row_[get_column_index(number)] = writer_.evaluate_default(number);
     }
     if (!writer_.prepare_write({}, {}, row_)) return;
-    writer_.insert_row(row_);
+    if (writer_.get_table().kind == RelationKind::kTable) writer_.insert_row(row_);
     warn_if_all_fields_are_empty();
     ++state_.row_count;
   }
@@ -355,13 +363,25 @@ WritePlanPtr open_table(const ast::CopyFrom& statement, ExecutionContext& contex
   return plan;
 }
 
-void check_self_references(const TableDefinition& table, ExecutionContext& context) {
-  for (const ForeignKeyDefinition& key : table.foreign_keys) {
-    if (key.referenced_table_id != table.id || is_constraint_deferred(key, context.access))
-      continue;
-    context.access.advance_command();
-    run_stored_checks({key.id}, context);
+void add_immediate_constraints(const WritePlan& plan, DataAccess& access, std::set<ObjectId>& ids) {
+  for (const ForeignKeyDefinition& key : plan.table->foreign_keys) {
+    if (!is_constraint_deferred(key, access)) ids.insert(key.id);
   }
+  for (const IndexDefinition& index : plan.table->indexes) {
+    if (index.is_deferrable && !is_constraint_deferred(index, access))
+      ids.insert(index.constraint_id);
+  }
+  for (const auto& [id, member_plan] : plan.member_plans)
+    add_immediate_constraints(*member_plan, access, ids);
+}
+
+// See ForeignKeyEnforcer::postpone_failed_checks().
+void run_postponed_checks(const WritePlan& plan, ExecutionContext& context) {
+  if (!context.access.get_writer().has_written_tree(kDeferredCheckTree)) return;
+  context.access.advance_command();
+  std::set<ObjectId> constraint_ids;
+  add_immediate_constraints(plan, context.access, constraint_ids);
+  if (!constraint_ids.empty()) run_stored_checks(constraint_ids, context);
 }
 
 }  // namespace
@@ -387,23 +407,26 @@ std::uint64_t load_copy_piece(ast::CopyFrom statement, std::string& state, std::
   });
   StatementRuntime runtime(context);
   ForeignKeyEnforcer foreign_keys(runtime);
-  foreign_keys.defer_self_references();
+  if (!is_last) foreign_keys.postpone_failed_checks();
   const WritePlanPtr plan = open_table(statement, context);
   ObjectUseScope written_tables(context);
   written_tables.add_written_tables(*plan);
   if (context.distribution != nullptr) route_copy_piece(*plan->table, is_last, context);
   TableWriter writer(plan, runtime, &foreign_keys);
+  if (state.empty()) copy_state.write_id_limit = NestedView::save_statement_view(context.access);
   TriggerQueue& triggers = foreign_keys.get_triggers();
   request_commit_action(*plan->table, context.access);
   triggers.start_statement(plan, TriggerEvent::kInsert, {}, /*is_continued=*/!state.empty());
   if (is_last && plan->has_triggers) triggers.load_postponed_events(plan);
+  if (copy_state.write_id_limit)
+    NestedView::restore_statement_view(context.access, *copy_state.write_id_limit);
   copy_state.schema = writer.get_table().schema;
   CopyReader reader(statement.options, copy_state.reader, data, is_last,
                     [&] { context.access.check_interrupts(); });
   PieceLoader(statement, copy_state, reader, writer, context).load_rows();
   if (!is_last) triggers.postpone_events();
   foreign_keys.finish_statement();
-  if (is_last) check_self_references(writer.get_table(), context);
+  if (is_last) run_postponed_checks(*plan, context);
   state = encode_value(copy_state);
   return copy_state.row_count;
 }

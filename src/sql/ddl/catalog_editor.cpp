@@ -9,7 +9,6 @@
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/temporary_objects.h"
 #include "sql/distribution/distributed_tables.h"
-#include "sql/executor/fixed_snapshot.h"
 #include "sql/migration/catalog_migration.h"
 #include "txn/system_trees.h"
 
@@ -171,7 +170,8 @@ StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
       access.get_reader().read_entry(kCatalogTree, key, ReadMode::kLocking);
   const std::string value(entry ? entry->value : "");
   // The migration makes an entry newer without changing it.
-  if (!entry || (entry->is_newer_than_snapshot && has_fixed_snapshot(context_) &&
+  if (!entry || (entry->is_newer_than_snapshot &&
+                 context_.concurrency_mode == ConcurrencyMode::kTransactionSnapshot &&
                  !is_converted_value(access, key, value))) {
     throw_concurrent_change(fmt::format("the relation with OID {}", to_integer(id)));
   }

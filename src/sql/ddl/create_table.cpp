@@ -76,12 +76,13 @@ void check_view_columns_kept(const std::vector<ColumnDefinition>& old_columns,
       throw_sql_error(kInvalid, fmt::format("cannot change name of view column \"{}\" to \"{}\"",
                                             old_column.name, column.name));
     }
-    if (column.type_id != old_column.type_id || column.type_modifier != old_column.type_modifier) {
+    if (column.type_id != old_column.type_id || column.domain_id != old_column.domain_id ||
+        column.type_modifier != old_column.type_modifier) {
       throw_sql_error(
           kInvalid,
           fmt::format("cannot change data type of view column \"{}\" from {} to {}", column.name,
-                      format_type_name(old_column.type_id, old_column.type_modifier),
-                      format_type_name(column.type_id, column.type_modifier)));
+                      format_type_name(get_declared_type(old_column), old_column.type_modifier),
+                      format_type_name(get_declared_type(column), column.type_modifier)));
     }
     if (column.get_collation() != old_column.get_collation()) {
       throw_sql_error(

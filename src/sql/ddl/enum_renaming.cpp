@@ -55,8 +55,11 @@ void replace_in_table(CatalogEditor& editor, TableDefinition& table, TypeId type
       column.default_expression = encode_expression(
           make_resolved(resolved::Constant{Value::from_string(new_value)}, expression->type));
   }
-  if (!conversions.empty() && table.kind == RelationKind::kTable)
+  if (!conversions.empty() && table.kind == RelationKind::kTable) {
+    // A reader would continue with the old label.
+    editor.reject_if_in_use(table.id, "rename a label in", table.name);
     rewrite_table(editor, old_table, table, conversions);
+  }
   const bool has_nested_values =
       !conversions.empty() &&
       std::ranges::count(editor.open_reader().list_dependents(table.id), DependentKind::kColumn,

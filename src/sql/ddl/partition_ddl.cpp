@@ -129,7 +129,8 @@ void check_bound_is_free(CatalogEditor& editor, const TableDefinition& table,
 void validate_partition(CatalogEditor& editor, ObjectId id) {
   for (const TablePtr& member : editor.lock_hierarchy(id, LockMode::kAccessExclusive)) {
     // Its bounds change, although its own definition may not.
-    editor.reject_if_in_use(member->id, "change the partition bounds of", member->name);
+    editor.reject_if_in_use(make_write_mark(member->id), "change the partition bounds of",
+                            member->name);
     const auto table = std::make_shared<const TableDefinition>(editor.edit_table(member->id));
     TableScanner scanner = open_table_scanner(editor, *table);
     if (!scanner.read_next()) continue;

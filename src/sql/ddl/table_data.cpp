@@ -15,7 +15,6 @@
 #include "sql/distribution/distributed_tables.h"
 #include "sql/distribution/lock_polling.h"
 #include "sql/executor/constraint_errors.h"
-#include "sql/executor/fixed_snapshot.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/index_catch_up.h"
 #include "sql/executor/run_plan.h"
@@ -44,7 +43,7 @@ std::uint64_t count_snapshot_rows(DataAccess& access, const TableDefinition& tab
 // Makes the statement's writes readable, and checks that a transaction snapshot is not outdated.
 void prepare_scan(CatalogEditor& editor, const TableDefinition& table) {
   editor.flush_changes();
-  if (!has_fixed_snapshot(editor.get_context())) return;
+  if (editor.get_context().concurrency_mode != ConcurrencyMode::kTransactionSnapshot) return;
   std::uint64_t row_count = 0;
   bool has_newer_row = false;
   Scanner scanner(editor.get_access().get_reader(), table.tree_id, {}, ScanDirection::kForward,

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "common/encoding.h"
+#include "sql/catalog/authorizer.h"
 #include "sql/catalog/harmless_changes.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/distribution/distribution_context.h"
@@ -16,6 +17,7 @@
 #include "sql/executor/foreign_key_lookup.h"
 #include "sql/executor/index_catch_up.h"
 #include "sql/executor/object_use_scope.h"
+#include "sql/executor/role_scope.h"
 #include "sql/executor/row_locking.h"
 #include "sql/executor/table_scanner.h"
 #include "sql/executor/table_writer.h"
@@ -27,7 +29,7 @@ namespace {
 
 // Beyond this many queued checks, a reference is checked at once and queued only if that fails.
 // That bounds the memory of a bulk load. It is safe because the statement's own removal of the
-// referenced row is checked from the other side.
+// referenced row is checked from the other side. That of a routine sees only the earlier rows.
 constexpr std::size_t kMaxQueuedCheckCount = 1024;
 
 // Some of the keys that a validation has looked up, in bounded memory.
@@ -84,6 +86,21 @@ Row read_key(std::string_view& subject, const ForeignKeyDefinition& foreign_key)
   return key;
 }
 
+ReferentialAction get_action(const ForeignKeyDefinition& foreign_key,
+                             const ForeignKeyCheck& check) {
+  return check.kind == ForeignKeyCheck::Kind::kUpdatedKey ? foreign_key.on_update
+                                                          : foreign_key.on_delete;
+}
+
+// Returns whether an action can evaluate anything that depends on the role.
+bool has_user_code(const WritePlan& plan) {
+  return plan.has_triggers || !plan.checks.empty() ||
+         std::ranges::any_of(plan.table->foreign_keys, [](const ForeignKeyDefinition& key) {
+           return key.on_delete == ReferentialAction::kSetDefault ||
+                  key.on_update == ReferentialAction::kSetDefault;
+         });
+}
+
 Value cast_for_assignment(const Value& value, TypeId source_type, const ColumnDefinition& column,
                           ExecutionContext& context) {
   if (value.is_null()) return value;
@@ -137,8 +154,9 @@ struct ForeignKeyEnforcer::OpenTable {
   TablePtr definition;
   RowFormat format;
   CatalogReadSet read_set;
-  WritePlanPtr write_plan;  // These two are for referential actions.
+  WritePlanPtr write_plan;  // These three are for referential actions.
   std::unique_ptr<TableWriter> writer;
+  std::shared_ptr<const RoleDefinition> owner;  // Null if the actions keep the statement's role.
   std::uint64_t locked_statement_number = 0;
   bool has_caught_up = false;  // In that statement.
   LockMode lock_mode = LockMode::kAccessShare;
@@ -151,6 +169,91 @@ struct ForeignKeyEnforcer::Constraint {
   const TableDefinition& table;
   const TableDefinition& referenced_table;
   const ForeignKeyDefinition& foreign_key;
+};
+
+// Applies the action for one removed key. The writer is that of the constraint's table, which
+// passes rows on to its partitions.
+class ForeignKeyEnforcer::ActionWriter {
+ public:
+  ActionWriter(const Constraint& constraint, const ForeignKeyCheck& check,
+               StatementRuntime& runtime)
+      : constraint_(constraint),
+        writer_(*constraint.referencing->writer),
+        runtime_(runtime),
+        action_(get_action(constraint.foreign_key, check)),
+        deletes_rows_(action_ == ReferentialAction::kCascade &&
+                      check.kind == ForeignKeyCheck::Kind::kDeletedKey) {
+    std::string_view subject = check.subject;
+    old_key_ = read_key(subject, constraint.foreign_key);
+    if (!subject.empty()) new_key_ = read_key(subject, constraint.foreign_key);
+  }
+
+  void start_statement() {
+    writer_.start_statement(deletes_rows_ ? TriggerEvent::kDelete : TriggerEvent::kUpdate,
+                            constraint_.foreign_key.columns);
+  }
+
+  // `stored` is the constraint itself, or its copy in a partition. Returns whether it had rows.
+  bool write_rows(const Constraint& stored) {
+    ReferencingRowScanner scanner(
+        stored.table, stored.referencing->format, stored.foreign_key, old_key_,
+        deletes_rows_ ? LockMode::kForUpdate : LockMode::kForNoKeyUpdate, runtime_);
+    ColumnMap columns;
+    bool has_written = false;
+    for (; scanner.read_next(); has_written = true) {
+      if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTransactionSnapshot) {
+        DataAccess& access = runtime_.get_access();
+        if (access.get_reader().has_changed_since_snapshot(stored.table.tree_id,
+                                                           scanner.get_row_key()))
+          throw_concurrent_row_change(false);
+        if (!has_written &&
+            !constraint_.referencing->read_set.is_current(access, ReadMode::kSnapshot))
+          check_snapshot_definition(stored.table.id, runtime_.get_context());
+      }
+      if (!constraint_.table.is_partitioned()) {
+        write_row(scanner.get_row_key(), scanner.get_row());
+        continue;
+      }
+      if (!has_written) columns = map_columns(constraint_.table, stored.table);
+      Row row(constraint_.table.columns.size());
+      copy_to_source(columns, row, scanner.get_row());
+      write_row(make_member_prefix(stored.table.id) + scanner.get_row_key(), row);
+    }
+    return has_written;
+  }
+
+ private:
+  void write_row(std::string_view key, const Row& row) {
+    if (deletes_rows_) {
+      if (writer_.prepare_write(key, row, {})) writer_.delete_row(key, row);
+      return;
+    }
+    const std::vector<ColumnNumber>& columns = constraint_.foreign_key.columns;
+    Row new_row = row;
+    for (std::size_t index = 0; index < columns.size(); ++index)
+      new_row[get_column_index(columns[index])] = compute_new_value(index);
+    if (writer_.prepare_write(key, row, new_row, columns))
+      writer_.update_row(key, row, new_row, columns);
+  }
+
+  Value compute_new_value(std::size_t index) {
+    if (action_ == ReferentialAction::kSetNull) return {};
+    const ForeignKeyDefinition& foreign_key = constraint_.foreign_key;
+    const ColumnNumber number = foreign_key.columns[index];
+    if (action_ == ReferentialAction::kSetDefault) return writer_.evaluate_default(number);
+    return cast_for_assignment(
+        new_key_[index],
+        constraint_.referenced_table.get_column(foreign_key.referenced_columns[index]).type_id,
+        constraint_.table.get_column(number), runtime_.get_context());
+  }
+
+  const Constraint& constraint_;
+  TableWriter& writer_;
+  StatementRuntime& runtime_;
+  ReferentialAction action_;
+  bool deletes_rows_;
+  Row old_key_;
+  Row new_key_;  // Empty for a deleted key.
 };
 
 ForeignKeyEnforcer::ForeignKeyEnforcer(StatementRuntime& runtime)
@@ -192,7 +295,13 @@ void ForeignKeyEnforcer::record_reference(const BoundForeignKey& foreign_key, st
       !is_constraint_deferred(definition, runtime_.get_access())) {
     const std::shared_ptr<OpenTable> referenced =
         open_table(definition.referenced_table_id, LockMode::kRowShare);
-    if (referenced && lock_reference(*referenced->definition, definition, referenced_key)) {
+    DataAccess& access = runtime_.get_access();
+    const auto lock_unchanged_row = [&](const auto& stored_table, const auto& stored_key) {
+      return !has_hidden_change(stored_table, stored_key, referenced_key, access) &&
+             lock_referenced_row(stored_table, stored_key, referenced_key, runtime_);
+    };
+    if (referenced && find_referenced_row(*referenced->definition, definition, referenced_key,
+                                          lock_unchanged_row)) {
       return;
     }
   }
@@ -234,8 +343,7 @@ void ForeignKeyEnforcer::record_removed_key(const BoundForeignKey& foreign_key,
 
 void ForeignKeyEnforcer::schedule_check(const ForeignKeyDefinition& foreign_key,
                                         const ForeignKeyCheck& check, RowBuffer& queue) {
-  if (is_constraint_deferred(foreign_key, runtime_.get_access()) ||
-      (defers_self_references_ && check.table_id == foreign_key.referenced_table_id)) {
+  if (is_constraint_deferred(foreign_key, runtime_.get_access())) {
     store_deferred_check(check, runtime_.get_access());
   } else {
     queue.append_row(encode_value(check));
@@ -247,7 +355,7 @@ void ForeignKeyEnforcer::record_possible_conflict(const TableDefinition& table,
                                                   std::string_view entry_key) {
   const ForeignKeyCheck check{table.id, index.constraint_id, ForeignKeyCheck::Kind::kIndexEntry,
                               index.tree_id, std::string(entry_key)};
-  if (is_constraint_deferred(index, runtime_.get_access())) {
+  if (postpones_failed_checks_ || is_constraint_deferred(index, runtime_.get_access())) {
     store_deferred_check(check, runtime_.get_access());
   } else {
     pending_checks_.append_row(encode_value(check));
@@ -273,6 +381,7 @@ void ForeignKeyEnforcer::finish_statement() {
   triggers_.queue_statement_events();
   if (pending_actions_.get_row_count() + pending_checks_.get_row_count() > 0) {
     runtime_.get_access().advance_command();
+    ++statement_number_;  // A routine may have changed a table that an early check has opened.
     // An action may queue further actions.
     for (std::size_t index = 0; index < pending_actions_.get_row_count(); ++index) {
       // A trigger may have changed the definition of an open table.
@@ -332,15 +441,30 @@ std::optional<ForeignKeyEnforcer::Constraint> ForeignKeyEnforcer::open_constrain
   return Constraint{table, referenced, *table->definition, *referenced->definition, *foreign_key};
 }
 
-TableWriter& ForeignKeyEnforcer::get_writer(OpenTable& table) {
-  if (!table.writer) {
-    CatalogReader reader(runtime_.get_access(), ReadMode::kLatest);
-    table.write_plan = bind_write_plan(table.definition,
-                                       {get_function_registry(), reader, runtime_.get_context()});
-    table.writer = std::make_unique<TableWriter>(table.write_plan, runtime_, this);
-    table.read_set.merge_entries(reader.get_read_set());
+void ForeignKeyEnforcer::open_writer(OpenTable& table) {
+  if (table.writer) return;
+  ExecutionContext& context = runtime_.get_context();
+  CatalogReader reader(context.access, ReadMode::kLatest);
+  table.write_plan = bind_write_plan(table.definition, {get_function_registry(), reader, context});
+  table.writer = std::make_unique<TableWriter>(table.write_plan, runtime_, this);
+  // Any role can define a temporary table, so its expressions must not run as the schema's owner.
+  if (has_user_code(*table.write_plan) && !is_temporary_schema(table.definition->schema))
+    table.owner =
+        std::make_shared<const RoleDefinition>(context.authorizer.get_schema_owner(reader));
+  table.read_set.merge_entries(reader.get_read_set());
+}
+
+void ForeignKeyEnforcer::list_stored_constraints(const Constraint& constraint,
+                                                 std::vector<Constraint>& constraints) {
+  if (!constraint.table.is_partitioned()) return constraints.push_back(constraint);
+  for (const ChildTable& child : constraint.table.children) {
+    const TablePtr partition = open_table(child.id, LockMode::kRowExclusive)->definition;
+    for (const ForeignKeyDefinition& key : partition->foreign_keys) {
+      if (key.parent_id != constraint.foreign_key.id) continue;
+      if (const auto copy = open_constraint({child.id, key.id}, LockMode::kRowExclusive))
+        list_stored_constraints(*copy, constraints);
+    }
   }
-  return *table.writer;
 }
 
 bool ForeignKeyEnforcer::find_referenced_row(const TableDefinition& table,
@@ -378,64 +502,55 @@ void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check, ObjectUseScope
   if (check.kind == ForeignKeyCheck::Kind::kReferencingRow) return run_check(check);
   std::optional<Constraint> constraint = open_constraint(check, LockMode::kRowShare);
   if (!constraint) return;
-  const bool is_update = check.kind == ForeignKeyCheck::Kind::kUpdatedKey;
-  const ReferentialAction action =
-      is_update ? constraint->foreign_key.on_update : constraint->foreign_key.on_delete;
+  const ReferentialAction action = get_action(constraint->foreign_key, check);
   if (action == ReferentialAction::kNoAction) return run_check(check);
   if (action == ReferentialAction::kRestrict) return check_removed_key(*constraint, check);
+  // The action of the partitioned table is one statement, which includes the rows of a partition.
+  if (constraint->foreign_key.parent_id == kNoObject) write_referencing_rows(check, written_tables);
+}
 
-  const std::optional<Constraint> writable = open_constraint(check, LockMode::kRowExclusive);
-  if (!writable) return;
-  const ForeignKeyDefinition& foreign_key = writable->foreign_key;
-  std::string_view subject = check.subject;
-  const Row old_key = read_key(subject, foreign_key);
-  const Row new_key = is_update ? read_key(subject, foreign_key) : Row();
-  const bool deletes_rows = action == ReferentialAction::kCascade && !is_update;
-  TableWriter& writer = get_writer(*writable->referencing);
-  written_tables.add_written_tables(*writable->referencing->write_plan);
-  const auto compute_new_value = [&](std::size_t index) -> Value {
-    if (action == ReferentialAction::kSetNull) return {};
-    const ColumnNumber number = foreign_key.columns[index];
-    if (action == ReferentialAction::kSetDefault) return writer.evaluate_default(number);
-    return cast_for_assignment(
-        new_key[index],
-        writable->referenced_table.get_column(foreign_key.referenced_columns[index]).type_id,
-        writable->table.get_column(number), runtime_.get_context());
-  };
-
-  writer.start_statement(deletes_rows ? TriggerEvent::kDelete : TriggerEvent::kUpdate,
-                         foreign_key.columns);
-  ReferencingRowScanner scanner(writable->table, writer.get_row_format(), foreign_key, old_key,
-                                deletes_rows ? LockMode::kForUpdate : LockMode::kForNoKeyUpdate,
-                                runtime_);
-  bool has_written = false;
-  for (; scanner.read_next(); has_written = true) {
-    if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTransactionSnapshot) {
-      DataAccess& access = runtime_.get_access();
-      if (access.get_reader().has_changed_since_snapshot(writable->table.tree_id,
-                                                         scanner.get_row_key()))
-        throw_concurrent_row_change(false);
-      if (!has_written && !writable->referencing->read_set.is_current(access, ReadMode::kSnapshot))
-        check_snapshot_definition(writable->table.id, runtime_.get_context());
-    }
-    if (deletes_rows) {
-      if (writer.prepare_write(scanner.get_row_key(), scanner.get_row(), {}))
-        writer.delete_row(scanner.get_row_key(), scanner.get_row());
-      continue;
-    }
-    Row new_row = scanner.get_row();
-    for (std::size_t index = 0; index < foreign_key.columns.size(); ++index) {
-      new_row[get_column_index(foreign_key.columns[index])] = compute_new_value(index);
-    }
-    if (writer.prepare_write(scanner.get_row_key(), scanner.get_row(), new_row,
-                             foreign_key.columns))
-      writer.update_row(scanner.get_row_key(), scanner.get_row(), new_row, foreign_key.columns);
+void ForeignKeyEnforcer::write_referencing_rows(const ForeignKeyCheck& check,
+                                                ObjectUseScope& written_tables) {
+  const std::optional<Constraint> constraint = open_constraint(check, LockMode::kRowExclusive);
+  if (!constraint) return;
+  OpenTable& table = *constraint->referencing;
+  std::vector<Constraint> stored_constraints;
+  list_stored_constraints(*constraint, stored_constraints);
+  // A partition may have changed before it was locked.
+  if (table.writer && constraint->table.is_partitioned() &&
+      !table.read_set.is_current(runtime_.get_access(), ReadMode::kLatest)) {
+    open_tables_.erase(check.table_id);
+    return write_referencing_rows(check, written_tables);
   }
-  if (!has_written) return;
-  writer.clear_values();
+  open_writer(table);
+
+  const std::size_t earlier_action_count = pending_actions_.get_row_count();
+  std::vector<const Constraint*> written_constraints;
+  {
+    ObjectUseScope use_tables(runtime_.get_context());
+    use_tables.add_written_tables(*table.write_plan);
+    const RoleScope use_role(runtime_.get_context(), table.owner);
+    triggers_.start_action(table.owner);
+    ActionWriter writer(*constraint, check, runtime_);
+    writer.start_statement();
+    for (const Constraint& stored : stored_constraints) {
+      if (writer.write_rows(stored)) written_constraints.push_back(&stored);
+    }
+    triggers_.finish_action();
+  }
+  if (table.write_plan->has_triggers || pending_actions_.get_row_count() > earlier_action_count)
+    written_tables.add_written_tables(*table.write_plan);
+  if (table.write_plan->has_triggers) {
+    ++statement_number_;  // A BEFORE trigger may have changed an open table.
+  } else if (written_constraints.empty()) {
+    return;
+  }
+  table.writer->clear_values();
   runtime_.get_access().advance_command();
+  if (get_action(constraint->foreign_key, check) != ReferentialAction::kSetDefault) return;
   // The default may be the removed key itself.
-  if (action == ReferentialAction::kSetDefault) run_check(check);
+  for (const Constraint* stored : written_constraints)
+    run_check({stored->table.id, stored->foreign_key.id, check.kind, {}, check.subject});
 }
 
 void ForeignKeyEnforcer::run_check(const ForeignKeyCheck& check) {
@@ -459,6 +574,15 @@ void ForeignKeyEnforcer::run_check(const ForeignKeyCheck& check) {
   check_removed_key(*constraint, check);
 }
 
+bool ForeignKeyEnforcer::can_postpone_check(const Constraint& constraint) {
+  if (!defers_self_references_) return postpones_failed_checks_;
+  CatalogReader catalog(runtime_.get_access(), ReadMode::kLatest);
+  const ObjectId referenced_id = constraint.referenced_table.id;
+  return constraint.table.id == referenced_id ||
+         std::ranges::count(list_partition_ancestors(constraint.table, catalog), referenced_id,
+                            &TableDefinition::id) > 0;
+}
+
 void ForeignKeyEnforcer::check_referencing_row(const Constraint& constraint,
                                                const ForeignKeyCheck& check) {
   const auto check_row = [&](std::span<const Value> row) {
@@ -466,6 +590,7 @@ void ForeignKeyEnforcer::check_referencing_row(const Constraint& constraint,
     if (!needs_referenced_row(constraint.foreign_key, key)) return;
     if (count_nulls(key) > 0 ||
         !lock_reference(constraint.referenced_table, constraint.foreign_key, key)) {
+      if (can_postpone_check(constraint)) return store_deferred_check(check, runtime_.get_access());
       throw_missing_referenced_row(constraint.table, constraint.foreign_key,
                                    constraint.referenced_table, key, runtime_.get_context());
     }
@@ -515,12 +640,18 @@ void ForeignKeyEnforcer::check_removed_key(const Constraint& constraint,
 void ForeignKeyEnforcer::validate_table(const TableDefinition& table,
                                         const ForeignKeyDefinition& foreign_key,
                                         const TableDefinition& referenced_table) {
-  DataAccess& access = runtime_.get_access();
   // VALIDATE CONSTRAINT admits writers, so both tables are read as of one snapshot. That of a
   // transaction may have a referenced row that was deleted before the key was added.
-  access.get_reader().keep_snapshot();
-  access.get_reader().refresh_snapshot();
-  const bool has_old_snapshot = has_fixed_snapshot(runtime_.get_context());
+  runtime_.get_access().get_reader().keep_snapshot();
+  runtime_.get_access().get_reader().refresh_snapshot();
+  const bool has_old_snapshot =
+      runtime_.get_concurrency_mode() == ConcurrencyMode::kTransactionSnapshot;
+  // A serializable transaction's snapshot phase ends at its next statement, with the latest rows.
+  const std::unique_ptr<DataAccess> latest_snapshot =
+      !has_old_snapshot && has_fixed_snapshot(runtime_.get_context())
+          ? runtime_.get_access().open_latest_snapshot()
+          : nullptr;
+  DataAccess& access = latest_snapshot ? *latest_snapshot : runtime_.get_access();
   const ReadMode mode = has_old_snapshot ? ReadMode::kLatest : ReadMode::kSnapshot;
   std::vector<RowDecoder::Target> targets;
   for (const ColumnNumber number : std::set(foreign_key.columns.begin(), foreign_key.columns.end()))

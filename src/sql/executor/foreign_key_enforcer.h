@@ -46,8 +46,11 @@ class ForeignKeyEnforcer {
   // advances the command, so no scan of the statement may continue afterwards.
   void finish_statement();
 
-  // Stores the checks of foreign keys that reference their own table as if they were deferred. COPY
-  // runs them after its last piece, because a row may reference one in a later piece.
+  // Stores the checks that would fail as if they were deferred. COPY runs them after its last
+  // piece, because a later row or an AFTER trigger may satisfy them.
+  void postpone_failed_checks() { postpones_failed_checks_ = true; }
+  // The same for only the foreign keys of a table to itself. The commit runs them on a pair that
+  // receives the rows of a COPY.
   void defer_self_references() { defers_self_references_ = true; }
 
   // Runs a check that was deferred.
@@ -60,6 +63,7 @@ class ForeignKeyEnforcer {
  private:
   struct OpenTable;
   struct Constraint;
+  class ActionWriter;
 
   // These return nothing if the object has been dropped.
   std::shared_ptr<OpenTable> open_table(ObjectId table_id, LockMode mode);
@@ -70,7 +74,9 @@ class ForeignKeyEnforcer {
                            std::span<const Value> key, RowLookup look_up);
   bool lock_reference(const TableDefinition& table, const ForeignKeyDefinition& foreign_key,
                       std::span<const Value> key);
-  TableWriter& get_writer(OpenTable& table);
+  void open_writer(OpenTable& table);
+  // Appends `constraint`, or its copies in the partitions that store rows, and locks their tables.
+  void list_stored_constraints(const Constraint& constraint, std::vector<Constraint>& constraints);
 
   void record_reference(const BoundForeignKey& foreign_key, std::string_view key,
                         std::span<const Value> row, RowBuffer& queue);
@@ -79,6 +85,8 @@ class ForeignKeyEnforcer {
   void schedule_check(const ForeignKeyDefinition& foreign_key, const ForeignKeyCheck& check,
                       RowBuffer& queue);
   void run_action(const ForeignKeyCheck& check, ObjectUseScope& written_tables);
+  void write_referencing_rows(const ForeignKeyCheck& check, ObjectUseScope& written_tables);
+  bool can_postpone_check(const Constraint& constraint);
   void check_index_entry(const ForeignKeyCheck& check);
   void check_referencing_row(const Constraint& constraint, const ForeignKeyCheck& check);
   void check_removed_key(const Constraint& constraint, const ForeignKeyCheck& check);
@@ -92,6 +100,7 @@ class ForeignKeyEnforcer {
   std::map<ObjectId, std::shared_ptr<OpenTable>> open_tables_;
   std::set<ObjectId> revalidated_constraint_ids_;
   std::uint64_t statement_number_ = 1;
+  bool postpones_failed_checks_ = false;
   bool defers_self_references_ = false;
   TriggerQueue triggers_{runtime_};
 };

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "sql/catalog/catalog_keys.h"
 #include "sql/executor/row_locking.h"
 #include "sql/types/comparison.h"
+#include "txn/system_trees.h"
 
 namespace holdfast::sql {
 namespace {
@@ -50,6 +52,10 @@ class ReferencedEntry {
     return index_.is_primary ? entry_key_ : std::string(entry->value);
   }
 
+  [[nodiscard]] bool is_written_since(DataAccess& access, WriteId first_write_id) const {
+    return access.get_reader().has_written_key(index_.tree_id, entry_key_, first_write_id);
+  }
+
   void lock_entry(DataAccess& access) const {
     access.get_locks().lock_entry(index_.tree_id, entry_key_, LockMode::kForKeyShare);
   }
@@ -72,6 +78,16 @@ bool has_referenced_row(const TableDefinition& referenced_table,
                         const ForeignKeyDefinition& foreign_key, std::span<const Value> key,
                         DataAccess& access, ReadMode mode) {
   return ReferencedEntry(referenced_table, foreign_key, key).read_row_key(access, mode).has_value();
+}
+
+bool has_hidden_change(const TableDefinition& referenced_table,
+                       const ForeignKeyDefinition& foreign_key, std::span<const Value> key,
+                       DataAccess& access) {
+  SnapshotReader& reader = access.get_reader();
+  const WriteId limit = reader.get_write_id_limit();
+  return ReferencedEntry(referenced_table, foreign_key, key).is_written_since(access, limit) ||
+         (!reader.get_stable_catalog_version() &&
+          reader.has_written_key(kCatalogTree, make_definition_key(referenced_table.id), limit));
 }
 
 bool lock_referenced_row(const TableDefinition& referenced_table,

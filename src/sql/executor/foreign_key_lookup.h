@@ -20,6 +20,12 @@ bool has_referenced_row(const TableDefinition& referenced_table,
                         const ForeignKeyDefinition& foreign_key, std::span<const Value> key,
                         DataAccess& access, ReadMode mode);
 
+// Returns whether the transaction has written `key` or the definition of `referenced_table` after
+// the statement's view was taken, as a routine that the statement calls can.
+bool has_hidden_change(const TableDefinition& referenced_table,
+                       const ForeignKeyDefinition& foreign_key, std::span<const Value> key,
+                       DataAccess& access);
+
 // Locks the row of `referenced_table` that has `key` with kForKeyShare. Returns false if there is
 // none. Under a transaction snapshot, the snapshot must see the key, and its removal is 40001.
 bool lock_referenced_row(const TableDefinition& referenced_table,

@@ -11,6 +11,7 @@ void ObjectUseScope::add_object(TreeId id) {
 
 void ObjectUseScope::add_table(const TableDefinition& table) {
   add_object(table.id);
+  add_object(make_write_mark(table.id));
   for (const IndexDefinition& index : table.indexes) add_object(index.tree_id);
 }
 
@@ -19,7 +20,7 @@ void ObjectUseScope::add_written_tables(const WritePlan& plan) {
   add_table(*plan.table);
   for (const auto& [id, member_plan] : plan.member_plans) add_written_tables(*member_plan);
   if (!plan.table->is_partitioned()) return;
-  for (const auto& [id, partitioning] : plan.partitionings) add_object(id);
+  for (const auto& [id, partitioning] : plan.partitionings) add_table(*partitioning.table);
 }
 
 void ObjectUseScope::release_objects() {

@@ -413,6 +413,7 @@ void TableWriter::complete_row(std::span<Value> row, const PolicyCheck& check_po
     row[get_column_index(generation.column_number)] =
         evaluator_.evaluate_expression(*generation.value);
   }
+  check_row_domains(*plan_, evaluator_, {}, row, {}, GeneratedValues::kComputed);
   if (check_policies) check_policies();
   check_constraints(row);
 }
@@ -432,13 +433,13 @@ void TableWriter::complete_update(std::span<const Value> old_row, std::span<Valu
                                 ? evaluator_.evaluate_expression(*plan_->generations[index].value)
                                 : old_row[column_index];
   }
+  check_row_domains(*plan_, evaluator_, old_row, new_row, assigned_columns,
+                    GeneratedValues::kComputed);
   if (check_policies) check_policies();
-  check_constraints(new_row, old_row, assigned_columns);
+  check_constraints(new_row);
 }
 
-void TableWriter::check_constraints(std::span<const Value> row, std::span<const Value> old_row,
-                                    std::span<const ColumnNumber> assigned_columns) {
-  check_row_domains(*plan_, evaluator_, old_row, row, assigned_columns, GeneratedValues::kComputed);
+void TableWriter::check_constraints(std::span<const Value> row) {
   const TableDefinition& table = get_table();
   for (const std::size_t index : not_null_column_indexes_) {
     if (!row[index].is_null()) continue;

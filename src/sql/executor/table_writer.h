@@ -142,8 +142,7 @@ class TableWriter {
   void insert_new_entries(std::span<const Value> row);
   // Returns the change that leads from the row `old_key` to that of `new_entries_`.
   [[nodiscard]] RowChange describe_change(std::optional<std::string_view> old_key) const;
-  void check_constraints(std::span<const Value> row, std::span<const Value> old_row = {},
-                         std::span<const ColumnNumber> assigned_columns = {});
+  void check_constraints(std::span<const Value> row);
   // Fills `new_entries_`. `key` is the row's current key, or empty for a new row.
   void encode_new_entries(std::span<const Value> row, std::string_view key = {},
                           std::span<const Value> old_row = {});

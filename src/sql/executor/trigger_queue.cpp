@@ -3,6 +3,8 @@
 #include "common/encoding.h"
 #include "sql/binder/expression_analysis.h"
 #include "sql/distribution/row_forwarding.h"
+#include "sql/executor/domain_checks.h"
+#include "sql/executor/role_scope.h"
 #include "sql/resolved/row_types.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/type_modifier.h"
@@ -54,15 +56,20 @@ class TriggerQueue::Target {
     }
   }
 
-  // A generated column counts as assigned if one of its inputs is.
+  // A generated column counts as assigned if one of its inputs is, or a trigger can change them.
   void set_assigned_columns(std::span<const ColumnNumber> columns) {
     assigned_columns.assign(columns.begin(), columns.end());
     for (const BoundGeneration& generation : plan->generations) {
       const SlotSet inputs = get_slots(*generation.value);
-      if (std::ranges::any_of(columns,
-                              [&](ColumnNumber number) { return inputs.contains(number - 1); }))
+      if (has_before_row_trigger || std::ranges::any_of(columns, [&](ColumnNumber number) {
+            return inputs.contains(number - 1);
+          }))
         assigned_columns.push_back(generation.column_number);
     }
+  }
+
+  Evaluator& open_evaluator(StatementRuntime& runtime) {
+    return evaluator_ ? *evaluator_ : evaluator_.emplace(runtime, plan->slot_count);
   }
 
   const WritePlanPtr plan;
@@ -77,11 +84,12 @@ class TriggerQueue::Target {
   bool has_after_row_trigger = false;
   bool has_transition_table = false;
   TransitionTables transition_tables;
-  std::optional<Evaluator> condition_evaluator;
+  std::shared_ptr<const RoleDefinition> statement_role;  // See start_action().
 
  private:
   std::vector<RecordField> fields_;
   Value null_record_;
+  std::optional<Evaluator> evaluator_;
 };
 
 namespace {
@@ -122,6 +130,7 @@ void TriggerQueue::start_statement(const WritePlanPtr& plan, TriggerEvent event,
   if (target == nullptr) return;
   target->set_assigned_columns(assigned_columns);
   target->needs_statement_event = target->has_after_statement_trigger;
+  target->statement_role = action_role_;
   if (!std::exchange(target->is_started, true) && !is_continued)
     fire_statement_triggers(*target, TriggerTiming::kBefore);
 }
@@ -152,10 +161,9 @@ bool TriggerQueue::is_fired(Target& target, const BoundTrigger& trigger, const V
        runtime_.get_context().caller == nullptr))
     return false;
   if (!trigger.condition) return true;
-  if (!target.condition_evaluator)
-    target.condition_evaluator.emplace(runtime_, target.plan->slot_count);
-  target.condition_evaluator->load_table_row(std::array{old_row, new_row});
-  return target.condition_evaluator->test_condition(trigger.condition);
+  Evaluator& evaluator = target.open_evaluator(runtime_);
+  evaluator.load_table_row(std::array{old_row, new_row});
+  return evaluator.test_condition(trigger.condition);
 }
 
 void TriggerQueue::fire_statement_triggers(Target& target, TriggerTiming timing) {
@@ -166,9 +174,14 @@ void TriggerQueue::fire_statement_triggers(Target& target, TriggerTiming timing)
         !is_fired(target, trigger, {}, {}))
       continue;
     target.is_closed |= definition.has_transition_table();
-    context.get_routines().call_trigger(
-        {*target.plan->table, definition, target.event, {}, {}, &target.transition_tables},
-        context);
+    context.get_routines().call_trigger({*target.plan->table,
+                                         definition,
+                                         target.event,
+                                         {},
+                                         {},
+                                         &target.transition_tables,
+                                         is_in_action_},
+                                        context);
   }
 }
 
@@ -180,6 +193,10 @@ bool TriggerQueue::fire_before_row(const WritePlanPtr& plan, std::span<const Val
   Target& target = *opened_target;
   if (target.event == TriggerEvent::kUpdate) target.set_assigned_columns(assigned_columns);
   if (!target.has_before_row_trigger) return true;
+  if (!new_row.empty() && !plan->domain_checks.empty()) {
+    check_row_domains(*plan, target.open_evaluator(runtime_), old_row, new_row, assigned_columns,
+                      GeneratedValues::kAbsent);
+  }
   ExecutionContext& context = runtime_.get_context();
   const Value old_record = target.make_record(old_row);
   Value new_record = target.make_record(new_row);
@@ -189,7 +206,9 @@ bool TriggerQueue::fire_before_row(const WritePlanPtr& plan, std::span<const Val
         !is_fired(target, trigger, old_record, new_record))
       continue;
     Value result = context.get_routines().call_trigger(
-        {*target.plan->table, definition, target.event, old_record, new_record}, context);
+        {*target.plan->table, definition, target.event, old_record, new_record, nullptr,
+         is_in_action_, target.assigned_columns},
+        context);
     if (result.is_null()) return false;
     if (new_row.empty() || result.is_copy_of(new_record)) continue;
     target.assign_row(result, new_row);
@@ -210,8 +229,8 @@ void TriggerQueue::record_write(const WritePlanPtr& plan, std::span<const Value>
 
 void TriggerQueue::record_change(Target& target, Value old_row, Value new_row,
                                  bool is_descendant_row) {
-  Event change{&target, action_count_,         std::move(old_row), std::move(new_row),
-               {},      previous_action_count_};
+  Event change{&target, action_count_,          std::move(old_row), std::move(new_row),
+               {},      previous_action_count_, action_role_};
   for (const BoundTrigger& trigger : target.plan->triggers) {
     const TriggerDefinition* definition = trigger.definition;
     if (!is_descendant_row && definition->is_row_level &&
@@ -258,7 +277,8 @@ void TriggerQueue::queue_statement_events() {
     if (!std::exchange(target->needs_statement_event, false)) return;
     runtime_.charge_memory(sizeof(Event));
     target->statement_event_index = events_.size();
-    events_.push_back({target.get(), action_count_});
+    events_.push_back(
+        {.target = target.get(), .action_count = action_count_, .role = target->statement_role});
   };
   // As in PostgreSQL, ON CONFLICT and MERGE finish their events in reverse order.
   const auto other_targets = std::ranges::find_if(
@@ -275,6 +295,7 @@ bool TriggerQueue::fire_events(std::size_t action_count) {
     Event& event = events_[fired_event_count_];
     if (event.previous_action_count > action_count) break;
     has_fired = true;
+    const RoleScope use_role(runtime_.get_context(), event.role);
     const bool awaits_actions = event.action_count > action_count;
     while (!event.triggers.empty() &&
            (!awaits_actions || event.triggers.front()->name < kForeignKeyTriggerName)) {

@@ -47,6 +47,16 @@ class TriggerQueue {
     previous_action_count_ = previous_action_count;
     action_count_ = action_count;
   }
+  // These enclose the writes of a foreign key action. Its AFTER events fire as `role`, or if that
+  // is null as the statement's role.
+  void start_action(std::shared_ptr<const RoleDefinition> role) {
+    is_in_action_ = true;
+    action_role_ = std::move(role);
+  }
+  void finish_action() {
+    is_in_action_ = false;
+    action_role_.reset();
+  }
   // Follows the writes of the statement, and those of each action.
   void queue_statement_events();
   // Fires the events that follow at most `action_count` actions. Returns whether there were any.
@@ -66,6 +76,7 @@ class TriggerQueue {
     Value new_row;
     std::vector<const TriggerDefinition*> triggers;  // Those whose condition holds.
     std::size_t previous_action_count = action_count;
+    std::shared_ptr<const RoleDefinition> role;
   };
 
   // Returns null if no trigger of the table fires. The result is valid until finish_statement().
@@ -82,6 +93,8 @@ class TriggerQueue {
   std::size_t fired_event_count_ = 0;
   std::size_t previous_action_count_ = 0;
   std::size_t action_count_ = 0;
+  bool is_in_action_ = false;
+  std::shared_ptr<const RoleDefinition> action_role_;
 };
 
 // Fires the trigger of a ForeignKeyCheck::Kind::kTriggerEvent, unless it has been dropped.

@@ -56,6 +56,11 @@ Value update_search_vector(Arguments /*arguments*/, const CallContext& context) 
     throw_formatted_error(sqlstate::kDatatypeMismatch,
                           "column \"{}\" has the wrong type for tsvector_update_trigger", name);
   };
+  const auto is_assigned = [&](const std::string& name) {
+    return std::ranges::count(call.assigned_columns, call.table.get_column(name).number) > 0;
+  };
+  if (call.event == TriggerEvent::kUpdate && std::ranges::none_of(names.subspan(2), is_assigned))
+    return call.new_row;
   const FunctionRegistry& registry = get_function_registry();
   const ResolvedCall parse = registry.resolve_function("to_tsvector", std::array{kUnknown, kText});
   const ResolvedCall concatenate = registry.resolve_operator("||", kTsVector, kTsVector);

@@ -5,6 +5,7 @@
 
 #include "sql/catalog/routines.h"
 #include "sql/parser/sql_text.h"
+#include "sql/routine_runner.h"
 #include "sql/system_catalog/definition_text.h"
 
 namespace holdfast::sql {
@@ -55,8 +56,9 @@ Value get_trigger_definition(Arguments arguments, const CallContext& context) {
 
 Value get_trigger_depth(Arguments /*arguments*/, const CallContext& context) {
   std::int64_t depth = 0;
-  for (const ExecutionContext* level = context.execution; level != nullptr; level = level->caller)
-    depth += level->trigger != nullptr ? 1 : 0;
+  for (const ExecutionContext* level = context.execution; level != nullptr; level = level->caller) {
+    if (level->trigger != nullptr) depth += level->trigger->is_in_action ? 2 : 1;
+  }
   return Value::from_integer(depth);
 }
 
