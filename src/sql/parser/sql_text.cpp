@@ -21,14 +21,9 @@ namespace {
 // A quoted name bypasses the grammar's own rules for types, such as the default length of CHAR.
 std::string format_type_name(const ast::TypeName& type) {
   static const std::map<std::string_view, std::string_view> kStandardNames = {
-      {"bool", "boolean"},
-      {"float4", "real"},
-      {"float8", "double precision"},
-      {"int2", "smallint"},
-      {"int4", "integer"},
-      {"int8", "bigint"},
-      {"numeric", "numeric"},
-      {"varchar", "character varying"}};
+      {"bool", "boolean"},  {"float4", "real"},     {"float8", "double precision"},
+      {"int2", "smallint"}, {"int4", "integer"},    {"int8", "bigint"},
+      {"json", "json"},     {"numeric", "numeric"}, {"varchar", "character varying"}};
   const auto standard_name = kStandardNames.find(type.name);
   std::string text = standard_name != kStandardNames.end() ? std::string(standard_name->second)
                                                            : format_identifier(type.name);
@@ -230,9 +225,15 @@ std::string format_identifier(std::string_view name) {
     const auto byte = static_cast<unsigned char>(character);
     return absl::ascii_islower(byte) || absl::ascii_isdigit(byte) || character == '_';
   };
+  // PostgreSQL 16 to 18 have restricted these, and a dump must mean the same there.
+  static constexpr auto kNewerKeywords = std::to_array<std::string_view>(
+      {"json", "json_array", "json_arrayagg", "json_exists", "json_object", "json_objectagg",
+       "json_query", "json_scalar", "json_serialize", "json_table", "json_value", "merge_action",
+       "system_user"});
   std::string text(name);
   if (!text.empty() && !absl::ascii_isdigit(static_cast<unsigned char>(text.front())) &&
-      std::ranges::all_of(text, is_plain_character) && !is_restricted_keyword(text)) {
+      std::ranges::all_of(text, is_plain_character) && !is_restricted_keyword(text) &&
+      !std::ranges::binary_search(kNewerKeywords, name)) {
     return text;
   }
   return '"' + absl::StrReplaceAll(text, {{"\"", "\"\""}}) + '"';

@@ -8,6 +8,7 @@
 #include "common/check.h"
 #include "common/fiber.h"
 #include "sql/parser/converter/converter.h"
+#include "sql/parser/converter/not_null_constraints.h"
 #include "sql/parser/converter/refresh_sequences.h"
 #include "sql/parser/script_cost.h"
 
@@ -69,6 +70,13 @@ class MemoryContextScope {
   MemoryContext context_;
 };
 
+// Returns `script` unchanged if it has a malformed token, since its first error is reported.
+std::string rewrite_newer_syntax(const std::string& script) try {
+  return converter::rewrite_not_null_constraints(converter::rewrite_refresh_sequences(script));
+} catch (const SqlException&) {
+  return script;
+}
+
 // Requires a MemoryContextScope.
 const List* parse_raw_statements(const std::string& script) {
   const PgQueryInternalParsetreeAndError result = pg_query_raw_parse(script.c_str());
@@ -76,8 +84,9 @@ const List* parse_raw_statements(const std::string& script) {
   const std::unique_ptr<PgQueryError, decltype(&pg_query_free_error)> error(result.error,
                                                                             &pg_query_free_error);
   if (!error) return result.tree;
-  if (absl::EndsWithIgnoreCase(error->message, "\"sequences\"")) {
-    const std::string rewritten_script = converter::rewrite_refresh_sequences(script);
+  if (absl::EndsWithIgnoreCase(error->message, "\"sequences\"") ||
+      absl::EndsWithIgnoreCase(error->message, "\"not\"")) {
+    const std::string rewritten_script = rewrite_newer_syntax(script);
     if (rewritten_script != script) return parse_raw_statements(rewritten_script);
   }
   throw_parse_error(*error, script);

@@ -1,6 +1,7 @@
 // Converts CREATE TABLE and ALTER TABLE.
 
 #include "sql/parser/converter/converter.h"
+#include "sql/parser/converter/not_null_constraints.h"
 #include "sql/parser/converter/storage_options.h"
 
 namespace holdfast::sql::converter {
@@ -36,6 +37,36 @@ void make_deferrable(ast::Constraint* constraint, bool is_initially_deferred) {
   constraint->is_initially_deferred |= is_initially_deferred;
 }
 
+// Returns a declaration without a type, or nothing for another kind of constraint.
+std::optional<ast::ColumnDeclaration> convert_not_null_constraint(const Constraint& constraint) {
+  if (constraint.contype != CONSTR_CHECK || get_tag(constraint.raw_expr) != T_A_Expr)
+    return std::nullopt;
+  const auto& call = cast_node<A_Expr>(constraint.raw_expr);
+  if (call.lexpr != nullptr || get_strings(call.name).back() != kNotNullOperator ||
+      get_tag(call.rexpr) != T_ColumnRef)
+    return std::nullopt;
+  const void* field = llast(cast_node<ColumnRef>(call.rexpr).fields);
+  if (get_tag(static_cast<const Node*>(field)) != T_String) return std::nullopt;
+  return ast::ColumnDeclaration{.name = static_cast<const String*>(field)->sval,
+                                .is_not_null = true,
+                                .not_null_name = copy_string(constraint.conname)};
+}
+
+void add_not_null(ast::ColumnDeclaration declaration, ast::CreateTable& table) {
+  const auto column =
+      std::ranges::find(table.columns, declaration.name, &ast::ColumnDeclaration::name);
+  if (column != table.columns.end()) {
+    column->is_not_null = true;
+    if (column->not_null_name.empty()) column->not_null_name = declaration.not_null_name;
+  } else if (!table.parents.empty()) {
+    table.columns.push_back(std::move(declaration));
+  } else {
+    reject_feature_if(!table.like_clauses.empty(), "a NOT NULL constraint for a column of LIKE");
+    throw_sql_error(sqlstate::kUndefinedColumn,
+                    "column \"" + declaration.name + "\" does not exist");
+  }
+}
+
 }  // namespace
 
 ast::CreateTable Converter::convert_create_table(const CreateStmt& statement) {
@@ -48,16 +79,20 @@ ast::CreateTable Converter::convert_create_table(const CreateStmt& statement) {
                          .storage_parameters = convert_storage_parameters(statement.options)};
   table.commit_action = convert_commit_action(statement.oncommit, table.name);
   convert_hierarchy_clauses(statement, table);
+  std::vector<ast::ColumnDeclaration> not_null_columns;
   for (const Node* element : get_elements(statement.tableElts)) {
     if (element->type == T_TableLikeClause) {
       table.like_clauses.push_back(
           convert_like_clause(cast_node<TableLikeClause>(element), table.columns.size()));
     } else if (element->type == T_ColumnDef) {
       table.columns.push_back(convert_column(cast_node<ColumnDef>(element), table.constraints));
+    } else if (auto column = convert_not_null_constraint(cast_node<Constraint>(element))) {
+      not_null_columns.push_back(std::move(*column));
     } else {
       table.constraints.push_back(convert_constraint(cast_node<Constraint>(element), nullptr));
     }
   }
+  for (ast::ColumnDeclaration& column : not_null_columns) add_not_null(std::move(column), table);
   return table;
 }
 

@@ -1,0 +1,15 @@
+SELECT quote_ident(name) FROM unnest('{system_user,json,json_table,json_value,merge_action,jsonb}'::text[]) name;
+CREATE TABLE logins ("system_user" text CHECK ("system_user" <> 'root'), "json_value" json);
+SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'logins'::regclass;
+SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'logins'::regclass AND attnum = 2;
+CREATE TABLE events (id int, "Note" text);
+CREATE TABLE sales (NOT NULL id, price int, CONSTRAINT has_note NOT NULL "Note", not null price) INHERITS (events);
+SELECT attname, attnotnull FROM pg_attribute WHERE attrelid = 'sales'::regclass AND attnum > 0 ORDER BY attnum;
+INSERT INTO sales VALUES (NULL, 'a', 1);
+INSERT INTO sales VALUES (1, NULL, 1);
+INSERT INTO sales VALUES (1, 'a', NULL);
+INSERT INTO events VALUES (NULL, NULL);
+CREATE TABLE plain (NOT NULL id, id int);
+INSERT INTO plain VALUES (NULL);
+CREATE TABLE lacking (id int, NOT NULL other);
+CREATE TABLE lacking (NOT NULL other) INHERITS (events);
