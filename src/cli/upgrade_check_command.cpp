@@ -5,6 +5,7 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <exception>
 #include <filesystem>
@@ -52,7 +53,9 @@ std::vector<sql::RefusedDefinition> read_refused_definitions(Scheduler& schedule
   Interrupts interrupts(scheduler);
   DataAccess access(transactions, SessionId{}, interrupts);
   sql::CatalogReader catalog(access, ReadMode::kLatest);
-  return sql::list_refused_definitions(catalog);
+  std::vector<sql::RefusedDefinition> definitions = sql::list_refused_definitions(catalog);
+  std::ranges::move(sql::list_reserved_names(catalog), std::back_inserter(definitions));
+  return definitions;
 }
 
 std::vector<sql::RefusedDefinition> check_node_directory(const fs::path& directory) {
@@ -92,7 +95,8 @@ void check_upgrade(const fs::path& backup_path) {
   }
   if (!definitions.empty()) {
     throw std::runtime_error(fmt::format(
-        "{} definitions are refused by this release until they are recreated", definitions.size()));
+        "{} definitions are refused by this release until they are recreated or renamed",
+        definitions.size()));
   }
   fmt::print("no definition needs to be recreated\n");
 }

@@ -24,8 +24,10 @@ constexpr auto kSecondRevisionNames = std::to_array<std::string_view>(
     {"regexp_match", "regexp_replace", "regexp_instr", "regexp_substr", "substring", "#>", "#>>",
      "json_extract_path", "json_extract_path_text", "ln", "log", "log10"});
 
+constexpr int kPowerRevision = 4;
+
 int get_name_revision(std::string_view name) {
-  if (name == "^" || name == "pow" || name == "power") return 4;
+  if (name == "^" || name == "pow" || name == "power") return kPowerRevision;
   if (std::ranges::count(kSecondRevisionNames, name) > 0) return 2;
   return std::ranges::count(kFirstRevisionNames, name) > 0 ? 1 : 0;
 }
@@ -109,6 +111,15 @@ std::optional<std::string> find_function_version(const IndexDefinition& index) {
   }
   if (revision == 0 && zone_versions.empty()) return std::nullopt;
   return fmt::format("{}, Unicode {}{}", revision, get_unicode_version(), zone_versions);
+}
+
+bool has_changed_power_call(const StoredExpression& expression) {
+  bool has_call = false;
+  const auto check_node = [&](const ResolvedExpression& node, EnclosingQueries /*queries*/) {
+    has_call |= get_node_revision(node) == kPowerRevision;
+  };
+  if (!expression.bytes.empty()) visit_nodes(*decode_expression(expression), {check_node});
+  return has_call;
 }
 
 void record_function_version(IndexDefinition& index) {

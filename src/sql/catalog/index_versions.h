@@ -11,6 +11,8 @@ namespace holdfast::sql {
 
 // Returns nothing if no part of the index's expressions has ever changed its result.
 std::optional<std::string> find_function_version(const IndexDefinition& index);
+// Returns whether `expression` calls power(), whose scale was another up to release 0.2.0.
+bool has_changed_power_call(const StoredExpression& expression);
 // Records that this program computed the entries of `index`.
 void record_function_version(IndexDefinition& index);
 bool is_index_outdated(const IndexDefinition& index);

@@ -2,6 +2,9 @@
 
 #include <optional>
 
+#include "sql/catalog/virtual_tables.h"
+#include "sql/types/type_info.h"
+
 namespace holdfast::sql {
 namespace {
 
@@ -32,6 +35,28 @@ std::vector<RefusedDefinition> list_refused_definitions(CatalogReader& catalog) 
     for (const IndexDefinition& index : table->indexes) {
       add_definition("index", index.name, find_refusal(index));
     }
+  }
+  return definitions;
+}
+
+std::vector<RefusedDefinition> list_reserved_names(CatalogReader& catalog) {
+  std::vector<RefusedDefinition> definitions;
+  const auto add_name = [&](const auto& owner, std::string_view kind, const std::string& name,
+                            const char* detail) {
+    definitions.push_back({owner.schema, owner.name, kind, name, {.detail = detail}});
+  };
+  for (const TablePtr& table : catalog.list_tables()) {
+    for (const ColumnDefinition& column : table->columns) {
+      if (table->kind == RelationKind::kTable && !column.is_dropped &&
+          !is_system_column(*table, column) && is_system_column_name(column.name))
+        add_name(*table, "column", column.name, "A system column has this name; rename it.");
+    }
+    if (table->schema == kPublicSchema && find_virtual_table(kCatalogSchema, table->name))
+      add_name(*table, "relation", table->name, "A catalog relation has this name; rename it.");
+  }
+  for (const EnumDefinition& type : catalog.list_enums()) {
+    if (find_type_by_name(type.name))
+      add_name(type, "type", type.name, "A built-in type has this name; rename it.");
   }
   return definitions;
 }

@@ -18,5 +18,8 @@ struct RefusedDefinition {
 
 // Returns the definitions that must be recreated, in the order of their relations' names.
 std::vector<RefusedDefinition> list_refused_definitions(CatalogReader& catalog);
+// Returns the objects that must be renamed, because this release reserves their names. The
+// `relation_name` of a type is its own name, and only the detail of each refusal is set.
+std::vector<RefusedDefinition> list_reserved_names(CatalogReader& catalog);
 
 }  // namespace holdfast::sql

@@ -1,4 +1,5 @@
 #include "sql/migration/text_conversion.h"
+#include "sql/catalog/index_versions.h"
 
 #include <fmt/format.h>
 
@@ -123,6 +124,7 @@ class TextConverter {
     may_change_results |=
         !stored.refusal && apply_ascii_locale(stored) != stored &&
         !context_.entries.read_entry<std::string>(released::kFunctionVersionKind, check.id);
+    may_change_results |= !stored.refusal && has_changed_power_call(stored);
     check.needs_revalidation = !stored.refusal && (check.needs_revalidation || may_change_results);
     check.expression = std::move(stored);
   }
