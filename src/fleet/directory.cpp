@@ -29,6 +29,14 @@ constexpr std::array<std::string_view, 4> kStateNames = {"unassigned", "assigned
   throw std::runtime_error(fmt::format("the fleet directory is invalid: {}", cause));
 }
 
+// Converting a fraction or a number above 2^64, which is stored as one, may be undefined.
+Json parse_json(std::string_view text) {
+  return Json::parse(text, [](int /*depth*/, Json::parse_event_t /*event*/, const Json& value) {
+    if (value.is_number_float()) throw_invalid_directory(value.dump() + " is no 64-bit integer");
+    return true;
+  });
+}
+
 NodeState parse_node_state(const std::string& text) {
   const auto* name = std::ranges::find(kStateNames, text);
   if (name == kStateNames.end()) throw_invalid_directory("unknown node state " + text);
@@ -229,13 +237,13 @@ void apply_entry_changes(FleetDirectory& directory, const EntryChanges& changes)
     const std::string key = name.substr(name.find('/') + 1);
     if (name.starts_with("pairs/")) {
       directory.pairs.erase(parse_pair_id(key));
-      if (value) Json::parse(*value).get_to(directory.pairs[parse_pair_id(key)]);
+      if (value) parse_json(*value).get_to(directory.pairs[parse_pair_id(key)]);
     } else if (name.starts_with("nodes/")) {
       directory.nodes.erase(key);
-      if (value) directory.nodes[key] = parse_node(key, Json::parse(*value));
+      if (value) directory.nodes[key] = parse_node(key, parse_json(*value));
     } else if (name.starts_with("databases/")) {
       directory.databases.erase(key);
-      if (value) directory.databases[key] = parse_database(Json::parse(*value));
+      if (value) directory.databases[key] = parse_database(parse_json(*value));
     } else if (value) {
       throw_invalid_directory("unknown entry " + name);
     }
@@ -256,7 +264,7 @@ std::string format_directory(const FleetDirectory& directory) {
 }
 
 FleetDirectory parse_directory(std::string_view text) try {
-  const Json json = Json::parse(text);
+  const Json json = parse_json(text);
   if (const int version = json.at("format_version"); version != kDirectoryFormatVersion) {
     throw std::runtime_error(fmt::format("the fleet directory has format version {}, expected {}",
                                          version, kDirectoryFormatVersion));
