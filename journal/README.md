@@ -165,6 +165,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An array from an int2vector started at 1 once it was stored or combined](bugs/array-lower-bound.md)
 - [Triggers had the wrong list of assigned columns](bugs/assigned-columns-of-triggers.md)
 - [An attached partition did not draw from its parent's identity, and a copy of a partition did](bugs/attached-partition-identity.md)
+- [Audit classes missed memberships and the queries of DDL](bugs/audit-classes-miss-statements.md)
+- [A routine's SET ROLE and the replication commands left no audit event](bugs/audit-log-omits-routine-and-replication-commands.md)
+- [Audited statements committed without an event when the log's disk was full](bugs/audit-log-write-failure-ignored.md)
 - [An expiring certificate authority had no warning](bugs/authority-expires-without-warning.md)
 - [Open: a backlog on a member's link delays commits and large requests beyond 3 s](bugs/backlog-on-a-members-link.md)
 - [`backup` failed on a silent spare instead of trying the next node](bugs/backup-fails-on-silent-node.md)
@@ -176,6 +179,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A bulk write kept the healthy spare from being admitted, and commits were refused](bugs/bulk-writers-outrun-followers.md)
 - [One long step on a worker caused a takeover on each node in turn, and all three aborted](bugs/busy-worker-taken-for-silence.md)
 - [Many slow calls in one row aborted the primary](bugs/calls-in-one-row-never-yield.md)
+- [A cancel between two requests was dropped, and the work committed](bugs/cancel-between-requests-dropped.md)
 - [Cancelling a task during a disk call blocked the event loop until the call returned](bugs/cancelled-disk-call-blocks-loop.md)
 - [A cascade searched an index that a large transaction had dropped](bugs/cascade-scans-dropped-index.md)
 - [Consecutive array subscripts were applied one after the other](bugs/chained-array-subscripts.md)
@@ -226,8 +230,10 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a restore of an earlier release's snapshot, a deleted pair that started first kept its name for good](bugs/deleted-pair-starts-first.md)
 - [A detached replica kept applying the source's commits](bugs/detached-replica-keeps-stream.md)
 - [Any role change excused a difference between the simulator's digests](bugs/digest-difference-excused-by-epoch.md)
+- [A number above 2^64 in the fleet directory was converted with undefined behaviour](bugs/directory-number-out-of-range.md)
 - [Rollbacks to a savepoint kept undo that `total_memory_limit` did not count](bugs/discarded-undo-not-charged.md)
 - [Comparing a date after the year 294276 with a timestamp failed](bugs/distant-date-comparison-refused.md)
+- [In a distributed database, audit events lacked the client](bugs/distributed-audit-events-lack-client.md)
 - [A serializable ON CONFLICT DO NOTHING deadlocked with a one-row statement](bugs/do-nothing-locks-row-and-entry.md)
 - [The documented move to a distributed database changed rows](bugs/documented-move-fires-triggers.md)
 - [Routines ignored a domain's scale, and COPY its default](bugs/domain-modifier-and-default-ignored.md)
@@ -235,6 +241,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [No backup of a database could be restored after `drain-pair`](bugs/drained-database-cannot-be-restored.md)
 - [A site command reported a draining site as the source, and then no site served](bugs/draining-site-called-the-source.md)
 - [pg_dump failed on a distributed table of over 48 MiB](bugs/dump-exceeds-transfer-limit.md)
+- [A dump turned a column `system_user` into a function, or did not load](bugs/dump-misreads-newer-keywords.md)
 - [PostgreSQL's dump of jsonb_extract_path was refused](bugs/dumped-variadic-path.md)
 - [A dumped view's column took the new name of a renamed enum type](bugs/dumped-view-column-follows-enum.md)
 - [A dumped view could return a newer column under another name, or not be restored](bugs/dumped-view-sees-newer-columns.md)
@@ -247,6 +254,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Open: after etcd has lost its data, a failure or restart of the spare stops the pair](bugs/empty-etcd-stops-pair.md)
 - [An ended custom setting was empty on one pair and unknown on the others](bugs/ended-setting-differs-between-pairs.md)
 - [Expressions were merged or kept apart by their shape alone](bugs/equal-expressions.md)
+- [An error's context showed a password](bugs/error-context-shows-password.md)
 - [The planner's estimate of a tall tree aborted the primary](bugs/estimate-of-tall-tree-is-exponential.md)
 - [Adding an etcd member after a double failure stopped the promoted pair](bugs/etcd-member-after-forced-cluster.md)
 - [An exiting primary stored a commit in etcd that never existed](bugs/exiting-primary-witnesses-false-commit.md)
@@ -257,17 +265,20 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An operand that always fails showed whether a view hides a matching row](bugs/failing-operand-reveals-hidden-row.md)
 - [A gateway's credentials could stop a pair with one false notice](bugs/false-witness-stops-pair.md)
 - [FETCH failed after a REVOKE](bugs/fetch-checks-privileges.md)
+- [A finished cancel hit the next statement of a distributed database](bugs/finished-cancel-hits-next-statement.md)
 - [After a restart or a forced promotion, the first pair chose ids that other pairs had](bugs/first-pair-reuses-object-ids.md)
 - [A float's cast to text was refused in an index](bugs/float-text-in-index.md)
 - [A foreign key action was no statement of its own](bugs/foreign-key-action-is-a-statement.md)
 - [Deleting a referenced row left orphans if a referencing row moved during the scan](bugs/foreign-key-scan-missed-moved-rows.md)
 - [`format` refused a width that is given as an argument](bugs/format-width-argument.md)
+- [A late request of the former serving process took its session back](bugs/former-gateway-process-takes-session-back.md)
 - [Other pairs executed forwarded rows again](bugs/forwarded-rows-executed-again.md)
 - [An exception in a built-in function aborted the node](bugs/function-exception-aborts-node.md)
 - [Functions in a cursor resolved names with the search path of its DECLARE](bugs/functions-ignore-later-search-path.md)
 - [The idle timeout ended a session that was sending a pipeline or reading a reply](bugs/gateway-activity-counted-as-idle.md)
 - [A gateway authority with a second OU could certify nodes and administrators](bugs/gateway-authority-with-two-units.md)
 - [The gateway closed some connections too early, and others too late](bugs/gateway-closing-connections.md)
+- [A gateway crash kept the locks of a session that it was closing](bugs/gateway-crash-keeps-locks-of-closed-session.md)
 - [A crash returned the gateway to a retired cluster secret](bugs/gateway-crash-restores-retired-secret.md)
 - [A gateway's death ends its open transactions (open)](bugs/gateway-death-ends-sessions.md)
 - [A gateway at its open file limit could not reconnect to a node](bugs/gateway-descriptor-limit.md)
@@ -312,7 +323,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The independent check put no time bound on a request that can wait for a lock](bugs/lock-waits-without-time-bound.md)
 - [A locking SELECT omitted the rows that its own WITH query wrote](bugs/locking-select-omits-rows-of-own-write.md)
 - [pg_advisory_unlock and ROLLBACK TO kept locks that PostgreSQL releases](bugs/locks-released-late.md)
+- [`log_level = "error"` removed the login events](bugs/log-level-drops-login-events.md)
 - [Health checks, protocol 3.2 and some Unicode passwords failed at login](bugs/login-differences.md)
+- [Login salts showed which roles of a distributed database exist](bugs/login-salt-reveals-roles.md)
 - [Four slow expressions blocked every larger statement of other sessions](bugs/long-jobs-block-other-sessions.md)
 - [A serializable lookup by a secondary key deadlocks with an update of that key](bugs/lookup-deadlocks-with-key-update.md)
 - [Open: a lossy machine with a member and etcd's leader stalls statements for up to 7 s](bugs/lossy-etcd-leader.md)
@@ -334,6 +347,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Most of PostgreSQL's zone abbreviations were invalid input](bugs/missing-zone-abbreviations.md)
 - [A shard move let a violated constraint become valid](bugs/move-escapes-validation.md)
 - [Moving an invalid view of 0.1.0 to a schema changed the defaults and views of other tables](bugs/moved-invalid-view-changes-definitions.md)
+- [After a password change, a gateway upgrade ended a connection that was changing its pair](bugs/moving-connection-loses-its-sponsor.md)
 - [A time in MSK was an hour late in the hour that Moscow skipped in 2011](bugs/msk-in-skipped-hour.md)
 - [The nodes' corrections of the directory renamed healthy pairs](bugs/name-claims-rename-healthy-pairs.md)
 - [A column of type name lost its collation](bugs/name-column-collation.md)
@@ -522,6 +536,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An unused WITH query needed privileges](bugs/unused-with-query-needs-privileges.md)
 - [An upgrade closed a connection that was logging in](bugs/upgrade-closes-connections-without-checkpoint.md)
 - [The upgrade turned a grant for locking into write access](bugs/upgrade-makes-views-writable.md)
+- [The upgrade missed constraints with `power`, and names that are reserved now](bugs/upgrade-misses-power-checks-and-reserved-names.md)
 - [The upgrade could hand a pair to a pool node of the old release](bugs/upgrade-takes-old-pool-node.md)
 - [ON CONFLICT looped for ever, dropped a row, or lost the row that it met](bugs/upsert-conflicts.md)
 - [SUBSTRING FOR a parameter and three catalog queries were refused](bugs/valid-calls-refused.md)

@@ -21,6 +21,7 @@
 #include "cli/database_commands.h"
 #include "cli/directory_cache.h"
 #include "cli/fleet_commands.h"
+#include "cli/log_sink.h"
 #include "cli/process.h"
 #include "cli/recovery_commands.h"
 #include "cli/reloader.h"
@@ -34,6 +35,7 @@
 #include "gateway/supervisor.h"
 #include "io/termination_signals.h"
 #include "io/text_file.h"
+#include "io/tls_context.h"
 
 namespace holdfast::cli {
 namespace {
@@ -52,13 +54,21 @@ void set_logger(std::shared_ptr<spdlog::logger> logger, spdlog::level::level_enu
 void start_logging(const std::string& process_name, spdlog::level::level_enum level) {
   block_termination_signals();
   block_reload_signal();
-  set_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(process_name), level);
+  auto logger = spdlog::create_async_nb<CheckedErrorSink>(process_name);
+  logger->set_error_handler([](const std::string&) {});  // The default one writes to the same file.
+  set_logger(std::move(logger), level);
 }
 
 // Returns in each serving process.
 void supervise_gateway(GatewayCommand& command,
                        const std::function<ReloadedOptions()>& read_options) {
   set_logger(spdlog::stderr_logger_st("supervisor"), command.log_level);
+  // The files may be invalid at a crash, for example in the middle of their replacement.
+  const GatewayOptions& options = command.options;
+  pin_tls_context(options.tls_directory, TlsPurpose::kConnectToNode);
+  pin_tls_context(options.tls_directory, TlsPurpose::kAcceptClients);
+  pin_tls_context(options.etcd.tls_directory, TlsPurpose::kConnectToEtcd);
+  pin_tls_context(options.application_tls_directory, TlsPurpose::kAcceptApplications);
   command.options.shared_state = &start_serving_process([&] {
     try {
       apply_reload(read_options);

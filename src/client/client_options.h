@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -38,6 +40,9 @@ struct ClientOptions {
   // Clients whose process has ended. The primary closes their sessions without a grace period.
   std::vector<ClientId> ended_client_ids;
   std::optional<ClientId> client_id;  // Absent: a random one.
+  // Optional. Called for each session that the client closes. It keeps the result until a primary
+  // has confirmed the closure, or for `unavailable_timeout` without one.
+  std::function<std::shared_ptr<void>(const SessionToken&)> record_closure;
 };
 
 }  // namespace holdfast

@@ -39,10 +39,13 @@ class PairClient {
   void set_node_addresses(const std::vector<std::string>& addresses) {
     router_.set_node_addresses(addresses);
   }
-  // `handler` cancels the target, if any, and returns the number of the connection's last request.
-  // The client then stays connected.
-  void set_cancel_handler(std::function<SequenceNumber(const CancelNotice&)> handler) {
-    cancel_handler_ = std::move(handler);
+  // `handler` gets each lookup and each cancel that another client has sent for a connection of
+  // this one. For a lookup, it returns the number of the connection's last request: 0 if the key is
+  // unknown, and nothing if another client of the process answers.
+  using CancelHandler = std::function<std::optional<SequenceNumber>(const CancelNotice&)>;
+  void set_cancel_handler(CancelHandler handler) { cancel_handler_ = std::move(handler); }
+  // Overrides ClientOptions::idle_timeout.
+  void stay_connected() {
     options_.idle_timeout.reset();
     router_.resume_links();
   }
@@ -87,7 +90,7 @@ class PairClient {
   template <typename Message>
   CallId start_call(Message message, CallCallback on_answer);
   CallId open_session(OpenRequest request, CallCallback on_answer);
-  void cancel_request(const CancelRequest& request);
+  void cancel_request(const CancelRequest& request, CallCallback on_answer);
   void start_request(ClientSession& session, std::string_view payload);
   void claim_session(const SessionToken& token);
   void finish_answered_request(ClientSession& session);
@@ -125,7 +128,7 @@ class PairClient {
   std::vector<std::string> free_buffers_;
   std::string cached_password_;
   std::optional<scram::ClientKeys> cached_keys_;
-  std::function<SequenceNumber(const CancelNotice&)> cancel_handler_;
+  CancelHandler cancel_handler_;
   TimePoint use_time_;
   Timer expiry_timer_;
   PrimaryRouter router_;

@@ -65,10 +65,12 @@ void BranchSession::resume_session(const SessionHandle& handle,
 
 void BranchSession::send_request(const ProfilePointer& profile, std::string_view context,
                                  std::string_view messages, ReplyUse use) {
+  const bool is_cancelled = std::exchange(is_next_request_cancelled_, false);
   if (context.empty() && use == ReplyUse::kReported && is_open() && queue_.empty()) {
+    if (is_cancelled) session_->cancel_next_request();
     return session_->send_request(messages);
   }
-  queue_.push_back({profile, std::string(context), std::string(messages), use});
+  queue_.push_back({profile, std::string(context), std::string(messages), use, is_cancelled});
   if (queue_.size() == 1) send_first_request();
 }
 
@@ -87,12 +89,12 @@ void BranchSession::send_first_request() {
     payload.reserve(attach.profile.size() + attach.context.size() + request.messages.size() + 16);
     append_routing_input(payload, attach);
   }
+  if (request.is_cancelled) session_->cancel_next_request();
   try {
     session_->send_request(payload += request.messages);
   } catch (const SqlException& exception) {
-    return abandon_session(exception.get_error());
+    abandon_session(exception.get_error());
   }
-  if (request.is_cancelled) session_->cancel_request();
 }
 
 void BranchSession::open_session() {

@@ -84,8 +84,11 @@ class BranchSession final : public LoginHook, private SessionObserver {
   void send_request(const ProfilePointer& profile, std::string_view context,
                     std::string_view messages, ReplyUse use = ReplyUse::kReported);
   void send_request(std::string_view messages) { send_request(nullptr, {}, messages); }
-  // Cancels the request whose reply will be reported, if any.
+  // Cancels the request whose reply will be reported, or else the COPY or the partial reply that
+  // the next request would continue.
   void cancel_request();
+  // Only send_request() may follow.
+  void cancel_next_request() { is_next_request_cancelled_ = true; }
   // Closes the session, which then reports `error` as its end.
   void abandon_session(const SqlError& error);
   // Leaves the session open on the pair. Only destruction may follow.
@@ -110,6 +113,7 @@ class BranchSession final : public LoginHook, private SessionObserver {
   [[nodiscard]] BranchLogin& get_login() const { return login_; }
   [[nodiscard]] const ProfilePointer& get_profile() const { return profile_; }
   [[nodiscard]] bool has_client() const { return session_.has_value(); }
+  [[nodiscard]] bool is_open() const { return session_ && session_->is_open(); }
   [[nodiscard]] bool has_ended() const { return !end_payload_.empty(); }
   [[nodiscard]] bool has_request() const {
     return (session_ && session_->has_request()) || !queue_.empty();
@@ -133,7 +137,6 @@ class BranchSession final : public LoginHook, private SessionObserver {
   void handle_notification_hint() override {
     if (pair_ == kFirstPair) observer_->handle_branch_hint();
   }
-  [[nodiscard]] bool is_open() const { return session_ && session_->is_open(); }
   void send_first_request();
   void open_session();
   void report_end(std::string payload);
@@ -142,6 +145,7 @@ class BranchSession final : public LoginHook, private SessionObserver {
   std::optional<ClientSession> session_;
   PairIndex pair_;
   bool is_replaceable_ = false;
+  bool is_next_request_cancelled_ = false;
   std::uint8_t refused_sponsor_count_ = 0;
   BranchLogin& login_;
   BranchObserver* observer_ = nullptr;

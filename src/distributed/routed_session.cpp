@@ -47,6 +47,7 @@ RoutedSession::~RoutedSession() {
 }
 
 void RoutedSession::close_session() {
+  release_sponsor();
   for (const auto& branch : branches_) branch->drop_last_reply();
   for (auto& branch : std::exchange(branches_, {})) database_.close_session(std::move(branch));
   active_ = nullptr;
@@ -55,6 +56,7 @@ void RoutedSession::close_session() {
 }
 
 void RoutedSession::detach_session() {
+  if (sponsor_) std::exchange(sponsor_, nullptr)->detach_session();
   for (const auto& branch : std::exchange(branches_, {})) branch->detach_session();
   close_session();
 }
@@ -63,7 +65,7 @@ void RoutedSession::send_request(std::string_view payload) {
   record_change();
   HOLDFAST_CHECK(is_open() && !has_request_);
   has_request_ = true;
-  is_cancelled_ = false;
+  is_cancelled_ = std::exchange(is_next_request_cancelled_, false);
   request_size_ = payload.size();
   request_number_ = get_successor(request_number_);
   // A session that ended during the previous request reports that now.
@@ -72,21 +74,31 @@ void RoutedSession::send_request(std::string_view payload) {
     active_ = ended->get();
     is_movable_ = false;
   }
-  if (!std::exchange(is_movable_, false)) return active_->send_request(payload);
+  const PairIndex pair =
+      std::exchange(is_movable_, false) ? choose_pair(payload) : active_->get_pair();
+  const bool is_moving = pair != active_->get_pair();
+  if (is_moving) replace_active_branch(pair);
+  if (is_cancelled_) active_->cancel_next_request();
+  is_moving ? active_->send_request(profile_, context_, payload) : active_->send_request(payload);
+}
 
-  std::optional<PairIndex> pair = find_key_owner(payload);
-  if (!database_.is_pair_active(pair.value_or(active_->get_pair())) ||
-      (!pair && !database_.is_pair_serving(active_->get_pair()))) {
-    pair = database_.choose_pair();
-  }
-  if (!pair || pair == active_->get_pair()) return active_->send_request(payload);
-  replace_active_branch(*pair);
-  active_->send_request(profile_, context_, payload);
+PairIndex RoutedSession::choose_pair(std::string_view payload) {
+  const std::optional<PairIndex> owner = find_key_owner(payload);
+  const PairIndex pair = owner.value_or(active_->get_pair());
+  return database_.is_pair_active(pair) && (owner || database_.is_pair_serving(pair))
+             ? pair
+             : database_.choose_pair();
 }
 
 void RoutedSession::replace_active_branch(PairIndex pair) {
-  database_.release_session(remove_branch(active_->get_pair()));
+  release_sponsor();
+  sponsor_ = remove_branch(active_->get_pair());
   active_ = &get_branch(pair);
+  if (active_->is_open() || !database_.is_pair_active(sponsor_->get_pair())) release_sponsor();
+}
+
+void RoutedSession::release_sponsor() {
+  if (sponsor_) database_.release_session(std::move(sponsor_));
 }
 
 bool RoutedSession::uses_client(const PairClient& client) const {
@@ -97,6 +109,10 @@ bool RoutedSession::uses_client(const PairClient& client) const {
 }
 
 void RoutedSession::handle_pair_removal(BranchSession& branch) {
+  if (&branch == sponsor_.get()) {
+    release_sponsor();
+    return handle_branch_change();
+  }
   if (&branch != active_ || !is_movable_ || has_request_) return;
   replace_active_branch(database_.choose_pair());
   active_->send_request(profile_, context_, {}, ReplyUse::kDropped);
@@ -143,8 +159,11 @@ void RoutedSession::continue_request() {
     call_.reset();
     active_->send_request(payload);
   } else if (const auto redirect = std::exchange(redirect_, nullptr)) {
-    if (!redirect->keeps_session) database_.release_session(remove_branch(active_->get_pair()));
-    active_ = &get_branch(redirect->pair);
+    if (redirect->keeps_session) {
+      active_ = &get_branch(redirect->pair);
+    } else {
+      replace_active_branch(redirect->pair);
+    }
     active_->send_request(profile_, redirect->context, redirect->messages);
   } else {
     active_->send_request({});
@@ -162,12 +181,14 @@ void RoutedSession::cancel_request() {
 }
 
 void RoutedSession::handle_branch_change() {
+  if (sponsor_ && active_->is_open()) release_sponsor();
   record_change();
   observer_.handle_session_change();
 }
 
 void RoutedSession::handle_branch_reply(BranchSession& branch, ReplyStatus status,
                                         std::string_view payload) {
+  if (&branch == sponsor_.get()) return;  // It has ended.
   run_observed_change([&] { dispatch_branch_reply(branch, status, payload); });
 }
 

@@ -47,11 +47,13 @@ class RoutedSession final : private BranchObserver {
   void send_request(std::string_view payload);
   void fetch_partial_reply();
   void cancel_request();
+  // Only send_request() may follow.
+  void cancel_next_request() { is_next_request_cancelled_ = true; }
   void close_session();
   void detach_session();
   [[nodiscard]] bool is_open() const { return active_ != nullptr; }
   [[nodiscard]] bool has_request() const { return has_request_; }
-  // Counts the calls of send_request() in this process.
+  // Counts the calls of send_request() in this process, from 1.
   [[nodiscard]] SequenceNumber get_request_number() const { return request_number_; }
   [[nodiscard]] std::size_t get_request_size() const { return request_size_; }
 
@@ -123,6 +125,9 @@ class RoutedSession final : private BranchObserver {
   void report_end(std::string_view payload);
 
   [[nodiscard]] std::optional<PairIndex> find_key_owner(std::string_view payload) const;
+  // For a request of a movable connection.
+  [[nodiscard]] PairIndex choose_pair(std::string_view payload);
+  void release_sponsor();
   // Precondition: the active session has no state that the new one cannot get from a context.
   void replace_active_branch(PairIndex pair);
   BranchSession& get_branch(PairIndex pair);
@@ -137,11 +142,15 @@ class RoutedSession final : private BranchObserver {
   bool* is_destroyed_ = nullptr;  // During run_observed_change().
   bool is_movable_ = false;       // See MovableNotice.
   bool is_cancelled_ = false;     // Each pair that continues the request gets the cancel.
+  bool is_next_request_cancelled_ = false;
   std::size_t request_size_ = 0;
-  SequenceNumber request_number_{};
+  SequenceNumber request_number_{1};
   ProfilePointer profile_;
   std::string context_;  // Of the latest MovableNotice.
   std::vector<std::unique_ptr<BranchSession>> branches_;
+  // The former active session, while the new one opens. It may be the login's only sponsor, and the
+  // pool does not outlive the process.
+  std::unique_ptr<BranchSession> sponsor_;
   std::unique_ptr<PendingRedirect> redirect_;
   std::unique_ptr<PendingCall> call_;
 };

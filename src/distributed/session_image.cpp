@@ -58,6 +58,7 @@ struct ProgressImage {
   std::size_t request_size;
   std::string_view context;
   std::vector<BranchImage> branches;
+  std::optional<BranchImage> sponsor;
   std::optional<RedirectImage> redirect;
   std::optional<CallImage> call;
 };
@@ -113,6 +114,7 @@ void RoutedSession::append_progress_image(std::string& output) const {
                       is_cancelled_,       request_size_, context_};
   image.branches.reserve(branches_.size());
   for (const auto& branch : branches_) image.branches.push_back(branch->make_image(profile_));
+  if (sponsor_) image.sponsor = sponsor_->make_image(profile_);
   if (redirect_)
     image.redirect = {redirect_->pair, redirect_->keeps_session, redirect_->context,
                       redirect_->messages};
@@ -136,12 +138,15 @@ RoutedSession::RoutedSession(DatabaseClient& database, SessionObserver& observer
   is_movable_ = image.is_movable;
   request_size_ = image.request_size;
   context_ = image.context;
-  for (const BranchImage& branch_image : image.branches) {
-    BranchSession& branch =
-        *branches_.emplace_back(database.create_session(branch_image.pair, *login_));
-    branch.set_observer(*this);
-    branch.restore_image(branch_image, profile_);
-  }
+  const auto restore_branch = [&](const BranchImage& branch_image) {
+    std::unique_ptr<BranchSession> branch = database.create_session(branch_image.pair, *login_);
+    branch->set_observer(*this);
+    branch->restore_image(branch_image, profile_);
+    return branch;
+  };
+  if (image.sponsor) sponsor_ = restore_branch(*image.sponsor);
+  for (const BranchImage& branch_image : image.branches)
+    branches_.push_back(restore_branch(branch_image));
   active_ = &get_branch(image.active_pair);
   if (const std::optional<RedirectImage>& redirect = image.redirect) {
     redirect_ = std::make_unique<PendingRedirect>(

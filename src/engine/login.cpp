@@ -62,7 +62,7 @@ bool set_address_part(SessionIdentity& identity, const std::string& name,
 }  // namespace
 
 LoginRole read_login_role(const EngineOptions& options, TransactionManager& transactions,
-                          const std::string& user) {
+                          const std::optional<sql::Membership>& database, const std::string& user) {
   const sql::Authorizer authorizer(options.initial_role_name);
   Interrupts interrupts(transactions.scheduler);
   DataAccess access(transactions, SessionId{}, interrupts);
@@ -75,10 +75,12 @@ LoginRole read_login_role(const EngineOptions& options, TransactionManager& tran
     sql::CatalogReader catalog(access, ReadMode::kLatest);
     role = authorizer.find_role(catalog, user).value_or(role);
   }
+  const std::string& database_name =
+      database ? database->member.database_name : options.database_name;
   return {role,
           {scram::parse_verifier(role.verifier)
                .value_or(scram::make_mock_verifier(
-                   options.mock_salt_key.get_current() + options.database_name, user))},
+                   options.mock_salt_key.get_current() + database_name, user))},
           sql::read_login_settings(access, role.id)};
 }
 

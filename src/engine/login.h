@@ -19,9 +19,10 @@ struct LoginRole {
 };
 
 // Reads the committed role named `user`, and may suspend. For an unknown user or one without a
-// password, the verifier has a plausible salt and accepts no proof.
+// password, the verifier has a plausible salt and accepts no proof. All pairs of `database`, which
+// is absent on a single pair, give the same salt, as they do for a role that exists.
 LoginRole read_login_role(const EngineOptions& options, TransactionManager& transactions,
-                          const std::string& user);
+                          const std::optional<sql::Membership>& database, const std::string& user);
 
 // Throws SqlException if `role` may not open a session beside `session_count` others.
 void check_login_allowed(const EngineLimits& limits, const sql::RoleDefinition& role,

@@ -164,6 +164,7 @@ void ApplicationConnection::handle_eviction() {
 }
 
 void ApplicationConnection::fail_connection(const SqlError& error) {
+  record_failure(error);
   std::string output;
   postgres::append_error(output, error, postgres::Severity::kFatal);
   send_bytes(output);

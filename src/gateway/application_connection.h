@@ -56,6 +56,8 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   virtual void record_input(std::string_view /*bytes*/) {}
   // A SqlException fails the connection.
   virtual void process_input(std::string_view& input) = 0;
+  // Called for the error of fail_connection().
+  virtual void record_failure(const SqlError& /*error*/) {}
   // Returns whether the phase continues, although the application has closed the socket.
   virtual bool outlives_socket(std::string_view /*input*/) { return false; }
   // Returns whether ending the connection now would interrupt no login, request or transaction.

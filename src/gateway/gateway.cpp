@@ -228,6 +228,8 @@ class Gateway {
     if (!all.descriptors.empty() || !all.lost_sessions.empty())
       spdlog::info("resuming {} connections; {} are lost", all.descriptors.size(),
                    all.lost_sessions.size());
+    std::ranges::move(take_pending_closures(*options_.shared_state),
+                      std::back_inserter(all.lost_sessions));
     for (std::size_t thread_index = 0; thread_index < threads_.size(); ++thread_index) {
       InheritedConnections share{.lost_sessions = std::exchange(all.lost_sessions, {})};
       for (std::size_t index = thread_index; index < all.descriptors.size();

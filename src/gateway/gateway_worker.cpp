@@ -60,12 +60,18 @@ void GatewayWorker::update_pairs(const PairRoutes& pairs) {
                             : std::optional(kPairIdleTimeout),
         .reassembly_budget = &connections_.get_budget().get_reassembly_budget(),
         .ended_client_ids = client_ids_ != nullptr ? client_ids_->list_ended_clients(route.pair_id)
-                                                   : std::vector<ClientId>{}};
+                                                   : std::vector<ClientId>{},
+        .client_id =
+            targets_.pairs.contains(name) ? std::nullopt : allocate_client_id(route.pair_id),
+        .record_closure = std::bind_front(&ClosureLog::add_entry, &closure_log_, route.pair_id)};
     const auto [entry, is_new] =
         targets_.pairs.try_emplace(name, loop_, network_, random_, options);
     PairClient& client = entry->second;
     if (is_new && client_ids_ != nullptr)
       client_ids_->add_client(route.pair_id, client.get_client_id());
+    client.set_cancel_handler([this](const CancelNotice& notice) {
+      return targets_.cancels.handle_notice(notice, loop_);
+    });
     client.set_node_addresses(route.addresses);
   }
 }
@@ -92,9 +98,7 @@ void GatewayWorker::add_databases(const DatabaseRoutes& databases) {
     for (const auto& [pair_name, state] : route)
       pairs.push_back({pair_name.empty() ? nullptr : &targets_.pairs.at(pair_name), state});
     targets_.databases.try_emplace(name, loop_, pairs).first->second.update_pairs(pairs);
-    pairs.front().client->set_cancel_handler([this](const CancelNotice& notice) {
-      return targets_.cancels.handle_notice(notice, loop_);
-    });
+    pairs.front().client->stay_connected();  // It relays the cancels of other gateways.
   }
 }
 
@@ -124,6 +128,7 @@ PairClient* GatewayWorker::find_client(PairId pair_id) {
 
 void GatewayWorker::start_journals(JournalContext& context, const InheritedConnections& inherited) {
   connections_.set_journal_context(context);
+  closure_log_.set_thread_state(&context.thread);
   for (const SavedSession& session : inherited.lost_sessions) {
     if (PairClient* client = find_client(session.pair_id))
       client->close_session(session.handle.token);
@@ -155,6 +160,7 @@ void GatewayWorker::start_release(int handover_channel,
 void GatewayWorker::poll_release() {
   if (connections_.has_logins() && loop_.get_time() < release_deadline_)
     return release_timer_.start_after(kReleasePollInterval);
+  closure_log_.set_thread_state(nullptr);
   on_released_(connections_.release_connections());
   connections_.set_handover_channel(handover_channel_);
 }

@@ -5,6 +5,7 @@
 
 #include "common/credential_ring.h"
 #include "gateway/application_connection.h"
+#include "gateway/closure_log.h"
 #include "gateway/connection_handover.h"
 #include "gateway/connection_journal.h"
 #include "gateway/gateway.h"
@@ -69,6 +70,7 @@ class GatewayWorker {
   std::size_t thread_count_;
   std::map<PairId, std::size_t> client_counts_;  // A renamed pair gets a new client.
   StartupOptions startup_options_;
+  ClosureLog closure_log_;
   LoginTargets targets_;
   ConnectionSet connections_;
   std::uint64_t accepted_count_ = 0;

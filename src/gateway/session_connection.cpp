@@ -63,6 +63,7 @@ void SessionConnection::resume_connection(ConnectionSet& owner, FileDescriptor d
   socket->send_large_bytes(journal->read_output());
   socket->set_recorder(std::move(journal));
   if (auto* connection = restore_connection(owner, std::move(socket), image, client, targets)) {
+    connection->cancel_tracker_.record_input(image.session.unsplit_size);
     connection->restore_input(
         std::string_view(image.input).substr(image.input.size() - image.session.unsplit_size));
     connection->process_events();
@@ -82,20 +83,19 @@ SessionConnection* SessionConnection::restore_connection(ConnectionSet& owner,
                                                          PairClient& client,
                                                          LoginTargets& targets) {
   const auto add_connection = [&](const auto& login) {
-    auto& connection = owner.add_connection<SessionConnection>(std::move(socket), client, login);
+    auto& connection =
+        owner.add_connection<SessionConnection>(std::move(socket), client, targets.cancels, login);
     connection.restore_session(image.session, image.input);
     // The application's host may not have acknowledged the output of the former process.
     owner.watch_output(connection);
     return &connection;
   };
-  if (image.routed_login.empty()) return add_connection(image.session.handle);
+  if (image.routed_login.empty())
+    return add_connection(PairLogin{image.session.handle, image.session.cancel_key});
   for (auto& [name, database] : targets.databases) {
     if (!database.has_active_pair(client)) continue;
-    return add_connection(InheritedLogin{database,
-                                         targets.cancels,
-                                         targets.loop,
-                                         {image.routed_login, image.routed_progress},
-                                         image.session.cancel_key});
+    return add_connection(InheritedLogin{
+        database, {image.routed_login, image.routed_progress}, image.session.cancel_key});
   }
   return nullptr;
 }
@@ -117,6 +117,7 @@ void SessionConnection::restore_session(const SavedSession& saved, std::string_v
     }
   }
   splitter_ = RequestSplitter(saved.copy_data_size);
+  cancel_tracker_.restore_cancel(saved.cancelled_size);
 }
 
 FileDescriptor SessionConnection::release_to_successor() {
@@ -148,6 +149,7 @@ void SessionConnection::start_journal() {
 }
 
 void SessionConnection::record_input(std::string_view bytes) {
+  cancel_tracker_.record_input(bytes.size());
   if (ConnectionJournal* journal = find_journal()) journal->record_input(bytes);
 }
 
@@ -160,7 +162,8 @@ SavedSession SessionConnection::make_saved_session(std::size_t unsplit_size) con
           .is_request_copy_data = is_request_copy_data_,
           .request_size = request_size_,
           .unsplit_size = static_cast<std::uint32_t>(unsplit_size),
-          .copy_data_size = static_cast<std::uint32_t>(splitter_.get_copy_data_size())};
+          .copy_data_size = static_cast<std::uint32_t>(splitter_.get_copy_data_size()),
+          .cancelled_size = cancel_tracker_.get_cancelled_size(unsplit_size)};
 }
 
 void SessionConnection::save_session(std::size_t unsplit_size) {
@@ -259,6 +262,10 @@ void SessionConnection::send_next_request(std::string_view& input) {
       request_offset_ =
           journal->get_checkpoint().input.end_offset - (input_end - batch->payload.data());
     is_request_copy_data_ = batch->is_copy_data;
+    if (cancel_tracker_.start_request(get_successor(session_.get_latest_number()),
+                                      batch->is_copy_data ? "" : batch->payload,
+                                      input_end - batch->payload.data(), !input.empty()))
+      session_.cancel_next_request();
     send_payload(batch->payload);
   } else if (state_.is_streaming) {
     send_payload({});  // The node answers once it has changes.
@@ -336,6 +343,27 @@ void SessionConnection::handle_large_reply(ReplyStatus status, std::string&& pay
   finish_request(status);
 }
 
+SequenceNumber SessionConnection::look_up_cancel_target() {
+  if (get_input_size() > 0) cancel_tracker_.mark_input(session_.get_latest_number());
+  return session_.get_latest_number();
+}
+
+void SessionConnection::handle_relayed_cancel(SequenceNumber target) {
+  // On a single pair, the node has cancelled `target` and the rest of its COPY.
+  const bool is_target_running =
+      session_.find_routed_session() != nullptr &&
+      (target == session_.get_latest_number() ||
+       (state_.is_in_copy && target >= copy_start_number_ && target != SequenceNumber{}));
+  if (cancel_tracker_.extend_cancel(target) || is_target_running) session_.cancel_request();
+  save_session(get_input_size());
+}
+
+void SessionConnection::cancel_request(std::function<void()> on_finished) {
+  std::ignore = cancel_tracker_.extend_cancel(look_up_cancel_target());
+  session_.cancel_request(on_finished);
+  save_session(get_input_size());
+}
+
 void SessionConnection::poll_notifications() {
   is_poll_due_ = false;
   state_.is_polling = true;
@@ -357,6 +385,7 @@ std::size_t SessionConnection::get_forwarded_size(ReplyStatus status,
 }
 
 void SessionConnection::track_transaction(ReplyStatus status, std::string_view payload) {
+  cancel_tracker_.record_reply(payload);
   track_commits(status, payload);
   // Messages without a response, such as the rest of a failed COPY, start no transaction.
   if (!payload.empty())
@@ -367,12 +396,19 @@ void SessionConnection::track_transaction(ReplyStatus status, std::string_view p
 void SessionConnection::track_commits(ReplyStatus status, std::string_view payload) {
   if (status == ReplyStatus::kComplete && !state_.is_streaming &&
       ends_with_ready_for_query(payload)) {
-    state_.has_commit_in_batch = state_.is_in_query = false;
+    state_.has_commit_in_batch = state_.is_in_query = state_.is_in_copy = false;
     return;
   }
   while (!payload.empty()) {
     const postgres::BackendMessage message = postgres::take_backend_message(payload);
     if (message.type == postgres::BackendType::kCopyBothResponse) state_.is_streaming = true;
+    if (message.type == postgres::BackendType::kCommandComplete ||
+        message.type == postgres::BackendType::kErrorResponse)
+      state_.is_in_copy = false;
+    if (message.type == postgres::BackendType::kCopyInResponse) {
+      state_.is_in_copy = true;
+      copy_start_number_ = session_.get_latest_number();
+    }
     if (message.type == postgres::BackendType::kReadyForQuery) {
       state_.has_commit_in_batch = false;
       if (std::exchange(state_.is_streaming, false)) state_.is_in_query = false;

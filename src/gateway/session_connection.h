@@ -1,6 +1,8 @@
 #pragma once
 
 #include "gateway/application_connection.h"
+#include "gateway/cancel_registry.h"
+#include "gateway/cancel_tracker.h"
 #include "gateway/connection_handover.h"
 #include "gateway/connection_journal.h"
 #include "gateway/gateway_session.h"
@@ -13,15 +15,22 @@ struct LoginTargets;
 
 // Relays between a logged-in application and its session, one request at a time. An application
 // that does not read its output stops only its own session.
-class SessionConnection final : public ApplicationConnection, private SessionObserver {
+class SessionConnection final : public ApplicationConnection,
+                                private SessionObserver,
+                                private CancellableConnection {
  public:
-  // `login` is a SessionHandle or a DatabaseLogin.
+  // `login` is a PairLogin, a DatabaseLogin or an InheritedLogin.
   SessionConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket, PairClient& client,
-                    const auto& login)
+                    CancelRegistry& cancels, const auto& login)
       : ApplicationConnection(owner, std::move(socket), PollPriority::kNormal),
-        session_(client, *this, login) {
+        session_(client, *this, login),
+        cancels_(cancels) {
     start_journal();
+    cancels.add_connection(session_.get_cancel_key(), owner.get_loop(), *this);
   }
+  SessionConnection(const SessionConnection&) = delete;
+  SessionConnection& operator=(const SessionConnection&) = delete;
+  ~SessionConnection() override { cancels_.remove_connection(session_.get_cancel_key()); }
 
   // Continues the connection whose checkpoint `journal` has.
   static void resume_connection(ConnectionSet& owner, FileDescriptor descriptor,
@@ -54,6 +63,10 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   void handle_large_reply(ReplyStatus status, std::string&& payload) override;
   void handle_session_change() override { save_session(get_input_size()); }
 
+  SequenceNumber look_up_cancel_target() override;
+  void handle_relayed_cancel(SequenceNumber target) override;
+  void cancel_request(std::function<void()> on_finished) override;
+
   void handle_notification_hint() override;
   void poll_notifications();
   // The application has not sent the Sync of a poll, and so gets no ReadyForQuery.
@@ -84,6 +97,9 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   void continue_rollback_report(std::string_view& input);
 
   GatewaySession session_;
+  CancelRegistry& cancels_;
+  CancelTracker cancel_tracker_;
+  SequenceNumber copy_start_number_{};  // While `is_in_copy`. 0 if it was in another process.
   RequestSplitter splitter_;
   std::unique_ptr<Timer> activity_timer_;
   std::unique_ptr<Timer> checkpoint_timer_;  // Repeats a checkpoint for which there was no room.

@@ -54,18 +54,20 @@ struct ConversationState {
   bool has_reached_terminate = false;
   bool is_polling = false;    // The unanswered request is the gateway's Sync for notifications.
   bool is_streaming = false;  // Between CopyBothResponse and ReadyForQuery.
+  bool is_in_copy = false;    // From CopyInResponse to the end of that statement.
 };
 
 struct SavedSession {
   PairId pair_id{};
   SessionHandle handle;
-  postgres::BackendKeyData cancel_key;  // Replaces the handle in a distributed database.
+  postgres::BackendKeyData cancel_key;  // The application has this one.
   ConversationState conversation;
   bool has_request = false;           // Its payload is the first `request_size` bytes of the input.
   bool is_request_copy_data = false;  // See RequestBatch.
   std::uint32_t request_size = 0;
   std::uint32_t unsplit_size = 0;    // The suffix of the input that is in no request yet.
   std::uint32_t copy_data_size = 0;  // See RequestSplitter.
+  std::uint32_t cancelled_size = 0;  // The prefix of the unsplit input that a cancel includes.
 };
 
 struct ConnectionCheckpoint {
@@ -105,11 +107,19 @@ struct SocketCall {
   mmsghdr message;
 };
 
+// See closure_log.h.
+struct PendingClosure {
+  std::atomic<bool> is_used;
+  PairId pair_id;
+  SessionToken token;
+};
+
 struct alignas(4096) ThreadState {
   SocketCall read;
   SocketCall write;
   std::atomic<std::uint64_t> served_connection_number;  // 0 between two events.
   alignas(4096) std::array<char, std::size_t{256} << 10> input;
+  std::array<PendingClosure, 4096> closures;
 };
 
 struct KeptDescriptor {

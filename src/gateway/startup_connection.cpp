@@ -1,12 +1,15 @@
 #include "gateway/startup_connection.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <utility>
 
 #include "common/check.h"
 #include "common/overloaded.h"
 #include "gateway/session_connection.h"
+#include "protocol/audit_events.h"
 #include "protocol/client_address.h"
 #include "protocol/gateway_cancel_key.h"
 
@@ -18,6 +21,8 @@ using postgres::AuthenticationStep;
 // A client may try GSSAPI and then TLS.
 constexpr int kMaxEncryptionRequestCount = 2;
 constexpr Duration kCancelTimeout = std::chrono::seconds(5);
+// A sender that closes its socket within this time does not wait, whereas a later one has given up.
+constexpr Duration kMaxPromptClosureTime = std::chrono::milliseconds(500);
 // Starts a ClientHello. No startup packet is long enough to start with it.
 constexpr char kTlsHandshakeByte = 0x16;
 
@@ -70,14 +75,17 @@ void StartupConnection::process_input(std::string_view& input) {
   if (step_ == Step::kHandover && database_login_) {
     database_login_->first_session.handle = session_->detach_session();
     get_owner()
-        .add_connection<SessionConnection>(
-            release_socket(), *database_login_->database.find_client(kFirstPair), *database_login_)
+        .add_connection<SessionConnection>(release_socket(),
+                                           *database_login_->database.find_client(kFirstPair),
+                                           targets_.cancels, *database_login_)
         .process_events(input);
     return;
   }
   if (step_ == Step::kHandover) {
     get_owner()
-        .add_connection<SessionConnection>(release_socket(), *client_, session_->detach_session())
+        .add_connection<SessionConnection>(
+            release_socket(), *client_, targets_.cancels,
+            PairLogin{session_->detach_session(), session_->get_key()})
         .process_events(input);
     return;
   }
@@ -106,7 +114,7 @@ bool StartupConnection::run_step(std::string_view& input) {
     start_exchange(*body);
   } else {
     session_.emplace(*client_, static_cast<SessionObserver&>(*this));
-    session_->open_with_proof(std::move(user_), exchange_->read_client_final_message(*body),
+    session_->open_with_proof(user_, exchange_->read_client_final_message(*body),
                               std::move(parameters_));
   }
   step_ = Step::kPairAnswer;
@@ -157,6 +165,9 @@ void StartupConnection::check_encryption() const {
 }
 
 void StartupConnection::start_login(postgres::StartupMessage message) {
+  RemoteEndpoint endpoint = get_socket().find_peer_endpoint().value_or(RemoteEndpoint{"", "-1"});
+  client_host_ = endpoint.host;
+  user_ = take_parameter(message.parameters, "user");
   check_encryption();
   std::string negotiation;
   postgres::negotiate_protocol_version(negotiation, message);
@@ -164,13 +175,11 @@ void StartupConnection::start_login(postgres::StartupMessage message) {
 
   parameters_ = std::move(message.parameters);
   // These replace whatever the application claims.
-  RemoteEndpoint endpoint = get_socket().find_peer_endpoint().value_or(RemoteEndpoint{"", "-1"});
   parameters_[kClientHostParameter] = std::move(endpoint.host);
   parameters_[kClientPortParameter] = std::move(endpoint.port);
   parameters_.erase(kDatabaseParameter);
   parameters_.erase(kTicketParameter);
   parameters_.erase(kSponsorParameter);
-  user_ = take_parameter(parameters_, "user");
   if (user_.empty()) {
     throw_sql_error(sqlstate::kInvalidAuthorizationSpecification,
                     "no user name specified in startup packet");
@@ -182,12 +191,16 @@ void StartupConnection::start_login(postgres::StartupMessage message) {
   step_ = Step::kSaslInitialResponse;
 }
 
+void StartupConnection::record_failure(const SqlError& error) {
+  if (client_host_)
+    log_failed_login(*spdlog::default_logger_raw(), user_, *client_host_, error.sqlstate);
+}
+
 void StartupConnection::select_pair() {
   if (const auto entry = targets_.databases.find(database_name_);
       entry != targets_.databases.end()) {
     DatabaseClient& database = entry->second;
-    database_login_.emplace(
-        DatabaseLogin{database, targets_.cancels, targets_.loop, {database.choose_pair(), user_}});
+    database_login_.emplace(DatabaseLogin{database, {database.choose_pair(), user_}});
     parameters_[kDatabaseParameter] = database_name_;
     client_ = database.find_client(database_login_->first_session.pair);
     return;
@@ -207,7 +220,17 @@ void StartupConnection::select_pair() {
 void StartupConnection::start_cancel(const postgres::BackendKeyData& key) {
   start_timeout(kCancelTimeout);
   step_ = Step::kPairAnswer;
-  if (targets_.cancels.cancel_request(key)) return finish_phase();
+  cancel_ = std::make_shared<PendingCancel>(
+      PendingCancel{targets_.loop.get_time(),
+                    FileDescriptor(fcntl(get_socket().get_descriptor(), F_DUPFD_CLOEXEC, 0))});
+  const auto on_finished = [this, &loop = targets_.loop, cancel = std::weak_ptr(cancel_)] {
+    loop.post_callback([this, cancel] {
+      if (cancel.expired()) return;
+      finish_phase();
+      process_events();
+    });
+  };
+  if (targets_.cancels.cancel_request(key, on_finished)) return;
   std::vector<PairClient*> relays;
   for (auto& [name, database] : targets_.databases) {
     if (may_be_gateway_key(key)) relays.push_back(database.find_client(kFirstPair));
@@ -218,6 +241,10 @@ void StartupConnection::start_cancel(const postgres::BackendKeyData& key) {
     for (auto& [name, client] : targets_.pairs) clients.push_back(&client);
     send_cancel(key, clients, [this] { finish_phase(); });
   });
+}
+
+bool StartupConnection::outlives_socket(std::string_view /*input*/) {
+  return cancel_ && targets_.loop.get_time() - cancel_->start_time < kMaxPromptClosureTime;
 }
 
 void StartupConnection::send_cancel(const postgres::BackendKeyData& key,
@@ -263,6 +290,8 @@ void StartupConnection::handle_salt(const EngineMessageView* answer) {
 }
 
 void StartupConnection::handle_open_reply(const OpenReply& reply) {
+  // Only the client's own timeout has no call id.
+  if (reply.call_id == CallId{}) record_failure(client_->make_login_timeout_error());
   if (!reply.server_signature.empty()) {
     send_authentication(AuthenticationStep::kSaslFinal,
                         scram::ServerExchange::make_server_final_message(reply.server_signature));

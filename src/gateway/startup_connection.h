@@ -7,6 +7,7 @@
 
 #include "client/pair_client.h"
 #include "gateway/application_connection.h"
+#include "gateway/cancel_registry.h"
 #include "gateway/gateway_session.h"
 #include "protocol/postgres_startup.h"
 
@@ -57,6 +58,9 @@ class StartupConnection final : public ApplicationConnection, private SessionObs
   void process_input(std::string_view& input) override;
   [[nodiscard]] bool is_idle() const override { return step_ == Step::kStartupPacket; }
   [[nodiscard]] bool supports_handover() const override { return true; }
+  bool outlives_socket(std::string_view input) override;
+  // Audits a login that has failed before a node could do that.
+  void record_failure(const SqlError& error) override;
   void handle_open_reply(const OpenReply& reply) override;
   void handle_reply(ReplyStatus status, std::string_view payload) override;
 
@@ -83,6 +87,7 @@ class StartupConnection final : public ApplicationConnection, private SessionObs
   int encryption_request_count_ = 0;
   bool is_tls_direct_ = false;
   PairClient* client_ = nullptr;
+  std::optional<std::string> client_host_;  // From the StartupMessage on.
   std::string user_;
   std::string database_name_;
   StartupParameters parameters_;
@@ -91,6 +96,12 @@ class StartupConnection final : public ApplicationConnection, private SessionObs
   std::optional<DatabaseLogin> database_login_;
   std::vector<PendingCall> calls_;
   std::size_t cancel_answer_count_ = 0;
+
+  struct PendingCancel {
+    TimePoint start_time;
+    FileDescriptor socket_copy;  // A sender that has only shut down its output still waits.
+  };
+  std::shared_ptr<PendingCancel> cancel_;
 };
 
 }  // namespace holdfast

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <ctime>
+#include <map>
 #include <mutex>
 #include <stdexcept>
 #include <system_error>
@@ -186,6 +187,13 @@ std::shared_ptr<SSL_CTX> load_handle(const std::filesystem::path& directory, Tls
   return handle;
 }
 
+// Never destroyed, because a thread may load a context during the exit of the process.
+std::map<std::pair<std::filesystem::path, TlsPurpose>, TlsContext>& get_pinned_contexts() {
+  static auto* const contexts =
+      new std::map<std::pair<std::filesystem::path, TlsPurpose>, TlsContext>();
+  return *contexts;
+}
+
 }  // namespace
 
 struct TlsContext::Credentials {
@@ -290,7 +298,13 @@ std::optional<CertificateRole> TlsContext::get_own_role() const {
 std::optional<TlsContext> load_tls_context(const std::filesystem::path& directory,
                                            TlsPurpose purpose) {
   if (directory.empty()) return std::nullopt;
-  return TlsContext(directory, purpose);
+  const auto entry = get_pinned_contexts().find({directory, purpose});
+  return entry != get_pinned_contexts().end() ? entry->second : TlsContext(directory, purpose);
+}
+
+void pin_tls_context(const std::filesystem::path& directory, TlsPurpose purpose) {
+  if (!directory.empty())
+    get_pinned_contexts().try_emplace({directory, purpose}, directory, purpose);
 }
 
 std::optional<std::string> describe_verification_failure(const SSL& connection) {

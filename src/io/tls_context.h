@@ -91,6 +91,11 @@ class TlsContext {
 std::optional<TlsContext> load_tls_context(const std::filesystem::path& directory,
                                            TlsPurpose purpose);
 
+// Makes each later load_tls_context() with these arguments return the context that this call loads,
+// also in a child process. Its credentials then change only with reload_all(). Precondition: the
+// process has one thread.
+void pin_tls_context(const std::filesystem::path& directory, TlsPurpose purpose);
+
 // Returns why the peer's certificate was rejected, or nothing if it was not.
 std::optional<std::string> describe_verification_failure(const SSL& connection);
 

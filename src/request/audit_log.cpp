@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/background_job.h"
+#include "protocol/audit_events.h"
 #include "protocol/client_address.h"
 #include "protocol/session_messages.h"
 #include "sql/cache/statement_cache.h"
@@ -22,18 +23,40 @@ Json describe_session(std::string_view event_name, const Session& session) {
   return {{"event", event_name},
           {"pid", to_integer(session.id)},
           {"user", session.identity->user_name},
-          {"client", session.identity->client_host},
+          {"client", session.get_client_host()},
           {"application", session.settings->find_value("application_name").value_or("")}};
-}
-
-std::string format_event(const Json& event) {
-  return "audit: " + event.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
 }
 
 void log_session_event(spdlog::logger* logger, const Session& session, std::string_view event_name,
                        std::string_view setting_name) {
   if (logger != nullptr && session.settings->find_value(setting_name) == "on")
-    logger->warn(format_event(describe_session(event_name, session)));
+    log_audit_event(*logger, describe_session(event_name, session));
+}
+
+void write_statement_event(const spdlog::logger& logger, Scheduler& scheduler,
+                           Interrupts& interrupts, const Session& session,
+                           sql::StatementClass statement_class, std::string_view text) {
+  Json header = describe_session("statement", session);
+  header["class"] = sql::get_class_name(statement_class);
+  if (text.size() > kMaxAuditedTextSize) header["truncated"] = true;
+  // The logger's own queue would drop lines when it is full, and lose them in a crash.
+  const auto write_line = [header, text = std::string(text.substr(0, kMaxAuditedTextSize + 1)),
+                           name = logger.name(), sinks = logger.sinks()](const auto&) {
+    Json event = header;
+    event["statement"] =
+        sql::redact_literals(text, kMaxAuditedTextSize, sql::Placeholder::kQuestionMark);
+    const std::string line = format_audit_event(event);
+    for (const auto& sink : sinks) sink->log({name, spdlog::level::warn, line});
+    return true;
+  };
+  try {
+    compute_in_background(scheduler, write_line, [&] { interrupts.throw_if_raised(); });
+  } catch (const std::system_error& error) {
+    const bool is_full = error.code().value() == ENOSPC || error.code().value() == EDQUOT;
+    throw SqlException({.sqlstate = is_full ? sqlstate::kDiskFull : sqlstate::kIoError,
+                        .message = "could not write the audit log: " + error.code().message(),
+                        .detail = "The statement has not run."});
+  }
 }
 
 }  // namespace
@@ -42,23 +65,19 @@ void audit_statement(spdlog::logger* logger, Scheduler& scheduler, Interrupts& i
                      const Session& session, const sql::StatementData& statement) {
   const sql::StatementClassSet classes = session.get_settings().audited_classes;
   if (classes.is_empty() || logger == nullptr) return;
-  const sql::StatementClass statement_class = sql::classify_statement(statement.shape->syntax);
-  if (!classes.has_class(statement_class)) return;
+  if (const auto statement_class = sql::find_statement_class(statement.shape->syntax, classes))
+    write_statement_event(*logger, scheduler, interrupts, session, *statement_class,
+                          statement.text);
+}
 
-  Json header = describe_session("statement", session);
-  header["class"] = sql::get_class_name(statement_class);
-  if (statement.text.size() > kMaxAuditedTextSize) header["truncated"] = true;
-  // The logger's own queue would drop lines when it is full, and lose them in a crash.
-  const auto write_line = [header, text = statement.text.substr(0, kMaxAuditedTextSize + 1),
-                           name = logger->name(), sinks = logger->sinks()](const auto&) {
-    Json event = header;
-    event["statement"] =
-        sql::redact_literals(text, kMaxAuditedTextSize, sql::Placeholder::kQuestionMark);
-    const std::string line = format_event(event);
-    for (const auto& sink : sinks) sink->log({name, spdlog::level::warn, line});
-    return true;
-  };
-  compute_in_background(scheduler, write_line, [&] { interrupts.throw_if_raised(); });
+void audit_replication_command(spdlog::logger* logger, Scheduler& scheduler, Interrupts& interrupts,
+                               const Session& session, std::string_view text, bool reads_rows) {
+  using enum sql::StatementClass;
+  const sql::StatementClassSet classes = session.get_settings().audited_classes;
+  const sql::StatementClass statement_class =
+      reads_rows && !classes.has_class(kMisc) ? kRead : kMisc;
+  if (logger != nullptr && classes.has_class(statement_class))
+    write_statement_event(*logger, scheduler, interrupts, session, statement_class, text);
 }
 
 void audit_login(spdlog::logger* logger, const Session& session) {
@@ -72,12 +91,8 @@ void audit_logout(spdlog::logger* logger, const Session& session) {
 void audit_failed_login(spdlog::logger* logger, const OpenRequest& request, const SqlError& error) {
   if (logger == nullptr) return;
   const auto host = request.parameters.find(kClientHostParameter);
-  logger->warn(format_event(
-      {{"event", "failed_login"},
-       {"user", request.user.substr(0, sql::kMaxNameSize)},
-       {"client",
-        host == request.parameters.end() ? "" : host->second.substr(0, sql::kMaxNameSize)},
-       {"sqlstate", error.sqlstate.code}}));
+  log_failed_login(*logger, request.user, host == request.parameters.end() ? "" : host->second,
+                   error.sqlstate);
 }
 
 }  // namespace holdfast

@@ -45,6 +45,7 @@ struct ContextContent {
   GlobalTransactionId transaction_id;
   bool has_ddl;
   GlobalTransactionId lock_owner_id;
+  std::string_view client_host;
 };
 
 SessionProfile make_profile(const SessionState& session) {
@@ -84,7 +85,8 @@ std::string encode_context(const SessionState& session) {
                          .transaction = *session.transaction,
                          .transaction_id = session.routing->transaction_id,
                          .has_ddl = session.routing->has_ddl,
-                         .lock_owner_id = session.routing->lock_owner_id};
+                         .lock_owner_id = session.routing->lock_owner_id,
+                         .client_host = session.get_client_host()};
   if (const StatementPointer* source = session.statements.find("")) {
     content.unnamed_statement = **source;
   }
@@ -143,6 +145,8 @@ class StateImporter {
     import_transaction(context, own_branch);
     import_portals(context.portals);
     import_settings(context.settings);
+    if (session_.get_client_host() != context.client_host)
+      session_.attachment.edit().client_host = context.client_host;
     if (context.unnamed_statement) {
       import_statement("", std::move(*context.unnamed_statement));
     } else {

@@ -18,7 +18,7 @@ std::string describe_statement(const Session& session, std::string_view text) {
   return fmt::format("pid {}, user {:?}, application {:?}, client {:?}, statement {:?}",
                      to_integer(session.id), identity.user_name,
                      session.settings->find_value("application_name").value_or(""),
-                     identity.client_host,
+                     session.get_client_host(),
                      sql::redact_literals(text, kMaxTextSize, sql::Placeholder::kQuestionMark));
 }
 

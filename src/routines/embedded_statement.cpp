@@ -352,6 +352,17 @@ QueryResult EmbeddedStatement::run_query(const VariableScope& scope, RowLimits l
   }
 }
 
+void audit_transaction_end(bool is_commit, ExecutionContext& context) {
+  static const auto kShape = std::make_shared<const sql::StatementShape>(
+      sql::StatementShape{.syntax = {sql::ast::SessionStatement{}}});
+  context.session.audit_nested_statement(
+      {.shape = kShape, .text = is_commit ? "COMMIT" : "ROLLBACK"});
+}
+
+void EmbeddedStatement::audit_execution(ExecutionContext& context) const {
+  context.session.audit_nested_statement(data_);
+}
+
 std::uint64_t EmbeddedStatement::run_utility(const VariableScope& scope,
                                              ExecutionContext& context) const {
   context.session.audit_nested_statement(data_);

@@ -59,6 +59,9 @@ struct RowLimits {
   std::uint64_t max_read_count = UINT64_MAX;  // A statement that writes rows ignores it.
 };
 
+// The COMMIT and ROLLBACK of a routine are instructions, and have no EmbeddedStatement.
+void audit_transaction_end(bool is_commit, ExecutionContext& context);
+
 // A statement of a routine, with its cached plans. Its variables become parameters, so a plan
 // serves all calls in which they have the same types. Every function may suspend, and several tasks
 // of one thread may be in them at once.
@@ -72,6 +75,8 @@ class EmbeddedStatement {
   [[nodiscard]] const sql::ast::Statement& get_syntax() const { return data_.shape->syntax; }
   [[nodiscard]] const std::string& get_text() const { return data_.text; }
 
+  // For a statement that the interpreter runs itself. The functions below audit the others.
+  void audit_execution(ExecutionContext& context) const;
   // For a statement without a query. Returns the number of rows that it has processed.
   std::uint64_t run_utility(const VariableScope& scope, ExecutionContext& context) const;
 

@@ -220,6 +220,7 @@ void Interpreter::execute_operation(const EndTransaction& end) {
                           "cannot {} while a subtransaction is active",
                           end.is_commit ? "commit" : "roll back");
   }
+  audit_transaction_end(end.is_commit, context_);
   throw sql::TransactionEnd{end.is_commit, end.is_chained};
 }
 

@@ -3,6 +3,7 @@
 #include "sql/catalog/standard_functions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/distribution/distribution_context.h"
+#include "sql/parser/redaction.h"
 #include "sql/types/value_errors.h"
 
 namespace holdfast::routines {
@@ -19,6 +20,13 @@ void append_context(SqlError& error, std::string_view line) {
   constexpr std::size_t kMaxContextSize = std::size_t{16} << 10;
   if (error.context.size() >= kMaxContextSize) return;
   error.context.append(error.context.empty() ? "" : "\n").append(line);
+}
+
+// A query sets no password.
+std::string describe_statement(const EmbeddedStatement& statement) {
+  return std::holds_alternative<sql::ast::QueryPtr>(statement.get_syntax().node)
+             ? statement.get_text()
+             : sql::hide_passwords(statement.get_text());
 }
 
 }  // namespace
@@ -116,13 +124,14 @@ std::string Interpreter::describe_position() const {
     return fmt::format("{} statement {}", routine, instruction_->line_number);
   const std::string_view name = instruction_->statement_name;
   if (name.empty()) return routine;
-  return fmt::format("{}{} line {} {}",
-                     running_statement_ != nullptr
-                         ? fmt::format("SQL statement \"{}\"\n", running_statement_->get_text())
-                         : "",
-                     routine, instruction_->line_number,
-                     name == "DECLARE" ? "during statement block local variable initialization"
-                                       : fmt::format("at {}", name));
+  return fmt::format(
+      "{}{} line {} {}",
+      running_statement_ != nullptr
+          ? fmt::format("SQL statement \"{}\"\n", describe_statement(*running_statement_))
+          : "",
+      routine, instruction_->line_number,
+      name == "DECLARE" ? "during statement block local variable initialization"
+                        : fmt::format("at {}", name));
 }
 
 void Interpreter::handle_error(SqlError error) {

@@ -109,6 +109,7 @@ QueryResult Interpreter::run_statement(EmbeddedStatement& statement, const Varia
   frame_.call_targets.clear();
   QueryResult result;
   if (const auto* session_statement = std::get_if<ast::SessionStatement>(&syntax.node)) {
+    statement.audit_execution(context_);
     run_session_command(session_statement->command);
   } else if (!sql::has_query(syntax)) {
     result.row_count = statement.run_utility(scope, context_);

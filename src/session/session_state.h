@@ -61,6 +61,8 @@ struct Attachment {
   std::optional<CancelTarget> early_cancel;  // Has a deadline for a request that has not arrived.
   // While requests continue a partial reply or a COPY: the request that started it.
   std::optional<SequenceNumber> continued_number;
+  // Of the connection that uses a pooled session, once that differs from the login's.
+  std::optional<std::string> client_host;
 };
 
 enum class BlockState : std::uint8_t { kIdle, kImplicit, kExplicit, kFailed };
@@ -234,6 +236,9 @@ struct SessionState {
     visit(state.has_failed_snapshot_phase), visit(state.replication), visit(state.staged_strings);
   }
 
+  [[nodiscard]] const std::string& get_client_host() const {
+    return attachment->client_host ? *attachment->client_host : identity->client_host;
+  }
   // An estimate for the parts that can be large. The maps count as they were last mirrored.
   [[nodiscard]] std::size_t get_memory_size() const;
   [[nodiscard]] bool is_changed() const;

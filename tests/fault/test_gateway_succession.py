@@ -160,6 +160,15 @@ def test_crash_keeps_the_reloaded_secret_although_the_configuration_is_invalid(c
     connection.execute("COMMIT")
 
 
+def test_crash_keeps_the_loaded_certificate_although_its_files_are_invalid(create_cluster):
+    cluster = create_cluster(has_tls=True)
+    connection, supervisor = open_transaction(cluster), get_supervisor(cluster)
+    (cluster.get_tls_directory("gateway") / "tls.key").write_text("invalid")
+    crash_gateway(cluster, supervisor)
+    connection.execute("COMMIT")
+    cluster.open_connection(sslmode="require").close()
+
+
 @each_replacement
 def test_outdated_cache_file_closes_no_connection(cluster, replace_process):
     cache_path = cluster.directory / "cache/directory"

@@ -1,15 +1,20 @@
 """Replaces a gateway's serving process, and talks to a gateway without a driver."""
 
+import hashlib
+import hmac
 import os
 import signal
 import socket
 import struct
 import subprocess
+from base64 import b64decode, b64encode
 from contextlib import contextmanager
 
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, kill_serving_process, wait_until
 from postgres_messages import encode_message
+from psycopg.conninfo import conninfo_to_dict
 
+CLIENT_FIRST_MESSAGE = b"n=,r=nonce"
 SYNC, FLUSH, TERMINATE = (encode_message(kind) for kind in (b"S", b"H", b"X"))
 
 
@@ -87,6 +92,35 @@ def read_messages(stream):
     while message_type != b"Z":
         message_type, size = struct.unpack("!cI", stream.read(5))
         yield message_type, stream.read(size - 4)
+
+
+def start_login(application, user, database):
+    """Return the stream of the socket, and the server-first-message of SCRAM."""
+    parameters = f"user\0{user}\0database\0{database}\0\0".encode()
+    application.sendall(struct.pack("!IHH", len(parameters) + 8, 3, 0) + parameters)
+    stream = application.makefile("rb")
+    messages = read_messages(stream)
+    next(messages)
+    response = b"n,," + CLIENT_FIRST_MESSAGE
+    suffix = struct.pack("!I", len(response)) + response
+    application.sendall(encode_message(b"p", "SCRAM-SHA-256", suffix=suffix))
+    return stream, next(messages)[1][4:]
+
+
+def log_in(application, uri):
+    """Return the stream of the socket, and the body of its BackendKeyData."""
+    login = conninfo_to_dict(uri)
+    stream, challenge = start_login(application, login["user"], login["dbname"])
+    nonce, salt, iteration_count = (field[2:] for field in challenge.split(b","))
+    password = login["password"].encode()
+    secret = hashlib.pbkdf2_hmac("sha256", password, b64decode(salt), int(iteration_count))
+    key, response = hmac.digest(secret, b"Client Key", "sha256"), b"c=biws,r=" + nonce
+    transcript = b",".join([CLIENT_FIRST_MESSAGE, challenge, response])
+    signature = hmac.digest(hashlib.sha256(key).digest(), transcript, "sha256")
+    proof = int.from_bytes(key) ^ int.from_bytes(signature)
+    suffix = response + b",p=" + b64encode(proof.to_bytes(len(key)))
+    application.sendall(encode_message(b"p", suffix=suffix))
+    return stream, dict(read_messages(stream))[b"K"]
 
 
 def read_error_codes(stream):

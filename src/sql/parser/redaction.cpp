@@ -1,5 +1,6 @@
 #include "sql/parser/redaction.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -55,6 +56,20 @@ std::string redact_literals(std::string_view text, std::size_t max_size, Placeho
     end_offset = token.end_offset;
   }
   return result;
+}
+
+// The keyword may be in a literal, such as the body of a DO block, and the password may precede it.
+std::string hide_passwords(std::string_view text) {
+  constexpr std::size_t kMaxShownSize = 1024;
+  const std::string words = absl::AsciiStrToLower(std::string(text));
+  const auto find_end = [&](std::string_view keyword, std::size_t offset) {
+    return std::min(words.find(keyword, offset), words.size()) + keyword.size();
+  };
+  const std::size_t size =
+      std::min(find_end("password", 0), find_end("connection", words.find("subscription")));
+  if (size > text.size()) return std::string(text);
+  return redact_literals(text, std::min(size, kMaxShownSize), Placeholder::kQuestionMark) +
+         " <hidden>";
 }
 
 }  // namespace holdfast::sql

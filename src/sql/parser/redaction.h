@@ -15,4 +15,8 @@ enum class Placeholder : std::uint8_t {
 // placeholder for each literal.
 std::string redact_literals(std::string_view text, std::size_t max_size, Placeholder placeholder);
 
+// Returns `text` unchanged, unless it may set a password or a connection string. The result then
+// ends with the keyword that shows this, and has no literal.
+std::string hide_passwords(std::string_view text);
+
 }  // namespace holdfast::sql

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/container/static_vector.hpp>
 
 #include "common/ids.h"
 #include "sql/parser/ast.h"
@@ -22,17 +23,49 @@ bool holds_any_of(const auto& variant) {
   return (std::holds_alternative<Alternatives>(variant) || ...);
 }
 
+using ClassList = boost::container::static_vector<StatementClass, kClassNames.size()>;
+
+bool has_select_body(const ast::Query& query) {
+  return holds_any_of<ast::Select, ast::Values, ast::SetOperation>(query.body);
+}
+
 bool has_write(const ast::Query& query) {
-  return !holds_any_of<ast::Select, ast::Values, ast::SetOperation>(query.body) ||
+  return !has_select_body(query) ||
          std::ranges::any_of(query.ctes, [](const auto& cte) { return has_write(*cte.query); });
 }
 
-StatementClass classify_ddl(const ast::DdlStatement& statement) {
-  if (holds_any_of<ast::CreateRole, ast::AlterRole, ast::DropRole, ast::Grant,
+// Appends the classes of the query of `node`, if it has one.
+void append_query_classes(const auto& node, ClassList& classes) {
+  if constexpr (std::is_same_v<decltype(node), const ast::QueryPtr&>) {
+    if (node && has_write(*node)) classes.push_back(kWrite);
+    if (node && has_select_body(*node)) classes.push_back(kRead);
+  } else if constexpr (requires { node.query; }) {
+    append_query_classes(node.query, classes);
+  }
+}
+
+ClassList classify_ddl(const ast::DdlStatement& statement) {
+  if (holds_any_of<ast::CreateRole, ast::AlterRole, ast::DropRole, ast::Grant, ast::GrantRole,
                    ast::AlterDefaultPrivileges>(statement))
-    return kRole;
-  if (holds_any_of<ast::LockTable, ast::Vacuum>(statement)) return kMisc;
-  return holds_any_of<ast::Truncate>(statement) ? kWrite : kDdl;
+    return {kRole};
+  if (holds_any_of<ast::SetSchemaOwner, ast::DefinePolicy>(statement)) return {kDdl, kRole};
+  if (holds_any_of<ast::LockTable, ast::Vacuum>(statement)) return {kMisc};
+  if (holds_any_of<ast::Truncate>(statement)) return {kWrite};
+  if (holds_any_of<ast::RefreshView>(statement)) return {kDdl, kWrite};
+  ClassList classes{kDdl};
+  if (const auto* creation = std::get_if<ast::CreateTableAs>(&statement))
+    append_query_classes(*creation, classes);
+  return classes;
+}
+
+ClassList classify_statement(const ast::Statement& syntax) {
+  if (const auto* ddl = std::get_if<ast::DdlStatement>(&syntax.node)) return classify_ddl(*ddl);
+  if (holds_any_of<ast::DoBlock, ast::CallProcedure>(syntax.node)) return {kFunction};
+  if (holds_any_of<ast::CopyFrom>(syntax.node)) return {kWrite};
+  ClassList classes;
+  std::visit([&](const auto& node) { append_query_classes(node, classes); }, syntax.node);
+  if (classes.empty()) classes.push_back(kMisc);
+  return classes;
 }
 
 }  // namespace
@@ -58,20 +91,12 @@ bool StatementClassSet::has_class(StatementClass statement_class) const {
   return ((mask_ >> to_integer(statement_class)) & 1U) != 0;
 }
 
-StatementClass classify_statement(const ast::Statement& syntax) {
-  if (const auto* ddl = std::get_if<ast::DdlStatement>(&syntax.node)) return classify_ddl(*ddl);
-  if (holds_any_of<ast::DoBlock, ast::CallProcedure>(syntax.node)) return kFunction;
-  if (holds_any_of<ast::CopyFrom>(syntax.node)) return kWrite;
-  if (const auto* query = std::get_if<ast::QueryPtr>(&syntax.node))
-    return has_write(**query) ? kWrite : kRead;
-  return std::visit(
-      [](const auto& node) {
-        if constexpr (requires { node.query; }) {
-          if (node.query) return has_write(*node.query) ? kWrite : kRead;
-        }
-        return kMisc;
-      },
-      syntax.node);
+std::optional<StatementClass> find_statement_class(const ast::Statement& syntax,
+                                                   StatementClassSet classes) {
+  for (const StatementClass statement_class : classify_statement(syntax)) {
+    if (classes.has_class(statement_class)) return statement_class;
+  }
+  return std::nullopt;
 }
 
 std::string_view get_class_name(StatementClass statement_class) {

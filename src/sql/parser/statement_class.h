@@ -26,8 +26,10 @@ class StatementClassSet {
   unsigned mask_ = 0;
 };
 
-// EXECUTE has the class kMisc, and PREPARE that of its query.
-StatementClass classify_statement(const ast::Statement& syntax);
+// A statement has a class for each thing that it does. Returns the first that `classes` has.
+// EXECUTE has the class kMisc, and PREPARE those of its query.
+std::optional<StatementClass> find_statement_class(const ast::Statement& syntax,
+                                                   StatementClassSet classes);
 std::string_view get_class_name(StatementClass statement_class);
 
 }  // namespace holdfast::sql

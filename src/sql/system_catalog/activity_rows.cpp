@@ -1,7 +1,6 @@
 // The virtual tables about sessions, prepared transactions and locks. They read one session or lock
 // at a time while other statements run, so their rows are not of one instant.
 
-#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include <array>
@@ -9,6 +8,7 @@
 
 #include "sql/catalog/authorizer.h"
 #include "sql/executor/row_format.h"
+#include "sql/parser/redaction.h"
 #include "sql/resolved/deparser.h"
 #include "sql/session_activity.h"
 #include "sql/system_catalog/key_text.h"
@@ -147,18 +147,6 @@ class LockDescriber {
   const TransactionManager& manager_;
   absl::flat_hash_map<TreeId, Tree> trees_;
 };
-
-// A statement that sets a password or a connection string has that keyword before it, however it is
-// quoted.
-std::string redact_statement(const std::string& text) {
-  const std::string words = absl::AsciiStrToLower(text);
-  const auto find_end = [&](std::string_view keyword, std::size_t offset) {
-    return std::min(words.find(keyword, offset), words.size()) + keyword.size();
-  };
-  const std::size_t size =
-      std::min(find_end("password", 0), find_end("connection", words.find("subscription")));
-  return size > text.size() ? text : text.substr(0, size) + " <hidden>";
-}
 
 struct WaitEvent {
   Value type;
@@ -321,7 +309,7 @@ void generate_pg_stat_activity(VirtualScan& scan) {
          {"wait_event", show_if_visible(wait.name)},
          {"state", show_if_visible(Value::from_string(kStateNames[to_integer(activity.state)]))},
          {"query",
-          is_visible ? redact_statement(activity.statement_text) : "<insufficient privilege>"},
+          is_visible ? hide_passwords(activity.statement_text) : "<insufficient privilege>"},
          {"backend_type", "client backend"}});
   });
 }

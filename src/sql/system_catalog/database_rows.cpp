@@ -7,6 +7,7 @@
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/role_defaults.h"
+#include "sql/parser/redaction.h"
 #include "sql/system_catalog/acl_text.h"
 #include "sql/system_catalog/virtual_scan.h"
 #include "sql/types/time_zone_database.h"
@@ -132,8 +133,10 @@ void generate_pg_timezone_names(VirtualScan& scan) {
 
 void generate_pg_prepared_statements(VirtualScan& scan) {
   for (const PreparedStatementInfo& statement : scan.context.session.list_prepared_statements()) {
+    // PREPARE takes only queries, which set no password.
     scan.emit_row({{"name", statement.name},
-                   {"statement", statement.statement_text},
+                   {"statement", statement.is_from_sql ? statement.statement_text
+                                                       : hide_passwords(statement.statement_text)},
                    {"from_sql", statement.is_from_sql}});
   }
 }
