@@ -84,6 +84,12 @@ bool may_write(const AddressedOperation& entry) {
   return statement == nullptr || statement->kind != sql::RepeatedStatement::Kind::kRead;
 }
 
+void forward_notice(Session& session, std::string_view body) {
+  std::string message;
+  postgres::append_message(message, postgres::BackendType::kNoticeResponse, body);
+  if (session.reply.get_size_with_output() < 2 * kChunkSize) session.reply.append_notice(message);
+}
+
 // A prepared branch hides its writes, and any branch keeps its locks.
 CallMode choose_finish_mode(const RoutingState& routing, Decision decision) {
   if (decision == Decision::kRollback) return CallMode::kReleaseBeforeReply;
@@ -308,6 +314,10 @@ std::vector<std::string_view> BranchCoordinator::read_answers() {
         first_error = first_error.value_or(std::pair(pair, body));
         if (calls == AwaitedCalls::kRows) edit_branch(pair).needs_prepare = true;
       }
+      // Every pair would repeat the notices of DDL.
+      if (type == postgres::BackendType::kNoticeResponse &&
+          (calls != AwaitedCalls::kOperations || !session_.routing->has_ddl))
+        forward_notice(session_, body);
       const auto answer = type == kDirectiveType ? decode_work_answer(body) : std::nullopt;
       if (!answer) continue;
       answers.push_back(make_signer(session_).verify_message(SignedKind::kAnswer, *answer));

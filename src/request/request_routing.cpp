@@ -290,6 +290,7 @@ void RequestRunner::handle_routed_error(SqlError error) {
 void RequestRunner::undo_step() {
   command_size_ = 0;
   regenerable_rows_.reset();
+  has_run_deferred_checks_ = false;
   session_.reply.discard_output();
   session_.discard_unfinished_chunks();
   if (session_.handle->get_summary().has_writes) {
