@@ -38,6 +38,8 @@ void FleetAgent::set_input(AgentInput input) {
 }
 
 Duration FleetAgent::run_step() {
+  if (!std::exchange(has_reported_directory_, true))
+    handlers_.on_directory(known_directory_.get_directory());
   const std::optional<AgentInput> input = [&] {
     const std::scoped_lock lock(input_mutex_);
     return input_;
@@ -258,7 +260,10 @@ void FleetAgent::follow_directory(const AgentInput& input) {
   if (std::exchange(peer_addresses_, addresses) != addresses)
     handlers_.on_peer_addresses(addresses);
   reported_databases_ = input.databases;
-  if (!input.databases.empty()) handlers_.on_directory(fleet_.get_directory());
+  // A follower does not know whether its pair is in a distributed database.
+  if ((!input.databases.empty() || (input.replica && fleet_.get_directory().pairs.size() > 1)) &&
+      known_directory_.merge_directory(fleet_.get_directory()))
+    handlers_.on_directory(known_directory_.get_directory());
 
   for (const Configuration& record : input.records) update_record(record);
   if (input.replica || input.stored_log.condition == DataCondition::kClosed) return;

@@ -17,6 +17,7 @@
 #include "coordination/periodic_thread.h"
 #include "failover/witnessed_commits.h"
 #include "fleet/registration.h"
+#include "node/known_directory.h"
 #include "node/pair_maintainer.h"
 
 namespace holdfast {
@@ -60,7 +61,7 @@ struct FleetAgentHandlers {
   std::function<void(IdleState)> on_idle_state;
   // The peer address of every registered node, by name.
   std::function<void(std::map<std::string, std::string>)> on_peer_addresses;
-  // Called after each comparison with the directory, if the node is in a distributed database.
+  // Called at the start and after each change of the directory, if it has several pairs.
   std::function<void(FleetDirectory)> on_directory;
   // The first record of a new or upgraded pair, a deletion, or a record of another voter.
   std::function<void(Configuration)> on_record;
@@ -118,6 +119,8 @@ class FleetAgent {
   std::set<std::string_view> actions_without_etcd_;  // Their last request to etcd failed.
   std::atomic<bool> is_etcd_available_ = true;
   std::map<std::string, std::string> peer_addresses_;  // As last reported.
+  KnownDirectory known_directory_{options_.data_directory};
+  bool has_reported_directory_ = false;
   bool is_migration_checked_ = false;
   DirectoryDatabases reported_databases_;  // AgentInput::databases at the last comparison.
   std::optional<Clock::time_point> reservation_time_;  // Since when the node has been reserved.
