@@ -162,6 +162,18 @@ void execute_plan(FleetClient& fleet, PairAccess& pair, const std::vector<Direct
   throw std::runtime_error("no node has confirmed the promotion; repeat the command");
 }
 
+void print_database_warning(const FleetDirectory& directory, PairId pair_id) {
+  for (const auto& [name, database] : directory.databases) {
+    if (std::ranges::count(database.pair_ids, pair_id) == 0) continue;
+    fmt::print(
+        "The pair is part of distributed database {}, whose other pairs keep their parts of any "
+        "lost commit. It will refuse statements while its definitions, shard map or copied tables "
+        "differ from theirs. Rows that a lost move had brought to it are gone, and its sequences "
+        "may repeat values.\n",
+        name);
+  }
+}
+
 void run_promotion(const AdminOptions& options, const PromoteCommand& command) {
   FleetClient fleet = create_fleet_client(options);
   PairAccess pair(options, fleet, select_pair(fleet.fetch_directory(), command.pair_name));
@@ -196,6 +208,7 @@ void run_promotion(const AdminOptions& options, const PromoteCommand& command) {
              command.node_name ? "" : "has the longest log, and ",
              command.is_forced && plan.is_executable() ? "becomes" : "would become",
              describe_loss(plan, command.in_doubt_choice));
+  print_database_warning(fleet.get_directory(), pair.get_id());
   const std::vector<std::string> statements = list_missing_statements(plan);
   if (!command.is_forced) {
     for (const std::string& statement : statements) fmt::print("{}\n", statement);

@@ -29,7 +29,8 @@ def lose_commits(database, pair_index):
     for node in members:
         shutil.rmtree(node.data_directory)
     with start_without_waiting(cluster) as command:
-        wait_for_promotion(cluster, f"--pair=pair{pair_index + 1}", "--in-doubt=keep")
+        result = wait_for_promotion(cluster, f"--pair=pair{pair_index + 1}", "--in-doubt=keep")
+        assert "part of distributed database rail" in result.stdout
         assert command.wait(60) == 0
 
 
