@@ -365,10 +365,12 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A faulty machine could become the only member, and then two healthy nodes could not serve](bugs/only-member-window.md)
 - [COPY accepted parameters](bugs/open-session-differences.md)
 - [Orphans committed under a valid foreign key on partitions, or after a large serializable read](bugs/orphans-under-partitioned-foreign-key.md)
+- [The notices of other pairs never reached the client](bugs/other-pairs-drop-notices.md)
 - [An outdated directory cache made a crash or upgrade close connections](bugs/outdated-directory-cache-ends-connections.md)
 - [After a restore of etcd, a name served a deleted or another database, or the nodes exited](bugs/outdated-directory-names.md)
 - [The schema owner could replace a cast between built-in types](bugs/owner-replaces-builtin-cast.md)
 - [A pair could not resume after a reboot, a new hardware id or an orderly stop](bugs/pair-cannot-resume.md)
+- [A primary that started without etcd resolved no branch and no deadlock](bugs/pair-without-etcd-knows-no-peer.md)
 - [Pairs gave equal ids to rows without a primary key](bugs/pairs-have-equal-row-ids.md)
 - [A new increment or setval made pairs return sequence values again](bugs/pairs-repeat-sequence-values.md)
 - [Concurrent DDL dropped a table on some pairs only](bugs/pairs-resolve-ddl-separately.md)
@@ -431,6 +433,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A restarted statement repeated its calls to advisory locks and sequences](bugs/restart-repeated-advisory-calls.md)
 - [A takeover repeated setval, so nextval returned values twice](bugs/restart-repeated-setval.md)
 - [Open: a member that restarts while etcd is down does not bring the replies back](bugs/restart-without-etcd.md)
+- [A distributed COMMIT skipped its deferred checks](bugs/restarted-commit-step-skips-checks.md)
 - [The EXCEPTION blocks of a restarted statement released too much and too little](bugs/restarted-exception-blocks.md)
 - [A restarted statement paid for its first attempt](bugs/restarted-statement-leftovers.md)
 - [A backup that was restored into a retired node could not become a pair](bugs/restore-into-retired-node.md)
@@ -471,6 +474,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A SIGTERM just after SIGUSR2 skipped the drain](bugs/sigterm-during-gateway-upgrade.md)
 - [Open: members on old disks resume without a commit if every witness is silent](bugs/silent-witnesses.md)
 - [A site's promotion discarded an acknowledged commit that had arrived](bugs/site-promotion-voids-arrived-commit.md)
+- [LIMIT with SKIP LOCKED locked rows on every pair](bugs/skip-locked-locks-each-pair.md)
 - [A deadlock with the creation of a slot was never detected](bugs/slot-creation-deadlock.md)
 - [One sort, one UPDATE or one damaged byte stopped a replication slot](bugs/slot-lost-to-transient-space.md)
 - [A commit was in neither the snapshot nor the stream of a new slot](bugs/slot-misses-commit-beside-publication.md)

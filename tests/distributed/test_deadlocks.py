@@ -8,6 +8,8 @@ from holdfast_tools.cluster import wait_until
 from postgres_tools import start_call
 from psycopg import errors
 
+WAITER_COUNT = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+
 
 @pytest.mark.parametrize("pair_count", [1, 2])
 def test_cycle_through_a_session_lock_is_broken(database, pair_count):
@@ -37,10 +39,24 @@ def test_cycle_through_concurrent_ddl_is_broken(database, statement):
         buyer.execute("BEGIN")
         sell_seat(buyer, database.keys[1], "Ada")
         migration = start_call(connection.execute, statement)
-        wait_until(
-            lambda: database.query_pair(1, "SELECT count(*) FROM pg_locks WHERE NOT granted")
-        )
+        wait_until(lambda: database.query_pair(1, WAITER_COUNT))
         time.sleep(0.5)  # Its first attempts are ordinary waits.
         sale = start_call(sell_seat, buyer, database.keys[0], "Ada")
         assert isinstance(sale.exception(timeout=20), errors.DeadlockDetected)
         migration.result(timeout=20)
+
+
+@pytest.mark.xfail(reason="the first pair keeps its SHARE lock until every pair has built")
+def test_concurrent_build_that_waits_on_one_pair_blocks_no_other(database):
+    connection, buyer, other_buyer = (database.open_connection() for _ in range(3))
+    with connection, buyer, other_buyer:
+        buyer.execute("BEGIN")
+        sell_seat(buyer, database.keys[1], "Ada")
+        build = start_call(connection.execute, "CREATE INDEX CONCURRENTLY ON seats (owner)")
+        wait_until(lambda: database.query_pair(1, WAITER_COUNT))
+        try:
+            other_buyer.execute("SET lock_timeout = '3s'")
+            sell_seat(other_buyer, database.keys[0], "Bob")
+        finally:
+            buyer.execute("COMMIT")
+            build.result(timeout=20)

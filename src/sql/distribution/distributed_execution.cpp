@@ -154,7 +154,11 @@ std::span<const std::string_view> route_statement(const StatementCall& call, Bou
   }
   const bool can_split = plan.get_plan().can_pause || route.is_plain_insert;
   const auto gather_rows = [&] {
-    return distribution.require_rows(make_repetition(call, Kind::kRead, context), context);
+    const auto results =
+        distribution.require_rows(make_repetition(call, Kind::kRead, context), context);
+    if (!results.empty() && call.statement.get_data().shape->syntax.has_write_or_lock)
+      distribution.row_quotas = decode_value<OperationResult>(results.front()).row_quotas;
+    return results;
   };
   if (distribution.gathers_keyed_queries && can_split && route.first_table &&
       !distribution.is_only_pair(context))
@@ -236,6 +240,7 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
     const ScopedAssignment user_name(context.user_name, std::string_view(repetition.user_name));
     context.is_sole_ddl = repetition.is_sole_ddl;
     if (repetition.kind == Kind::kRead && !statement.is_ddl()) {
+      result.row_quotas = context.distribution->row_quotas = repetition.row_quotas;
       result.fragment_rows =
           run_fragments(statement, repetition.parameter_types, parameters, context);
       return;

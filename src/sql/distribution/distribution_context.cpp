@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/check.h"
 #include "common/digest.h"
 #include "distributed/routing_messages.h"
 #include "sql/distribution/object_ids.h"
@@ -78,6 +79,8 @@ void DistributionContext::start_step(bool is_redirected, std::uint64_t min_map_v
   operations_.clear();
   first_open_index_ = row_change_size_ = 0;
   gathered_results_.reset();
+  gathered_query_.reset();
+  row_quotas.clear();
   thrown_signal_ = {};
   next_copy_pair.reset();
   batch_addresses_.clear();
@@ -189,12 +192,23 @@ void DistributionContext::require_locks() {
 
 std::span<const std::string_view> DistributionContext::require_rows(
     RemoteOperation query, const ExecutionContext& context) {
-  if (gathered_results_) return *gathered_results_;
+  if (gathered_results_) {
+    gathered_query_ = std::move(query);
+    return *gathered_results_;
+  }
   if (!is_locking(context) && !has_global_snapshot) require_locks();
   lock_pair_list(context);
   check_can_send();
   operations_ = {{std::nullopt, std::move(query)}};
   throw_signal(sqlstate::kRowsRequired, "statement needs the rows of other pairs");
+}
+
+void DistributionContext::require_rows_again(RowQuotas quotas, const ExecutionContext& context) {
+  auto query = std::get<RepeatedStatement>(std::move(gathered_query_).value());
+  query.row_quotas = std::move(quotas);
+  gathered_results_.reset();
+  require_rows(std::move(query), context);
+  HOLDFAST_UNREACHABLE();
 }
 
 void DistributionContext::require_operation(RemoteOperation operation,

@@ -110,6 +110,8 @@ class DistributionContext final : public IdSource {
   // kRowsRequired instead, and the step starts again once they have arrived.
   std::span<const std::string_view> require_rows(RemoteOperation query,
                                                  const ExecutionContext& context);
+  // Repeats the RepeatedStatement of require_rows() with `quotas`, and throws kRowsRequired.
+  [[noreturn]] void require_rows_again(RowQuotas quotas, const ExecutionContext& context);
   // Throws kRowsRequired. The step starts again once the other pairs have run `operation`, and this
   // pair has run what they return and then `continuation`.
   [[noreturn]] void require_operation(RemoteOperation operation,
@@ -166,6 +168,7 @@ class DistributionContext final : public IdSource {
   int subtransaction_depth = 0;
   // Set while DDL runs. The origin records its choices, and a participant repeats them.
   DdlChoices* ddl_choices = nullptr;
+  RowQuotas row_quotas;  // With which the step's rows are gathered.
   // Of sequences whose positions on the other pairs arrive only after this step.
   std::vector<TreeId> unaligned_counter_ids;
 
@@ -200,6 +203,7 @@ class DistributionContext final : public IdSource {
   std::map<std::uint32_t, std::set<std::optional<PairIndex>>> batch_addresses_;
   std::map<std::uint32_t, KeyCheck> key_checks_;
   std::optional<std::vector<std::string_view>> gathered_results_;
+  std::optional<RemoteOperation> gathered_query_;
 };
 
 // Throws 55000 unless the database is distributed.

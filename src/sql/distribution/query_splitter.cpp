@@ -114,6 +114,14 @@ const TableRelation* find_driving_table(const Relation& relation) {
   return nullptr;
 }
 
+ExpressionPtr make_literal_reference(const BinderState& binder, std::size_t index, TypeId type) {
+  return make_expression(
+      {.kind = ExpressionKind::kParameter,
+       .type_id = type,
+       .index = static_cast<std::uint32_t>(binder.parameter_types.size() + index),
+       .volatility = Volatility::kStable});
+}
+
 class QuerySplitter {
  public:
   explicit QuerySplitter(BinderState& binder) : binder_(binder), statement_(binder.statement) {}
@@ -122,6 +130,28 @@ class QuerySplitter {
     for (const BoundCtePtr& cte : statement_.ctes) split_query(*cte->query);
     split_query(*statement_.query);
     return std::move(fragments_);
+  }
+
+  // Returns whether each pair applies the LIMIT of a statement with SKIP LOCKED.
+  bool needs_quotas() {
+    BoundQuery& query = *statement_.query;
+    const TableRelation* driver = find_driving_table(*query.from);
+    if (driver == nullptr || !driver->lock || query.has_write() || !statement_.ctes.empty() ||
+        !statement_.subqueries.empty() ||
+        driver->lock->wait_action != ast::LockingClause::WaitAction::kSkipLocked)
+      return false;
+    BoundQuery fragment = make_fragment(query, query.from, query.conditions);
+    return is_partitionable(fragment) && add_limit(query, fragment).limit != nullptr;
+  }
+
+  // Follows split_statement(). Adds the pair to the rows of the only `fragment`, and returns it.
+  ExpressionPtr add_pair_column(BoundQuery& fragment) {
+    const PairIndex pair = binder_.context.execution.distribution->get_own_pair();
+    fragment.outputs.push_back(make_constant(Value::from_integer(to_integer(pair)), TypeId::kInt4));
+    fragment.columns.push_back({{}, TypeId::kInt4});
+    const Slot slot = statement_.allocate_slot();
+    std::get<GenerateNode>(statement_.query->from->node).calls[0].result_slots.push_back(slot);
+    return make_slot(slot, TypeId::kInt4);
   }
 
  private:
@@ -301,11 +331,7 @@ class QuerySplitter {
       slots.push_back(statement_.allocate_slot());
     }
     name_columns(fragment);
-    const ExpressionPtr rows = make_expression(
-        {.kind = ExpressionKind::kParameter,
-         .type_id = TypeId::kBytea,
-         .index = static_cast<std::uint32_t>(binder_.parameter_types.size() + fragments_.size()),
-         .volatility = Volatility::kStable});
+    const ExpressionPtr rows = make_literal_reference(binder_, fragments_.size(), TypeId::kBytea);
     fragments_.push_back(std::make_shared<BoundQuery>(std::move(fragment)));
     const ExpressionPtr call = build_call(binder_, get_gather_function(), TypeId::kRecord, {rows});
     return make_relation(GenerateNode{.calls = {{call, std::move(slots)}}});
@@ -321,8 +347,22 @@ class QuerySplitter {
 }  // namespace
 
 void select_query_part(BinderState& binder, QueryPart& part) {
-  const std::vector<BoundQueryPtr> fragments = QuerySplitter(binder).split_statement();
+  QuerySplitter splitter(binder);
+  part.needs_quotas = splitter.needs_quotas();
+  const std::vector<BoundQueryPtr> fragments = splitter.split_statement();
   part.fragment_count = fragments.size();
+  if (part.needs_quotas) {
+    const ExpressionPtr pair = splitter.add_pair_column(*fragments.front());
+    if (part.is_for_quotas && part.fragment_index) {
+      fragments.front()->limit = make_literal_reference(binder, 0, TypeId::kInt8);
+      binder.literals.resize(1, {.type_id = TypeId::kInt8});
+    } else if (part.is_for_quotas) {
+      BoundQuery& query = *binder.statement.query;
+      query.outputs = {pair};
+      query.columns = {{{}, TypeId::kInt4}};
+      query.projections.clear();
+    }
+  }
   if (part.fragment_index) {
     binder.statement.query = fragments.at(*part.fragment_index);
     binder.statement.ctes.clear();

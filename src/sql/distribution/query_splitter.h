@@ -14,7 +14,11 @@ namespace holdfast::sql {
 struct QueryPart {
   // Absent: the rest. It has one literal for each fragment: its rows, in types/storage_encoding.h.
   std::optional<std::size_t> fragment_index;
-  std::size_t fragment_count = 0;  // An output.
+  // Selects instead a variant for the quotas of SplitPlan. That of the only fragment has its LIMIT
+  // as a literal. That of the rest returns the PairIndex of each row.
+  bool is_for_quotas = false;
+  std::size_t fragment_count = 0;  // These two are outputs.
+  bool needs_quotas = false;
 };
 
 // Replaces the statement's query with `part`. Equal catalogs give equal parts. Precondition: the

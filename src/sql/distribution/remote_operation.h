@@ -43,6 +43,9 @@ struct DdlChoices {
   std::optional<std::uint64_t> catalog_hash;  // See catalog_changes.h. Absent: no comparison.
 };
 
+// By pair: how many rows it locks for a query with SKIP LOCKED. See SplitPlan.
+using RowQuotas = std::map<PairIndex, std::int64_t>;
+
 // A statement that each pair runs for its own catalog or rows.
 struct RepeatedStatement {
   enum class Kind : std::uint8_t {
@@ -61,6 +64,7 @@ struct RepeatedStatement {
   std::string parameters;  // types/storage_encoding.h
   bool is_sole_ddl = false;
   DdlChoices choices;
+  RowQuotas row_quotas;
 };
 
 struct TableDistribution {
@@ -192,6 +196,7 @@ struct OperationResult {
   bool needs_prepare = false;   // See RemoteBranch. It is first, so that it can be decoded alone.
   std::uint64_t row_count = 0;  // What a RepeatedStatement adds to the count of its command tag.
   std::vector<std::string> fragment_rows;      // See SplitPlan::run_fragments().
+  RowQuotas row_quotas;                        // Those of the statement.
   std::optional<SequenceAssignment> sequence;  // Answers a SequenceRead.
   std::optional<WallTime> clock_time;          // Answers a ClockRead.
   // The origin runs or routes these, such as new rows of shards that have left by `map_version`.

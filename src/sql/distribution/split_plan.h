@@ -23,14 +23,23 @@ class EncodingSink final : public RowSink {
 };
 
 // The plans of the parts of one query; see query_splitter.h.
+//
+// With SKIP LOCKED and LIMIT, a pair must not keep rows locked that the query does not return. So
+// each first sends its candidates without keeping their locks. The origin counts how many of each
+// pair it would return, and the pairs then lock rows up to these *quotas*.
 struct SplitPlan {
   std::string text;  // They hold its literals as constants.
   PreparedPlanPtr merge_plan;
   std::vector<PreparedPlanPtr> fragment_plans;
+  PreparedPlanPtr quota_fragment_plan;  // Both are null unless the query needs quotas.
+  PreparedPlanPtr quota_merge_plan;
 
   // Returns this pair's encoded rows of each fragment. Precondition: the query's tables are locked.
   [[nodiscard]] std::vector<std::string> run_fragments(std::span<const Value> parameters,
                                                        ExecutionContext& context) const;
+  // `rows` has those of all pairs. Throws kRowsRequired unless they are the final ones.
+  void require_locked_rows(std::span<const Value> parameters, std::span<const Value> rows,
+                           ExecutionContext& context) const;
 };
 
 // `whole_plan`, which serves `statement`, keeps the latest result. May suspend.
