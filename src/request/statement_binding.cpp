@@ -21,6 +21,20 @@
 namespace holdfast {
 namespace {
 
+bool has_only_literal_arguments(const sql::Statement& execute) {
+  namespace ast = sql::ast;
+  return std::ranges::all_of(
+      std::get<ast::SessionStatement>(execute.get_data().shape->syntax.node).arguments,
+      [](const ast::ExpressionPtr& argument) {
+        const auto* cast = std::get_if<ast::Cast>(&argument->node);
+        const auto* literal =
+            std::get_if<ast::Literal>(&(cast != nullptr ? cast->operand : argument)->node);
+        // The cast of any other literal may be a declared one.
+        return literal != nullptr &&
+               (cast == nullptr || literal->kind == ast::Literal::Kind::kString);
+      });
+}
+
 // As in PostgreSQL, a type in the list of a PREPARE keeps its length or scale only in a domain.
 sql::TypeModifier find_parameter_modifier(const sql::Statement& statement, std::size_t index,
                                           const sql::ExecutionContext& context) {
@@ -266,7 +280,12 @@ Portal StatementBinder::resolve_execute_command(Portal portal) {
   const sql::Statement statement = *get_statement(*portal.source);
   const StatementPointer source =
       revalidate_statement(find_command<sql::ExecuteCommand>(statement)->name);
-  StatementScope scope(environment_, session_, Purpose::kDescription);
+  // A function can read and write like any query. Without one, the statement may be a sole query.
+  const bool may_call_function = !has_only_literal_arguments(statement);
+  if (may_call_function)
+    end_snapshot_phase_if_needed(environment_, session_, /*is_read_only=*/false);
+  StatementScope scope(environment_, session_,
+                       may_call_function ? Purpose::kQuery : Purpose::kDescription);
   const std::vector<std::optional<std::string>> arguments =
       environment_.sql.evaluate_arguments(statement, source->parameter_types, scope.get_context());
   const std::optional<sql::Statement>& target = get_statement(*source);
@@ -284,7 +303,7 @@ Portal StatementBinder::resolve_execute_command(Portal portal) {
   if (target && find_command<sql::ExecuteCommand>(*target) != nullptr) {
     throw_unsupported("EXECUTE of a prepared EXECUTE statement");
   }
-  scope.apply_settings();
+  may_call_function ? scope.finish_step() : scope.apply_settings();
   portal.source = source;
   portal.parameters = std::move(parameters);
   return portal;
@@ -419,7 +438,7 @@ void check_result_columns(const StatementSource& source,
   // Drivers prepare the statement again when they see this routine name.
   throw SqlException({.sqlstate = sqlstate::kFeatureNotSupported,
                       .message = "cached plan must not change result type",
-                      .routine = "RevalidateCachedQuery"});
+                      .routine = std::string(kRevalidationRoutine)});
 }
 
 std::vector<sql::Value> decode_stored_values(std::string_view bytes) {

@@ -9,6 +9,9 @@
 
 namespace holdfast {
 
+// In the error of check_result_columns().
+inline constexpr std::string_view kRevalidationRoutine = "RevalidateCachedQuery";
+
 // Turns statement text into prepared statements and portals, and describes them. These functions
 // may suspend; those that change the session do so last.
 class StatementBinder {
