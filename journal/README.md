@@ -257,6 +257,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An error's context showed a password](bugs/error-context-shows-password.md)
 - [The planner's estimate of a tall tree aborted the primary](bugs/estimate-of-tall-tree-is-exponential.md)
 - [Adding an etcd member after a double failure stopped the promoted pair](bugs/etcd-member-after-forced-cluster.md)
+- [The arguments of EXECUTE were evaluated outside the transaction's isolation](bugs/execute-arguments-without-locks.md)
 - [An exiting primary stored a commit in etcd that never existed](bugs/exiting-primary-witnesses-false-commit.md)
 - [A power failure brought an expired base back without its log](bugs/expiry-is-not-synced.md)
 - [A write through nested views aborted the primary](bugs/exponential-view-columns.md)
@@ -320,6 +321,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A voter that returned late lost the evidence of a missing commit](bugs/late-voter-loses-witnessed-commit.md)
 - [With a long `failure_timeout`, the loss of etcd alone stopped a pair](bugs/lease-with-long-failure-timeout.md)
 - [LIMIT and OFFSET on two sides of a parenthesis were refused](bugs/limit-around-parenthesis-refused.md)
+- [Listeners missed notifications, got earlier ones, or got them out of commit order](bugs/listen-position-and-commit-order.md)
 - [The independent check put no time bound on a request that can wait for a lock](bugs/lock-waits-without-time-bound.md)
 - [A locking SELECT omitted the rows that its own WITH query wrote](bugs/locking-select-omits-rows-of-own-write.md)
 - [pg_advisory_unlock and ROLLBACK TO kept locks that PostgreSQL releases](bugs/locks-released-late.md)
@@ -491,6 +493,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Open: a spare that restarts while etcd is down stops the pair's replies](bugs/spare-restart-without-etcd.md)
 - [Before Linux 6.13, stacks beyond the first 16,384 had no guard page](bugs/stacks-without-guard.md)
 - [A renamed enum label was stored again, and DDL on a type broke the tables that use it](bugs/stale-enum-label-and-changed-row-type.md)
+- [The error of a stale prepared statement followed BindComplete](bugs/stale-statement-after-bind-complete.md)
 - [A stalled or slow disk beside a role change stopped the pair](bugs/stalled-disk-beside-role-change.md)
 - [A node with a stalled disk was ready, was never replaced, and made `backup` hang](bugs/stalled-disk-counts-as-healthy.md)
 - [A standby reported that its pair could commit while the primary held all replies](bugs/standby-in-sync-without-lease.md)

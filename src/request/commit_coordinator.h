@@ -39,6 +39,10 @@ class CommitCoordinator final : public ListCommitter {
   bool commit_transaction(SessionId session_id, Interrupts& interrupts, TimePoint start_time,
                           absl::FunctionRef<void()> prepare);
 
+  // For `prepare`, which must not wait for a lock afterwards. Suspends until each transaction that
+  // has called this earlier has appended its commit record or has failed.
+  void wait_for_turn(SessionId session_id, Interrupts& interrupts);
+
   // Returns whether the transaction has stored its outcome, which is its last write.
   [[nodiscard]] bool is_prepared(SessionId session_id) const {
     return transactions_.versions.has_written_system_tree(session_id, kCommitOutcomeTree);
@@ -55,7 +59,18 @@ class CommitCoordinator final : public ListCommitter {
     Completion completion;
   };
 
+  struct Turn {
+    SessionId session_id;
+    Signal* signal;
+    Duration wait_time{};
+  };
+
   void finish_list_commits();
+  [[nodiscard]] bool has_turn(SessionId session_id) const {
+    return !turns_.empty() && turns_.front().session_id == session_id;
+  }
+  // Has no effect unless the session has or awaits its turn.
+  void end_turn(SessionId session_id);
   // Forgets the pauses that have expired. Returns the end of the first remaining one.
   std::optional<TimePoint> find_pause_end();
 
@@ -65,6 +80,7 @@ class CommitCoordinator final : public ListCommitter {
   TimePoint earliest_refusal_time_;
   absl::btree_map<SessionId, TimePoint> pause_end_times_;
   absl::btree_map<SessionId, Signal*> waiters_;
+  std::deque<Turn> turns_;
   std::deque<ListCommit> list_commits_;  // In the order of their commit records.
   Timer list_timer_{transactions_.scheduler.get_loop(), [this] { finish_list_commits(); }};
 };

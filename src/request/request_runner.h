@@ -105,6 +105,8 @@ class RequestRunner {
   void end_inner_transaction(const sql::TransactionEnd& end, const Execution& execution);
   void continue_call();
   void forget_suspended_statement();
+  // Lets the transaction's LISTEN commands take effect at its commit.
+  void start_new_channels();
   void deliver_notifications();
   void finish_ready_for_query();
   // Returns whether the step repeats that of an earlier primary, and the transaction needs no

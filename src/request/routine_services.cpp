@@ -139,7 +139,12 @@ void StatementScope::add_channel(std::string_view channel, std::int64_t batch_nu
     throw_sql_error(sqlstate::kProgramLimitExceeded,
                     fmt::format("a session can listen on at most {} channels", kMaxChannelCount));
   }
-  channels.emplace(channel, batch_number);
+  // An UNLISTEN of this transaction has not taken effect yet.
+  const auto& initial_settings = session_.transaction->initial_settings;
+  const auto& old_channels =
+      (initial_settings ? *initial_settings : session_.settings->assigned).channels;
+  const auto old_channel = old_channels.find(channel);
+  channels.emplace(channel, old_channel != old_channels.end() ? old_channel->second : batch_number);
 }
 
 void StatementScope::remove_channel(std::string_view channel) {

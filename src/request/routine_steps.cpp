@@ -57,6 +57,22 @@ void RequestRunner::forget_suspended_statement() {
   session_.progress.edit().execution = {};
 }
 
+void RequestRunner::start_new_channels() {
+  const auto is_new = [&](const auto& channel) {
+    return !session_.transaction->initial_settings->channels.contains(channel.first);
+  };
+  // Otherwise they keep the position of their LISTEN, which is earlier.
+  if (std::ranges::none_of(session_.settings->assigned.channels, is_new) ||
+      (session_.distribution && session_.distribution->get_own_pair() != kFirstPair) ||
+      is_commit_inherited())
+    return;
+  DataAccess access(*session_.handle, {});
+  const std::int64_t position = sql::find_listening_position(access);
+  for (auto& channel : session_.settings.edit().assigned.channels) {
+    if (is_new(channel)) channel.second = position;
+  }
+}
+
 void RequestRunner::deliver_notifications() {
   const auto& channels = session_.settings->assigned.channels;
   constexpr int kSliceCount = 4;

@@ -79,29 +79,57 @@ void start_listening(std::string_view channel, ExecutionContext& context) {
     // A session without a lock would be rolled back if the transaction continued elsewhere.
     context.distribution->lock_pair_list(context);
   }
-  context.session.add_channel(channel, get_last_batch_number(context.access));
+  context.session.add_channel(channel, find_listening_position(context.access));
 }
 
-std::set<std::string> enqueue_notifications(DataAccess& access) {
+// The writer of a batch locks its slot until its transaction ends.
+std::int64_t find_listening_position(DataAccess& access) {
+  return access.run_on_write_thread([&] {
+    const auto visit_writers = [&](LockTarget target, absl::FunctionRef<bool(SessionId)> visit) {
+      return access.get_locks().get_lock_state().find_conflicting_holders(
+          access.get_session_id(),
+          {kNotificationTree, LockMode::kForShare, LockScope::kTransaction, target}, visit);
+    };
+    std::set<SessionId> unvisited_writers;
+    visit_writers(LockTarget::make_range({}), [&](SessionId id) {
+      unvisited_writers.insert(id);
+      return false;
+    });
+    const auto is_pending = [&](std::int64_t number) {
+      return visit_writers(LockTarget::make_key(make_slot_key(number)), [&](SessionId id) {
+        unvisited_writers.erase(id);
+        return true;
+      });
+    };
+    const std::int64_t last_number = get_last_batch_number(access);
+    is_pending(last_number + 1);  // Its lock precedes the increment of the counter.
+    std::int64_t position = last_number;
+    while (position > std::max<std::int64_t>(last_number - kNotificationRingSize, 0) &&
+           (is_pending(position) || !unvisited_writers.empty()))
+      --position;
+    return position;
+  });
+}
+
+std::set<std::string> enqueue_notifications(DataAccess& access,
+                                            absl::FunctionRef<void()> wait_for_turn) {
   std::set<std::string> channels;
   absl::flat_hash_set<std::string> entries;
   std::string batch;
   const auto store_batch = [&] {
+    // A commit that a takeover has restarted may have locked the next slot, and now waits for its
+    // turn.
+    std::int64_t number = get_last_batch_number(access) + 1;
+    while (!access.get_locks().lock_key(kNotificationTree, make_slot_key(number),
+                                        LockMode::kForUpdate, WaitPolicy::kNoWait))
+      access.get_writer().set_counter(kNotificationTree, number++);
     // A write may suspend, and a listener takes an unwritten slot below the counter for a rollback.
-    // So
-    // the counter advances after the write, unless another committer has taken the number
-    // meanwhile.
-    while (true) {
-      const std::int64_t number = get_last_batch_number(access) + 1;
-      const std::string key = make_slot_key(number);
-      access.get_locks().lock_key(kNotificationTree, key, LockMode::kForUpdate);
-      if (get_last_batch_number(access) >= number) continue;
-      access.get_writer().put_entry(kNotificationTree, key,
-                                    encode_value(number) + std::exchange(batch, {}));
-      return access.get_writer().set_counter(kNotificationTree, number);
-    }
+    access.get_writer().put_entry(kNotificationTree, make_slot_key(number),
+                                  encode_value(number) + std::exchange(batch, {}));
+    access.get_writer().set_counter(kNotificationTree, number);
   };
   take_pending_notifications(access, [&](const std::string& entry) {
+    if (entries.empty()) wait_for_turn();
     if (!entries.insert(entry).second) return;
     channels.insert(decode_value<Notification>(entry).channel);
     if (batch.append(entry).size() >= kBatchSize) store_batch();

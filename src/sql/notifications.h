@@ -15,8 +15,8 @@ namespace holdfast::sql {
 //
 // A transaction's notifications wait in kDeferredCheckTree. Just before its commit record they move
 // to kNotificationTree, as batches with consecutive numbers. That tree is a ring. A listener
-// reads it in order and stops at the first batch whose commit is pending, so committers share no
-// lock. The primary erases the batches that every listener has passed.
+// reads it in order and stops at the first batch whose commit is pending. The primary erases the
+// batches that every listener has passed.
 
 // The number of batches that a listener may lag.
 inline constexpr std::int64_t kNotificationRingSize = std::int64_t{1} << 20;
@@ -28,15 +28,21 @@ struct Notification {
   SessionId sender_id{};
 };
 
-// These two run on either thread.
+// These three run on either thread.
 void send_notification(std::string_view channel, std::string_view payload,
                        ExecutionContext& context);
 void start_listening(std::string_view channel, ExecutionContext& context);
 
+// Returns the number before the oldest batch whose commit is pending, or else the last number.
+std::int64_t find_listening_position(DataAccess& access);
+
 // The following functions are for the write thread, and may suspend.
 
 // Moves the transaction's notifications to the ring, without duplicates. Returns their channels.
-std::set<std::string> enqueue_notifications(DataAccess& access);
+// Calls `wait_for_turn` before it writes a batch. No other transaction may then write one until
+// this returns.
+std::set<std::string> enqueue_notifications(DataAccess& access,
+                                            absl::FunctionRef<void()> wait_for_turn);
 
 enum class ReadOutcome : std::uint8_t {
   kCaughtUp,
