@@ -175,6 +175,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A backup from a deposed primary lacked acknowledged commits](bugs/backup-from-deposed-primary.md)
 - [`backup --database` lacked a pair that was added while it ran](bugs/backup-omits-added-pair.md)
 - [A parameter in BETWEEN failed with 42P08 if the bounds had different types](bugs/between-parameter-type.md)
+- [asyncpg could not read a composite value with a domain field](bugs/binary-record-names-base-type.md)
 - [Branches committed by themselves although one had writes or took locks](bugs/branch-commits-alone.md)
 - [A bulk write kept the healthy spare from being admitted, and commits were refused](bugs/bulk-writers-outrun-followers.md)
 - [One long step on a worker caused a takeover on each node in turn, and all three aborted](bugs/busy-worker-taken-for-silence.md)

@@ -147,6 +147,7 @@ std::chrono::sys_seconds find_chain_expiry(SSL_CTX* context) {
   X509* certificate = SSL_CTX_get0_certificate(context);
   std::chrono::sys_seconds time = get_expiry(certificate);
   STACK_OF(X509)* intermediates = nullptr;
+  // NOLINTNEXTLINE(bugprone-multi-level-implicit-pointer-conversion): in the macro.
   SSL_CTX_get0_chain_certs(context, &intermediates);
   for (int index = 0; index < sk_X509_num(intermediates); ++index) {
     certificate = sk_X509_value(intermediates, index);

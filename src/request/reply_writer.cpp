@@ -4,6 +4,7 @@
 
 #include "protocol/data_row_builder.h"
 #include "request/string_staging.h"
+#include "sql/catalog/record_output.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/functions/large_values.h"
 #include "sql/types/datetime.h"
@@ -199,7 +200,7 @@ ReplyWriter::Encoding ReplyWriter::choose_encoding(sql::TypeId type, Format form
                                                                       : sql::InputFormat::kText,
                                    *context_);
         } else if (encoding == Encoding::kOtherBinary) {
-          sql::append_binary_value(field, get_type(), value);
+          sql::append_binary_output(field, get_type(), value, *context_);
         } else {
           sql::get_function_registry().append_output_text(field, get_type(), value, *context_);
         }

@@ -25,13 +25,18 @@ def test_reads_citext(cluster):
     assert fetch_value(cluster.uri, "SELECT 'Ada'::citext") == "Ada"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=asyncpg.OutdatedSchemaCacheError,
-    reason="a binary record names the base type of a domain",
-)
-def test_reads_a_composite_value_with_a_domain(cluster):
+def test_reads_composite_values_with_domains(cluster):
     cluster.open_connection().execute(
-        "CREATE DOMAIN cents AS int; CREATE TYPE fare AS (amount cents)"
+        """CREATE DOMAIN cents AS int; CREATE TYPE fare AS (amount cents, currency text);
+        CREATE TABLE tickets (dropped int, fee cents, fare fare, upgrades fare[]);
+        ALTER TABLE tickets DROP dropped;
+        INSERT INTO tickets VALUES (NULL, '(490,EUR)', ARRAY[NULL, '(5,)']::fare[])"""
     )
-    assert tuple(fetch_value(cluster.uri, "SELECT ROW(490)::fare")) == (490,)
+    assert tuple(fetch_value(cluster.uri, "SELECT fare FROM tickets")) == (490, "EUR")
+    [(fee, fare, upgrades)] = fetch_value(cluster.uri, "SELECT array_agg(tickets) FROM tickets")
+    assert (fee, tuple(fare), upgrades[0], tuple(upgrades[1])) == (
+        None,
+        (490, "EUR"),
+        None,
+        (5, None),
+    )

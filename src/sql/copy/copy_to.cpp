@@ -1,4 +1,5 @@
 #include "sql/copy/copy_to.h"
+#include "sql/catalog/record_output.h"
 
 #include <fmt/format.h>
 
@@ -141,7 +142,7 @@ void CopyToSink::append_binary_row(std::span<const Value> row) {
       append_large_output(field_, columns_[index].type_id, row[index], InputFormat::kBinary,
                           context_);
     } else if (!row[index].is_null()) {
-      append_binary_value(field_, columns_[index].type_id, row[index]);
+      append_binary_output(field_, columns_[index].type_id, row[index], context_);
     }
     append_integer<Int32>(message_, row[index].is_null() ? -1 : std::ssize(field_));
     message_ += field_;
