@@ -296,6 +296,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An exception handler released the lock of a concurrent index build or drop](bugs/handler-releases-index-gate.md)
 - [Errors still revealed the rows that a view hides](bugs/hidden-row-errors.md)
 - [An identity column needed a privilege on its sequence](bugs/identity-needs-sequence-privilege.md)
+- [An idle listener never learned that its session was lost](bugs/idle-listener-of-lost-session.md)
 - [Idle listeners stalled all requests, and took the memory of small transactions](bugs/idle-listeners-stall-and-fill-memory.md)
 - [Idle stacks kept the primary out of memory](bugs/idle-stacks-keep-pages.md)
 - [The READ COMMITTED recheck skipped subqueries, outer joins and sorted outputs](bugs/incomplete-recheck.md)

@@ -17,4 +17,4 @@ transaction that arrived later, and one that has released an advisory lock fails
 not built. Restoring only the waiting statement's snapshot lets it miss rows that an earlier statement has seen. Giving the earlier statements
 that snapshot too lets a restart that takes another path read stale rows after a lock. Both would turn a reported rollback into a wrong answer.
 
-**Test.** `tests/fault/test_restarted_handlers.py`.
+**Test.** `tests/fault/test_restarted_handlers.py`, in which the two open cases are expected to fail.

@@ -324,10 +324,13 @@ void SessionConnection::handle_open_reply(const OpenReply& /*reply*/) { HOLDFAST
 void SessionConnection::handle_reply(ReplyStatus status, std::string_view payload) {
   if (status == ReplyStatus::kSessionEnded && !state_.is_streaming &&
       starts_with_lost_session_error(payload)) {
-    if (!state_.has_commit_in_batch) return start_rollback_report();
+    // An idle listener sends nothing that a rollback report could answer.
+    if (!state_.has_commit_in_batch && !state_.is_polling) return start_rollback_report();
     std::string error;
-    postgres::append_error(error, make_lost_session_after_commit_error(),
-                           postgres::Severity::kFatal);
+    postgres::append_error(
+        error,
+        state_.is_polling ? make_lost_session_error() : make_lost_session_after_commit_error(),
+        postgres::Severity::kFatal);
     send_bytes(error);
   } else {
     send_bytes(payload.substr(0, get_forwarded_size(status, payload)));

@@ -78,3 +78,35 @@ def test_deadlock_handler_releases_the_locks_of_its_block(cluster):
     request.result(timeout=20)
     opponent.execute("COMMIT")
     call.result(timeout=20)
+
+
+@pytest.mark.xfail(strict=True, reason="the statements of a restarted routine take new snapshots")
+def test_routine_that_locks_in_order_meets_no_deadlock(cluster):
+    holder, first, second = open_connections(cluster, 3)
+    statement = "DO 'BEGIN PERFORM FROM seats ORDER BY id FOR UPDATE; END'"
+    holder.execute("BEGIN; SELECT FROM seats WHERE id = 2 FOR UPDATE")
+    calls = [start_waiter(cluster, first, statement, 1)]
+    second.execute("INSERT INTO seats VALUES (0)")
+    calls.append(start_waiter(cluster, second, statement, 2))
+    replace_primary(cluster)
+    holder.execute("COMMIT")
+    assert [call.exception(timeout=30) for call in calls] == [None, None]
+
+
+@pytest.mark.xfail(strict=True, reason="the statements of a restarted routine take new snapshots")
+def test_routine_that_has_released_an_advisory_lock_continues(cluster):
+    holder, caller, other = open_connections(cluster, 3)
+    holder.execute("BEGIN; SELECT FROM seats WHERE id = 1 FOR UPDATE")
+    call = start_waiter(
+        cluster,
+        caller,
+        """DO $$ BEGIN
+            PERFORM pg_advisory_lock(1); PERFORM pg_advisory_unlock(1);
+            UPDATE seats SET holder = 'caller' WHERE id = 1;
+        END $$""",
+        1,
+    )
+    other.execute("INSERT INTO seats VALUES (0)")
+    replace_primary(cluster)
+    holder.execute("COMMIT")
+    call.result(timeout=30)
