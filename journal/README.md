@@ -446,6 +446,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A restored subscription without a position accepted an advanced slot](bugs/restored-subscription-skips-gap.md)
 - [A resumed commit turned a complete reply into a partial one](bugs/resumed-commit-partial-reply.md)
 - [A site that was lost during its promotion deposed the site that had been promoted since](bugs/returning-site-deposes-later-promotion.md)
+- [A function in ALTER TABLE read the table as empty](bugs/rewrite-hides-rows-from-its-function.md)
 - [The code for a definite rollback was also pgjdbc's code for a closed socket](bugs/rollback-code-shared-with-drivers.md)
 - [The rollback of very many writing statements stalled every session of the pair](bugs/rollback-of-many-statements.md)
 - [On low disks, one ROLLBACK made all nodes reload their data, and every session ended](bugs/rollback-reloads-all-nodes.md)

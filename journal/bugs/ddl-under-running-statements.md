@@ -24,6 +24,7 @@ applications rely on that.
 
 A tester of the fix found two regressions. A mere reader of a partition prevented `ATTACH` and `DETACH`, so writers now have a mark of their own. An `AFTER`
 trigger could not drop the partition that a cascade had emptied, so an action keeps its table only if it has triggers or queued further actions.
+`TRUNCATE` adopts what its `BEFORE` triggers have changed, such as a comment.
 
 **Cost.** PostgreSQL accepts `RENAME VALUE` and `DROP TYPE ... CASCADE` under a running statement, because it stores no labels in rows. Here they fail.
 

@@ -94,3 +94,18 @@ def test_copy_fires_the_trigger_of_a_view(connection):
     )
     copy_stations(connection, 1)
     assert query_value(connection, "SELECT count(*) FROM places WHERE zone = 4") == ROW_COUNT
+
+
+def test_condition_of_a_trigger_is_evaluated_once_for_each_row(connection):
+    connection.execute(
+        """CREATE TABLE stations (id int, hub_id int, name text);
+        CREATE TABLE samples (id int);
+        CREATE SEQUENCE counter;
+        CREATE FUNCTION add_sample() RETURNS trigger LANGUAGE plpgsql AS
+            $$ BEGIN INSERT INTO samples VALUES (NEW.id); RETURN NULL; END $$;
+        CREATE TRIGGER sample AFTER INSERT ON stations
+            FOR EACH ROW WHEN (nextval('counter') % 100 = 0) EXECUTE FUNCTION add_sample()"""
+    )
+    copy_stations(connection, 1)
+    sample_ids = query_column(connection, "SELECT id FROM samples ORDER BY id")
+    assert sample_ids == list(range(100, ROW_COUNT + 1, 100))

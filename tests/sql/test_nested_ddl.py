@@ -207,3 +207,29 @@ def test_renamed_label_keeps_a_deferred_foreign_key_check(connection, write, exp
     rename = "ALTER TYPE class RENAME VALUE 'first' TO 'business'"
     statements = [write, rename, "SET CONSTRAINTS ALL IMMEDIATE"]
     assert get_sqlstate(connection, statements) == expected_sqlstate
+
+
+@pytest.mark.parametrize(
+    "write", ["INSERT INTO other_sales (id, day) VALUES (9, 1)", "DELETE FROM other_sales"]
+)
+def test_rewrite_refuses_the_write_of_its_function(connection, write):
+    assert get_sqlstate(connection, RUNNING_STATEMENTS["new_column"], write) == "55006"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ALTER TABLE sales ALTER seat TYPE text USING seat + run_ddl()",
+        "ALTER TABLE sales ADD note text DEFAULT run_ddl()",
+    ],
+)
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT upper(seat::text), sales::text FROM sales",
+        "INSERT INTO sales (id, day) VALUES (9, 1)",
+    ],
+)
+def test_function_cannot_use_a_partly_altered_hierarchy(connection, statement, query):
+    connection.execute("INSERT INTO sales (id, day, seat) VALUES (5, 0, 1)")
+    assert get_sqlstate(connection, [statement], query) == "55006"

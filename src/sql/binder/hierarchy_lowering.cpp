@@ -16,7 +16,9 @@ namespace {
 
 using enum TypeId;
 
-TableRelation make_member(BinderState& state, const TablePtr& table) {
+TableRelation make_member(BinderState& state, const TableDefinition& ancestor,
+                          const TablePtr& table) {
+  reject_partly_altered_hierarchy(ancestor, *table, state.context.execution);
   state.context.execution.access.check_interrupts();
   const Slot first_slot = allocate_row_slots(state.statement, *table, table->name);
   state.statement.allocate_slot();  // For the row's key.
@@ -123,20 +125,34 @@ Value list_range_limits(const TableDefinition& table, std::size_t child_index) {
 
 }  // namespace
 
+void reject_partly_altered_hierarchy(const TableDefinition& table, const TableDefinition& member,
+                                     const ExecutionContext& context) {
+  const ExecutionContext* user = context.caller;
+  while (user != nullptr && std::ranges::count(user->cursor_object_ids, table.id) == 0)
+    user = user->caller;
+  if (user == nullptr) return;
+  for (const ColumnDefinition& column : table.columns) {
+    const ColumnDefinition* match = member.find_column(column.name);
+    if (column.is_dropped || (match != nullptr && match->type_id == column.type_id)) continue;
+    throw_sql_error(sqlstate::kObjectInUse, "cannot use table \"" + table.name +
+                                                "\" because ALTER TABLE is changing its columns");
+  }
+}
+
 void add_hierarchy_members(BinderState& state, TableRelation& relation) {
   check_stack_depth();
   const TableDefinition& table = *relation.table;
   if (table.children.empty()) return;
   if (!table.is_partitioned()) {
     for (const TablePtr& member : list_hierarchy(relation.table, state.context.catalog))
-      relation.members.push_back(make_member(state, member));
+      relation.members.push_back(make_member(state, table, member));
     return;
   }
   relation.first_partition_key = bind_partition_keys(state, table, relation.first_slot).front();
   for (const ChildTable& child : table.children) {
     add_hierarchy_members(
-        state, relation.members.emplace_back(
-                   make_member(state, get_relation_definition(child.id, state.context.catalog))));
+        state, relation.members.emplace_back(make_member(
+                   state, table, get_relation_definition(child.id, state.context.catalog))));
   }
 }
 

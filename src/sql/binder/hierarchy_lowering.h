@@ -24,4 +24,9 @@ ExpressionPtr make_system_column(const TableRelation& relation, ColumnNumber num
 // The internal functions that those expressions call.
 std::vector<const Function*> list_hierarchy_functions();
 
+// Throws 55006 if `member` lacks a column of its ancestor `table`, because an ALTER TABLE that has
+// called this statement's routine has yet to change it.
+void reject_partly_altered_hierarchy(const TableDefinition& table, const TableDefinition& member,
+                                     const ExecutionContext& context);
+
 }  // namespace holdfast::sql

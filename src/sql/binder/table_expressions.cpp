@@ -7,6 +7,7 @@
 #include "sql/binder/definition_binder.h"
 #include "sql/binder/domain_lowering.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/binder/hierarchy_lowering.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/catalog/logged_changes.h"
 #include "sql/resolver/resolver.h"
@@ -121,6 +122,7 @@ WritePlanPtr bind_hierarchy_write_plan(TablePtr table, const BindingContext& con
   add_ancestor_partitionings(plan, context);
   for (const TablePtr& member : list_hierarchy(plan.table, context.catalog)) {
     context.execution.access.check_interrupts();
+    reject_partly_altered_hierarchy(*plan.table, *member, context.execution);
     if (member->is_partitioned()) {
       add_partitioning(plan, member, context);
     } else {

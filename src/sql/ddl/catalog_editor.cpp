@@ -42,6 +42,20 @@ bool lock_referenced_entry(DataAccess& access, const std::string& key) {
   return access.get_reader().read_entry(kCatalogTree, key, ReadMode::kLatest).has_value();
 }
 
+// Returns an empty string if there is none.
+std::string read_current_definition(DataAccess& access, ObjectId id) {
+  const std::optional<Entry> entry =
+      access.get_reader().read_entry(kCatalogTree, make_definition_key(id), ReadMode::kCurrent);
+  return std::string(entry ? entry->value : "");
+}
+
+// A routine that the statement has called may have stored a change that the next one would undo.
+void reject_nested_change(DataAccess& access, const TableDefinition& table,
+                          std::string_view expected_value) {
+  if (read_current_definition(access, table.id) != expected_value)
+    throw_object_in_use("alter table", table.name);
+}
+
 void lock_schema_name(DataAccess& access, const std::string& schema) {
   access.get_locks().lock_key(kCatalogTree, make_schema_key(schema), LockMode::kForKeyShare);
 }
@@ -367,13 +381,36 @@ void CatalogEditor::check_edited_tables() {
   }
 }
 
+void CatalogEditor::reload_edited_tables() {
+  for (auto& [id, edited] : definitions_by_id_) {
+    auto* table = std::get_if<TableDefinition>(&edited.definition);
+    if (table == nullptr || edited.is_removed) continue;
+    std::string value = read_current_definition(get_access(), id);
+    if (value == edited.stored_value || value.empty()) continue;
+    *table = std::get<TableDefinition>(decode_catalog_entry<StoredDefinition>(value));
+    edited.derived_entries = derive_entries(edited.definition);
+    edited.stored_value = std::move(value);
+  }
+}
+
+void CatalogEditor::run_with_old_definition(const TableDefinition& old_table,
+                                            absl::FunctionRef<void()> run) {
+  DataAccess& access = get_access();
+  const auto store_value = [&](std::string_view value) {
+    access.get_writer().put_entry(kCatalogTree, make_definition_key(old_table.id), value);
+    access.advance_command();
+  };
+  const std::string old_value = encode_catalog_entry(StoredDefinition(old_table));
+  store_value(old_value);
+  run();
+  reject_nested_change(access, old_table, old_value);
+  store_value(definitions_by_id_.at(old_table.id).stored_value);
+}
+
 void CatalogEditor::check_table_change(const EditedDefinition& edited,
                                        CatalogReader& catalog) const {
   const auto& table = std::get<TableDefinition>(edited.definition);
-  // A routine that the statement has called may have stored a change that this one would undo.
-  const std::optional<Entry> entry = get_access().get_reader().read_entry(
-      kCatalogTree, make_definition_key(table.id), ReadMode::kCurrent);
-  if (!entry || entry->value != edited.stored_value) throw_object_in_use("alter table", table.name);
+  reject_nested_change(get_access(), table, edited.stored_value);
   const auto old_table =
       std::get<TableDefinition>(decode_catalog_entry<StoredDefinition>(edited.stored_value));
   used_objects_.check_table_change(old_table, table);

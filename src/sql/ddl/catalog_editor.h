@@ -133,6 +133,11 @@ class CatalogEditor {
   void flush_changes();
   // Flushes the changes, and applies check_distribution_rules() to each edited table.
   void check_edited_tables();
+  // Adopts the changes that routines have made to the edited tables since the last flush.
+  void reload_edited_tables();
+  // Calls `run`, whose routines see `old_table` instead of the flushed definition of that table.
+  // Precondition: `run` does not use the editor.
+  void run_with_old_definition(const TableDefinition& old_table, absl::FunctionRef<void()> run);
   // Lets routines change the edited tables. Precondition: the last change has been flushed.
   void release_edited_tables() { edited_tables_.release_objects(); }
 

@@ -226,7 +226,12 @@ class ObjectDropper {
     for (const RoutinePtr& routine : editor_.open_reader().list_stored_routines()) {
       if (routine->schema == schema.name) drop_dependent_routine(routine->id, target_);
     }
-    for (const RelationEntry& listed : editor_.open_reader().list_relations()) {
+    std::vector<RelationEntry> relations = editor_.open_reader().list_relations();
+    // A type's drop removes columns, which a table whose row type is in use cannot lose.
+    std::ranges::stable_partition(relations, [](const RelationEntry& relation) {
+      return relation.kind < RelationKind::kCompositeType;
+    });
+    for (const RelationEntry& listed : relations) {
       if (listed.schema != schema.name || listed.kind == RelationKind::kIndex) continue;
       lock_table(editor_.get_access(), listed.id, LockMode::kAccessExclusive);
       const std::optional<RelationEntry> entry = editor_.open_reader().find_relation(listed.id);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/digest.h"
 #include "sql/binder/definition_binder.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/index_versions.h"
@@ -21,6 +22,7 @@
 #include "sql/executor/table_scanner.h"
 #include "sql/executor/table_writer.h"
 #include "sql/plan_locking.h"
+#include "sql/planner/call_effects.h"
 #include "sql/planner/planner.h"
 #include "sql/statistics/statement_statistics.h"
 #include "txn/change_feed.h"
@@ -94,6 +96,29 @@ void insert_rewritten_row(TableWriter& writer, std::span<Value> row) {
     }
     throw;
   }
+}
+
+std::uint64_t hash_rows(DataAccess& access, const TableDefinition& table) {
+  Digest digest;
+  Scanner scanner(access.get_reader(), table.tree_id, {}, ScanDirection::kForward,
+                  ReadMode::kLatest);
+  while (const Entry* entry = scanner.read_next()) digest.add_values(entry->key, entry->value);
+  return digest.get_hash();
+}
+
+// Calls `convert_rows`. The routines of `conversions` read the table as it was before the rewrite.
+// The rewrite would lose their writes to it, so those are error 55006.
+void run_conversions(CatalogEditor& editor, const TableDefinition& old_table,
+                     std::span<const ColumnConversion> conversions,
+                     absl::FunctionRef<void()> convert_rows) {
+  PlanEffects effects;
+  for (const ColumnConversion& conversion : conversions)
+    add_call_effects(*conversion.value.expression, effects);
+  if (!effects.calls_routine) return convert_rows();
+  const std::uint64_t hash = hash_rows(editor.get_access(), old_table);
+  editor.run_with_old_definition(old_table, convert_rows);
+  if (hash_rows(editor.get_access(), old_table) != hash)
+    throw_object_in_use("write table", old_table.name);
 }
 
 // Maintains one secondary index from stored rows.
@@ -314,22 +339,25 @@ void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, Tabl
   Row row;
   std::string sort_key;
   std::string values;
-  for (TableScanner scanner = open_table_scanner(editor, old_table); scanner.read_next();) {
-    row = scanner.get_row();
-    if (!conversions.empty()) evaluator.load_table_row(row);
-    for (const ColumnConversion& conversion : conversions) {
-      row[get_column_index(conversion.number)] =
-          evaluator.evaluate_expression(*conversion.value.expression);
+  TableScanner scanner = open_table_scanner(editor, old_table);
+  run_conversions(editor, old_table, conversions, [&] {
+    while (scanner.read_next()) {
+      row = scanner.get_row();
+      if (!conversions.empty()) evaluator.load_table_row(row);
+      for (const ColumnConversion& conversion : conversions) {
+        row[get_column_index(conversion.number)] =
+            evaluator.evaluate_expression(*conversion.value.expression);
+      }
+      for (const ColumnDefinition& column : table.columns) {
+        if (column.is_not_null) check_not_null(table, column, row);
+      }
+      sort_key.clear();
+      if (table.find_primary_key() != nullptr) writer.get_row_format().append_key(sort_key, row);
+      values.clear();
+      append_slots(values, row.data(), slots);
+      feed.add_entry(sort_key, values);
     }
-    for (const ColumnDefinition& column : table.columns) {
-      if (column.is_not_null) check_not_null(table, column, row);
-    }
-    sort_key.clear();
-    if (table.find_primary_key() != nullptr) writer.get_row_format().append_key(sort_key, row);
-    values.clear();
-    append_slots(values, row.data(), slots);
-    feed.add_entry(sort_key, values);
-  }
+  });
   feed.flush_entries();
   for (IndexDefinition& index : table.indexes) {
     if (index.is_primary) continue;

@@ -55,6 +55,7 @@ void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
       fire_truncate_triggers(*table, timing, editor.get_context());
   };
   fire_triggers(TriggerTiming::kBefore);
+  editor.reload_edited_tables();
   log_truncation(tables, {{}, statement.is_cascade, statement.is_restart_identity},
                  editor.open_reader(), editor.get_access());
   for (TableDefinition* truncated : tables) {

@@ -111,8 +111,7 @@ ForeignKeyCheck encode_event(ObjectId table_id, ObjectId constraint_id, TriggerE
   return stored;
 }
 
-std::array<Value, 5> decode_event(const ForeignKeyCheck& stored) {
-  std::string_view input = stored.subject;
+std::array<Value, 5> decode_event(std::string_view& input) {
   std::array<Value, 5> values;
   for (Value& value : values) read_stored_value(input, value);
   return values;
@@ -238,6 +237,11 @@ void TriggerQueue::record_change(Target& target, Value old_row, Value new_row,
         is_fired(target, trigger, change.old_row, change.new_row))
       change.triggers.push_back(definition);
   }
+  queue_event(std::move(change));
+}
+
+void TriggerQueue::queue_event(Event change) {
+  Target& target = *change.target;
   if (change.triggers.empty() && !target.has_transition_table) return;
   runtime_.charge_memory(sizeof(Event) + change.old_row.get_heap_size() +
                          change.new_row.get_heap_size());
@@ -248,13 +252,16 @@ void TriggerQueue::record_change(Target& target, Value old_row, Value new_row,
   events_.push_back(std::move(change));
 }
 
-// The table's id stands for the constraint of a postponed event.
+// The table's id stands for the constraint of a postponed event. Its subject ends with the ids of
+// the triggers whose condition held.
 void TriggerQueue::postpone_events() {
   for (const Event& change : events_) {
     const ObjectId table_id = change.target->plan->table->id;
-    store_deferred_check(encode_event(table_id, table_id, change.target->event, change.old_row,
-                                      change.new_row, runtime_.get_context()),
-                         runtime_.get_access());
+    ForeignKeyCheck stored = encode_event(table_id, table_id, change.target->event, change.old_row,
+                                          change.new_row, runtime_.get_context());
+    for (const TriggerDefinition* trigger : change.triggers)
+      append_stored_value(stored.subject, Value::from_integer(to_integer(trigger->id)));
+    store_deferred_check(stored, runtime_.get_access());
   }
   events_.clear();
   targets_.clear();
@@ -264,16 +271,26 @@ void TriggerQueue::load_postponed_events(const WritePlanPtr& plan) {
   std::set<ObjectId> table_ids = {plan->table->id};
   for (const auto& [id, member_plan] : plan->member_plans) table_ids.insert(id);
   take_stored_checks(table_ids, runtime_.get_access(), [&](const ForeignKeyCheck& stored) {
-    auto [event, old_row, new_row, role_id, role_name] = decode_event(stored);
+    std::string_view subject = stored.subject;
+    auto [event, old_row, new_row, role_id, role_name] = decode_event(subject);
     const WritePlanPtr& owner =
         stored.table_id == plan->table->id ? plan : plan->member_plans.at(stored.table_id);
-    if (Target* target = open_target(owner, TriggerEvent::kInsert))
-      record_change(*target, {}, std::move(new_row), owner->table->is_partitioned());
+    Event change{.target = open_target(owner, TriggerEvent::kInsert),
+                 .action_count = 0,
+                 .new_row = std::move(new_row)};
+    if (change.target == nullptr) return;
+    const std::vector<TriggerDefinition>& triggers = change.target->plan->table->triggers;
+    while (!subject.empty()) {
+      const auto id = static_cast<ObjectId>(read_stored_value(subject).get_integer());
+      const auto trigger = std::ranges::find(triggers, id, &TriggerDefinition::id);
+      if (trigger != triggers.end()) change.triggers.push_back(&*trigger);
+    }
+    queue_event(std::move(change));
   });
 }
 
 void TriggerQueue::queue_statement_events() {
-  const auto queue_event = [this](const std::unique_ptr<Target>& target) {
+  const auto queue_statement_event = [this](const std::unique_ptr<Target>& target) {
     if (!std::exchange(target->needs_statement_event, false)) return;
     runtime_.charge_memory(sizeof(Event));
     target->statement_event_index = events_.size();
@@ -283,8 +300,8 @@ void TriggerQueue::queue_statement_events() {
   // As in PostgreSQL, ON CONFLICT and MERGE finish their events in reverse order.
   const auto other_targets = std::ranges::find_if(
       targets_, [&](const auto& target) { return target->plan != targets_[0]->plan; });
-  std::for_each(std::make_reverse_iterator(other_targets), targets_.rend(), queue_event);
-  std::for_each(other_targets, targets_.end(), queue_event);
+  std::for_each(std::make_reverse_iterator(other_targets), targets_.rend(), queue_statement_event);
+  std::for_each(other_targets, targets_.end(), queue_statement_event);
 }
 
 bool TriggerQueue::fire_events(std::size_t action_count) {
@@ -345,7 +362,8 @@ void fire_deferred_trigger(const ForeignKeyCheck& event, ExecutionContext& conte
   const auto trigger =
       std::ranges::find(table->triggers, event.constraint_id, &TriggerDefinition::constraint_id);
   if (trigger == table->triggers.end()) return;
-  const auto [kind, old_row, new_row, role_id, role_name] = decode_event(event);
+  std::string_view subject = event.subject;
+  const auto [kind, old_row, new_row, role_id, role_name] = decode_event(subject);
   // As in PostgreSQL, it runs as the role that has queued it, and cannot select another.
   ExecutionContext trigger_context = context.make_nested_context();
   if (const auto id = static_cast<RoleId>(role_id.get_integer()); id != context.role_id) {

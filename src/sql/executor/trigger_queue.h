@@ -85,6 +85,7 @@ class TriggerQueue {
                 const Value& new_row);
   void fire_statement_triggers(Target& target, TriggerTiming timing);
   void record_change(Target& target, Value old_row, Value new_row, bool is_descendant_row);
+  void queue_event(Event change);
   void fire_row_trigger(const Event& event, const TriggerDefinition& trigger);
 
   StatementRuntime& runtime_;

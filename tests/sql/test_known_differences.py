@@ -1,0 +1,61 @@
+"""Wrong answers that docs/known-issues.md describes."""
+
+import psycopg
+import pytest
+from holdfast_tools.cluster import wait_until
+from postgres_tools import query_column, query_value
+
+pytestmark = pytest.mark.xfail(raises=AssertionError, reason="docs/known-issues.md")
+
+
+@pytest.fixture
+def connection(server_uris):
+    with psycopg.connect(server_uris[1]) as connection:
+        yield connection
+        connection.rollback()
+
+
+def test_deletion_removes_an_entry_whose_predicate_has_become_false(connection):
+    connection.execute(
+        """CREATE FUNCTION is_open(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE
+            AS 'BEGIN RETURN true; END';
+        CREATE TABLE seats (id int);
+        CREATE UNIQUE INDEX ON seats ((id + 1)) WHERE is_open(id);
+        INSERT INTO seats VALUES (1);
+        CREATE OR REPLACE FUNCTION is_open(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE
+            AS 'BEGIN RETURN false; END';
+        DELETE FROM seats;
+        CREATE OR REPLACE FUNCTION is_open(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE
+            AS 'BEGIN RETURN true; END'"""
+    )
+    assert connection.execute("INSERT INTO seats VALUES (1) ON CONFLICT DO NOTHING").rowcount == 1
+
+
+def test_child_keeps_its_own_not_null(connection):
+    connection.execute(
+        """CREATE TABLE seats (id int NOT NULL);
+        CREATE TABLE window_seats (id int NOT NULL) INHERITS (seats);
+        ALTER TABLE seats ALTER id DROP NOT NULL"""
+    )
+    assert query_value(
+        connection,
+        "SELECT attnotnull FROM pg_attribute"
+        " WHERE attrelid = 'window_seats'::regclass AND attname = 'id'",
+    )
+
+
+def test_stable_default_of_a_large_copy_reads_one_snapshot(connection, server_uris):
+    with psycopg.connect(server_uris[1], autocommit=True) as writer:
+        writer.execute(
+            """CREATE TABLE rates AS SELECT 1 AS rate;
+            CREATE FUNCTION get_rate() RETURNS int LANGUAGE sql STABLE AS 'TABLE rates';
+            CREATE TABLE imports (id serial, rate int DEFAULT get_rate(), line text)"""
+        )
+        connection.isolation_level = psycopg.IsolationLevel.READ_COMMITTED
+        with connection.cursor().copy("COPY imports (line) FROM STDIN") as copy:
+            for _ in range(3000):
+                copy.write_row(["x" * 1000])
+            wait_until(lambda: query_value(writer, "SELECT last_value > 1 FROM imports_id_seq"))
+            writer.execute("UPDATE rates SET rate = 2")
+            copy.write_row(["last"])
+    assert query_column(connection, "SELECT DISTINCT rate FROM imports") == [1]
