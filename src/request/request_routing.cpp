@@ -240,7 +240,9 @@ void RequestRunner::handle_routed_error(SqlError error) {
                  "Its shard keys, its functions and its ON CONFLICT rows must agree on one "
                  "pair. DDL and advisory locks need the first pair.",
              .hint = "Run one statement for each key, in one transaction."};
-  } else if (is_redirect && (session_.progress->phase == Phase::kCommit || *session_.copy_in)) {
+  } else if (is_redirect &&
+             (session_.progress->phase == Phase::kCommit || *session_.copy_in ||
+              (session_.distribution->is_copy_continued && !session_.routing->copy_pair))) {
     error.sqlstate = sqlstate::kFeatureNotSupported;
   }
   if (session_.routing->copy_pair) session_.routing.edit().copy_pair.reset();

@@ -1,5 +1,7 @@
 """Tables and rows beyond the limit of what one statement may move between pairs."""
 
+import itertools
+
 import pytest
 from distributed_database import SEAT_COUNT
 from postgres_tools import query_value, run_psql, run_tool
@@ -39,6 +41,23 @@ def test_copy_counts_all_rows_and_may_fail_on_a_later_pair(database):
         with cursor.copy("COPY seats TO STDOUT") as copy:
             assert len(list(copy)) == SEAT_COUNT
         assert cursor.rowcount == SEAT_COUNT
+
+
+@pytest.mark.parametrize("pair_index", [0, 2])
+def test_copy_whose_function_needs_another_pair_has_each_row_once(database, pair_index):
+    _, key, _ = database.keys
+    with database.open_connection() as connection:
+        connection.execute(
+            f"""CREATE OR REPLACE FUNCTION count_seats(key int) RETURNS int STABLE LANGUAGE plpgsql
+            AS $$ BEGIN
+                IF key <> {key} THEN RETURN 0; END IF;
+                RETURN (SELECT count(*) FROM seats WHERE service_id = {database.keys[pair_index]});
+            END $$"""
+        )
+        query = "SELECT service_id, seat, count_seats(service_id) FROM seats"
+        with connection.cursor().copy(f"COPY ({query}) TO STDOUT") as copy:
+            lines = [bytes(line) for line in itertools.islice(copy, SEAT_COUNT + 1)]
+    assert len(lines) == len(set(lines)) == SEAT_COUNT
 
 
 def test_row_of_50_mib_moves(create_database):

@@ -76,11 +76,13 @@ void check_route(const StatementRoute& route, const ExecutionContext& context) {
   if (reads_local_snapshot(context) && route.is_volatile) distribution.require_locks();
 }
 
-// The output of such a COPY TO is that of each pair's own rows, so it needs no transfer.
-bool can_copy_in_turn(const StatementCall& call, const StatementRoute& route,
+// The output of such a COPY TO is that of each pair's own rows, so it needs no transfer. A routine
+// could need another pair.
+bool can_copy_in_turn(const StatementCall& call, const PreparedPlan& plan,
                       const ExecutionContext& context) {
   const auto* copy = std::get_if<ast::CopyTo>(&call.statement.get_data().shape->syntax.node);
-  return copy != nullptr && route.is_plain_scan && context.distribution->can_continue_copy &&
+  return copy != nullptr && plan.get_route().is_plain_scan &&
+         !plan.get_plan().effects.calls_routine && context.distribution->can_continue_copy &&
          copy->options.format != ast::CopyOptions::Format::kBinary &&
          copy->options.header == ast::CopyOptions::Header::kAbsent;
 }
@@ -168,7 +170,7 @@ std::span<const std::string_view> route_statement(const StatementCall& call, Bou
     bound.shards = std::move(*shards);
     return {};
   }
-  if (can_copy_in_turn(call, route, context)) {
+  if (can_copy_in_turn(call, plan, context)) {
     route_copy_in_turn(context);
     return {};
   }
