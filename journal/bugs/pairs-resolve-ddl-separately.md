@@ -11,6 +11,9 @@ A partition bound with `clock_timestamp()` differed between pairs.
 statement's write sets, so no kind of DDL can forget it. The hash omits what is local to a pair: the trees and versions of rebuilt indexes, and the position of a sequence.
 Partition bounds are among the choices that the other pairs repeat.
 
+The first version hashed a role's whole list of grants, whose order depends on when each pair sees an unrelated `DROP`. A tester got 40001 from that in 12 of 200 `GRANT`s, and for ever in roles that the
+previous release had written. Only the changed grants on existing objects count now.
+
 Catalogs that already differ would refuse the `DROP` that repairs them, so an administrator can turn the comparison off for a session.
 
 **Rejected.** One lock for all DDL would avoid the 40001, but a long index build or an open transaction would then block every other DDL statement.

@@ -15,6 +15,7 @@ accept the loss of moved rows or meet orphans. Copying the catalog is not safe: 
 
 **Still open.** A transaction of which the pair has lost only distributed rows stays half committed, and the pair's sequences may be behind. No pair keeps what would prove that.
 
-**Cost.** After a promotion the pair waits for a scan of the copied tables, and for one other pair. A pair with a promotion in its past is compared once after the upgrade.
+**Cost.** After a promotion the pair waits for a scan of the copied tables, and for one other pair. Promotions under an earlier release are not checked: a first version did, and then
+refused to serve after an upgrade because of copies that other bugs had left different.
 
 **Test.** `tests/distributed/test_forced_promotion.py`.

@@ -92,9 +92,9 @@ void PairVerifier::verify_until_equal() {
 bool PairVerifier::skip_comparison() {
   Interrupts interrupts(transactions_.scheduler);
   DataAccess access(transactions_, SessionId{}, interrupts);
-  if (sql::is_pair_verified(access)) return true;
   // A restore of all pairs ends at one time, and a joining pair copies everything.
-  if (transactions_.versions.get_transaction_ids().get_state().history_id !=
+  if (!sql::is_pair_verified(access) &&
+      transactions_.versions.get_transaction_ids().get_state().history_id !=
           membership_.restored_history_id &&
       sql::ShardMapReader(membership_.member)
           .read_map(access, ReadMode::kLatest)

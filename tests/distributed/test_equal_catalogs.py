@@ -48,6 +48,26 @@ def test_name_that_changes_between_pairs_fails_the_statement(
             connection.execute(statement)
 
 
+def test_grant_succeeds_although_an_unrelated_table_is_dropped_between_pairs(database):
+    with database.open_connection() as connection, database.open_connection() as other_connection:
+        connection.execute(
+            """CREATE ROLE importer; CREATE TABLE imports (); CREATE TABLE reports ();
+            GRANT SELECT ON imports, seats TO importer"""
+        )
+        # The DO block reaches the other pairs only after its wait on the first.
+        other_connection.execute("SELECT pg_advisory_lock(7)")
+        grant = start_call(
+            connection.execute,
+            "DO 'BEGIN GRANT SELECT ON reports TO importer; PERFORM pg_advisory_xact_lock(7); END'",
+        )
+        database.wait_for_waiters(0, 1)
+        other_connection.execute("DROP TABLE imports")
+        other_connection.execute("SELECT pg_advisory_unlock(7)")
+        grant.result(timeout=20)
+        connection.execute("ALTER ROLE importer LOGIN; DROP TABLE reports")
+        connection.execute("REVOKE ALL ON seats FROM importer; DROP ROLE importer")
+
+
 def test_partition_bounds_are_those_of_the_first_pair(database):
     with database.open_connection() as connection:
         connection.execute(

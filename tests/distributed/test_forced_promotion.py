@@ -94,6 +94,18 @@ def test_lost_shard_move_is_refused_until_the_map_is_repaired(create_database, t
         connection.execute(f"INSERT INTO seats VALUES ({key}, 6)")
 
 
+def test_empty_pair_can_be_removed_without_its_help(create_database):
+    database = create_database(3, spares=0)
+    with database.open_connection() as connection:
+        connection.execute("SELECT holdfast_move_shards(10923, 16383, 2)")
+        fetch_owners(connection, database.keys[:1])
+        kill_nodes(database.cluster, database.cluster.fetch_pair(2).nodes)
+        connection.execute("SET holdfast.compare_catalogs = off")
+        connection.execute("SELECT holdfast_remove_pair(3)")
+        connection.execute("INSERT INTO stations VALUES ('A')")
+        assert query_value(connection, SEAT_QUERY) == SEAT_COUNT
+
+
 def test_repair_leaves_no_orphan(create_database):
     database = create_database(2)
     with database.open_connection() as connection:

@@ -30,7 +30,7 @@ def test_move_is_the_victim_in_its_first_step(create_database):
 
 def test_moved_row_does_not_escape_a_validation(create_database):
     database = create_database(2, spares=0)
-    first_key, moved_key = database.keys
+    moved_key = database.keys[1]
     mover, validator, blocker = (database.open_connection() for _ in range(3))
     with mover, validator, blocker:
         sell_seat(mover, moved_key, "Ada")
@@ -39,7 +39,9 @@ def test_moved_row_does_not_escape_a_validation(create_database):
                 AS 'BEGIN PERFORM FROM stations WHERE code = key::text; RETURN owner IS NULL; END';
             ALTER TABLE seats ADD CONSTRAINT free CHECK (is_free(service_id, owner)) NOT VALID"""
         )
-        blocker.execute(f"BEGIN; INSERT INTO stations VALUES ('{first_key}')")
+        # The scan of the first pair then waits after it has passed the key of the moved row.
+        last_key = database.query_pair(0, "SELECT max(service_id) FROM seats")
+        blocker.execute(f"BEGIN; INSERT INTO stations VALUES ('{last_key}')")
         validation = start_call(validator.execute, "ALTER TABLE seats VALIDATE CONSTRAINT free")
         database.wait_for_waiters(0, 1)
         move = start_call(mover.execute, MOVE_KEY.format(moved_key, 1))

@@ -18,10 +18,11 @@ LAST_KEY = "SELECT max(key) FROM generate_series(1, 60) key WHERE holdfast_key_p
 @pytest.mark.parametrize(
     "statement",
     [
-        "ALTER TABLE seats ALTER owner TYPE int USING read_gate(service_id), ADD number serial",
+        "ALTER TABLE seats ALTER owner TYPE int USING read_gate(service_id)",
+        "ALTER TABLE seats ADD number serial, ALTER owner TYPE int USING read_gate(service_id)",
         "CREATE INDEX ON seats (read_gate(service_id))",
     ],
-    ids=["rewrite", "index"],
+    ids=["rewrite", "sequence", "index"],
 )
 def test_repeated_statement_keeps_its_trees_after_a_takeover(create_database, statement):
     database = create_database(2)

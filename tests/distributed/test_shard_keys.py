@@ -89,6 +89,22 @@ def test_routine_may_change_the_setting_between_its_statements(database, connect
     assert query_value(connection, "SELECT count(owner) FROM seats") == 5
 
 
+def test_trigger_may_clear_the_setting_and_restore_it(database, connection):
+    connection.execute(
+        f"""SET app.key = {database.keys[1]};
+        CREATE OR REPLACE FUNCTION clear_key() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM set_config('app.key', '', true);
+            PERFORM set_config('app.key', NEW.service_id::text, true);
+            RETURN NEW;
+        END $$;
+        CREATE TRIGGER clear BEFORE UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION clear_key()"""
+    )
+    assert (
+        connection.execute(f"UPDATE seats SET owner = '' WHERE service_id = {SETTING}").rowcount
+        == 5
+    )
+
+
 def test_ended_setting_is_empty_on_every_pair(database):
     query = (
         "SELECT current_setting('app.ended', true) FROM seats WHERE service_id = {} AND seat = 1"

@@ -2,10 +2,14 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <set>
 #include <string>
 
 #include "common/digest.h"
+#include "sql/catalog/catalog_encoding.h"
+#include "sql/catalog/catalog_keys.h"
+#include "sql/ddl/privilege_ddl.h"
 #include "sql/distribution/distribution_context.h"
 #include "sql/distribution/pair_fence.h"
 #include "sql/distribution/shared_state.h"
@@ -50,6 +54,33 @@ std::set<std::string> list_written_keys(WriteId first_write_id, DataAccess& acce
   return keys;
 }
 
+// Returns the encoded grants of the role entry `key`, as `access` sees it.
+std::set<std::string> read_grants(const std::string& key, DataAccess& access) {
+  std::set<std::string> grants;
+  if (const auto entry = access.get_reader().read_entry(kCatalogTree, key, ReadMode::kLatest)) {
+    for (const PrivilegeGrant& grant :
+         decode_catalog_entry<RoleDefinition>(entry->value).list_grants())
+      grants.insert(encode_value(grant));
+  }
+  return grants;
+}
+
+// A concurrent DROP of an object on which the role has a grant commits at a different time on each
+// pair. So only the grants that the transaction has changed count.
+void add_changed_grants(const std::string& key, DataAccess& access, Digest& digest) {
+  access.assert_write_thread();
+  DataAccess committed_view(access.get_manager(), SessionId{}, access.get_interrupts());
+  const std::set<std::string> old_grants = read_grants(key, committed_view);
+  std::vector<std::string> changed_grants;
+  std::ranges::set_symmetric_difference(old_grants, read_grants(key, access),
+                                        std::back_inserter(changed_grants));
+  CatalogReader catalog(access, ReadMode::kLatest);
+  for (const std::string& bytes : changed_grants) {
+    if (is_existing_object(catalog, decode_value<PrivilegeGrant>(bytes).object_id))
+      digest.add_values(bytes);
+  }
+}
+
 }  // namespace
 
 CatalogChanges::CatalogChanges(ExecutionContext& context) : context_(context) {
@@ -84,6 +115,9 @@ std::uint64_t CatalogChanges::compute_hash() const {
     access.advance_command();
     Digest digest;
     for (const std::string& key : list_written_keys(first_write_id_, access)) {
+      // Of two concurrent CREATE SCHEMA statements, either may write it.
+      if (key == make_schema_marker_key()) continue;
+      if (get_key_kind(key) == CatalogKeyKind::kRole) add_changed_grants(key, access, digest);
       const std::optional<Entry> entry =
           access.get_reader().read_entry(kCatalogTree, key, ReadMode::kLatest);
       digest.add_values(key, entry ? clear_local_fields(key, entry->value) : std::string());

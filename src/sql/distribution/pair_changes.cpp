@@ -8,6 +8,7 @@
 #include "sql/catalog/catalog_reader.h"
 #include "sql/distribution/map_changes.h"
 #include "sql/distribution/object_ids.h"
+#include "sql/distribution/pair_fence.h"
 #include "sql/distribution/shared_state.h"
 #include "txn/shard_lock.h"
 
@@ -82,6 +83,19 @@ void publish_removal(PairIndex pair, ExecutionContext& context) {
   publish_shard_map(std::move(map), context);
 }
 
+// For a pair that has no session any more, as after a forced promotion that has lost its addition.
+void remove_absent_pair(PairIndex pair, ShardMap map, ExecutionContext& context) {
+  run_operation(PairListLock{}, context);
+  map.pairs[to_integer(pair)].state = PairState::kRemoved;
+  ++map.version;
+  for (const PairIndex other_pair : map.list_active_pairs()) {
+    if (other_pair == context.distribution->get_own_pair()) continue;
+    context.distribution->add_operation(other_pair, PairListLock{});
+    context.distribution->add_operation(other_pair, MapReplacement{map});
+  }
+  store_shard_map(context.access, map);
+}
+
 }  // namespace
 
 void reserve_pair_slot(PairId pair_id, ExecutionContext& context) {
@@ -131,6 +145,8 @@ void remove_empty_pair(PairIndex pair, ExecutionContext& context) {
   if (map.has_state(pair, PairState::kRemoved)) return;
   if (map.has_state(pair, PairState::kJoining)) return publish_removal(pair, context);
   check_no_joining_pair(map);
+  if (is_comparison_disabled(context) && pair != context.distribution->get_own_pair())
+    return remove_absent_pair(pair, map, context);
   context.distribution->require_pair(pair);
   run_operation(PairListLock{}, context);
   context.distribution->add_operation(PairListLock{}, context);

@@ -44,8 +44,10 @@ bool is_comparison_disabled(const ExecutionContext& context) {
 }
 
 bool is_pair_verified(DataAccess& access) {
-  return access.get_reader().get_counter(kVerifiedHistoryCounter).value_or(0) ==
-         get_history_count(access);
+  // An earlier release has no such counter, and has served since its promotions.
+  const std::optional<std::int64_t> count =
+      access.get_reader().get_counter(kVerifiedHistoryCounter);
+  return !count || count == get_history_count(access);
 }
 
 void require_verified_pair(const ExecutionContext& context) {

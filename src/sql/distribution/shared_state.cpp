@@ -7,6 +7,7 @@
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/catalog_reader.h"
 #include "sql/catalog/routine_definition.h"
+#include "sql/ddl/privilege_ddl.h"
 
 namespace holdfast::sql {
 namespace {
@@ -55,7 +56,15 @@ std::uint64_t hash_entry(std::string_view key, std::string_view value) {
 }  // namespace
 
 // Each pair rebuilds its outdated indexes itself, and has its own position in a sequence.
+// It also orders and prunes a role's grants at its own time, so the callers compare those
+// separately.
 std::string clear_local_fields(std::string_view key, std::string_view value) {
+  if (get_key_kind(key) == CatalogKeyKind::kRole) {
+    auto role = decode_catalog_entry<RoleDefinition>(value);
+    role.grants.clear();
+    role.privileges.clear();
+    return encode_catalog_entry(role);
+  }
   if (get_key_kind(key) != CatalogKeyKind::kDefinition) return std::string(value);
   auto definition = decode_catalog_entry<StoredDefinition>(value);
   if (auto* table = std::get_if<TableDefinition>(&definition)) {
@@ -95,7 +104,16 @@ ObjectHashes hash_shared_state(DataAccess& access) {
     if (const std::string name = describe_entry(entry->key, entry->value); !name.empty())
       hashes[name] += hash_entry(entry->key, entry->value);
   }
-  for (const TablePtr& table : CatalogReader(access, ReadMode::kLatest).list_tables()) {
+  CatalogReader catalog(access, ReadMode::kLatest);
+  for (const RoleDefinition& role : catalog.list_roles()) {
+    for (const PrivilegeGrant& grant : role.list_grants()) {
+      if (!is_existing_object(catalog, grant.object_id)) continue;
+      Digest digest;
+      digest.add_values(grant);
+      hashes[fmt::format("role {}", role.name)] += digest.get_hash();
+    }
+  }
+  for (const TablePtr& table : catalog.list_tables()) {
     if (is_copied_table(*table))
       hashes[describe_named_object("the rows of", *table)] = hash_rows(*table, access);
   }

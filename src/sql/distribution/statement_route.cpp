@@ -139,9 +139,17 @@ void watch_keys(const StatementRoute& route, const StatementPlan& plan,
           return distribution.lock_shard(shard, statement_context).get_owner(shard) ==
                  distribution.get_own_pair();
         };
-        const std::optional<ShardList> shards =
-            find_key_shards(keys, KeyEvaluator(plan, parameters, literals, statement_context),
-                            distribution.get_step_map(statement_context));
+        const ShardMap& map = distribution.get_step_map(statement_context);
+        std::optional<ShardList> shards;
+        try {
+          shards = find_key_shards(
+              keys, KeyEvaluator(plan, parameters, literals, statement_context), map);
+        } catch (const SqlException& exception) {
+          // A setting without a valid value gives the statement no row either, but this same error.
+          const SqlState state = exception.get_error().sqlstate;
+          if (state.code.starts_with("22") || state == sqlstate::kUndefinedObject) return;
+          throw;
+        }
         if (shards && std::ranges::all_of(*shards, is_own_shard)) return;
         throw_not_distributable("changing a setting on which a shard key of the statement depends",
                                 "Change the setting in an earlier statement.");
