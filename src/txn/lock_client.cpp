@@ -107,22 +107,14 @@ bool LockClient::has_exclusive_table_request() const {
 }
 
 bool LockClient::may_have_index_marks() const {
-  const TransactionHandle* handle = task_.find_session_handle();
-  const std::uint64_t handled_count =
-      handle == nullptr ? 0 : handle->get_handled_index_mark_count();
   if (const WorkerLink* link = task_.find_worker_link()) {
     const std::uint64_t mark_count = link->get_view().index_mark_count;
-    if (mark_count <= handled_count) return false;
-    const TransactionSummary summary = handle->get_summary();
+    if (mark_count == 0) return false;
+    const TransactionSummary summary = task_.find_worker_handle()->get_summary();
     return summary.has_writes && mark_count > summary.foreign_index_mark_count;
   }
-  return get_lock_state().get_index_mark_count() > handled_count &&
+  return get_lock_state().get_index_mark_count() > 0 &&
          !get_lock_state().list_index_marks(task_.get_session_id()).empty();
-}
-
-void LockClient::set_handled_index_mark_count(std::uint64_t count) {
-  if (TransactionHandle* handle = task_.find_session_handle())
-    handle->set_handled_index_mark_count(count);
 }
 
 bool LockClient::is_key_contended(TreeId space, std::string_view key, LockMode mode) {

@@ -110,10 +110,9 @@ class LockClient {
   [[nodiscard]] bool is_key_contended(TreeId space, std::string_view key, LockMode mode);
   // See LockState. Never suspends.
   [[nodiscard]] bool has_exclusive_table_request() const;
-  // Returns false only if the transaction has no write that precedes an unhandled mark of a build
-  // that the statement sees as committed. See index_build_gate.h. These two never suspend.
+  // Returns false only if the transaction has no write that precedes a mark of a build
+  // that the statement sees as committed. See index_build_gate.h. Never suspends.
   [[nodiscard]] bool may_have_index_marks() const;
-  void set_handled_index_mark_count(std::uint64_t count);
   [[nodiscard]] SavepointNumber get_savepoint_number() const { return savepoint_number_; }
   void set_savepoint_number(SavepointNumber number) { savepoint_number_ = number; }
   // See LockTable::find_blockers().

@@ -100,7 +100,6 @@ void TransactionHandle::roll_back_transaction() {
 }
 
 void TransactionHandle::roll_back_to_savepoint(WriteId first_write_id, SavepointNumber number) {
-  handled_index_mark_count_ = 0;
   remembered_locks_.clear();
   post_effect([=](TransactionManager& manager, SessionId session_id) {
     manager.roll_back_to_savepoint(session_id, first_write_id, number);
@@ -108,7 +107,6 @@ void TransactionHandle::roll_back_to_savepoint(WriteId first_write_id, Savepoint
 }
 
 void TransactionHandle::reserve_writes(WriteId first_write_id) {
-  handled_index_mark_count_ = 0;
   post_effect([=](TransactionManager& manager, SessionId session_id) {
     manager.versions.reserve_writes(session_id, first_write_id);
   });

@@ -57,13 +57,6 @@ class TransactionHandle {
   void remember_lock(const LockRequest& request);
   void forget_locks() { remembered_locks_.clear(); }
 
-  // The transaction has caught up with the builds of this many index marks. A call may use these
-  // two.
-  [[nodiscard]] std::uint64_t get_handled_index_mark_count() const {
-    return handled_index_mark_count_;
-  }
-  void set_handled_index_mark_count(std::uint64_t count) { handled_index_mark_count_ = count; }
-
   [[nodiscard]] TransactionSummary get_summary() const {
     return link_.has_thread() ? summary_ : summarize_transaction(link_.get_manager(), session_id_);
   }
@@ -85,7 +78,6 @@ class TransactionHandle {
   WriteList* write_list_ = nullptr;
   ListRecording* recording_ = nullptr;
   std::uint64_t last_effect_number_ = 0;
-  std::uint64_t handled_index_mark_count_ = 0;
   std::string remembered_locks_;
 };
 
