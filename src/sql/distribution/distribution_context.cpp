@@ -227,12 +227,14 @@ void DistributionContext::add_operation(RemoteOperation operation,
   if (!is_origin() || (!lock_pair_list(context) && operations_.empty())) return;
   may_change_map = false;
   check_can_send();
+  check_transfer_size(row_change_size_ += encode_value(operation).size());
   operations_.push_back({std::nullopt, std::move(operation)});
   end_row_batches();
 }
 
 void DistributionContext::add_operation(PairIndex pair, RemoteOperation operation) {
   check_can_send();
+  check_transfer_size(row_change_size_ += encode_value(operation).size());
   operations_.push_back({pair, std::move(operation)});
   end_row_batches();
 }
