@@ -190,6 +190,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One second of a wrong clock made restores omit later commits, and expired the archive](bugs/clock-step-moves-commit-times.md)
 - [A clone of a disk replaced a member that still served](bugs/clone-replaces-member.md)
 - [A COMMIT before Terminate was dropped](bugs/commit-before-terminate-dropped.md)
+- [COMMIT in a routine exceeded the node's memory, and took quadratic time in a loop](bugs/commit-in-routine-copies-state.md)
 - [COMMIT in a serializable CALL ended every node of a pair](bugs/commit-in-serializable-call.md)
 - [COMMIT returned while other pairs still held its locks](bugs/commit-returns-before-branches.md)
 - [After a takeover, an acknowledged commit still held its locks](bugs/committed-locks-after-takeover.md)
@@ -219,6 +220,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One damaged page on the only member stopped all commits, although the page was still cached](bugs/damaged-page-on-only-member.md)
 - [A node that needed a data copy exited at every restart if its disk was over half full](bugs/data-copy-space.md)
 - [DDL with a weak lock took ACCESS EXCLUSIVE on related tables](bugs/ddl-locks-related-tables.md)
+- [DDL on many partitions took quadratic time under its locks](bugs/ddl-on-many-partitions.md)
 - [DDL listed a hierarchy, or resolved an expression, before it had the locks](bugs/ddl-resolved-before-locks.md)
 - [DDL in a routine replaced the trees of a running statement, and pending events kept old row formats](bugs/ddl-under-running-statements.md)
 - [After a change of the option `user`, default privileges failed, applied to nobody, or reached the wrong role](bugs/default-privileges-after-rename.md)
@@ -274,6 +276,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Deleting a referenced row left orphans if a referencing row moved during the scan](bugs/foreign-key-scan-missed-moved-rows.md)
 - [`format` refused a width that is given as an argument](bugs/format-width-argument.md)
 - [A late request of the former serving process took its session back](bugs/former-gateway-process-takes-session-back.md)
+- [Notifications for another pair exceeded the node's memory](bugs/forwarded-operations-exceed-memory.md)
 - [Other pairs executed forwarded rows again](bugs/forwarded-rows-executed-again.md)
 - [An exception in a built-in function aborted the node](bugs/function-exception-aborts-node.md)
 - [Functions in a cursor resolved names with the search path of its DECLARE](bugs/functions-ignore-later-search-path.md)
@@ -454,6 +457,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Routines that kept handling errors stalled other sessions](bugs/round-trips-evade-time-slices.md)
 - [A default that rounded past the last timestamp made its table unreadable](bugs/rounded-default-blocks-table.md)
 - [A distributed connection stopped surviving crashes after one shortage of shared memory](bugs/routed-connection-loses-its-journal.md)
+- [The cached plans of routines kept the primary out of memory](bugs/routine-plans-count-nowhere.md)
 - [A routine's LOCK TABLE or DDL replaced a REPEATABLE READ snapshot](bugs/routine-replaces-transaction-snapshot.md)
 - [A routine's rows and names disagreed with its statements](bugs/routine-rows-converted-by-position.md)
 - [A routine's lock_timeout and READ ONLY had no effect](bugs/routine-settings-without-effect.md)

@@ -57,6 +57,15 @@ void stage_query(SessionEnvironment& environment, Session& session, const sql::O
   stage_string(environment, session, query.literals);
 }
 
+void store_loop_rows(Session& session, std::map<std::uint64_t, std::string> rows_by_hash) {
+  for (const std::uint64_t hash : session.loop_rows.get_sorted_keys()) {
+    if (!rows_by_hash.contains(hash)) session.loop_rows.erase(hash);
+  }
+  for (auto& [hash, rows] : rows_by_hash) {
+    if (!rows.empty()) session.loop_rows.edit(hash) = std::move(rows);
+  }
+}
+
 }  // namespace
 
 bool PortalRunner::can_run(const sql::Statement& statement) {
@@ -162,7 +171,10 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
   stage_notices(environment_, session_);
   if (transaction_end) {
     stage_string(environment_, session_, transaction_end->suspended_call);
+    for (const auto& [hash, rows] : transaction_end->loop_rows)
+      stage_string(environment_, session_, rows);
     scope->finish_step();
+    store_loop_rows(session_, std::move(transaction_end->loop_rows));
     session_.suspended_call.edit() = std::move(transaction_end->suspended_call);
     session_.suspended_statement.edit() = {portal.source, portal.result_formats,
                                            session_.progress->timeout_start_offset};
@@ -195,7 +207,10 @@ sql::ExecutionResult PortalRunner::continue_call(const StatementSource& source,
                                                  sql::ExecutionContext& context,
                                                  sql::RowSink& sink) {
   const sql::Statement& statement = *source.statement.value;
-  const sql::Value outputs = environment_.routines.resume_call(*session_.suspended_call, context);
+  const sql::Value outputs = environment_.routines.resume_call(
+      *session_.suspended_call,
+      [&](std::uint64_t hash) { return std::string_view(*session_.loop_rows.find(hash)); },
+      context);
   if (outputs.get_kind() == sql::Value::Kind::kList) {
     const DescriptionPointer description =
         environment_.sql.describe_statement(statement, source.parameter_types, context);

@@ -54,6 +54,7 @@ void RequestRunner::forget_suspended_statement() {
   if (!*session_.suspended_statement) return;
   session_.suspended_statement.reset();
   session_.suspended_call.reset();
+  session_.loop_rows.erase_from(0);
   session_.progress.edit().execution = {};
 }
 

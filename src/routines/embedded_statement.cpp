@@ -75,6 +75,7 @@ struct SimpleEvaluator {
 
 struct EmbeddedStatement::Plan {
   sql::PreparedPlanPtr prepared;
+  std::shared_ptr<void> charge;
   std::vector<VariableUse> uses;  // Parallel to the parameters.
   std::vector<VariableIndex> call_targets;
   LayoutPtr layout;
@@ -272,15 +273,14 @@ EmbeddedStatement::PlanPtr EmbeddedStatement::find_or_make_plan(const VariableSc
 
 EmbeddedStatement::PlanPtr EmbeddedStatement::make_plan(const VariableScope& scope,
                                                         ExecutionContext& context) const {
+  auto& runtime = static_cast<RoutineRuntime&>(context.get_routines());
   auto plan = std::make_shared<Plan>();
   ScopeResolver resolver(scope, name_scope_, plan.get());
   const ScopedAssignment<sql::VariableSource*> use_variables(context.variables, &resolver);
   plan->prepared = std::make_shared<sql::PreparedPlan>(
-      data_,
-      sql::PreparedPlan::Options{
-          {}, static_cast<RoutineRuntime&>(context.get_routines()).get_samples()},
-      context);
+      data_, sql::PreparedPlan::Options{{}, runtime.get_samples()}, context);
   const sql::StatementPlan& planned = plan->prepared->get_plan();
+  plan->charge = runtime.charge_plan(planned, context);
   plan->transition_trigger_id = get_transition_trigger_id(context);
   plan->is_simple = is_one_expression(get_syntax(), planned) &&
                     plan->prepared->get_route().local_object_name.empty();

@@ -1,5 +1,6 @@
 #include "routines/frame.h"
 
+#include "common/digest.h"
 #include "common/encoding.h"
 #include "sql/catalog/catalog_encoding.h"
 #include "sql/types/storage_encoding.h"
@@ -34,6 +35,8 @@ struct StoredLoop {
   TypeId target_type;
   StoredLayout layout;
   std::string values;
+  std::uint64_t stored_hash;
+  std::uint64_t stored_size;
 };
 
 struct StoredCall {
@@ -72,7 +75,7 @@ LayoutSetPtr load_layouts(std::span<const StoredLayout> stored) {
 }
 
 // Omits the rows of past iterations.
-StoredLoop store_loop(const LoopState& loop) {
+StoredLoop store_loop(const LoopState& loop, sql::TransactionEnd& end) {
   StoredLoop stored{loop.next,
                     loop.last,
                     loop.step,
@@ -86,13 +89,48 @@ StoredLoop store_loop(const LoopState& loop) {
     for (const Value& value : loop.rows.get_row(index))
       sql::append_stored_value(stored.values, value);
   }
+  if (!loop.stored_rows.empty()) {
+    stored.stored_hash = loop.stored_hash;
+    stored.stored_size = loop.stored_rows.size();
+    end.loop_rows.try_emplace(stored.stored_hash);
+  } else if (stored.values.size() > 2 * kLoopWindowSize) {
+    stored.stored_hash = XXH3_64bits(stored.values.data(), stored.values.size());
+    stored.stored_size = stored.values.size();
+    stored.last = -1;
+    end.loop_rows[stored.stored_hash] = std::exchange(stored.values, {});
+  }
   return stored;
 }
 
 }  // namespace
 
-std::string encode_suspended_call(const SuspendedCall& call) {
+void LoopState::load_rows(std::size_t min_size, ExecutionContext& context) {
+  if (stored_rows.empty()) return;
+  // A handler may continue the loop after an error, so nothing changes before the end.
+  QueryResult loaded{rows.layout};
+  for (std::int64_t index = next; index <= last; ++index, ++loaded.row_count) {
+    for (const Value& value : rows.get_row(index)) loaded.values.append_value(value, context);
+  }
+  std::string_view input = stored_rows;
+  for (; !input.empty() && stored_rows.size() - input.size() < min_size; ++loaded.row_count) {
+    context.access.check_interrupts();
+    for (std::size_t index = 0; index < rows.layout->fields.size(); ++index)
+      loaded.values.append_value(sql::read_stored_value(input), context);
+  }
+  next = 0;
+  last = static_cast<std::int64_t>(loaded.row_count) - 1;
+  rows = std::move(loaded);
+  stored_rows = input;
+}
+
+void encode_suspended_call(const SuspendedCall& call, sql::TransactionEnd& end,
+                           ExecutionContext& context) {
   const Frame& frame = call.frame;
+  // Variables may share a value, but each gets its own encoding.
+  sql::StatementRuntime account(context);
+  account.charge_memory(call.callee.size());
+  for (const TypedValue& variable : frame.variables)
+    account.charge_memory(variable.value.get_heap_size());
   StoredCall stored{sql::encode_catalog_entry(*call.definition),
                     call.argument_types,
                     frame.next_instruction,
@@ -108,11 +146,12 @@ std::string encode_suspended_call(const SuspendedCall& call) {
     stored.variables.push_back({.type = variable.type, .layout = store_layout(variable.layout)});
     sql::append_stored_value(stored.variables.back().value, variable.value);
   }
-  std::ranges::transform(frame.loops, std::back_inserter(stored.loops), store_loop);
-  return encode_value(stored);
+  for (const LoopState& loop : frame.loops) stored.loops.push_back(store_loop(loop, end));
+  end.suspended_call = encode_value(stored);
 }
 
-SuspendedCall decode_suspended_call(std::string_view bytes, ExecutionContext& context) {
+SuspendedCall decode_suspended_call(std::string_view bytes, sql::LoopRowsFinder find_loop_rows,
+                                    ExecutionContext& context) {
   auto stored = decode_value<StoredCall>(bytes);
   Frame frame{.next_instruction = stored.next_instruction,
               .row_count = stored.row_count,
@@ -139,6 +178,10 @@ SuspendedCall decode_suspended_call(std::string_view bytes, ExecutionContext& co
                            {load_layout(loop.layout)}});
     for (std::string_view input = loop.values; !input.empty();)
       frame.loops.back().rows.values.append_value(sql::read_stored_value(input), context);
+    if (loop.stored_size == 0) continue;
+    const std::string_view all_rows = find_loop_rows(loop.stored_hash);
+    frame.loops.back().stored_hash = loop.stored_hash;
+    frame.loops.back().stored_rows = all_rows.substr(all_rows.size() - loop.stored_size);
   }
   return {std::make_shared<const sql::RoutineDefinition>(
               sql::decode_catalog_entry<sql::RoutineDefinition>(stored.definition)),

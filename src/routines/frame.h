@@ -2,8 +2,12 @@
 
 #include "routines/embedded_statement.h"
 #include "routines/row_layouts.h"
+#include "sql/routine_runner.h"
 
 namespace holdfast::routines {
+
+// The bytes of rows that a loop decodes at a time, and so may encode again at each COMMIT.
+inline constexpr std::size_t kLoopWindowSize = std::size_t{16} << 10;
 
 struct LoopState {
   // The remaining iterations. They are the values of an integer loop, or indexes in `rows`.
@@ -14,6 +18,13 @@ struct LoopState {
   bool is_over_array = false;                 // Then each row is one element.
   TypeId target_type = TypeId::kUnspecified;  // Of the variable, if one receives whole rows.
   QueryResult rows;                           // It has no layout in an integer loop.
+  // The encoded rows that follow `rows`: the end of the session's string with that hash. See
+  // sql::TransactionEnd::loop_rows.
+  std::uint64_t stored_hash = 0;
+  std::string_view stored_rows;
+
+  // Moves at least `min_size` bytes of `stored_rows`, or all, to `rows`. May suspend.
+  void load_rows(std::size_t min_size, ExecutionContext& context);
 };
 
 // The state of one call between two instructions outside any EXCEPTION block.
@@ -37,8 +48,10 @@ struct SuspendedCall {
   std::string callee;  // The encoded call whose result it awaits. Empty for the innermost one.
 };
 
-// Only the same program can decode the bytes.
-std::string encode_suspended_call(const SuspendedCall& call);
-SuspendedCall decode_suspended_call(std::string_view bytes, ExecutionContext& context);
+// Stores `call` in `end`. Throws 53200, and never suspends. Only the same program can decode it.
+void encode_suspended_call(const SuspendedCall& call, sql::TransactionEnd& end,
+                           ExecutionContext& context);
+SuspendedCall decode_suspended_call(std::string_view bytes, sql::LoopRowsFinder find_loop_rows,
+                                    ExecutionContext& context);
 
 }  // namespace holdfast::routines

@@ -68,20 +68,22 @@ Value Interpreter::run_program() {
   return continue_program({});
 }
 
-Value Interpreter::resume_program(Frame frame, std::string_view callee) {
+Value Interpreter::resume_program(Frame frame, std::string_view callee,
+                                  sql::LoopRowsFinder find_loop_rows) {
   frame_ = std::move(frame);
   instruction_ = &program_.instructions[frame_.next_instruction - 1];
-  return continue_program(callee);
+  if (callee.empty()) return continue_program(nullptr);
+  return continue_program([&] { return runtime_.resume_call(callee, find_loop_rows, context_); });
 }
 
-Value Interpreter::continue_program(std::string_view callee) {
+Value Interpreter::continue_program(std::function<Value()> resume_callee) {
   check_stack_depth();
   while (!result_) {
     // A handler of a C++ exception must not suspend.
     std::optional<SqlError> error;
     try {
-      if (!callee.empty()) {
-        const Value outputs = runtime_.resume_call(std::exchange(callee, {}), context_);
+      if (resume_callee) {
+        const Value outputs = std::exchange(resume_callee, nullptr)();
         if (!frame_.call_targets.empty())
           assign_call_targets(outputs.get_elements(), outputs.get_field_types());
       }
@@ -89,9 +91,10 @@ Value Interpreter::continue_program(std::string_view callee) {
     } catch (SqlException& exception) {
       error = std::move(exception.get_error());
     } catch (sql::TransactionEnd& end) {
-      end.suspended_call = encode_suspended_call({routine_->definition, routine_->argument_types,
-                                                  routine_->variable_types, std::move(frame_),
-                                                  std::move(end.suspended_call)});
+      encode_suspended_call(
+          {routine_->definition, routine_->argument_types, routine_->variable_types,
+           std::move(frame_), std::move(end.suspended_call)},
+          end, context_);
       throw;
     }
     if (error) handle_error(std::move(*error));
@@ -176,6 +179,7 @@ void Interpreter::execute_operation(const StartArrayLoop& start) {
 
 void Interpreter::execute_operation(const Iterate& iterate) {
   LoopState& loop = frame_.loops[iterate.loop];
+  if (!loop.stored_rows.empty() && loop.next > loop.last) loop.load_rows(kLoopWindowSize, context_);
   if (loop.step > 0 ? loop.next > loop.last : loop.next < loop.last) {
     if (!loop.has_iterated && loop.rows.layout && !loop.is_over_array)
       assign_row(iterate.targets, {}, loop.rows.layout);

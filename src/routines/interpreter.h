@@ -24,7 +24,7 @@ class Interpreter final : private sql::RunningRoutine, private StatementOwner {
   // Returns the result, or for a set-returning function the array of the results. Throws
   // sql::TransactionEnd at COMMIT and ROLLBACK.
   Value run_program();
-  Value resume_program(Frame frame, std::string_view callee);
+  Value resume_program(Frame frame, std::string_view callee, sql::LoopRowsFinder find_loop_rows);
 
   // Plans the statements of an SQL function, and checks its result type. Runs nothing.
   void check_sql_body();
@@ -36,7 +36,7 @@ class Interpreter final : private sql::RunningRoutine, private StatementOwner {
   };
 
   // interpreter.cpp: control flow, variables and results.
-  Value continue_program(std::string_view callee);
+  Value continue_program(std::function<Value()> resume_callee);
   void run_instructions();
   void execute_operation(const Assign& assign);
   void execute_operation(const Jump& jump);

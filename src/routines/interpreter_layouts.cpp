@@ -1,3 +1,6 @@
+#include <algorithm>
+
+#include "common/encoding.h"
 #include "routines/interpreter.h"
 #include "sql/types/type_info.h"
 
@@ -12,7 +15,15 @@ VariableType Interpreter::get_current_type(VariableType type) const {
 
 bool Interpreter::update_layouts() {
   if (frame_.layouts->is_current(context_)) return false;
-  replace_layouts(frame_.layouts->read_current_layouts(context_));
+  LayoutSetPtr layouts = frame_.layouts->read_current_layouts(context_);
+  // That is usual after a COMMIT, which must not convert the rows of each loop.
+  const auto encode_fields = [](const auto& entry) { return encode_value(entry.second->fields); };
+  if (std::ranges::equal(layouts->layouts, frame_.layouts->layouts, {}, encode_fields,
+                         encode_fields)) {
+    frame_.layouts = std::move(layouts);
+  } else {
+    replace_layouts(std::move(layouts));
+  }
   return true;
 }
 
@@ -39,7 +50,8 @@ void Interpreter::replace_layouts(LayoutSetPtr layouts) {
   std::vector<TypedValue> variables = convert_all(frame_.variables);
   std::vector<TypedValue> arguments = convert_all(dynamic_arguments_);
   std::vector<LoopState> loops;
-  for (const LoopState& loop : frame_.loops) {
+  for (LoopState& loop : frame_.loops) {
+    loop.load_rows(SIZE_MAX, context_);
     LoopState& converted = loops.emplace_back(LoopState{
         loop.next, loop.last, loop.step, loop.has_iterated, loop.is_over_array, loop.target_type});
     if (!loop.rows.layout) continue;

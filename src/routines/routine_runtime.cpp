@@ -22,7 +22,7 @@ namespace {
 
 constexpr std::size_t kMaxCompilationCount = 8;  // Of one routine for one table.
 
-// Covers syntax trees and plans.
+// Covers syntax trees, and the parts of plans that grow with the text.
 std::size_t estimate_size(std::string_view text) {
   return (std::size_t{16} << 10) + 128 * text.size();
 }
@@ -209,16 +209,17 @@ void RoutineRuntime::run_block(std::string_view body, ExecutionContext& context)
   Interpreter(*this, compile_as_callee(definition, {}, context), context).run_program();
 }
 
-Value RoutineRuntime::resume_call(std::string_view suspended_call, ExecutionContext& context) {
+Value RoutineRuntime::resume_call(std::string_view suspended_call,
+                                  sql::LoopRowsFinder find_loop_rows, ExecutionContext& context) {
   const ScopedAssignment allow_end(context.can_end_transaction, true);
-  SuspendedCall call = decode_suspended_call(suspended_call, context);
+  SuspendedCall call = decode_suspended_call(suspended_call, find_loop_rows, context);
   return Interpreter(*this,
                      compile_as_callee(call.definition,
                                        {.argument_types = call.argument_types,
                                         .variable_types = call.variable_types},
                                        context),
                      context)
-      .resume_program(std::move(call.frame), call.callee);
+      .resume_program(std::move(call.frame), call.callee, find_loop_rows);
 }
 
 void RoutineRuntime::check_body(const sql::RoutineDefinition& routine, ExecutionContext& context) {
@@ -258,6 +259,17 @@ void RoutineRuntime::check_domain_value(sql::ObjectId domain_id, const Value& va
   sql::Evaluator evaluator(runtime, check->slot_count);
   evaluator.load_table_row({&value, 1});
   evaluator.evaluate_expression(*check->expression);
+}
+
+std::shared_ptr<void> RoutineRuntime::charge_plan(const sql::StatementPlan& plan,
+                                                  const ExecutionContext& context) {
+  constexpr std::size_t kMaxPlanSize = 3 * kCacheCapacity;
+  ThreadCache& cache = get_cache(context);
+  if (*cache.plan_size > kMaxPlanSize) cache.dynamic_statements = ThreadCache().dynamic_statements;
+  if (*cache.plan_size > kMaxPlanSize) cache.routines = ThreadCache().routines;
+  const std::size_t size = 6144 * plan.table_locks.size() + 512 * std::size_t{plan.slot_count};
+  *cache.plan_size += size;
+  return {nullptr, [total_size = cache.plan_size, size](void*) { *total_size -= size; }};
 }
 
 RoutineRuntime::StatementList RoutineRuntime::get_dynamic_statements(

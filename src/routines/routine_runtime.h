@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "common/latch.h"
 #include "common/lru_cache.h"
 #include "routines/compiled_routine.h"
@@ -19,12 +21,18 @@ class RoutineRuntime final : public sql::RoutineRunner {
   Value call_trigger(const sql::TriggerCall& call, ExecutionContext& context) override;
   void call_event_trigger(sql::ObjectId routine_id, ExecutionContext& context) override;
   void run_block(std::string_view body, ExecutionContext& context) override;
-  Value resume_call(std::string_view suspended_call, ExecutionContext& context) override;
+  Value resume_call(std::string_view suspended_call, sql::LoopRowsFinder find_loop_rows,
+                    ExecutionContext& context) override;
   void check_body(const sql::RoutineDefinition& routine, ExecutionContext& context) override;
   void check_domain_value(sql::ObjectId domain_id, const Value& value,
                           const ExecutionContext& caller) override;
 
   [[nodiscard]] sql::SampleCache& get_samples() { return samples_; }
+
+  // Counts `plan`, which a cache may keep, while the result exists. Empties the thread's caches if
+  // their plans are too large, because an entry is sized by its text before it has any.
+  [[nodiscard]] std::shared_ptr<void> charge_plan(const sql::StatementPlan& plan,
+                                                  const ExecutionContext& context);
 
   // Parses the text of an EXECUTE, unless it is cached.
   StatementList get_dynamic_statements(std::string_view text, const ExecutionContext& context);
@@ -43,6 +51,8 @@ class RoutineRuntime final : public sql::RoutineRunner {
     LruCache<std::vector<CompiledPtr>> routines{
         2 * kCacheCapacity};  // By the ids of routine and table.
     LruCache<StatementList> dynamic_statements{kCacheCapacity / 2};
+    std::shared_ptr<std::atomic<std::size_t>> plan_size =
+        std::make_shared<std::atomic<std::size_t>>();
     LruCache<std::shared_ptr<const DomainCheck>> domain_checks{kCacheCapacity / 4};
   };
 

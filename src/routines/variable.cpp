@@ -78,9 +78,11 @@ std::optional<std::size_t> RowLayout::find_field(std::string_view name) const {
 Value RowLayout::convert_row(std::span<const Value> values, std::span<const TypeId> types,
                              ExecutionContext& context) const {
   std::vector<Value> converted(fields.size());
+  std::size_t size = 0;
   for (std::size_t index = 0; index < std::min(fields.size(), values.size()); ++index) {
     converted[index] = sql::convert_value(values[index], types[index], field_types[index],
                                           fields[index].type_modifier, context);
+    sql::check_value_size(size += converted[index].get_heap_size());
   }
   sql::check_field_domains(fields, converted, context);
   return make_record(std::move(converted));

@@ -36,10 +36,11 @@ std::size_t SessionState::get_memory_size() const {
   return statements.get_memory_size() + portals.get_memory_size() +
          portal_positions.get_memory_size() + row_chunks.get_memory_size() +
          row_segments.get_memory_size() + savepoints.get_memory_size() +
-         unlocked_reads.get_memory_size() + snapshot_reads.get_memory_size() +
-         advisory_lock_counts.get_memory_size() + request->size() + query_text->size() +
-         reply.get_accepted_bytes().size() + copy_loader_state->size() + suspended_call->size() +
-         staged_strings.get_memory_size() + settings->get_memory_size() +
+         unlocked_reads.get_memory_size() + loop_rows.get_memory_size() +
+         snapshot_reads.get_memory_size() + advisory_lock_counts.get_memory_size() +
+         request->size() + query_text->size() + reply.get_accepted_bytes().size() +
+         copy_loader_state->size() + suspended_call->size() + staged_strings.get_memory_size() +
+         settings->get_memory_size() +
          (transaction->initial_settings ? transaction->initial_settings->get_memory_size() : 0);
 }
 

@@ -233,7 +233,8 @@ struct SessionState {
         visit(state.notification_position);
     visit(state.routing), visit(state.call_results);
     visit(state.row_segments), visit(state.unlocked_reads), visit(state.snapshot_reads);
-    visit(state.has_failed_snapshot_phase), visit(state.replication), visit(state.staged_strings);
+    visit(state.has_failed_snapshot_phase), visit(state.replication), visit(state.loop_rows);
+    visit(state.staged_strings);
   }
 
   [[nodiscard]] const std::string& get_client_host() const {
@@ -284,8 +285,9 @@ struct SessionState {
   Mirrored<std::optional<CopyInState>> copy_in;
   Mirrored<std::string> copy_loader_state;
   Mirrored<std::optional<SuspendedStatement>> suspended_statement;
-  Mirrored<std::string> suspended_call;          // See sql::TransactionEnd.
-  Mirrored<std::int64_t> notification_position;  // The last batch that was delivered.
+  Mirrored<std::string> suspended_call;               // See sql::TransactionEnd.
+  MirroredMap<std::uint64_t, std::string> loop_rows;  // Likewise.
+  Mirrored<std::int64_t> notification_position;       // The last batch that was delivered.
   Mirrored<ReplicationState> replication;
   ReplyBuffer reply;
   StagedStrings staged_strings;

@@ -39,7 +39,13 @@ struct TransactionEnd {
   bool is_commit = false;
   bool is_chained = false;
   std::string suspended_call;
+  // The remaining rows of its large loops, by a hash. The session keeps them until the next end
+  // that does not name them. An empty string stands for one that it has, so each is mirrored once.
+  std::map<std::uint64_t, std::string> loop_rows;
 };
+
+// Returns such a string, which stays valid until the statement ends or ends its transaction.
+using LoopRowsFinder = absl::FunctionRef<std::string_view(std::uint64_t hash)>;
 
 // A cursor that a routine has opened in the present step.
 struct RoutineCursor {
@@ -71,7 +77,8 @@ class RoutineRunner {
   // Precondition: context.event_trigger is set.
   virtual void call_event_trigger(TreeId routine_id, ExecutionContext& context) = 0;
   virtual void run_block(std::string_view body, ExecutionContext& context) = 0;
-  virtual Value resume_call(std::string_view suspended_call, ExecutionContext& context) = 0;
+  virtual Value resume_call(std::string_view suspended_call, LoopRowsFinder find_loop_rows,
+                            ExecutionContext& context) = 0;
   // Throws the errors that CREATE FUNCTION reports about a body.
   virtual void check_body(const RoutineDefinition& routine, ExecutionContext& context) = 0;
   // Tests a value that no plan of the statement tests, such as a variable or the input of a record.

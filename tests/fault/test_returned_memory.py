@@ -78,3 +78,31 @@ def test_oversized_value_is_refused_while_it_is_built(cluster, setup, statement)
     with pytest.raises(errors.ProgramLimitExceeded):
         connection.execute(statement)
     assert read_memory_mib(cluster.find_node("primary"), "VmHWM") < 700
+
+
+@pytest.mark.parametrize("is_dynamic", [True, False], ids=["dynamic", "static"])
+def test_cached_plans_of_routines_are_bounded(cluster, is_dynamic):
+    connection = cluster.open_connection()
+    connection.execute(
+        """CREATE TABLE trips (day int, fare int, note text) PARTITION BY LIST (day);
+        DO $$ BEGIN FOR day IN 1..300 LOOP
+            EXECUTE format('CREATE TABLE trips_%1$s PARTITION OF trips FOR VALUES IN (%1$s)', day);
+        END LOOP; END $$"""
+    )
+    for fare in range(300):
+        query = f"SELECT count(*) FROM trips WHERE fare = {fare}"
+        body = f"EXECUTE '{query}'" if is_dynamic else f"PERFORM ({query})"
+        connection.execute(
+            f"""CREATE PROCEDURE count_{fare}() LANGUAGE plpgsql AS $$ BEGIN {body}; END $$;
+            CALL count_{fare}()"""
+        )
+    assert read_memory_mib(cluster.find_node("primary"), "VmHWM") < 400
+
+
+def test_commit_counts_each_variable(cluster):
+    copies = " ".join(f"copy{index} text := content;" for index in range(60))
+    with pytest.raises(errors.OutOfMemory):
+        cluster.open_connection().execute(
+            f"DO $$ DECLARE content text := repeat('a', 20000000); {copies} BEGIN COMMIT; END $$"
+        )
+    assert read_memory_mib(cluster.find_node("primary"), "VmHWM") < 700

@@ -37,7 +37,9 @@ def test_on_commit_delete_rows_takes_no_ids_for_few_rows(create_cluster, isolati
     fill_tables(5000)
 
 
-def test_schema_that_cannot_be_dropped_keeps_no_other(create_cluster):
+@pytest.fixture
+def observer(create_cluster):
+    """A connection to a pair that has tried to drop two schemas, and dropped the second."""
     cluster = create_cluster(spares=0)
     with cluster.open_connection() as connection:
         # Dropping the key's type rewrites the table, whose index needs a session.
@@ -53,3 +55,13 @@ def test_schema_that_cannot_be_dropped_keeps_no_other(create_cluster):
     observer = cluster.open_connection()
     query = "SELECT count(*) FROM pg_class WHERE relname = 'cart'"
     wait_until(lambda: query_value(observer, query) == 0)
+    return observer
+
+
+def test_schema_that_cannot_be_dropped_keeps_no_other(observer):
+    assert query_value(observer, "SELECT count(*) FROM tariffs") == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the maintenance task cannot call a routine")
+def test_temporary_type_of_a_permanent_key_is_dropped(observer):
+    assert query_value(observer, "SELECT count(*) FROM pg_type WHERE typname = 'zone'") == 0
