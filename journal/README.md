@@ -179,6 +179,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Branches committed by themselves although one had writes or took locks](bugs/branch-commits-alone.md)
 - [A bulk write kept the healthy spare from being admitted, and commits were refused](bugs/bulk-writers-outrun-followers.md)
 - [One long step on a worker caused a takeover on each node in turn, and all three aborted](bugs/busy-worker-taken-for-silence.md)
+- [A committed CALL that ended without its tag was reported as rolled back](bugs/call-without-tag-reported-as-rolled-back.md)
 - [Many slow calls in one row aborted the primary](bugs/calls-in-one-row-never-yield.md)
 - [A cancel between two requests was dropped, and the work committed](bugs/cancel-between-requests-dropped.md)
 - [Cancelling a task during a disk call blocked the event loop until the call returned](bugs/cancelled-disk-call-blocks-loop.md)

@@ -400,11 +400,16 @@ void SessionConnection::track_commits(ReplyStatus status, std::string_view paylo
   if (status == ReplyStatus::kComplete && !state_.is_streaming &&
       ends_with_ready_for_query(payload)) {
     state_.has_commit_in_batch = state_.is_in_query = state_.is_in_copy = false;
+    state_.is_in_block = !payload.ends_with(kIdleReadyForQuery);
     return;
   }
   while (!payload.empty()) {
     const postgres::BackendMessage message = postgres::take_backend_message(payload);
     if (message.type == postgres::BackendType::kCopyBothResponse) state_.is_streaming = true;
+    // A CALL that has committed can also end with these, which name no command.
+    if (message.type == postgres::BackendType::kPortalSuspended ||
+        message.type == postgres::BackendType::kErrorResponse)
+      state_.has_commit_in_batch |= !state_.is_in_block && !state_.is_in_copy;
     if (message.type == postgres::BackendType::kCommandComplete ||
         message.type == postgres::BackendType::kErrorResponse)
       state_.is_in_copy = false;
@@ -414,12 +419,14 @@ void SessionConnection::track_commits(ReplyStatus status, std::string_view paylo
     }
     if (message.type == postgres::BackendType::kReadyForQuery) {
       state_.has_commit_in_batch = false;
+      state_.is_in_block = message.body != "I";
       if (std::exchange(state_.is_streaming, false)) state_.is_in_query = false;
     }
-    if (message.type == postgres::BackendType::kCommandComplete &&
-        is_durable_command(postgres::decode_command_complete(message.body))) {
-      state_.has_commit_in_batch = true;
-    }
+    if (message.type != postgres::BackendType::kCommandComplete) continue;
+    const auto tag = postgres::decode_command_complete(message.body);
+    state_.has_commit_in_batch |= is_durable_command(tag);
+    if (tag == "BEGIN" || tag == "START TRANSACTION") state_.is_in_block = true;
+    if (tag == "ROLLBACK") state_.is_in_block = false;
   }
 }
 

@@ -48,6 +48,7 @@ struct ConversationState {
   bool is_reporting_activity = false;  // The unanswered request is an empty one.
   bool has_partial_reply = false;
   bool is_in_transaction = false;  // Also an implicit one, before its Sync.
+  bool is_in_block = false;        // After BEGIN, where no routine can commit.
   // A COMMIT has completed since the last ReadyForQuery. The messages in between are one request
   // for the application, but may be several for the node.
   bool has_commit_in_batch = false;

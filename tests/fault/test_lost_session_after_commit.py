@@ -88,3 +88,36 @@ def test_commit_of_a_call_before_its_sync(cluster):
         restart_nodes(cluster)
         duplicate.sendall(encode_message(b"S"))
         assert read_sqlstate(stream) == "08007"
+
+
+def test_commit_of_a_call_without_its_tag(cluster):
+    # The first statement, the divisor, the last message before the Sync, and the expected SQLSTATE.
+    test_cases = [
+        ("SELECT", 1, b"s", "08007"),
+        ("SELECT", 0, b"E", "08007"),
+        ("BEGIN", 1, b"E", "40P02"),
+    ]
+    cluster.open_connection().execute(
+        """CREATE PROCEDURE divide(INOUT divisor int) LANGUAGE plpgsql
+        AS 'BEGIN COMMIT; divisor := 1 / divisor; END'"""
+    )
+    connections = [cluster.open_connection() for _ in test_cases]
+    streams = []
+    for connection, (statement, divisor, last_type, _) in zip(connections, test_cases):
+        connection.execute(statement)
+        with open_socket(connection) as duplicate:
+            stream = duplicate.makefile("rwb")
+        stream.write(
+            encode_message(b"P", "", f"CALL divide({divisor})", suffix=bytes(2))
+            + encode_message(b"B", "", "", suffix=bytes(6))
+            + encode_message(b"E", "", suffix=(1).to_bytes(4))
+            + encode_message(b"H")
+        )
+        stream.flush()
+        read_until_type(stream, last_type)
+        streams.append(stream)
+    restart_nodes(cluster)
+    for stream, (*_, expected_sqlstate) in zip(streams, test_cases):
+        stream.write(encode_message(b"S"))
+        stream.flush()
+        assert read_sqlstate(stream) == expected_sqlstate
