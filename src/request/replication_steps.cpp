@@ -190,10 +190,11 @@ sql::ReplicationRole StatementScope::get_replication_role() const {
 
 std::uint64_t StatementScope::get_step_hash() const {
   const RequestProgress& progress = *session_.progress;
-  return storage::compute_checksum(encode_value(std::array<std::uint64_t, 5>{
+  const std::uint64_t hash = storage::compute_checksum(encode_value(std::array<std::uint64_t, 5>{
       to_integer(session_.id), session_.identity->secret_key,
       to_integer(session_.reply.get_sequence_number()), progress.message_offset,
       progress.query ? progress.query->statement_index : 0}));
+  return add_call_index(hash, slot_call_count_++);
 }
 
 LogPosition StatementScope::advance_slot(const std::string& name, LogPosition position) {

@@ -165,6 +165,7 @@ class StatementScope final : private sql::SessionServices {
   // The sequence calls of such lists. They enter the effect log before the next other effect.
   std::vector<std::pair<SequenceReadCall, sql::SequencePosition>> unlogged_reads_;
   std::uint64_t subtransaction_count_ = 0;
+  mutable std::uint64_t slot_call_count_ = 0;
   std::uint64_t cursor_count_ = 0;
   sql::RoutineCursors routine_cursors_;
   std::set<std::string> role_names_;  // Owns each one that a context has referred to.

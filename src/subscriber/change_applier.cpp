@@ -64,8 +64,9 @@ ChangeApplier::Target* ChangeApplier::find_target(pgoutput::RelationId id) {
   begin_local_transaction();
   if (locked_table_hashes_.insert(target.table->hash).second) {
     append_statement(format_table_lock(*target.table));
-    if (const auto& names = target.table->immediate_triggers; !names.empty())
-      append_statement(fmt::format("SET CONSTRAINTS {} IMMEDIATE", fmt::join(names, ", ")));
+    // One remote statement may pass through states that violate a deferrable key.
+    set_constraints(target.table->deferrable_keys, "DEFERRED");
+    has_deferred_triggers_ |= !target.table->deferred_triggers.empty();
   }
   // A table that is copied later gets this commit from its snapshot.
   const LogPosition copy_position = target.table->progress.value_or(LogPosition{});
@@ -83,9 +84,9 @@ void ChangeApplier::apply_content(const pgoutput::RowChange& change) {
     auto [text, parameters] = target->translator->make_statement(change);
     statement = {prepare_statement(text, target->table->hash), std::move(parameters)};
   }
-  // An AFTER trigger would see the later rows of its batch.
+  // A routine would see other rows of its batch than it does after single inserts.
   if (++change_count_ > kMinBatchedChangeCount &&
-      change.kind == pgoutput::RowChange::Kind::kInsert && !target->table->may_fire_triggers &&
+      change.kind == pgoutput::RowChange::Kind::kInsert && !target->table->calls_routines &&
       !statement.parameters.empty() && get_tuple_size(*change.new_tuple) <= kMaxBatchedRowSize)
     return add_to_batch(*target, statement, change);
   append_change(statement, change);
@@ -140,16 +141,26 @@ void ChangeApplier::flush_batch() {
 // As in PostgreSQL, CASCADE reaches no table that the publisher has not listed.
 void ChangeApplier::apply_content(const pgoutput::Truncation& truncation) {
   std::vector<std::string> names;
+  std::set<std::string> deferred_names;
   for (const pgoutput::RelationId id : truncation.relation_ids) {
-    if (const Target* target = find_target(id)) names.push_back(format_target(*target->table));
+    const Target* target = find_target(id);
+    if (target == nullptr) continue;
+    const LocalTable& table = *target->table;
+    names.push_back(format_target(table));
+    deferred_names.insert(table.deferrable_keys.begin(), table.deferrable_keys.end());
+    deferred_names.insert(table.deferred_triggers.begin(), table.deferred_triggers.end());
   }
   if (names.empty()) return;
-  // A table with deferred checks or triggers cannot be truncated.
-  append_statement("SET CONSTRAINTS ALL IMMEDIATE");
+  // A table with pending checks or triggers cannot be truncated.
+  set_constraints(deferred_names, "IMMEDIATE");
   append_statement(fmt::format("TRUNCATE {}{}", fmt::join(names, ", "),
                                truncation.is_restart_identity ? " RESTART IDENTITY" : ""));
-  append_statement("SET CONSTRAINTS ALL DEFERRED");
-  locked_table_hashes_.clear();  // Their triggers must become immediate again.
+  set_constraints(deferred_names, "DEFERRED");
+}
+
+void ChangeApplier::set_constraints(const std::set<std::string>& names, std::string_view mode) {
+  if (!names.empty())
+    append_statement(fmt::format("SET CONSTRAINTS {} {}", fmt::join(names, ", "), mode));
 }
 
 void ChangeApplier::append_commit() {
@@ -161,6 +172,7 @@ void ChangeApplier::append_commit() {
   has_local_transaction_ = false;
   locked_table_hashes_.clear();
   change_count_ = 0;
+  has_deferred_triggers_ = false;
 }
 
 std::string ChangeApplier::take_request() {
@@ -177,10 +189,7 @@ std::string ChangeApplier::prepare_statement(const std::string& text, std::int64
 }
 
 void ChangeApplier::begin_local_transaction() {
-  if (std::exchange(has_local_transaction_, true)) return;
-  append_statement("BEGIN");
-  // One remote statement may pass through states that violate a deferrable key.
-  append_statement("SET CONSTRAINTS ALL DEFERRED");
+  if (!std::exchange(has_local_transaction_, true)) append_statement("BEGIN");
 }
 
 void ChangeApplier::add_parameter(const pgoutput::Field& field) {

@@ -37,6 +37,8 @@ class ChangeApplier {
     return request_.size() + batch_.bytes.size();
   }
   [[nodiscard]] bool has_local_transaction() const { return has_local_transaction_; }
+  // They must not see the changes of a later remote transaction.
+  [[nodiscard]] bool has_deferred_triggers() const { return has_deferred_triggers_; }
   // Returns the position at which the unfinished remote transaction commits.
   [[nodiscard]] std::optional<LogPosition> find_remote_transaction() const {
     return commit_position_;
@@ -86,6 +88,7 @@ class ChangeApplier {
   void add_parameter(const pgoutput::Field& field);
   void append_execution(std::string_view statement_name);
   void begin_local_transaction();
+  void set_constraints(const std::set<std::string>& names, std::string_view mode);
   void append_statement(const std::string& text, const std::vector<std::string>& parameters = {});
 
   Options options_;
@@ -93,6 +96,7 @@ class ChangeApplier {
   LogPosition end_position_ = options_.start_position;
   std::optional<LogPosition> commit_position_;
   bool has_local_transaction_ = false;
+  bool has_deferred_triggers_ = false;
   absl::flat_hash_map<pgoutput::RelationId, Target> targets_;
   absl::flat_hash_map<std::pair<std::string, std::int64_t>, std::string> statement_names_by_text_;
   absl::flat_hash_set<std::int64_t> locked_table_hashes_;  // In the local transaction.

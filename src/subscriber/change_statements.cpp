@@ -192,11 +192,12 @@ std::string ChangeTranslator::compute_shape(const RowChange& change) const {
   return shape;
 }
 
-// Skipping the other unchanged columns too would multiply the shapes.
+// Skipping the other unchanged columns too would multiply the shapes. An UPDATE OF trigger needs
+// the assignment.
 bool ChangeTranslator::is_assignment_skipped(const RowChange& change, std::size_t index) const {
   const LocalColumn& column = table_.columns[local_indexes_[index]];
   return (*change.new_tuple)[index].kind == kUnchanged ||
-         (column.is_key && keeps_value(relation_, change, index));
+         (column.is_key && !table_.calls_routines && keeps_value(relation_, change, index));
 }
 
 // These types keep the bytes of a field, apart from the hex format of bytea.

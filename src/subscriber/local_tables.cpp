@@ -15,7 +15,8 @@ LocalTables read_local_tables(LocalSession& session, sql::ObjectId subscription_
   // The hashes are read first, so DDL between the queries invalidates them.
   for (const TextRow& row : session.run_query(fmt::format(
            "SELECT c.oid, nspname, relname, relkind, srsubstate, srsublsn, "
-           "holdfast_hash_subscribed_table(c.oid) FROM pg_class c "
+           "holdfast_hash_subscribed_table(c.oid), holdfast_subscribed_table_calls_routines(c.oid) "
+           "FROM pg_class c "
            "JOIN pg_namespace n ON n.oid = relnamespace LEFT JOIN pg_subscription_rel ON "
            "srrelid = c.oid AND srsubid = {} WHERE relkind IN ('r', 'p') AND c.oid >= {}",
            to_integer(subscription_id), to_integer(kFirstUserTree)))) {
@@ -23,6 +24,7 @@ LocalTables read_local_tables(LocalSession& session, sql::ObjectId subscription_
     LocalTable& table =
         tables[name] = {static_cast<sql::ObjectId>(std::stoul(row[0])), name, row[3] == "p"};
     table.hash = std::stoll(row[6]);
+    table.calls_routines = row[7] == "t";
     tables_by_oid[row[0]] = &table;
     if (row[4].empty()) continue;
     table.progress = !row[5].empty() ? sql::parse_lsn(row[5])
@@ -31,15 +33,15 @@ LocalTables read_local_tables(LocalSession& session, sql::ObjectId subscription_
   }
 
   for (const TextRow& row : session.run_query(
-           "SELECT coalesce(relid::oid, tgrelid), nspname, tgname, tgdeferrable AND NOT "
-           "tginitdeferred "
-           "FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid JOIN pg_namespace n ON n.oid = "
-           "relnamespace "
-           "LEFT JOIN pg_partition_ancestors(tgrelid) ON true WHERE tgenabled IN ('A', 'R')")) {
+           "SELECT coalesce(relid::oid, conrelid), nspname, conname, contype FROM pg_constraint c "
+           "JOIN pg_namespace n ON n.oid = connamespace LEFT JOIN pg_partition_ancestors(conrelid) "
+           "ON true "
+           "WHERE condeferrable AND (contype IN ('u', 'x') OR condeferred AND c.oid IN "
+           "(SELECT tgconstraint FROM pg_trigger WHERE tgenabled IN ('A', 'R')))")) {
     const auto table = tables_by_oid.find(row[0]);
     if (table == tables_by_oid.end()) continue;
-    table->second->may_fire_triggers = true;
-    if (row[3] == "t") table->second->immediate_triggers.insert(quote_name({row[1], row[2]}));
+    (row[3] == "t" ? table->second->deferred_triggers : table->second->deferrable_keys)
+        .insert(quote_name({row[1], row[2]}));
   }
 
   std::map<std::string, std::vector<std::string>> key_numbers_by_oid;

@@ -24,9 +24,10 @@ struct LocalTable {
   std::vector<LocalColumn> columns;
   // Absent if the subscription lacks the table. See sql/catalog/subscriptions.h.
   std::optional<LogPosition> progress;
-  bool may_fire_triggers = false;
-  // The quoted names of its triggers that are DEFERRABLE INITIALLY IMMEDIATE.
-  std::set<std::string> immediate_triggers;
+  bool calls_routines = false;  // In a trigger, a default or a check.
+  // Quoted names, also of the constraints of its partitions.
+  std::set<std::string> deferrable_keys;
+  std::set<std::string> deferred_triggers;
   std::int64_t hash = 0;  // Of the definition.
 };
 

@@ -99,8 +99,8 @@ bool StreamFollower::is_commit_due(bool is_idle, Clock::time_point now) const {
   if (!applier_.has_local_transaction())
     return applier_.get_end_position() > requested_position_ &&
            now - commit_time_ >= kEmptyCommitInterval;
-  return is_idle || has_sent_changes_ || applier_.get_request_size() >= kBatchSize ||
-         last_commit_position_ < isolation_end_;
+  return is_idle || has_sent_changes_ || applier_.has_deferred_triggers() ||
+         applier_.get_request_size() >= kBatchSize || last_commit_position_ < isolation_end_;
 }
 
 void StreamFollower::commit_changes() {

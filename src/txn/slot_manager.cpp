@@ -13,6 +13,13 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
 constexpr Duration kDroppedSlotLifetime = std::chrono::minutes(1);
 
+constexpr std::uint64_t kMaxCallIndex = 0xffff;  // In the low bits of a step's hash.
+
+// Returns whether an earlier run of the step has changed `slot`, in this call or a later one.
+bool is_repeated_call(const ReplicationSlot& slot, std::uint64_t step_hash) {
+  return (slot.step_hash ^ step_hash) <= kMaxCallIndex && slot.step_hash >= step_hash;
+}
+
 bool has_other_owner(const ReplicationSlot& slot, SessionId session_id) {
   return slot.owner_id != SessionId{} && slot.owner_id != session_id;
 }
@@ -38,6 +45,10 @@ bool waits_for_session(const LockTable& locks, std::set<SessionId> session_ids,
 }
 
 }  // namespace
+
+std::uint64_t add_call_index(std::uint64_t step_hash, std::uint64_t call_index) {
+  return (step_hash & ~kMaxCallIndex) | std::min(call_index, kMaxCallIndex);
+}
 
 void check_slot_name(const std::string& name) {
   constexpr std::size_t kMaxNameSize = 63;
@@ -67,7 +78,7 @@ void SlotManager::check_new_slot(const std::string& name, std::uint64_t step_has
   check_slot_name(name);
   if (const ReplicationSlot* slot = find_slot(name);
       slot != nullptr && slot->state != SlotState::kDropped) {
-    if (slot->step_hash == step_hash) return;
+    if (is_repeated_call(*slot, step_hash)) return;
     throw_sql_error(sqlstate::kDuplicateObject,
                     fmt::format("replication slot \"{}\" already exists", name));
   }
@@ -197,7 +208,9 @@ void SlotManager::drop_slot(StatementTask& task, const std::string& name, std::u
                             WaitPolicy policy) {
   const ReplicationSlot dropped_slot{
       .state = SlotState::kDropped, .owner_id = task.get_session_id(), .step_hash = step_hash};
-  if (find_slot(name) != nullptr && *find_slot(name) == dropped_slot) return;
+  if (const ReplicationSlot* slot = find_slot(name);
+      slot != nullptr && slot->state == SlotState::kDropped && is_repeated_call(*slot, step_hash))
+    return;
   for (update_slots(); has_other_owner(get_slot(name), task.get_session_id()); update_slots()) {
     if (policy != WaitPolicy::kWait) throw_active_slot(name, get_slot(name).owner_id);
     task.sleep_for(kPollInterval);

@@ -14,6 +14,9 @@ namespace holdfast {
 // Throws 42602 or 42622.
 void check_slot_name(const std::string& name);
 
+// Returns the `step_hash` for one of a step's calls, which it counts from 0 each time that it runs.
+std::uint64_t add_call_index(std::uint64_t step_hash, std::uint64_t call_index);
+
 // What the owner of a slot keeps on the write thread between two of its calls.
 class SlotReader {
  public:

@@ -130,6 +130,47 @@ def test_immediate_constraint_trigger_sees_no_later_change(link):
     assert query_column(link.subscriber, "TABLE counts ORDER BY 1") == [1, 1, 2, 2]
 
 
+def test_deferred_work_waits_for_the_end_of_its_remote_transaction(link):
+    link.execute_on_both(
+        """CREATE TABLE ranks (id int PRIMARY KEY, rank int UNIQUE DEFERRABLE INITIALLY DEFERRED);
+           CREATE TABLE drafts (id int)"""
+    )
+    link.subscribe_to_all()
+    link.subscriber.execute(
+        """ALTER SUBSCRIPTION feed DISABLE; CREATE TABLE counts (row_count int);
+           CREATE FUNCTION add_count() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+               INSERT INTO public.counts SELECT count(*) FROM public.ranks; RETURN NULL; END $$;
+           CREATE CONSTRAINT TRIGGER tally AFTER INSERT OR UPDATE OF id ON ranks INITIALLY DEFERRED
+               FOR EACH ROW EXECUTE FUNCTION add_count();
+           CREATE CONSTRAINT TRIGGER tally AFTER DELETE ON drafts DEFERRABLE
+               FOR EACH ROW EXECUTE FUNCTION add_count();
+           ALTER TABLE ranks ENABLE REPLICA TRIGGER tally;
+           ALTER TABLE drafts ENABLE REPLICA TRIGGER tally"""
+    )
+    link.publisher.execute(
+        """INSERT INTO ranks VALUES (1, 1), (2, 1); TRUNCATE drafts;
+           INSERT INTO ranks VALUES (3, 3); UPDATE ranks SET rank = 2 WHERE id = 2"""
+    )
+    link.publisher.execute("INSERT INTO ranks VALUES (4, 4)")
+    link.subscriber.execute("ALTER SUBSCRIPTION feed ENABLE")
+    link.check_tables("ranks")
+    assert query_column(link.subscriber, "TABLE counts ORDER BY 1") == [3, 3, 3, 3, 4]
+
+
+@pytest.mark.parametrize("column", ["int DEFAULT get_next()", "numbering"])
+def test_default_sees_each_earlier_row_of_a_bulk_insert(link, column):
+    link.execute_on_both("CREATE TABLE bills (id int PRIMARY KEY)")
+    link.subscriber.execute(
+        f"""CREATE FUNCTION get_next() RETURNS int STABLE LANGUAGE sql
+                AS 'SELECT coalesce(max(id), 0) + 1 FROM public.bills';
+            CREATE DOMAIN numbering AS int DEFAULT get_next(); ALTER TABLE bills ADD copy {column}"""
+    )
+    link.subscribe_to_all()
+    link.publisher.execute("INSERT INTO bills SELECT generate_series(1, 1100)")
+    wait_until_confirmed(link.publisher)
+    assert query_value(link.subscriber, "SELECT count(*) FROM bills WHERE copy = id") == 1100
+
+
 def test_values_above_half_of_a_request_are_applied(link):
     link.execute_on_both("CREATE TABLE scans (id int, image bytea, caption text)")
     link.publisher.execute("ALTER TABLE scans REPLICA IDENTITY FULL")

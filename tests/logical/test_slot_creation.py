@@ -70,6 +70,12 @@ def test_deadlock_with_a_creation_is_detected(cluster, connection, has_written):
     assert query_value(connection, "SELECT count(*) FROM pg_replication_slots") == 0
 
 
+def test_each_call_of_a_statement_counts(connection):
+    drop_slot = "SELECT pg_drop_replication_slot('feed')"
+    for call, sqlstate in (CREATE_SLOT, "42710"), (drop_slot, "42704"):
+        assert get_sqlstate(connection.execute, f"{call} FROM generate_series(1, 2)") == sqlstate
+
+
 def test_creation_obeys_lock_timeout(cluster, connection):
     writer = cluster.open_connection()
     writer.execute("BEGIN; INSERT INTO sales VALUES (1)")

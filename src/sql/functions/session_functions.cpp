@@ -209,6 +209,9 @@ Value format_type(const Value& oid, const Value& modifier, const CallContext& co
   // "character" without a length would mean character(1).
   if (type == kBpchar && modifier.get_integer() < 0) return Value::from_string("bpchar");
   if (type == kBpcharArray && modifier.get_integer() < 0) return Value::from_string("bpchar[]");
+  // Likewise bit(1).
+  if (type == kBit && modifier.get_integer() < 0) return Value::from_string("\"bit\"");
+  if (type == kBitArray && modifier.get_integer() < 0) return Value::from_string("\"bit\"[]");
   return Value::from_string(
       format_type_name(type, static_cast<TypeModifier>(modifier.get_integer())));
 }

@@ -4,9 +4,11 @@
 
 #include "common/digest.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/virtual_tables.h"
 #include "sql/functions/function_builder.h"
 #include "sql/node_services.h"
+#include "sql/resolved/dependencies.h"
 #include "sql/subscription_host.h"
 #include "sql/types/pg_lsn.h"
 
@@ -132,12 +134,13 @@ std::int64_t compute_table_hash(ObjectId table_id, CatalogReader& catalog) {
   digest.add_values(table->id, table->replica_identity, table->replica_identity_index_id);
   for (const ColumnDefinition& column : table->columns) {
     digest.add_values(column.name, column.type_id, column.type_modifier, column.domain_id,
-                      column.is_dropped, column.is_generated());
+                      column.is_dropped, column.is_generated(), column.default_id);
   }
   for (const IndexDefinition& index : table->indexes) {
-    if (index.is_primary || index.id == table->replica_identity_index_id)
-      digest.add_values(index.id);
+    if (index.is_primary || index.is_deferrable || index.id == table->replica_identity_index_id)
+      digest.add_values(index.id, index.name);
   }
+  for (const CheckDefinition& check : table->checks) digest.add_values(check.id);
   for (const TriggerDefinition& trigger : table->triggers)
     digest.add_values(trigger.id, trigger.name, trigger.state);
   return static_cast<std::int64_t>(digest.get_hash() >> 1);
@@ -150,7 +153,36 @@ Value hash_subscribed_table(Arguments arguments, const CallContext& call) {
       compute_table_hash(static_cast<ObjectId>(arguments[0].get_integer()), catalog));
 }
 
-// The arguments are a schema, a name, and a result of the previous function. Fails unless that
+// `table` may also be a domain.
+bool calls_routines(const TableDefinition& table, CatalogReader& catalog) {
+  const auto has_call = [&](const StoredExpression& expression) {
+    return !collect_dependencies(expression, table.id).routine_ids.empty();
+  };
+  const auto has_column_call = [&](const ColumnDefinition& column) {
+    const TablePtr domain =
+        column.domain_id != kNoObject ? catalog.find_table(column.domain_id) : nullptr;
+    return has_call(column.default_expression) || (domain && calls_routines(*domain, catalog));
+  };
+  const auto is_fired = [](TriggerState state) {
+    return is_trigger_enabled(state, ReplicationRole::kSubscription);
+  };
+  return std::ranges::any_of(table.triggers, is_fired, &TriggerDefinition::state) ||
+         std::ranges::any_of(table.checks, has_call, &CheckDefinition::expression) ||
+         std::ranges::any_of(table.columns, has_column_call);
+}
+
+// Returns whether a worker's write of the table can call a routine that reads other rows.
+Value check_subscribed_routines(Arguments arguments, const CallContext& call) {
+  require_worker(*call.execution);
+  CatalogReader catalog(*call.execution);
+  const TablePtr table = catalog.find_table(static_cast<ObjectId>(arguments[0].get_integer()));
+  return Value::from_bool(
+      table && std::ranges::any_of(list_hierarchy(table, catalog), [&](const TablePtr& member) {
+        return calls_routines(*member, catalog);
+      }));
+}
+
+// The arguments are a schema, a name, and a result of hash_subscribed_table(). Fails unless that
 // table keeps that hash until the transaction ends.
 Value lock_subscribed_table(Arguments arguments, const CallContext& call) {
   require_worker(*call.execution);
@@ -221,6 +253,11 @@ FunctionTable make_subscription_functions() {
                          {kOid},
                          kInt8,
                          hash_subscribed_table,
+                         Volatility::kStable},
+                        {"holdfast_subscribed_table_calls_routines",
+                         {kOid},
+                         kBool,
+                         check_subscribed_routines,
                          Volatility::kStable},
                         {"holdfast_lock_subscribed_table",
                          {kText, kText, kInt8},
