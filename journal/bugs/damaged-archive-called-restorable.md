@@ -6,7 +6,7 @@
 
 **Cause.** The nodes trusted their last base, and the commands checked only what listings returned.
 
-**Fix.** The writing node follows the headers from the last base once, compares listings afterwards, and writes a new base after a loss. It records the loss, which divides the interval. `enable` makes the same check. A receipt proves that a base existed, and the log proves the restore points. The lag counts a chain without an intact base.
+**Fix.** The writing node follows the headers from the last base once, compares listings afterwards, and writes a new base after a loss. It records the loss, which divides the interval or excludes the base. `enable` makes the same check. A receipt proves that a base existed, and the log proves the restore points. The lag counts a chain without an intact base.
 
 Parts without a base are no proof of a loss: a node that is killed before it publishes one leaves the same objects.
 

@@ -6,6 +6,6 @@
 
 **Cause.** Each pair resolved the name alone.
 
-**Fix.** A restore also reads the other pairs' points of that name. One at a time that its own archive does not cover makes the name ambiguous. Pairs at different URLs cannot be compared.
+**Fix.** A restore also reads the other pairs' points of that name. One at a time that its own archive does not cover makes the name ambiguous. `cluster start` compares only its sources, because the first version refused a name that an unrelated database had used too. Pairs at different URLs cannot be compared.
 
 **Test.** `test_name_that_the_pairs_resolve_to_different_times_is_refused`.

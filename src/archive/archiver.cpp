@@ -68,6 +68,7 @@ void Archiver::set_input(std::optional<ArchiverInput> input) {
   if (!input || !input_ || input->record.forced_epoch != input_->record.forced_epoch) {
     unarchived_samples_.clear();
     unrestorable_time_.reset();
+    chain_time_.reset();
   }
   input_ = std::move(input);
   if (!statistics_.start_time) statistics_.start_time = get_wall_time();
@@ -114,7 +115,10 @@ Duration Archiver::run_step(Worker& worker, Duration (Archiver::*function)(const
     const TimelineId id{input->record.data_id, input->record.forced_epoch};
     const bool is_reopened = std::exchange(worker.location, location) != location ||
                              !worker.timeline || worker.timeline->get_id() != id;
-    if (is_reopened) worker.timeline.emplace(Archive(location, stop_source_.get_token()), id);
+    if (is_reopened) {
+      worker.timeline = Timeline::open_for_pair(Archive(location, stop_source_.get_token()), id,
+                                                input->record.pair_id);
+    }
     pause = (this->*function)({*input, *worker.timeline, worker.send_request, is_reopened});
   } catch (const std::exception& exception) {
     if (stop_source_.stop_requested()) return error_pause;
@@ -158,9 +162,11 @@ Duration Archiver::continue_log(const Step& step) {
   }
   const bool is_empty = head_.end_position.lsn == Lsn{};
   const auto [data_id, forced_epoch] = timeline.get_id();
+  std::optional<Lsn> max_lsn;
+  if (step.input.record.is_replica()) max_lsn = step.input.published_position.lsn;
   auto piece = expect_reply<LogPiece>(step.send_request(
       step.input.record.pair_id,
-      LogRequest{data_id, forced_epoch, head_.end_position, is_due && !is_empty}));
+      LogRequest{data_id, forced_epoch, head_.end_position, is_due && !is_empty, max_lsn}));
 
   if (is_empty || piece.lacks_entries) {
     handle_lost_entries(step);
@@ -195,6 +201,10 @@ void Archiver::advance_head(LogHeader header) {
 void Archiver::handle_lost_entries(const Step& step) {
   publish_progress(/*is_writer=*/false);
   if (!loss_time_) loss_time_ = Clock::now();
+  if (step.input.record.is_replica()) {  // It starts no chain, so its lag would grow forever.
+    const std::scoped_lock lock(mutex_);
+    unarchived_samples_.clear();
+  }
   const Position position = step.input.published_position;
   if (step.input.role != Role::kPrimary || position.lsn <= head_.end_position.lsn) return;
   if (head_.end_position.lsn != Lsn{}) {
@@ -218,6 +228,9 @@ void Archiver::publish_progress(bool is_writer) {
   const std::scoped_lock lock(mutex_);
   if (is_writer && has_object && !has_written_head_) base_thread_.request_step();
   has_written_head_ = is_writer && has_object;
+  if (std::exchange(published_chain_lsn_, head_.chain_start_lsn) != head_.chain_start_lsn &&
+      !chain_time_ && !unarchived_samples_.empty())
+    chain_time_ = unarchived_samples_.front().time;
   last_head_ = has_object ? std::optional(head_) : std::nullopt;
   if (has_object && head_.last_commit.lsn != Lsn{})
     statistics_.last_archived = {head_.start_position.lsn, head_.last_commit.time};
@@ -243,10 +256,14 @@ Duration Archiver::continue_bases(const Step& step) {
   const std::optional<LogHeader> head = last_head_;
   const bool is_writer = has_written_head_;
   lock.unlock();
-  if (!head || head->timeline_id != step.timeline.get_id()) return kStepInterval;
+  // The backup of a replica would hold the other site's commits.
+  if (step.input.record.is_replica()) set_restorable(true);
+  if (!head || head->timeline_id != step.timeline.get_id() || step.input.record.is_replica())
+    return kStepInterval;
 
   const Duration retention = step.input.record.archive->retention;
   const bool has_base = last_base_ && base_check_->get_base_lsn() >= head->chain_start_lsn;
+  if (has_base) set_restorable(true);
   if (has_base && !is_writer) return kStepInterval;
   if (has_base && is_base_recent(last_base_, *head, retention) && Clock::now() < next_check_time_)
     return kStepInterval;
@@ -282,7 +299,8 @@ std::optional<BaseHeader> Archiver::find_intact_base(const Timeline& timeline,
     return timeline.read_base_header(base_lsns.back());
   } catch (const DamagedObjectError& error) {
     spdlog::error("the archive needs a new base backup: {}", error.what());
-    if (const std::optional<Lsn> lsn = base_check_->find_lost_lsn()) timeline.write_loss(*lsn);
+    const std::optional<Lsn> lost_lsn = base_check_->find_lost_lsn();
+    lost_lsn ? timeline.write_loss(*lost_lsn) : timeline.mark_damaged_base(base_lsns.back());
     damaged_base_lsn_ = base_lsns.back();
     return std::nullopt;
   }
@@ -290,8 +308,9 @@ std::optional<BaseHeader> Archiver::find_intact_base(const Timeline& timeline,
 
 void Archiver::set_restorable(bool is_restorable) {
   const std::scoped_lock lock(mutex_);
+  const Clock::time_point time = std::exchange(chain_time_, std::nullopt).value_or(Clock::now());
   unrestorable_time_ =
-      is_restorable ? std::nullopt : std::optional(unrestorable_time_.value_or(Clock::now()));
+      is_restorable ? std::nullopt : std::optional(unrestorable_time_.value_or(time));
 }
 
 void Archiver::write_base(const Step& step, const LogHeader& head) {
@@ -307,7 +326,7 @@ void Archiver::write_base(const Step& step, const LogHeader& head) {
       step.timeline.append_base_part(base, std::exchange(part, {}));
     // After a forced promotion, the backup could hold another timeline's commits.
     const std::scoped_lock lock(mutex_);
-    if (stop_source_.stop_requested() || !input_ ||
+    if (stop_source_.stop_requested() || !input_ || input_->record.is_replica() ||
         input_->record.forced_epoch != head.timeline_id.forced_epoch)
       return;
   }

@@ -19,7 +19,7 @@ namespace holdfast::archive {
 struct ArchiverInput {
   Configuration record;  // It has an archive.
   Role role = Role::kSpare;
-  Position published_position;
+  Position published_position;  // Of a replica: its last commit as the source.
 };
 
 struct ArchiverStatus {
@@ -95,7 +95,7 @@ class Archiver {
   std::function<RequestSender()> create_sender_;
   std::stop_source stop_source_;
 
-  mutable std::mutex mutex_;  // Guards the next six.
+  mutable std::mutex mutex_;  // Guards the next seven.
   std::optional<ArchiverInput> input_;
   ArchiverStatistics statistics_;
   std::deque<PublicationSample> unarchived_samples_;
@@ -103,11 +103,14 @@ class Archiver {
   bool has_written_head_ = false;
   std::optional<Clock::time_point>
       unrestorable_time_;  // Since when its chain lacks an intact base.
+  // Of the oldest commit that was unarchived when the chain changed, until that has a base.
+  std::optional<Clock::time_point> chain_time_;
 
   // Only the log thread uses these.
   LogHeader head_;  // Without any object, it ends at LSN 0.
   bool is_writer_ = false;
   bool has_origin_ = false;
+  Lsn published_chain_lsn_{};  // The start of the chain at the last publish_progress().
   Clock::time_point open_time_;
   std::optional<Clock::time_point>
       loss_time_;  // Since when the node lacks the entries after `head_`.

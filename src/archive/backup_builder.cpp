@@ -145,7 +145,7 @@ std::unique_ptr<std::istream> open_planned_backup(RestorePlan plan) {
 void verify_timeline(const Timeline& timeline,
                      const std::function<void(std::uint64_t)>& on_progress) {
   std::uint64_t size = 0;
-  for (const Lsn lsn : timeline.list_receipts()) std::ignore = timeline.read_base_header(lsn);
+  timeline.check_receipts();
   const std::vector<Lsn> base_lsns = timeline.list_bases();
   for (const Lsn lsn : base_lsns) {
     BaseReader base(timeline, lsn);

@@ -69,7 +69,7 @@ std::optional<RestorePlan> plan_with_object(const Timeline& timeline, const Rest
     return std::nullopt;
   }
 
-  const std::vector<Lsn> base_lsns = timeline.list_bases();
+  const std::vector<Lsn> base_lsns = timeline.list_usable_bases();
   const auto later_base = std::ranges::lower_bound(
       base_lsns, excluded_lsn.value_or(get_successor(object.header.end_position.lsn)));
   if (later_base == base_lsns.begin() || *std::prev(later_base) < object.header.chain_start_lsn) {
@@ -126,12 +126,13 @@ bool covers_time(const ArchivedPair& pair, WallTime time) {
 }
 
 // Returns nothing unless `name` is a restore point of a distributed database.
-std::optional<WallTime> find_named_time(const ArchivedPair& pair, const std::string& name) {
+std::optional<WallTime> find_named_time(const ArchivedPair& pair, const std::string& name,
+                                        std::span<const ArchivedPair> peers) {
   std::set<WallTime> times = list_named_times(pair, name);
   if (times.empty()) return std::nullopt;
   // Another pair of the database may have a point that this pair's archive has expired or not
   // reached. One at a time that it covers belongs to another database.
-  for (const ArchivedPair& other : list_archived_pairs(pair.timelines.front().get_archive())) {
+  for (const ArchivedPair& other : peers) {
     for (const WallTime time : list_named_times(other, name)) {
       if (!times.contains(time) && !covers_time(pair, time)) times.insert(time);
     }
@@ -216,7 +217,7 @@ std::vector<ArchivedPair> list_archived_pairs(const Archive& archive) {
   for (const Timeline& timeline : Timeline::list_timelines(archive)) {
     const std::optional<LogHeader> head = timeline.find_last_header();
     if (!head) continue;
-    const DataId source_id = timeline.read_source_id();
+    const DataId source_id = timeline.get_source_id();
     auto pair = std::ranges::find(pairs, source_id, &ArchivedPair::source_id);
     if (pair == pairs.end()) pair = pairs.insert(pair, {.source_id = source_id});
     pair->name = head->pair_name;
@@ -253,7 +254,7 @@ CommitPoint read_first_commit(const Timeline& timeline, Lsn base_lsn) {
 
 std::vector<RestorableInterval> list_restorable_intervals(const Timeline& timeline) {
   std::vector<RestorableInterval> intervals;
-  const std::vector<Lsn> base_lsns = timeline.list_bases();
+  const std::vector<Lsn> base_lsns = timeline.list_usable_bases();
   std::vector<Lsn> lost_lsns = timeline.list_losses();
   for (auto head = timeline.find_last_header(); head;) {
     // A loss divides a chain as a gap does.
@@ -271,12 +272,13 @@ std::vector<RestorableInterval> list_restorable_intervals(const Timeline& timeli
   return intervals;
 }
 
-RestorePlan plan_restore(const ArchivedPair& pair, const RestoreTarget& target) {
+RestorePlan plan_restore(const ArchivedPair& pair, const RestoreTarget& target,
+                         std::span<const ArchivedPair> peers) {
   if (target.timeline)
     return plan_restore(select_timeline(pair, *target.timeline),
-                        {target.time, target.lsn, target.name});
+                        {target.time, target.lsn, target.name}, peers);
   if (target.name) {
-    if (const std::optional<WallTime> time = find_named_time(pair, *target.name))
+    if (const std::optional<WallTime> time = find_named_time(pair, *target.name, peers))
       return plan_restore(pair, {std::min(*time, target.time.value_or(*time)), target.lsn});
     // On another timeline, the same LSN may follow other commits.
     const auto [timeline, lsn] = find_named_point(pair, *target.name);

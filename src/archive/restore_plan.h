@@ -3,6 +3,7 @@
 // What an archive can restore. All functions block, and throw as those of Timeline do.
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -57,6 +58,9 @@ struct RestorePlan {
 
 // Throws std::runtime_error, with the candidates, unless `target` is in a restorable interval of
 // one timeline and no other has reached it, and unless exactly one point has its name.
-RestorePlan plan_restore(const ArchivedPair& pair, const RestoreTarget& target);
+// `peers` may belong to the same distributed database, so the name must not mean another time
+// there.
+RestorePlan plan_restore(const ArchivedPair& pair, const RestoreTarget& target,
+                         std::span<const ArchivedPair> peers = {});
 
 }  // namespace holdfast::archive

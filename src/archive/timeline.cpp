@@ -1,6 +1,7 @@
 #include "archive/timeline.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -32,23 +33,47 @@ std::string make_key(const std::string& prefix, Lsn lsn) {
 
 }  // namespace
 
-Timeline::Timeline(Archive archive, TimelineId id)
+Timeline::Timeline(Archive archive, TimelineId id, std::optional<PairId> second_pair_id)
     : archive_(std::move(archive)),
       id_(id),
-      prefix_(fmt::format("{}-{}/", format_number(static_cast<std::uint64_t>(id.data_id)),
-                          format_number(to_integer(id.forced_epoch)))) {}
+      second_pair_id_(second_pair_id),
+      prefix_(fmt::format(
+          "{}-{}{}/", format_number(static_cast<std::uint64_t>(id.data_id)),
+          format_number(to_integer(id.forced_epoch)),
+          second_pair_id ? '-' + format_number(static_cast<std::uint64_t>(*second_pair_id)) : "")) {
+}
+
+Timeline Timeline::open_for_pair(const Archive& archive, TimelineId id, PairId pair_id) {
+  std::vector<Timeline> timelines = list_timelines(archive);
+  std::erase_if(timelines,
+                [&](const Timeline& timeline) { return timeline.id_.data_id != id.data_id; });
+  if (const auto timeline = std::ranges::find(timelines, id, &Timeline::get_id);
+      timeline != timelines.end())
+    return *timeline;
+  const bool is_second_pair = std::ranges::any_of(timelines, [&](const Timeline& timeline) {
+    if (timeline.second_pair_id_) return timeline.second_pair_id_ == pair_id;
+    try {
+      return timeline.find_origin().value_or(pair_id) != pair_id;
+    } catch (const DamagedObjectError&) {
+      return true;  // Two sources for one pair only need a choice.
+    }
+  });
+  return {archive, id, is_second_pair ? std::optional(pair_id) : std::nullopt};
+}
 
 std::vector<Timeline> Timeline::list_timelines(const Archive& archive) {
   std::vector<Timeline> timelines;
   for (const std::string& name : archive.get_store().list_children("")) {
-    const std::size_t separator_index = name.find('-');
-    if (separator_index == std::string::npos) continue;
-    const auto data_id = parse_number(name.substr(0, separator_index));
-    const auto forced_epoch = parse_number(name.substr(separator_index + 1));
-    if (data_id && forced_epoch) {
-      timelines.emplace_back(archive,
-                             TimelineId{static_cast<DataId>(*data_id), Epoch{*forced_epoch}});
-    }
+    const std::vector<std::string> parts = absl::StrSplit(name, '-');
+    if (parts.size() < 2 || parts.size() > 3 ||
+        !std::ranges::all_of(
+            parts, [](const std::string& part) { return parse_number(part).has_value(); }))
+      continue;
+    timelines.emplace_back(
+        archive,
+        TimelineId{static_cast<DataId>(*parse_number(parts[0])), Epoch{*parse_number(parts[1])}},
+        parts.size() == 3 ? std::optional(static_cast<PairId>(*parse_number(parts[2])))
+                          : std::nullopt);
   }
   std::ranges::sort(timelines, {}, &Timeline::get_id);
   return timelines;
@@ -103,6 +128,18 @@ bool Timeline::visit_log_objects(const std::string& prefix, std::size_t level_co
 
 std::vector<Lsn> Timeline::list_bases() const { return list_lsns(prefix_ + "base/"); }
 
+std::vector<Lsn> Timeline::list_usable_bases() const {
+  std::vector<Lsn> base_lsns = list_bases();
+  for (const Lsn lsn : list_lsns(prefix_ + "damaged/")) {
+    try {
+      check_base_exists(lsn);
+    } catch (const DamagedObjectError&) {
+      std::erase(base_lsns, lsn);
+    }
+  }
+  return base_lsns;
+}
+
 std::vector<Lsn> Timeline::list_receipts() const { return list_lsns(prefix_ + "receipts/"); }
 
 std::vector<Lsn> Timeline::list_losses() const { return list_lsns(prefix_ + "losses/"); }
@@ -115,24 +152,21 @@ std::optional<Value> Timeline::find_value(const std::string& key) const try {
   archive_.throw_damage(key, error.what());
 }
 
-std::optional<TimelineOrigin> Timeline::find_origin() const {
-  return find_value<TimelineOrigin>(prefix_ + "origin");
-}
-
-DataId Timeline::read_source_id() const {
-  return find_origin().value_or(TimelineOrigin{.source_id = id_.data_id}).source_id;
+std::optional<PairId> Timeline::find_origin() const {
+  return find_value<PairId>(prefix_ + "origin");
 }
 
 void Timeline::write_origin(PairId pair_id) const {
-  if (find_origin()) return;
-  TimelineOrigin origin{pair_id, id_.data_id};
-  for (const Timeline& timeline : list_timelines(archive_)) {
-    const auto other = timeline.id_.data_id == id_.data_id ? timeline.find_origin() : std::nullopt;
-    if (!other) continue;
-    origin.source_id = other->pair_id == pair_id ? other->source_id : static_cast<DataId>(pair_id);
-    if (other->pair_id == pair_id) break;
+  try {
+    if (find_origin()) return;
+  } catch (const DamagedObjectError&) {
+    archive_.get_store().remove_objects({prefix_ + "origin"});
   }
-  std::ignore = archive_.create_object(prefix_ + "origin", {}, encode_value(origin));
+  std::ignore = archive_.create_object(prefix_ + "origin", {}, encode_value(pair_id));
+}
+
+void Timeline::mark_damaged_base(Lsn published_lsn) const {
+  std::ignore = archive_.create_object(make_key(prefix_ + "damaged/", published_lsn), {}, {});
 }
 
 void Timeline::write_loss(Lsn lsn) const {
@@ -148,6 +182,12 @@ std::vector<NamedPoint> Timeline::list_named_points() const {
       points.push_back({std::move(name), lsn});
   }
   return points;
+}
+
+void Timeline::check_receipts() const {
+  const std::vector<Lsn> lsns = list_receipts();
+  if (!lsns.empty()) std::ignore = read_object(prefix_ + "origin");
+  for (const Lsn lsn : lsns) std::ignore = read_base_header(lsn);
 }
 
 void Timeline::check_point_exists(Lsn lsn) const {
@@ -269,10 +309,10 @@ void Timeline::remove_children(const std::string& prefix) const {
 }
 
 void Timeline::expire_objects(WallTime min_time) const {
-  const std::vector<Lsn> base_lsns = list_bases();
+  const std::vector<Lsn> base_lsns = list_usable_bases();
   for (const Timeline& timeline : list_timelines(archive_)) {
     if (!base_lsns.empty() && timeline.id_.data_id == id_.data_id && timeline.id_ < id_ &&
-        timeline.read_source_id() == read_source_id() &&
+        timeline.get_source_id() == get_source_id() &&
         timeline.find_last_header().value_or(LogHeader{}).last_commit.time < min_time) {
       timeline.remove_all_objects();
     }
@@ -308,7 +348,7 @@ void Timeline::remove_objects_before(Lsn base_lsn, Lsn log_lsn) const {
     if (name < make_key("", parts_lsn)) remove_children(fmt::format("{}parts/{}/", prefix_, name));
   }
   std::vector<std::string> keys;
-  for (const char* kind : {"points/", "losses/"}) {
+  for (const char* kind : {"points/", "losses/", "damaged/"}) {
     for (const Lsn lsn : list_lsns(prefix_ + kind)) {
       if (lsn < base_lsn) keys.push_back(make_key(prefix_ + kind, lsn));
     }

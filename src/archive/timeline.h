@@ -46,24 +46,21 @@ struct BaseHeader {
   std::uint64_t size = 0;  // Of the backup file.
 };
 
-// The pairs of two sites share a data id, but their timelines do not continue each other.
-struct TimelineOrigin {
-  PairId pair_id{};
-  DataId source_id{};  // Of its ArchivedPair. The first pair in the archive has the data id.
-};
-
 // The archived history of one pair, between its restores and forced promotions:
 //
 //   DATA_ID-FORCED_EPOCH/base/PUBLISHED_LSN
 //                        parts/HEAD_LSN-BACKUP_ID/OFFSET
 //                        log/LSN_PREFIX/LSN_PREFIX/LSN_PREFIX/START_LSN
 //                        points/LSN
-//                        origin                  A TimelineOrigin.
+//                        origin                  The id of the pair that writes it.
 //                        receipts/PUBLISHED_LSN  Proves that the base existed, and counts its
 //                        parts. losses/LSN              The log object after this LSN was found
-//                        missing.
+//                        missing. damaged/PUBLISHED_LSN   That base was found incomplete.
 //
-// A timeline that an earlier program wrote lacks the last three.
+// The pairs of two sites share a data id, but do not continue each other's timelines. The names of
+// those of the second one to arrive end with -PAIR_ID.
+//
+// A timeline that an earlier program wrote lacks the last four.
 //
 // Objects are created only if absent and never change, so several nodes may write at once. The
 // functions block and throw as those of Archive do.
@@ -71,7 +68,10 @@ class Timeline {
  public:
   static constexpr Lsn kMaxLsn{~std::uint64_t{0}};
 
-  Timeline(Archive archive, TimelineId id);
+  Timeline(Archive archive, TimelineId id, std::optional<PairId> second_pair_id = {});
+
+  // Returns the timeline that the pair has written, or is to write.
+  static Timeline open_for_pair(const Archive& archive, TimelineId id, PairId pair_id);
 
   // In ascending order of their ids.
   static std::vector<Timeline> list_timelines(const Archive& archive);
@@ -83,13 +83,16 @@ class Timeline {
   }
   [[nodiscard]] std::string get_base_key(Lsn published_lsn) const;
 
-  // Returns TimelineOrigin::source_id, or the data id if there is no origin.
-  [[nodiscard]] DataId read_source_id() const;
+  // Identifies the pair within the archive.
+  [[nodiscard]] DataId get_source_id() const {
+    return second_pair_id_ ? static_cast<DataId>(*second_pair_id_) : id_.data_id;
+  }
 
   // These five are ascending.
   [[nodiscard]] std::vector<Lsn> list_log_objects(Lsn max_start_lsn = kMaxLsn,
                                                   Lsn min_start_lsn = {}) const;
-  [[nodiscard]] std::vector<Lsn> list_receipts() const;
+  // Omits those that a node has found incomplete, unless they are complete again.
+  [[nodiscard]] std::vector<Lsn> list_usable_bases() const;
   [[nodiscard]] std::vector<Lsn> list_losses() const;
   [[nodiscard]] std::vector<Lsn> list_bases() const;
   [[nodiscard]] std::vector<NamedPoint> list_named_points() const;
@@ -104,13 +107,16 @@ class Timeline {
   [[nodiscard]] std::string read_base_part(const BaseHeader& base, std::uint64_t offset) const;
   // Throws unless the base's header and all its parts exist. It reads no part.
   void check_base_exists(Lsn published_lsn) const;
+  // Throws unless the base of each receipt exists, and the origin, which precedes them.
+  void check_receipts() const;
   void check_point_exists(Lsn lsn) const;
   // Returns about how many bytes of the newest base are written, even if it is incomplete.
   [[nodiscard]] std::uint64_t measure_newest_parts() const;
 
-  // Precedes the other writes. It keeps an existing origin.
+  // Precedes the other writes. It keeps an intact origin.
   void write_origin(PairId pair_id) const;
   void write_loss(Lsn lsn) const;
+  void mark_damaged_base(Lsn published_lsn) const;
   // Returns false if another object has that start position.
   [[nodiscard]] bool write_log_object(const LogObject& object) const;
   // `points` are those of one log object, which must be written afterwards.
@@ -127,7 +133,8 @@ class Timeline {
  private:
   [[nodiscard]] std::string get_log_key(Lsn start_lsn) const;
   [[nodiscard]] std::string get_part_prefix(const BaseHeader& base) const;
-  [[nodiscard]] std::optional<TimelineOrigin> find_origin() const;
+  [[nodiscard]] std::optional<PairId> find_origin() const;
+  [[nodiscard]] std::vector<Lsn> list_receipts() const;
   // Returns the LSNs that name the children of `prefix`, in ascending order.
   [[nodiscard]] std::vector<Lsn> list_lsns(const std::string& prefix) const;
   // Visits start LSNs in descending order until `visit_lsn` returns false, and returns false then.
@@ -142,6 +149,7 @@ class Timeline {
 
   Archive archive_;
   TimelineId id_;
+  std::optional<PairId> second_pair_id_;
   std::string prefix_;
 };
 

@@ -245,8 +245,9 @@ void enable_pair_archive(FleetClient& fleet, PairAccess& pair, const ArchiveSett
       directory && !fs::exists(*directory)) {
     create_private_directory(*directory);
   }
-  const archive::Timeline timeline(archive::Archive(location),
-                                   {primary.record->data_id, primary.record->forced_epoch});
+  const auto timeline = archive::Timeline::open_for_pair(
+      archive::Archive(location), {primary.record->data_id, primary.record->forced_epoch},
+      pair.get_id());
   archive::check_conditional_writes(location);
   std::ignore = archive::list_archived_pairs(timeline.get_archive());  // Fails for another key.
   if (const auto error = pair.change_record(ArchiveChange{settings}))
@@ -277,9 +278,10 @@ void enable_pair_archive(FleetClient& fleet, PairAccess& pair, const ArchiveSett
 }
 
 void restore_from_archive(const archive::ArchivedPair& pair, const archive::RestoreTarget& target,
+                          std::span<const archive::ArchivedPair> peers,
                           const fs::path& node_directory) {
   wait_for_recent_target(pair.timelines.back(), target);
-  restore_node_directory(*archive::open_planned_backup(archive::plan_restore(pair, target)),
+  restore_node_directory(*archive::open_planned_backup(archive::plan_restore(pair, target, peers)),
                          node_directory);
 }
 
@@ -328,7 +330,7 @@ void add_archive_commands(CLI::App& parent) {
                 const auto pairs =
                     archive::list_archived_pairs(archive::Archive(command->location));
                 restore_from_archive(archive::select_archived_pair(pairs, command->source),
-                                     command->target, command->node_directory);
+                                     command->target, pairs, command->node_directory);
               });
 }
 

@@ -25,8 +25,9 @@ OptionDefinition define_timeline(archive::RestoreTarget& target);
 // Archives the pair, and returns once it is restorable. Throws std::runtime_error.
 void enable_pair_archive(FleetClient& fleet, PairAccess& pair, const ArchiveSettings& settings);
 
-// Like restore_node_directory(), for the state of `pair` at `target`.
+// Like restore_node_directory(), for the state of `pair` at `target`. See plan_restore().
 void restore_from_archive(const archive::ArchivedPair& pair, const archive::RestoreTarget& target,
+                          std::span<const archive::ArchivedPair> peers,
                           const std::filesystem::path& node_directory);
 
 }  // namespace holdfast::cli

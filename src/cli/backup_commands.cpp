@@ -237,7 +237,7 @@ void write_database_backup(const AdminOptions& options, const BackupCommand& com
   const FleetDirectory& directory = fleet.fetch_directory();
   const DirectoryDatabase& entry = get_database(directory, command.database_name);
   AdminSession session(options, directory, command.database_name);
-  session.log_in(command.user, command.password.get_current());
+  log_in_to_database(session, command.user, command.password);
   // The directory learns of an activation or a removal after the map.
   const ShardMap map = fetch_shard_map(session);
   const std::vector<PairId> pair_ids =
@@ -245,7 +245,7 @@ void write_database_backup(const AdminOptions& options, const BackupCommand& com
   if (pair_ids.size() != map.list_active_pairs().size()) throw ChangedPairsError();
   CommonEndTime end_time(pair_ids.size(), [&] {
     // That session knows only the pairs of the earlier directory.
-    session.log_in(command.user, command.password.get_current());
+    log_in_to_database(session, command.user, command.password);
     check_same_pairs(map, fetch_shard_map(session));
     const WallTime time(Duration(std::stoll(session.run_query(
         "SELECT (extract(epoch FROM holdfast_create_restore_time()) * 1000000)::bigint"))));

@@ -230,12 +230,36 @@ Process start_process(const ClusterLayout& cluster, const ProcessLayout& layout)
   }
 }
 
+// Gives the nodes a moment to archive the commits so far, unless their archive is slow or failing.
+void wait_for_archives(const ClusterLayout& layout) try {
+  constexpr std::chrono::duration<double> kMaxLag{3};
+  constexpr milliseconds kSampleDelay{300};  // Until a node's lag counts a commit.
+  HttpClient client(layout.load_status_tls_context());
+  for (const auto start_time = Clock::now() + kSampleDelay;;
+       std::this_thread::sleep_for(5 * kPollInterval)) {
+    const auto elapsed_time = Clock::now() - start_time;
+    const auto is_archiving = [&](const NodeStatus& node) {
+      if (node.role != "primary" || !node.report->archive_lag) return false;
+      return elapsed_time <= *node.report->archive_lag && *node.report->archive_lag < kMaxLag;
+    };
+    if (std::ranges::none_of(
+            fetch_cluster_status(layout, client).pairs,
+            [&](const PairStatus& pair) { return std::ranges::any_of(pair.nodes, is_archiving); }))
+      return;
+  }
+} catch (const std::exception& error) {
+  fmt::print(stderr, "holdfast: cannot wait for the archives: {}\n", error.what());
+}
+
 // Stops the gateways first, so that they close their sessions, and the arbiters and etcd last, so
 // that the primaries record their last commits. Unlike SIGTERM, SIGINT starts no drain and no
 // handover.
-void stop_processes(const std::vector<ClusterProcess>& processes) {
+void stop_processes(
+    const std::vector<ClusterProcess>& processes,
+    const std::function<void()>& before_nodes = [] {}) {
   for (const ProcessKind kind :
        {ProcessKind::kGateway, ProcessKind::kNode, ProcessKind::kArbiter, ProcessKind::kEtcd}) {
+    if (kind == ProcessKind::kNode) before_nodes();
     auto group = processes | std::views::filter([kind](const ClusterProcess& entry) {
                    return entry.layout->kind == kind;
                  });
@@ -419,7 +443,16 @@ void create_cluster_database(const ClusterLayout& layout, const ClusterStartFlag
   DatabaseCreation creation{.name = flags.database_name,
                             .password = read_secret_file(layout.get_password_path(), 1).front(),
                             .is_restored = restore.is_unfinished()};
-  for (const PairLayout& pair : layout.get_pairs()) creation.pair_names.push_back(pair.name);
+  FleetClient fleet(layout.build_etcd_options());
+  const FleetDirectory& directory = fleet.fetch_directory();
+  if (creation.is_restored || !directory.list_databases().contains(creation.name)) {
+    for (const PairLayout& pair : layout.get_pairs()) creation.pair_names.push_back(pair.name);
+  } else {
+    // An earlier start has begun its creation. That is complete if its shard map has changed.
+    const DirectoryDatabase& entry = directory.databases.at(creation.name);
+    if (entry.map_version > 0) return;
+    std::ranges::transform(entry.pair_ids, std::back_inserter(creation.pair_names), format_pair_id);
+  }
   create_database(read_admin_options(layout), creation);
 }
 
@@ -507,7 +540,7 @@ void stop_cluster(const std::filesystem::path& directory) {
       processes.push_back({process_layout, std::move(*process)});
     }
   }
-  stop_processes(processes);
+  stop_processes(processes, [&] { wait_for_archives(layout); });
   if (!std::ranges::all_of(processes,
                            [](const auto& entry) { return entry.process.wait_for_exit({}); })) {
     throw std::runtime_error("some processes of the cluster are still running");

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "cli/archive_commands.h"
@@ -72,11 +73,13 @@ void ClusterRestore::stage_data(const ClusterLayout& layout) const {
             "restoring a distributed database needs the files of one `holdfast backup --database`");
     }
   } else {
-    for (const auto& [pair_name, source] : assign_archived_pairs(
-             archive::list_archived_pairs(archive::Archive(flags_.archive_location)),
-             flags_.archive_sources, pair_names)) {
-      restore_from_archive(source, flags_.restore_target, staging_directory_ / pair_name);
-    }
+    const auto sources_by_pair = assign_archived_pairs(
+        archive::list_archived_pairs(archive::Archive(flags_.archive_location)),
+        flags_.archive_sources, pair_names);
+    std::vector<archive::ArchivedPair> sources;
+    std::ranges::copy(sources_by_pair | std::views::values, std::back_inserter(sources));
+    for (const auto& [pair_name, source] : sources_by_pair)
+      restore_from_archive(source, flags_.restore_target, sources, staging_directory_ / pair_name);
   }
   write_private_file(staging_directory_ / kRequestFileName, format_request());
   if (is_database) write_private_file(staging_directory_ / kDatabaseFileName, flags_.database_name);

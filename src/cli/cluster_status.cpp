@@ -100,6 +100,8 @@ NodeReport parse_node_report(const nlohmann::json& document) {
     if (voter.at("reachable") == false || voter.at("continuous") == false)
       report.unready_voter_names.insert(voter.at("name").get<std::string>());
   }
+  if (!document.value("/archive/url"_json_pointer, "").empty())
+    report.archive_lag.emplace(document.value("/archive/lag_s"_json_pointer, 0.0));
   return report;
 }
 

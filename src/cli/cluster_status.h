@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <chrono>
 
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
@@ -24,6 +25,7 @@ struct NodeReport {
   bool is_cache_warm = false;
   std::string pair_name;                      // Empty if it has none.
   std::set<std::string> unready_voter_names;  // Those that are unreachable or not continuous.
+  std::optional<std::chrono::duration<double>> archive_lag;  // Absent if it has no archive.
 };
 
 struct NodeStatus {

@@ -46,7 +46,7 @@ std::vector<PairId> order_restored_pairs(const AdminOptions& options,
   for (const PairId pair_id : resolve_pairs(directory, creation)) {
     const std::string& name = directory.pairs.at(pair_id).name;
     AdminSession session(options, directory, pair_id);
-    session.log_in(creation.user, creation.password.get_current());
+    log_in_to_database(session, creation.user, creation.password);
     std::size_t number = 0;
     try {
       number = std::stoul(session.run_query("SELECT holdfast_pair_number()"));
@@ -79,8 +79,7 @@ void remove_absent_joining_pair(const AdminOptions& options, FleetClient& fleet,
   const DirectoryDatabase entry = fleet.fetch_directory().databases.at(creation.name);
   if (!entry.is_last_pair_joining || entry.pair_ids.back() != PairId{}) return;
   AdminSession session(options, fleet.get_directory(), creation.name);
-  session.log_in(creation.user, creation.password.get_current());
-  session.run_query("SET default_transaction_read_only = off");
+  log_in_to_database(session, creation.user, creation.password);
   session.run_query(fmt::format("SELECT holdfast_remove_pair({})", entry.pair_ids.size()));
   const auto next_entry = DirectoryDatabase::from_map(entry.pair_ids, fetch_shard_map(session));
   fleet.update_directory(
@@ -101,7 +100,7 @@ void join_pairs(const AdminOptions& options, const FleetDirectory& directory,
   for (std::size_t index = 0; index < pair_ids.size(); ++index) {
     if (pair_ids[index] == PairId{}) continue;
     AdminSession session(options, directory, pair_ids[index]);
-    session.log_in(creation.user, creation.password.get_current());
+    log_in_to_database(session, creation.user, creation.password);
     signing_key = session.run_query(fmt::format(
         "BEGIN; SELECT holdfast_join_database('{}', {}, {}, '{}', {}); {}", creation.name,
         format_pair_ids(pair_ids), index + 1, signing_key, creation.is_restored, end_statement));
@@ -144,6 +143,13 @@ std::string format_pair_ids(const std::vector<PairId>& pair_ids) {
   return fmt::format("'{{{}}}'", fmt::join(pair_ids | std::views::transform(to_bigint), ","));
 }
 
+void log_in_to_database(AdminSession& session, const std::string& user,
+                        const SecretRing& password) {
+  session.log_in(user, password.get_current());
+  session.run_query(
+      "SET statement_timeout = 0; SET lock_timeout = 0; SET default_transaction_read_only = off");
+}
+
 ShardMap fetch_shard_map(AdminSession& session) {
   return decode_value<ShardMap>(
       absl::HexStringToBytes(session.run_query("SELECT encode(holdfast_shard_map(), 'hex')")));
@@ -172,10 +178,8 @@ void create_database(const AdminOptions& options, const DatabaseCreation& creati
   join_pairs(options, directory, creation, pair_ids, "ROLLBACK");
   join_pairs(options, directory, creation, pair_ids, "COMMIT");
   fleet.update_directory([&](FleetDirectory& latest_directory) {
-    if (!is_listed(latest_directory, creation.name, pair_ids)) {
+    if (!is_listed(latest_directory, creation.name, pair_ids))
       check_name_is_free(latest_directory, creation.name);
-      latest_directory.databases.erase(creation.name);  // Its pairs may have been deleted.
-    }
     publish_database(latest_directory, creation.name,
                      creation.is_restored ? DirectoryDatabase::from_map(pair_ids, map)
                                           : DirectoryDatabase{pair_ids});

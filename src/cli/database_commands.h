@@ -22,6 +22,8 @@ std::string format_pair_ids(const std::vector<PairId>& pair_ids);
 
 class AdminSession;
 
+// Also overrides the defaults of the database and the role that would fail a command's statements.
+void log_in_to_database(AdminSession& session, const std::string& user, const SecretRing& password);
 ShardMap fetch_shard_map(AdminSession& session);
 
 // Throws std::runtime_error if the pair has another site. Returns its record.

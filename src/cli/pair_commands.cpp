@@ -201,11 +201,26 @@ void rename_pair(const FleetCommand& command, FleetClient& fleet) {
   wait_until_in_sync(fleet, {pair.get_id()});
 }
 
+// A pair that is created from its nodes again has another id, and so cannot rejoin.
+void check_pair_is_in_no_database(const FleetDirectory& directory, const PairAccess& pair) {
+  for (const auto& [name, pair_ids] : directory.list_databases()) {
+    if (std::ranges::count(directory.databases.at(name).list_active_pairs(), pair.get_id()) == 0)
+      continue;
+    throw std::runtime_error(
+        fmt::format("pair \"{}\" is part of database \"{}\"; see `holdfast database drain-pair`, "
+                    "or end that database for good with --force",
+                    pair.get_name(), name));
+  }
+}
+
 void delete_pair(const FleetCommand& command, FleetClient& fleet) {
   PairAccess pair(command.options, fleet,
                   fleet.fetch_directory().resolve_pair_name(command.names.front()));
   const Configuration record = pair.fetch_record();
-  if (!command.is_forced) check_pair_is_unused(fleet, pair, record);
+  if (!command.is_forced) {
+    check_pair_is_in_no_database(fleet.get_directory(), pair);
+    check_pair_is_unused(fleet, pair, record);
+  }
   const std::optional<std::string> error = pair.change_record(PairDeletion{});
   if (!error) return std::this_thread::sleep_for(kPause);
 

@@ -150,7 +150,7 @@ class ShardAdministrator {
   }
 
   void log_in(AdminSession& session) const {
-    session.log_in(options_.user, options_.password.get_current());
+    log_in_to_database(session, options_.user, options_.password);
   }
 
   // Repeats the statement after a deadlock, a lost session or `max_wait`.
@@ -160,8 +160,7 @@ class ShardAdministrator {
         if (!session_ || !session_->is_open()) {
           log_in(session_.emplace(admin_options_, fleet_.get_directory(), options_.database_name));
           session_->run_query(
-              fmt::format("SET statement_timeout = 0; SET default_transaction_read_only = off; SET "
-                          "lock_timeout = {}",
+              fmt::format("SET lock_timeout = {}",
                           std::chrono::ceil<std::chrono::milliseconds>(options_.max_wait).count()));
         }
         return session_->run_query(make_text(timeout_count));

@@ -285,6 +285,12 @@ void promote_site(Sites& sites, bool is_forced) {
         "The other site may still acknowledge commits. Stop it or its applications, and then add "
         "--force.\n");
   }
+  const auto has_quorum = [&] {
+    return std::ranges::any_of(local.get_statuses(), &ReplicaStatus::has_quorum);
+  };
+  local.wait_until(
+      "this site has a quorum, which after reboots may need `holdfast confirm-recovery`",
+      kChangeTimeout, has_quorum);
   promote_pair(local, {}, other_record.epoch, choose_forced_source_epoch(sites));
   fmt::print("pair {} is the source\n", sites.name);
 }

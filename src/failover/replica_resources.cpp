@@ -164,7 +164,9 @@ void ReplicaResources::handle_tick(Lsn needed_lsn, const Configuration& record) 
   if (!record.site) source_->close_replica_connections();
   source_->handle_tick();
   std::optional<WalRetentionSlot> archive_slot;
-  if (record.archive && !record.is_replica()) {
+  const bool has_unarchived_commits =
+      context_.archived_lsn != Lsn{} && context_.archived_lsn < record.published_lsn;
+  if (record.archive && (!record.is_replica() || has_unarchived_commits)) {
     archive_slot.emplace(data_->get_log().get_retention(), context_.archived_lsn,
                          context_.options.max_archive_backlog);
     append_heartbeat_if_due();

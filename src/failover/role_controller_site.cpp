@@ -121,7 +121,13 @@ bool RoleController::follow_first_source(const std::vector<SiteSource>& sources)
     }
   }
   if (!copy) {
-    report_step({.activity = "waiting for the other site, because " + failure, .is_waiting = true});
+    // A promotion, which the loss of the other site may need, starts with a change of the record.
+    const QuorumState quorum = register_.get_quorum_state();
+    report_step(
+        quorum == QuorumState::kUnconfirmedMajority
+            ? wait_for_quorum(quorum)
+            : transition::Remain{.activity = "waiting for the other site, because " + failure,
+                                 .is_waiting = true});
     return false;
   }
   site_link_ = SiteLink::kCatchingUp;

@@ -46,10 +46,17 @@ void publish_pair(FleetDirectory& directory, PairId pair_id, DirectoryPair pair)
 void publish_database(FleetDirectory& directory, const std::string& name,
                       const DirectoryDatabase& database) {
   DirectoryDatabase& entry = directory.databases.try_emplace(name, database).first->second;
-  if (entry.pair_ids.front() == database.pair_ids.front() &&
-      entry.map_version < database.map_version &&
-      (entry.pair_ids != database.pair_ids ||
-       entry.is_last_pair_joining != database.is_last_pair_joining)) {
+  const auto has_all_pairs = [&](const DirectoryDatabase& candidate) {
+    return std::ranges::all_of(candidate.list_active_pairs(), [&](PairId id) {
+      return directory.pairs.contains(id) && !directory.pairs.at(id).is_deleted;
+    });
+  };
+  if (entry.pair_ids.front() != database.pair_ids.front()) {
+    // A restored or emptied etcd may have the database that this one has replaced.
+    if (!has_all_pairs(entry) && has_all_pairs(database)) entry = database;
+  } else if (entry.map_version < database.map_version &&
+             (entry.pair_ids != database.pair_ids ||
+              entry.is_last_pair_joining != database.is_last_pair_joining)) {
     entry = database;
   }
 }

@@ -56,6 +56,7 @@ struct LogRequest {
   Epoch forced_epoch{};
   Position archived_position;
   bool needs_entries = false;  // Otherwise the piece is empty.
+  std::optional<Lsn> max_lsn;  // The later entries of a former source are those of the other site.
 };
 
 // The settled log after LogRequest::archived_position, up to `end_position`.

@@ -22,9 +22,9 @@ std::optional<LogPiece> LogSource::take_piece(const LogRequest& request) {
   if (task_.is_active()) return std::nullopt;
   if (piece_ && start_lsn_ == start_lsn) return std::exchange(piece_, std::nullopt);
   start_lsn_ = start_lsn;
-  task_ = context_.scheduler.start_task([this] {
+  task_ = context_.scheduler.start_task([this, max_lsn = request.max_lsn] {
     try {
-      piece_ = read_piece(start_lsn_);
+      piece_ = read_piece(start_lsn_, max_lsn);
     } catch (const CorruptionError& error) {
       context_.logger.error("cannot archive the WAL: {}", error.what());
       reader_.reset();
@@ -51,7 +51,7 @@ Position LogSource::get_position(Lsn lsn) const {
   return data_.get_log().get_description().history.get_position(lsn);
 }
 
-LogPiece LogSource::read_piece(Lsn start_lsn) {
+LogPiece LogSource::read_piece(Lsn start_lsn, std::optional<Lsn> max_lsn) {
   // A new reader scans its first segment from the start, so one that is little behind continues.
   WriteAheadLog& wal = data_.get_log().get_wal();
   const Lsn reader_lsn = reader_ ? reader_->get_cursor().returned_lsn : Lsn{};
@@ -65,7 +65,12 @@ LogPiece LogSource::read_piece(Lsn start_lsn) {
     const std::optional<SettledEntry> settled = reader_->read_entry();
     if (!settled) {
       if (reader_->is_overtaken()) return {.lacks_entries = true};
-      end_lsn = std::max(end_lsn, reader_->get_settled_lsn());
+      const Lsn settled_lsn = reader_->get_settled_lsn();
+      end_lsn = std::max(end_lsn, std::min(settled_lsn, max_lsn.value_or(settled_lsn)));
+      break;
+    }
+    if (max_lsn && settled->entry.position.lsn > *max_lsn) {
+      end_lsn = std::max(end_lsn, *max_lsn);
       break;
     }
     if (settled->entry.position.lsn <= start_lsn) continue;

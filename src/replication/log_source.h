@@ -21,7 +21,7 @@ class LogSource {
  private:
   void check_request(const LogRequest& request) const;
   [[nodiscard]] Position get_position(Lsn lsn) const;
-  [[nodiscard]] LogPiece read_piece(Lsn start_lsn);
+  [[nodiscard]] LogPiece read_piece(Lsn start_lsn, std::optional<Lsn> max_lsn);
 
   NodeContext& context_;
   LocalData& data_;

@@ -8,6 +8,7 @@ import pytest
 from archive_tools import Archive
 from distributed_database import SCHEMA, SEAT_COUNT, make_cluster_options
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, wait_until
+from postgres_tools import query_value
 from recovery_tools import run_command
 
 
@@ -151,3 +152,22 @@ def test_pair_with_a_replica_cannot_be_added(create_cluster):
     )["peer_address"]
     run_command(site, "pair", "create", "copy", "--spares=0", f"--replica-of={address}")
     change_database(site, "add-pair", "--pair=pair2", expected_error="has another site")
+
+
+def test_backup_and_restore_ignore_the_defaults_of_the_database(
+    create_database, create_cluster, tmp_path
+):
+    database = create_database(2, spares=0)
+    database.open_connection().execute("ALTER DATABASE rail SET default_transaction_read_only = on")
+    paths = back_up_database(database.cluster, tmp_path / "backup")
+    restored = create_cluster(**make_cluster_options(2, spares=0, backups=paths))
+    assert query_value(restored.open_connection(), "SELECT count(*) FROM seats") == SEAT_COUNT
+
+
+def test_command_that_created_a_database_starts_it_after_a_drain(create_database):
+    cluster = create_database(3, spares=0).cluster
+    change_database(cluster, "drain-pair", "--pair=pair2")
+    cluster.stop_processes()
+    cluster.start_processes("--database=rail")
+    check_seats(cluster)
+    run_command(cluster, "pair", "delete", "pair3", expected_error='is part of database "rail"')

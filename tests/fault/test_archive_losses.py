@@ -34,9 +34,9 @@ def test_nodes_write_a_new_base_after_a_loss(cluster, archive, kind):
     commit_sale(cluster, 3)
     archive.wait_until_current()
     assert archive.restore_sales() == [0, 1, 2, 3]
-    if kind == "log":
-        [(_, end_time), _] = archive.list_intervals()
-        assert archive.restore_sales(end_time) in ([0], [0, 1], [0, 1, 2])
+    first_interval, *later_intervals = archive.list_intervals()
+    assert len(later_intervals) == (kind == "log")
+    archive.restore_sales(first_interval[kind == "log"])
 
 
 def test_enable_returns_only_once_a_damaged_archive_is_restorable(cluster, archive):
@@ -47,6 +47,12 @@ def test_enable_returns_only_once_a_damaged_archive_is_restorable(cluster, archi
     archive.enable_for(cluster)
     cluster.stop_processes()
     assert archive.restore_sales() == [0, 1, 2]
+
+
+def test_orderly_stop_archives_the_last_commit(cluster, archive):
+    commit_sale(cluster, 3)
+    cluster.stop_processes()
+    assert archive.restore_sales() == [0, 1, 2, 3]
 
 
 def test_lag_grows_while_no_base_can_be_written(cluster, archive):

@@ -51,6 +51,9 @@ def test_pairs_of_two_sites_are_different_sources(create_cluster, archive):
     wait_until(lambda: len(first_bases - set(archive.list_objects("base"))) > 0)
     copy.stop_processes()
     assert archive.run_command("expire", "--retention=1ms").returncode == 0
+    first_origin, second_origin = archive.directory.glob("*/origin")
+    first_origin.unlink()
+    second_origin.write_bytes(b"damaged")
     error = archive.get_restore_error()
     assert source_id in error and copy_id in error
     assert restore_sales(archive, f"--source={source_id}") == [1, 2]

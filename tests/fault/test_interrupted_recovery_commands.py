@@ -13,7 +13,7 @@ from large_table import LargeTable
 from recovery_tools import commit_sale, list_sales, run_command
 
 needs_strace = pytest.mark.skipif(not shutil.which("strace"), reason="strace is not installed")
-RENAMES = "rename,renameat,renameat2"
+RENAMES = "rename,renameat2"  # The files of a node are renamed with renameat.
 
 
 def run_until_renamed(path, *arguments):
@@ -50,7 +50,7 @@ def test_interrupted_restore_is_completed(backup_path, new_cluster, is_repeated)
     options = ["--buffer-pool=32MB", f"--restore={backup_path}"]
     directory = new_cluster.directory
     start = ["cluster", "start", "--data-dir", directory, "--port", new_cluster.port]
-    run_until_renamed(directory / "data/pair1-node1", *start, *options)
+    run_until_renamed(directory / "restore.partial/pair1", *start, *options)
     assert "creates a new cluster" in run_holdfast(*start, "--restore=other").stderr
     new_cluster.start_processes(*options[: 1 + is_repeated])
     assert list_sales(new_cluster) == [1]

@@ -7,10 +7,18 @@ from contextlib import contextmanager
 from datetime import datetime
 
 import pytest
+from archive_tools import Archive
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, run_holdfast, wait_until
 from node_tools import kill_nodes, list_all_nodes
 from numbered_commits import get_time
-from recovery_tools import commit_sale, list_sales, run_command, wait_for_activity
+from recovery_tools import (
+    commit_sale,
+    list_sales,
+    power_off,
+    run_command,
+    run_nodes,
+    wait_for_activity,
+)
 
 
 @pytest.fixture
@@ -107,6 +115,35 @@ def test_promotion_keeps_the_commit_that_it_reports(cluster, replica):
     report = run_command(replica, "site", "promote", "--force")
     assert datetime.fromisoformat(re.search(r"commit of (.*?\+00)", report)[1]) > start_time
     assert list_sales(replica) == [1, 2]
+
+
+def test_former_source_archives_its_last_commits_and_no_later_one(cluster, replica, tmp_path):
+    archive = Archive(tmp_path / "archive")
+    archive.enable_for(cluster)
+    hidden_directory = archive.directory.rename(tmp_path / "hidden")
+    commit_sale(cluster, 2)
+    commit_time = get_time()
+    commit_sale(cluster, 3)
+    run_command(replica, "site", "switchover")
+    commit_sale(replica, 4)
+    check_source(replica, cluster, [1, 2, 3, 4])
+    hidden_directory.rename(archive.directory)
+    wait_until(lambda: archive.list_intervals()[-1][1] > commit_time)
+    for node in cluster.fetch_pair().nodes:
+        wait_until(lambda node=node: node.fetch_status()["archive"]["lag_s"] == 0)
+    assert archive.restore_sales() == [1, 2, 3]
+
+
+def test_rebooted_replica_is_promoted_after_a_confirmation(cluster, replica):
+    kill_site(cluster)
+    nodes = replica.fetch_pair().nodes
+    power_off(replica, list_all_nodes(replica))
+    with run_nodes(replica, nodes):
+        for node in nodes:
+            wait_for_activity(node, "voters have rebooted")
+        run_command(replica, "confirm-recovery")
+        run_command(replica, "site", "promote", "--force")
+        assert list_sales(replica) == [1]
 
 
 def test_detached_replica_receives_no_later_commit(cluster, replica):

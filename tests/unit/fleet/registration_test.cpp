@@ -56,6 +56,20 @@ TEST_F(RegistrationTest, DeletionIsFinalAndFreesTheNodes) {
   EXPECT_EQ(directory.resolve_pair_name("sales"), PairId{7});
 }
 
+TEST_F(RegistrationTest, DatabaseReplacesOnlyOneThatHasLostAPair) {
+  publish_pair(directory, PairId{7}, {.name = "restored"});
+  const DirectoryDatabase original{{sales}};
+  const DirectoryDatabase restored{{PairId{7}}};
+  publish_database(directory, "rail", original);
+  publish_database(directory, "rail", restored);
+  EXPECT_EQ(directory.databases.at("rail"), original);
+
+  change_pair(sales, [](DirectoryPair& pair) { pair.is_deleted = true; });
+  publish_database(directory, "rail", restored);
+  publish_database(directory, "rail", original);
+  EXPECT_EQ(directory.databases.at("rail"), restored);
+}
+
 TEST_F(RegistrationTest, NameThatTwoPairsClaimResolvesOnlyById) {
   publish_pair(directory, PairId{7}, {.name = "sales"});
   EXPECT_THAT([&] { return directory.resolve_pair_name("sales"); },
