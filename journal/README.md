@@ -220,6 +220,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Commands and the lag called a damaged archive restorable](bugs/damaged-archive-called-restorable.md)
 - [One damaged page on the only member stopped all commits, although the page was still cached](bugs/damaged-page-on-only-member.md)
 - [A node that needed a data copy exited at every restart if its disk was over half full](bugs/data-copy-space.md)
+- [`backup --database` and `cluster start --database` failed on a changed database](bugs/database-commands-depend-on-state.md)
 - [DDL with a weak lock took ACCESS EXCLUSIVE on related tables](bugs/ddl-locks-related-tables.md)
 - [DDL on many partitions took quadratic time under its locks](bugs/ddl-on-many-partitions.md)
 - [DDL listed a hierarchy, or resolved an expression, before it had the locks](bugs/ddl-resolved-before-locks.md)
@@ -231,6 +232,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A default or a view could name a sequence that was being dropped or renamed](bugs/definition-names-dropped-relation.md)
 - [`pair delete` without `--force` ended open transactions while the primary was paused](bugs/delete-assumes-no-sessions.md)
 - [Open: a deleted pair cannot be promoted while another pair has its name](bugs/deleted-pair-beside-successor.md)
+- [`pair delete` without `--force` ended a distributed database for good](bugs/deleted-pair-ends-database.md)
 - [After a restore of an earlier release's snapshot, a deleted pair that started first kept its name for good](bugs/deleted-pair-starts-first.md)
 - [A detached replica kept applying the source's commits](bugs/detached-replica-keeps-stream.md)
 - [Any role change excused a difference between the simulator's digests](bugs/digest-difference-excused-by-epoch.md)
@@ -275,6 +277,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A float's cast to text was refused in an index](bugs/float-text-in-index.md)
 - [A foreign key action was no statement of its own](bugs/foreign-key-action-is-a-statement.md)
 - [Deleting a referenced row left orphans if a referencing row moved during the scan](bugs/foreign-key-scan-missed-moved-rows.md)
+- [`format_type` named a `bit` without a length as `bit(1)`](bugs/format-type-of-unbounded-bit.md)
 - [`format` refused a width that is given as an argument](bugs/format-width-argument.md)
 - [A late request of the former serving process took its session back](bugs/former-gateway-process-takes-session-back.md)
 - [Notifications for another pair exceeded the node's memory](bugs/forwarded-operations-exceed-memory.md)
@@ -323,6 +326,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One row of over 48 MiB made every move of its shard fail](bugs/large-row-blocks-move.md)
 - [A session or old row of over 32 MiB kept every restarted node out of the pair](bugs/large-session-blocks-rejoin.md)
 - [A checkpoint's undo was read a page at a time, and held three times](bugs/large-undo-in-checkpoints.md)
+- [A switchover of sites, or an orderly stop, left the last commits out of the archive](bugs/last-commits-stay-unarchived.md)
 - [A late answer from etcd extended the lease, so a replaced pair acknowledged commits](bugs/late-etcd-answer-extends-lease.md)
 - [A voter that returned late lost the evidence of a missing commit](bugs/late-voter-loses-witnessed-commit.md)
 - [With a long `failure_timeout`, the loss of etcd alone stopped a pair](bugs/lease-with-long-failure-timeout.md)
@@ -415,6 +419,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Time input refused the quotes around a value](bugs/quoted-time-input.md)
 - [A routine's error code restarted its statement for ever](bugs/raised-code-taken-for-routing.md)
 - [`row_number()` with a frame offset crashed the primary](bugs/ranking-function-locates-frame.md)
+- [No command promoted a replica whose voters had rebooted](bugs/rebooted-replica-cannot-be-promoted.md)
 - [A pair that was deleted or renamed during its creation left a record under the old name](bugs/record-of-released-name.md)
 - [A recursive CTE accepted another type modifier in its recursive term](bugs/recursive-cte-type-modifier.md)
 - [REFRESH SEQUENCES skipped a partitioned table without partitions](bugs/refresh-skips-table-without-partitions.md)
@@ -446,6 +451,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A restarted statement paid for its first attempt](bugs/restarted-statement-leftovers.md)
 - [A backup that was restored into a retired node could not become a pair](bugs/restore-into-retired-node.md)
 - [A restored database returned sequence values that its rows had](bugs/restore-repeats-sequence-values.md)
+- [After a restore of etcd, a database that had replaced another of its name vanished](bugs/restored-etcd-hides-replaced-database.md)
 - [A restore of etcd revived a deleted pair](bugs/restored-etcd-revives-deleted-pair.md)
 - [A restored subscription without a position accepted an advanced slot](bugs/restored-subscription-skips-gap.md)
 - [A resumed commit turned a complete reply into a partial one](bugs/resumed-commit-partial-reply.md)
@@ -508,6 +514,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A member with slow reads delayed requests without end, and the healthy spare did not replace it](bugs/standby-with-slow-reads-stays.md)
 - [Without a spare, a standby that the gateways could not reach replaced a healthy primary](bugs/standby-without-clients-wins.md)
 - [`ROW(w.*, w.*, ...)` took a node past its memory bound](bugs/stars-expand-without-limit.md)
+- [One statement created or dropped a slot twice without an error](bugs/statement-creates-slot-twice.md)
 - [`holdfast status` advised emptying the only copy of commits that a promotion had given up](bugs/status-advises-emptying-only-copy.md)
 - [`status` reported a pair in sync while an expired lease held every reply](bugs/status-ignores-expired-lease.md)
 - [`status` and `confirm-recovery` reported what was false](bugs/status-reports-false-health.md)

@@ -171,3 +171,15 @@ def test_command_that_created_a_database_starts_it_after_a_drain(create_database
     cluster.start_processes("--database=rail")
     check_seats(cluster)
     run_command(cluster, "pair", "delete", "pair3", expected_error='is part of database "rail"')
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="restored pairs do not compare their times")
+def test_pairs_of_different_backups_cannot_join(create_database, create_cluster, tmp_path):
+    database = create_database(2, spares=0)
+    first_paths = back_up_database(database.cluster, tmp_path / "first")
+    database.open_connection().execute("UPDATE seats SET owner = 'later'")
+    second_paths = back_up_database(database.cluster, tmp_path / "second")
+    database.cluster.stop_processes()
+    paths = [first_paths[0], second_paths[1]]
+    fleet = create_cluster(pairs=2, spares=0, buffer_pool="64MB", backups=paths)
+    change_database(fleet, "create", "--restored", "--pairs", "pair1", "pair2", expected_error="")

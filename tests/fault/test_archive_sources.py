@@ -91,3 +91,8 @@ def test_lsn_of_two_timelines_needs_a_choice(cluster, archive):
 def test_printed_position_is_not_read_as_a_pg_lsn(archive):
     error = archive.get_restore_error("--target-lsn=2/45526")
     assert "pass 45526 if it is a position" in error and "32769 if it is a pg_lsn" in error
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="pg_current_wal_lsn() returns the same text")
+def test_printed_position_that_is_also_the_end_of_a_frame_is_refused(archive):
+    assert "is ambiguous" in archive.get_restore_error("--target-lsn=2/40000")

@@ -17,6 +17,7 @@ from recovery_tools import (
     power_off,
     run_command,
     run_nodes,
+    run_promote,
     wait_for_activity,
 )
 
@@ -153,3 +154,15 @@ def test_detached_replica_receives_no_later_commit(cluster, replica):
     commit_sale(cluster, 2)
     run_command(replica, "site", "promote", "--force")
     assert list_sales(replica) == [1]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a site's promotion needs a quorum of its voters")
+def test_replica_without_a_majority_can_be_promoted(cluster, replica):
+    kill_site(cluster)
+    kill_nodes(replica, [*replica.fetch_pair().nodes[1:], *replica.list_arbiters()])
+    wait_until(lambda: not replica.fetch_pair().nodes[0].fetch_status()["has_quorum"])
+    results = [
+        run_holdfast("site", "promote", "--force", "--data-dir", replica.directory),
+        run_promote(replica, "--force", "--in-doubt=discard"),
+    ]
+    assert any(result.returncode == 0 for result in results)

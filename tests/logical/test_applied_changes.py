@@ -163,7 +163,8 @@ def test_default_sees_each_earlier_row_of_a_bulk_insert(link, column):
     link.subscriber.execute(
         f"""CREATE FUNCTION get_next() RETURNS int STABLE LANGUAGE sql
                 AS 'SELECT coalesce(max(id), 0) + 1 FROM public.bills';
-            CREATE DOMAIN numbering AS int DEFAULT get_next(); ALTER TABLE bills ADD copy {column}"""
+            CREATE DOMAIN numbering AS int DEFAULT get_next();
+            ALTER TABLE bills ADD copy {column}"""
     )
     link.subscribe_to_all()
     link.publisher.execute("INSERT INTO bills SELECT generate_series(1, 1100)")
