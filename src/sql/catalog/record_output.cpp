@@ -2,6 +2,8 @@
 
 #include <boost/endian/conversion.hpp>
 #include <span>
+#include <utility>
+#include <vector>
 
 #include "common/fiber.h"
 #include "sql/resolved/row_types.h"

@@ -3,6 +3,8 @@
 #include <string>
 
 #include "sql/execution_context.h"
+#include "sql/types/type_id.h"
+#include "sql/types/value.h"
 
 namespace holdfast::sql {
 
