@@ -1,7 +1,7 @@
 """A long computation ends at its timeout or a limit, and lets other sessions run."""
 
 import pytest
-from holdfast_tools.cluster import SLOWDOWN_FACTOR
+from holdfast_tools.cluster import SLOWDOWN_FACTOR, wait_until
 from postgres_tools import query_value, start_call
 from psycopg import errors
 
@@ -89,8 +89,10 @@ def test_routine_has_at_most_the_settings_of_a_session(cluster):
         )
 
 
-def write_rows(connection, row_count):
-    for _ in range(row_count):
+def write_beside_loops(connection, loop_count):
+    query = "SELECT last_value FROM events_id_seq"
+    wait_until(lambda: query_value(connection, query) == loop_count, TIMEOUT_S)
+    for _ in range(50):
         connection.execute("INSERT INTO events VALUES (0)")
 
 
@@ -103,12 +105,13 @@ def write_rows(connection, row_count):
     ids=["handler", "lock"],
 )
 def test_writes_continue_beside_endless_calls_to_the_write_thread(cluster, iteration):
+    cluster.restart_with_node_options(workers="1")
     connection = cluster.open_connection()
-    connection.execute("CREATE TABLE events (id int)")
+    connection.execute("CREATE TABLE events (id serial)")
     loopers = [cluster.open_connection() for _ in range(300)]
-    block = f"DO $$ BEGIN INSERT INTO events VALUES (1); LOOP {iteration}; END LOOP; END $$"
+    block = f"DO $$ BEGIN INSERT INTO events DEFAULT VALUES; LOOP {iteration}; END LOOP; END $$"
     for looper in loopers:
         looper.pgconn.send_query(block.encode())
-    start_call(write_rows, connection, 100).result(timeout=TIMEOUT_S)
+    start_call(write_beside_loops, connection, len(loopers)).result(timeout=TIMEOUT_S)
     for looper in loopers:
         looper.close()
