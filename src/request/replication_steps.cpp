@@ -4,6 +4,7 @@
 
 #include "logical/sender.h"
 #include "protocol/data_row_builder.h"
+#include "request/audit_log.h"
 #include "request/reply_writer.h"
 #include "request/shared_snapshots.h"
 #include "request/statement_scope.h"
@@ -53,6 +54,9 @@ bool ReplicationSteps::run_command(std::string_view text) {
   const auto command = logical::parse_replication_command(text);
   if (!command) return false;
   TransactionBlock(environment_, session_).reject_if_failed();
+  audit_replication_command(environment_.logger, environment_.scheduler,
+                            session_.handle->get_interrupts(), session_, text,
+                            std::holds_alternative<logical::StartReplication>(*command));
   sql::check_replication_privilege(StatementScope(environment_, session_, kPurpose).get_context());
   set_latest_text(session_, text);
   std::visit([this](const auto& alternative) { execute_command(alternative); }, *command);

@@ -54,7 +54,6 @@ def test_session_commands_of_a_routine_are_audited(cluster):
     assert list_statements(cluster) == [*commands, "RESET ROLE"]
 
 
-@pytest.mark.xfail(strict=True, reason="replication commands are not audited")
 def test_replication_commands_are_audited(cluster):
     commands = ["CREATE_REPLICATION_SLOT feed LOGICAL pgoutput", "IDENTIFY_SYSTEM"]
     cursor = open_replication_connection(cluster.uri, options="-c pgaudit.log=misc").cursor()
