@@ -12,6 +12,9 @@
 For a cancel through another gateway, the node tells the session's gateway with a `CancelNotice`. I rejected letting the node cancel everything up to the next Sync: it cannot tell a waiting statement from one that the
 application sends later, and drivers pause between Flush and Sync.
 
+My first version took only an error as the sign that a cancel was used up. A tester of the fix (a model) showed that one which a routine handles then also hit the next statement.
+The node now marks that reply with a redundant ParameterStatus (`protocol/cancel_marker.h`).
+
 A cancel outlives a closure within 0.5 s. A later one still abandons it, because that sender has given up and may go on to another statement.
 
 All serving processes and threads of a gateway now share the part of the client id that a cancel key names. So another gateway can also cancel a connection that has outlived a crash or upgrade.

@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "common/overloaded.h"
+#include "protocol/cancel_marker.h"
 
 namespace holdfast {
 namespace {
@@ -15,15 +16,6 @@ using ReplyUse = BranchSession::ReplyUse;
 
 // A driver may send BEGIN and a SET in the request of the first statement.
 constexpr int kMaxInspectedMessageCount = 12;
-
-bool has_error(std::string_view output) {
-  while (!output.empty()) {
-    if (postgres::take_backend_message(output).type == postgres::BackendType::kErrorResponse) {
-      return true;
-    }
-  }
-  return false;
-}
 
 }  // namespace
 
@@ -219,7 +211,7 @@ void RoutedSession::handle_active_reply(ReplyStatus status, std::string_view pay
   directives.clear();
   std::string buffer;
   const std::string_view output = split_directives(payload, directives, buffer);
-  if (is_cancelled_ && has_error(output)) is_cancelled_ = false;
+  if (is_cancelled_ && ends_cancel(output)) is_cancelled_ = false;
   for (Directive& directive : directives) apply_directive(directive);
   if (redirect_) status = ReplyStatus::kPartial;
   if (call_ && call_->holds_reply()) {

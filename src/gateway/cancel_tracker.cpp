@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/cancel_marker.h"
 #include "protocol/postgres_messages.h"
 
 namespace holdfast {
@@ -45,14 +46,9 @@ bool CancelTracker::start_request(SequenceNumber number, std::string_view messag
 }
 
 void CancelTracker::record_reply(std::string_view payload) {
-  if (marks_.empty() && cancel_end_offset_ == 0) return;
-  while (!payload.empty()) {
-    if (postgres::take_backend_message(payload).type != postgres::BackendType::kErrorResponse)
-      continue;
-    marks_.clear();
-    cancel_end_offset_ = 0;
-    return;
-  }
+  if ((marks_.empty() && cancel_end_offset_ == 0) || !ends_cancel(payload)) return;
+  marks_.clear();
+  cancel_end_offset_ = 0;
 }
 
 bool CancelTracker::extend_cancel(SequenceNumber target) {

@@ -8,6 +8,7 @@
 #include <stdexcept>
 #include <variant>
 
+#include "protocol/cancel_marker.h"
 #include "request/replication_steps.h"
 #include "request/statement_log.h"
 #include "request/string_staging.h"
@@ -126,6 +127,11 @@ void RequestRunner::run_request() {
     if (error) {
       session_.distribution ? handle_routed_error(std::move(*error))
                             : handle_error(std::move(*error));
+    } else if (progress.is_cancel_requested && !regenerable_rows_ &&
+               session_.handle->get_interrupts().find_error() == nullptr) {
+      // A routine has handled the cancel. The step's output may end with ReadyForQuery.
+      session_.progress.edit().is_cancel_requested = false;
+      session_.reply.get_output().insert(0, make_handled_cancel_marker());
     }
     finish_step();
     if (timed_statement_) finish_timing();

@@ -65,6 +65,9 @@ class Application:
     def start_lock_wait(self):
         self.observer.execute("BEGIN; LOCK sales")
         self.socket.sendall(encode_message(b"Q", INSERT))
+        self.wait_for_lock_waiter()
+
+    def wait_for_lock_waiter(self):
         nodes = [self.cluster.find_node("primary", index) for index in range(self.pair_count)]
         wait_until(lambda: any(int(n.fetch_status()["engine"]["waiter_count"]) for n in nodes))
 
@@ -143,6 +146,21 @@ def test_cancel_stops_a_running_pipeline_of_short_statements(application):
     application.socket.recv(1, socket.MSG_PEEK)
     application.send_cancel()
     assert read_error_codes(application.stream) == CANCELLED
+
+
+@pytest.mark.parametrize("end", [SYNC, FLUSH], ids=["sync", "flush"])
+def test_cancel_that_a_routine_handles_hits_no_further_statement(application, end):
+    application.observer.execute("BEGIN; LOCK sales")
+    # The notices make the reply partial after the handler has run.
+    block = f"""DO $$ BEGIN {INSERT}; EXCEPTION WHEN query_canceled THEN
+        RAISE NOTICE '%', repeat('x', 300000); END $$"""
+    application.socket.sendall(
+        encode_statement(block) + end + encode_statement("SELECT pg_sleep(0.01)") + SYNC
+    )
+    application.wait_for_lock_waiter()
+    application.send_cancel()
+    for _ in range(2 if end == SYNC else 1):
+        assert read_error_codes(application.stream) == []
 
 
 def test_cancel_spares_the_later_statements_of_an_idle_pipeline(application):
