@@ -13,4 +13,8 @@ column's own default.
 columns of `CREATE TABLE AS` and views. Storing the modifier instead would have left existing routines wrong. `COPY` uses
 `find_effective_default`, as `INSERT` does.
 
+**Not fixed.** `EXECUTE` looks the domain up by its name again, so after a change of the search path it can round by another domain. Polymorphic
+parameters and the fields of `record` variables have no domain. `tests/sql/test_lost_domains.py` expects these to fail. The upgrade does not
+rebuild an index on a function whose result this fix changes.
+
 **Test.** `tests/sql/scripts/domain_modifiers.18.sql` and `tests/sql/test_copy_defaults.py`.

@@ -6,6 +6,7 @@
 
 #include "common/scoped_assignment.h"
 #include "routines/routine_runtime.h"
+#include "routines/row_layouts.h"
 #include "sql/cache/plan_cache.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/row_locking.h"
@@ -58,9 +59,14 @@ struct VariableUse {
            (current.layout && layout ? *current.layout == *layout : current.layout == layout);
   }
 
-  [[nodiscard]] const Value& get_value(const VariableScope& scope) const {
-    const Value& value = scope.values[variable].value;
-    return field_index && !value.is_null() ? value.get_elements()[*field_index] : value;
+  [[nodiscard]] Value get_value(const VariableScope& scope) const {
+    const Value& whole = scope.values[variable].value;
+    const Value& value =
+        field_index && !whole.is_null() ? whole.get_elements()[*field_index] : whole;
+    const TypeId type = field_index ? layout->field_types[*field_index] : variable_type;
+    return scope.program != nullptr && may_contain_rows(type)
+               ? scope.owner.convert_for_statement(variable, value, type)
+               : value;
   }
 };
 

@@ -36,9 +36,10 @@ struct QueryResult {
 // The call that runs a statement.
 class StatementOwner {
  public:
-  // Converts the values of the scope if the statement's view has other row types than they have,
-  // and returns whether it has. May suspend.
+  // Adopts the row types of the statement's view, and returns whether they may be new. May suspend.
   virtual bool update_layouts() = 0;
+  // Gives `value`, which is a declared variable or a field of it, those row types. May suspend.
+  virtual Value convert_for_statement(VariableIndex variable, const Value& value, TypeId type) = 0;
   // Returns whether the routine was created or replaced after the snapshot of its statements.
   [[nodiscard]] virtual bool is_newer_than_snapshot() const = 0;
 

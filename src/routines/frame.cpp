@@ -16,6 +16,7 @@ struct StoredVariable {
   std::string value;
   TypeId type;
   StoredLayout layout;
+  std::vector<StoredLayout> outdated_layouts;
 };
 
 struct StoredType {
@@ -32,7 +33,7 @@ struct StoredLoop {
   std::int64_t step;
   bool has_iterated;
   bool is_over_array;
-  TypeId target_type;
+  std::vector<StoredLayout> outdated_layouts;
   StoredLayout layout;
   std::string values;
   std::uint64_t stored_hash;
@@ -76,13 +77,14 @@ LayoutSetPtr load_layouts(std::span<const StoredLayout> stored) {
 
 // Omits the rows of past iterations.
 StoredLoop store_loop(const LoopState& loop, sql::TransactionEnd& end) {
-  StoredLoop stored{loop.next,
-                    loop.last,
-                    loop.step,
-                    loop.has_iterated,
-                    loop.is_over_array,
-                    loop.target_type,
-                    store_layout(loop.rows.layout)};
+  StoredLoop stored{
+      loop.next,
+      loop.last,
+      loop.step,
+      loop.has_iterated,
+      loop.is_over_array,
+      loop.outdated_layouts ? store_layouts(*loop.outdated_layouts) : std::vector<StoredLayout>(),
+      store_layout(loop.rows.layout)};
   if (!stored.layout) return stored;
   stored.last -= std::exchange(stored.next, 0);
   for (std::int64_t index = loop.next; index <= loop.last; ++index) {
@@ -146,6 +148,8 @@ void encode_suspended_call(const SuspendedCall& call, sql::TransactionEnd& end,
     stored.variables.push_back({.type = variable.type, .layout = store_layout(variable.layout)});
     sql::append_stored_value(stored.variables.back().value, variable.value);
   }
+  for (const auto& [variable, layouts] : frame.outdated_layouts)
+    stored.variables[variable].outdated_layouts = store_layouts(*layouts);
   for (const LoopState& loop : frame.loops) stored.loops.push_back(store_loop(loop, end));
   end.suspended_call = encode_value(stored);
 }
@@ -164,18 +168,23 @@ SuspendedCall decode_suspended_call(std::string_view bytes, sql::LoopRowsFinder 
     variable_types.push_back(
         {type.id, type.modifier, load_layout(type.layout), type.domain_id, type.collation});
   for (const StoredVariable& variable : stored.variables) {
+    if (!variable.outdated_layouts.empty()) {
+      frame.outdated_layouts[static_cast<VariableIndex>(frame.variables.size())] =
+          load_layouts(variable.outdated_layouts);
+    }
     std::string_view input = variable.value;
     frame.variables.push_back(
         {sql::read_stored_value(input), variable.type, load_layout(variable.layout)});
   }
   for (const StoredLoop& loop : stored.loops) {
-    frame.loops.push_back({loop.next,
-                           loop.last,
-                           loop.step,
-                           loop.has_iterated,
-                           loop.is_over_array,
-                           loop.target_type,
-                           {load_layout(loop.layout)}});
+    frame.loops.push_back(
+        {loop.next,
+         loop.last,
+         loop.step,
+         loop.has_iterated,
+         loop.is_over_array,
+         loop.outdated_layouts.empty() ? nullptr : load_layouts(loop.outdated_layouts),
+         {load_layout(loop.layout)}});
     for (std::string_view input = loop.values; !input.empty();)
       frame.loops.back().rows.values.append_value(sql::read_stored_value(input), context);
     if (loop.stored_size == 0) continue;

@@ -15,9 +15,9 @@ struct LoopState {
   std::int64_t last = -1;
   std::int64_t step = 1;
   bool has_iterated = false;
-  bool is_over_array = false;                 // Then each row is one element.
-  TypeId target_type = TypeId::kUnspecified;  // Of the variable, if one receives whole rows.
-  QueryResult rows;                           // It has no layout in an integer loop.
+  bool is_over_array = false;     // Then each row is one element.
+  LayoutSetPtr outdated_layouts;  // Those of `rows`, if they are not those of the frame.
+  QueryResult rows;               // It has no layout in an integer loop.
   // The encoded rows that follow `rows`: the end of the session's string with that hash. See
   // sql::TransactionEnd::loop_rows.
   std::uint64_t stored_hash = 0;
@@ -32,10 +32,11 @@ struct Frame {
   InstructionIndex next_instruction = 0;
   std::vector<TypedValue> variables;
   std::vector<LoopState> loops;
-  std::uint64_t row_count = 0;              // For GET DIAGNOSTICS.
-  std::vector<VariableIndex> call_targets;  // Of the latest CALL.
-  LayoutSetPtr layouts;                     // Of the values above.
-  LayoutSetPtr caller_layouts;              // Of the arguments and the result.
+  std::uint64_t row_count = 0;                             // For GET DIAGNOSTICS.
+  std::vector<VariableIndex> call_targets;                 // Of the latest CALL.
+  LayoutSetPtr layouts;                                    // As the latest statement has seen them.
+  std::map<VariableIndex, LayoutSetPtr> outdated_layouts;  // Of the variables that have others.
+  LayoutSetPtr caller_layouts;                             // Of the arguments and the result.
 };
 
 // A call of a procedure or a DO block that waits for the end of its transaction. It has its own

@@ -24,6 +24,19 @@ NestedView::Mode choose_view_mode(const sql::RoutineDefinition& routine,
   return has_fixed_snapshot ? NestedView::Mode::kOwnWrites : NestedView::Mode::kLatest;
 }
 
+// A transaction's first statement may still replace its snapshot, as DDL does after each lock. It
+// must not once a routine may have read rows, unless it is the whole transaction.
+void fix_transaction_snapshot(const sql::RoutineDefinition& routine,
+                              const ExecutionContext& caller) {
+  SnapshotReader& reader = caller.access.get_reader();
+  if (caller.concurrency_mode != sql::ConcurrencyMode::kTransactionSnapshot ||
+      routine.volatility == sql::Volatility::kImmutable || !reader.has_own_snapshot())
+    return;
+  const ExecutionContext* outermost = &caller;
+  while (outermost->caller != nullptr) outermost = outermost->caller;
+  if (!outermost->is_sole_ddl) reader.fix_snapshot();
+}
+
 }  // namespace
 
 Interpreter::Interpreter(RoutineRuntime& runtime, CompiledPtr routine, ExecutionContext& caller)
@@ -42,6 +55,7 @@ Interpreter::Interpreter(RoutineRuntime& runtime, CompiledPtr routine, Execution
     context_.role_id = routine_->definer->id;
     context_.user_name = routine_->definer->name;
   }
+  fix_transaction_snapshot(definition_, caller);
   is_newer_than_snapshot_ = routine_->is_newer_than_view(caller);
   frame_.caller_layouts = frame_.layouts =
       is_newer_than_snapshot_ ? routine_->layouts->read_current_layouts(caller) : routine_->layouts;
@@ -123,6 +137,7 @@ void Interpreter::execute_operation(const Assign& assign) {
   const VariableType type = get_variable_type(assign.target.variable);
   sql::check_domain_value(type.domain_id, {}, context_);
   frame_.variables[assign.target.variable] = {{}, type.id, type.layout};
+  frame_.outdated_layouts.erase(assign.target.variable);
 }
 
 void Interpreter::execute_operation(const Jump& jump) {
@@ -190,12 +205,15 @@ void Interpreter::execute_operation(const Iterate& iterate) {
   loop.has_iterated = true;
   const LayoutPtr& layout = loop.rows.layout;
   if (!layout) return frame_.variables[iterate.targets[0].variable].value.assign_integer(current);
+  const std::span<const Value> row = loop.rows.get_row(current);
+  const LayoutSetPtr layouts = loop.outdated_layouts;
   if (!loop.is_over_array) {
-    if (iterate.targets.size() == 1 && iterate.targets[0].path.empty())
-      loop.target_type = routine_->variable_types[iterate.targets[0].variable].id;
-    return assign_row(iterate.targets, loop.rows.get_row(current), layout);
+    return layouts ? assign_outdated_row(iterate.targets, row, layout, layouts)
+                   : assign_row(iterate.targets, row, layout);
   }
-  TypedValue element{loop.rows.get_row(current)[0], layout->field_types[0]};
+  TypedValue element{row[0], layout->field_types[0]};
+  if (layouts)
+    element.value = convert_layouts(row[0], element.type, *layouts, *frame_.layouts, context_);
   if (iterate.targets.size() == 1) return assign_target(iterate.targets[0], std::move(element));
   element = convert_to_type(element, {TypeId::kRecord}, context_);
   assign_row(iterate.targets, element.layout ? element.value.get_elements() : sql::Arguments(),
@@ -240,6 +258,7 @@ void Interpreter::assign_target(const Target& target, TypedValue source) {
                          ? PathStep(std::string_view(*name))
                          : evaluate_expression(std::get<SqlIndex>(step), TypeId::kInt4));
     }
+    prepare_partial_assignment(target);
     Value value = replace_part(variable, type.modifier, path, source, declaration.name, context_);
     sql::check_domain_value(type.domain_id, value, context_);
     variable.value = std::move(value);
@@ -249,6 +268,7 @@ void Interpreter::assign_target(const Target& target, TypedValue source) {
                           declaration.name);
   } else {
     variable = convert_to_type(std::move(source), type, context_);
+    if (!frame_.outdated_layouts.empty()) frame_.outdated_layouts.erase(target.variable);
   }
 }
 
@@ -260,6 +280,7 @@ void Interpreter::assign_row(std::span<const Target> targets, std::span<const Va
     Value record = target_layout->convert_row(row, layout->field_types, context_);
     sql::check_domain_value(type.domain_id, record, context_);
     frame_.variables[targets[0].variable] = {std::move(record), type.id, target_layout};
+    frame_.outdated_layouts.erase(targets[0].variable);
     return;
   }
   for (std::size_t index = 0; index < targets.size(); ++index) {
@@ -288,13 +309,15 @@ Value Interpreter::convert_result(TypedValue source) {
   return convert_to_type(std::move(source), type, context_).value;
 }
 
-Value Interpreter::collect_output_parameters() const {
+Value Interpreter::collect_output_parameters() {
   if (routine_->output_variables.empty())
     return definition_.language == sql::RoutineLanguage::kSql ? Value() : Value::from_string("");
   std::vector<Value> values;
   values.reserve(routine_->output_variables.size());
-  for (const VariableIndex variable : routine_->output_variables)
-    values.push_back(frame_.variables[variable].value);
+  for (const VariableIndex variable : routine_->output_variables) {
+    const TypedValue& output = frame_.variables[variable];
+    values.push_back(convert_for_statement(variable, output.value, output.type));
+  }
   return definition_.result_type == TypeId::kRecord
              ? routine_->result_type.layout->make_record(std::move(values))
              : values[0];

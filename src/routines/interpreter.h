@@ -55,7 +55,7 @@ class Interpreter final : private sql::RunningRoutine, private StatementOwner {
     frame_.variables[program_.found_variable].value.assign_integer(is_found ? 1 : 0);
   }
   Value convert_result(TypedValue source);
-  [[nodiscard]] Value collect_output_parameters() const;
+  Value collect_output_parameters();
 
   // interpreter_layouts.cpp: row types that change during the call. See row_layouts.h.
   [[nodiscard]] VariableType get_current_type(VariableType type) const;
@@ -66,6 +66,14 @@ class Interpreter final : private sql::RunningRoutine, private StatementOwner {
   // For a type that no declaration names.
   void track_row_type(TypeId type);
   void replace_layouts(LayoutSetPtr layouts);
+  // These two give a variable the layouts of the frame.
+  void update_variable(VariableIndex variable);
+  void update_if_lossless(VariableIndex variable);
+  void prepare_partial_assignment(const Target& target);
+  // Like assign_row(), for a row that was read with `layouts`.
+  void assign_outdated_row(std::span<const Target> targets, std::span<const Value> row,
+                           const LayoutPtr& layout, const LayoutSetPtr& layouts);
+  Value convert_for_statement(VariableIndex variable, const Value& value, TypeId type) override;
   Value convert_for_caller(Value result);
 
   // interpreter_queries.cpp: embedded SQL and cursors.

@@ -35,6 +35,17 @@ LayoutSetPtr RowLayoutSet::read_current_layouts(const ExecutionContext& context,
   return current;
 }
 
+bool RowLayoutSet::has_all_fields(const RowLayoutSet& other) const {
+  const auto get_key = [](const sql::RecordField& field) {
+    return std::tuple(field.number, field.type_id, field.type_modifier);
+  };
+  return std::ranges::all_of(other.layouts, [&](const auto& entry) {
+    const LayoutPtr layout = find_layout(entry.first);
+    return layout &&
+           std::ranges::includes(layout->fields, entry.second->fields, {}, get_key, get_key);
+  });
+}
+
 LayoutPtr RowLayoutSet::find_layout(TypeId type) const {
   const auto entry = layouts.find(type);
   return entry == layouts.end() ? nullptr : entry->second;
@@ -42,13 +53,10 @@ LayoutPtr RowLayoutSet::find_layout(TypeId type) const {
 
 Value convert_layouts(const Value& value, TypeId type, const RowLayoutSet& source,
                       const RowLayoutSet& target, ExecutionContext& context) {
-  const TypeId representation = sql::get_representation_type(type);
-  if (&source == &target || value.is_null() ||
-      (representation != TypeId::kRecord && representation != TypeId::kRecordArray))
-    return value;
+  if (&source == &target || value.is_null() || !may_contain_rows(type)) return value;
   check_stack_depth();
   context.access.check_interrupts();
-  const bool is_array = representation == TypeId::kRecordArray;
+  const bool is_array = !sql::is_record_type(type);
   std::vector<Value> parts;
   for (const Value& part : value.get_elements()) {
     const TypeId part_type =

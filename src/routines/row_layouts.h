@@ -1,7 +1,8 @@
 #pragma once
 
 // DDL can change a row type while a routine has values of it, whose fields are stored by position.
-// So each call knows the layouts of its values, and converts those by column number.
+// So each call knows the layouts of its values, and converts those by column number for its
+// statements.
 
 #include <map>
 
@@ -19,6 +20,8 @@ struct RowLayoutSet {
   // layout.
   [[nodiscard]] std::shared_ptr<const RowLayoutSet> read_current_layouts(
       const ExecutionContext& context, TypeId new_type = TypeId::kUnspecified) const;
+  // Returns whether each field of `other` is here too, with its type and modifier.
+  [[nodiscard]] bool has_all_fields(const RowLayoutSet& other) const;
   // Returns null for any other type.
   [[nodiscard]] LayoutPtr find_layout(TypeId type) const;
 
@@ -26,6 +29,10 @@ struct RowLayoutSet {
   std::optional<sql::CatalogReadSet> read_set;  // Absent if they are from an earlier transaction.
 };
 using LayoutSetPtr = std::shared_ptr<const RowLayoutSet>;
+
+inline bool may_contain_rows(TypeId type) {
+  return sql::has_row_elements(type) || type == TypeId::kRecord || type == TypeId::kRecordArray;
+}
 
 // Gives the rows in `value`, which have the layouts of `source`, those of `target`. A new column is
 // NULL.

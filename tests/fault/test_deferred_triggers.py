@@ -92,3 +92,16 @@ def test_prepare_refuses_a_temporary_table_of_the_trigger(create_cluster):
     with pytest.raises(errors.FeatureNotSupported):
         connection.execute("PREPARE TRANSACTION 'sale'")
     assert query_value(connection, "SELECT count(*) FROM pg_prepared_xacts") == 0
+
+
+def test_read_only_mode_of_the_trigger_is_not_chained(create_cluster):
+    connection = create_cluster(spares=0).open_connection()
+    connection.execute(
+        """CREATE TABLE sales (id int);
+        CREATE FUNCTION forbid_writes() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN SET LOCAL transaction_read_only = on; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER forbid_writes AFTER INSERT ON sales INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION forbid_writes()"""
+    )
+    connection.execute("BEGIN; INSERT INTO sales VALUES (1); COMMIT AND CHAIN")
+    assert query_value(connection, "SHOW transaction_read_only") == "off"

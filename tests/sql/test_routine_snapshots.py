@@ -55,3 +55,24 @@ def test_repeatable_read_routine_loses_no_update(cluster):
         for call in CALLS:
             failure = run_beside_deposit(cluster, caller, call).exception(timeout=30)
             assert isinstance(failure, errors.SerializationFailure), (statement, call)
+
+
+@pytest.mark.parametrize(
+    "first_statement",
+    [
+        "ALTER TABLE rates ADD base int DEFAULT read_balance(), ADD payer int REFERENCES accounts",
+        "EXECUTE echo(read_balance())",
+    ],
+)
+def test_first_statement_keeps_the_snapshot_that_its_function_has_read(cluster, first_statement):
+    caller = cluster.open_connection()
+    caller.execute(
+        """INSERT INTO rates VALUES (1);
+        PREPARE echo (int) AS SELECT $1;
+        CREATE FUNCTION read_balance() RETURNS int LANGUAGE sql STABLE
+            AS 'SELECT pg_advisory_xact_lock(1); SELECT balance FROM accounts'"""
+    )
+    caller.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    with pytest.raises(errors.SerializationFailure):
+        run_beside_deposit(cluster, caller, first_statement).result(timeout=30)
+        caller.execute("UPDATE accounts SET balance = 1")
