@@ -13,8 +13,11 @@ column's own default.
 columns of `CREATE TABLE AS` and views. Storing the modifier instead would have left existing routines wrong. `COPY` uses
 `find_effective_default`, as `INSERT` does.
 
+This fix, and the one for collations, change the results of stored functions. An independent tester (a model) showed that an upgraded index on
+one then missed rows. A call of a stored routine is now a new revision in `index_versions`, so queries ignore such an index until the next write
+of its table has rebuilt it (`tests/compatibility/test_routine_indexes.py`). Generated columns, checks and partition keys are not computed again.
+
 **Not fixed.** `EXECUTE` looks the domain up by its name again, so after a change of the search path it can round by another domain. Polymorphic
-parameters and the fields of `record` variables have no domain. `tests/sql/test_lost_domains.py` expects these to fail. The upgrade does not
-rebuild an index on a function whose result this fix changes.
+parameters and the fields of `record` variables have no domain. `tests/sql/test_lost_domains.py` expects these to fail.
 
 **Test.** `tests/sql/scripts/domain_modifiers.18.sql` and `tests/sql/test_copy_defaults.py`.

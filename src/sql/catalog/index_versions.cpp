@@ -25,6 +25,8 @@ constexpr auto kSecondRevisionNames = std::to_array<std::string_view>(
      "json_extract_path", "json_extract_path_text", "ln", "log", "log10"});
 
 constexpr int kPowerRevision = 4;
+// Stored routines apply the modifiers of domains and the collation of their arguments.
+constexpr int kRoutineRevision = 5;
 
 int get_name_revision(std::string_view name) {
   if (name == "^" || name == "pow" || name == "power") return kPowerRevision;
@@ -61,6 +63,7 @@ int get_node_revision(const ResolvedExpression& expression) {
     const std::optional<std::string_view> name = find_zone_name(*zone);
     if (!name || has_changing_offset(*name)) return 3;
   }
+  if (expression.has_node<resolved::RoutineCall>()) return kRoutineRevision;
   if (expression.has_node<resolved::Call>()) return get_name_revision(get_callee(expression).name);
   if (const auto* comparison = expression.find_node<resolved::ArrayComparison>()) {
     return get_name_revision(get_function(comparison->function_id).name);
