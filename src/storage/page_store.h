@@ -55,7 +55,8 @@ struct ResidencyHint {
   enum class Kind : std::uint8_t {
     kLoaded,
     kEvicted,
-    kHot,  // The leaf is resident and has reached the highest usage count.
+    kHot,          // The leaf is resident and has reached the highest usage count.
+    kValueLoaded,  // The overflow pages of the entry with exactly `key`.
   };
   Kind kind;
   TreeId tree_id;

@@ -15,7 +15,11 @@ ResidencyMirror::ResidencyMirror(Scheduler& scheduler, BufferPool& pool, TreeSet
     : scheduler_(scheduler),
       pool_(pool),
       trees_(trees),
-      loaders_(scheduler, kMaxLoaderCount, [this] { load_queued_leaves(); }) {}
+      loaders_(scheduler, kMaxLoaderCount, [this] { load_queued_leaves(); }) {
+  trees_.set_value_observer([this](TreeId tree_id, std::string_view key) {
+    if (observer_) observer_({ResidencyHint::Kind::kValueLoaded, tree_id, key});
+  });
+}
 
 void ResidencyMirror::report_node(ResidencyHint::Kind kind, FrameIndex frame) const {
   visit_node(observer_, kind, frame);
@@ -42,7 +46,16 @@ void ResidencyMirror::visit_resident_leaves(const Observer& visit_leaf,
       visit_node(visit_leaf,
                  pool_.is_hot(index) ? ResidencyHint::Kind::kHot : ResidencyHint::Kind::kLoaded,
                  index);
+      const TreeNode& node = trees_.get_node(index);
+      const TreeId tree_id = node.get_tree_id();
+      const std::vector<std::string> value_keys = visit_leaf && node.is_leaf()
+                                                      ? trees_.list_resident_values(node)
+                                                      : std::vector<std::string>();
       pause_task();
+      for (const std::string& key : value_keys) {
+        if (visit_leaf) visit_leaf({ResidencyHint::Kind::kValueLoaded, tree_id, key});
+        pause_task();
+      }
     }
     scheduler_.yield_if_due();
   }
@@ -52,7 +65,7 @@ bool ResidencyMirror::apply_hint(const ResidencyHint& hint) {
   const FrameIndex frame = trees_.find_resident_leaf(hint.tree_id, hint.key);
   if (hint.kind == ResidencyHint::Kind::kEvicted) {
     if (frame != kNoFrame) pool_.demote_frame(frame);
-  } else if (frame != kNoFrame) {
+  } else if (frame != kNoFrame && hint.kind != ResidencyHint::Kind::kValueLoaded) {
     pool_.record_access(frame);
     if (hint.kind == ResidencyHint::Kind::kHot) pool_.mark_hot(frame);
   } else if (queued_size_ < pool_.get_capacity() * kQueueSizePerFrame) {
@@ -89,6 +102,10 @@ void ResidencyMirror::load_queued_leaves() {
     if (!is_urgent) queued_size_ -= kQueuedLeafOverhead + key.size();
     const FrameIndex frame = trees_.load_leaf(tree_id, key);
     if (frame != kNoFrame && kind == ResidencyHint::Kind::kHot) pool_.mark_hot(frame);
+    if (kind == ResidencyHint::Kind::kValueLoaded) {
+      FoundEntry entry;
+      trees_.find_entry(tree_id, {key, SeekMode::kExact}, entry);
+    }
     if (!is_urgent) ++total_loaded_count_;
     leaf_loaded_.notify_all();
     scheduler_.yield_if_due();

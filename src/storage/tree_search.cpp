@@ -12,6 +12,8 @@ namespace holdfast::storage {
 namespace {
 
 constexpr std::size_t kReadAheadLeafCount = 32;
+// A follower reads several hinted values at once, each into a buffer of its size.
+constexpr std::size_t kMaxHintedValueSize = std::size_t{4} << 20;
 // Sizes the prefetches of a TreeReader.
 constexpr std::size_t kTypicalLeafEntryCount = 160;
 
@@ -86,9 +88,29 @@ void TreeSet::read_overflow_entry(TreeId tree_id, const SeekRequest& request, Fo
       result.value = {result.overflow_buffer.get(), reference.value_size};
       return;
     }
+    if (pool_.find_frame(reference.first_page_id) == kNoFrame) {
+      ++miss_count_;
+      if (value_observer_ && reference.value_size <= kMaxHintedValueSize)
+        value_observer_(tree_id, entry.key);
+    }
     result.overflow_buffer = reader.emplace(overflow_store_, reference).read_value();
     buffered_page_id = reference.first_page_id;
   }
+}
+
+std::vector<std::string> TreeSet::list_resident_values(const TreeNode& leaf) const {
+  const auto tree = trees_.find(leaf.get_tree_id());
+  if (tree == trees_.end() || !tree->second.may_have_overflow) return {};
+  std::vector<std::string> keys;
+  for (std::uint32_t index = 0; index < leaf.get_entry_count(); ++index) {
+    const NodeEntry entry = leaf.get_entry(index);
+    if (!entry.is_overflow) continue;
+    const auto reference = load_unaligned<OverflowReference>(entry.value.data());
+    if (reference.value_size <= kMaxHintedValueSize &&
+        pool_.find_frame(reference.first_page_id) != kNoFrame)
+      keys.emplace_back(entry.key);
+  }
+  return keys;
 }
 
 LeafPosition TreeSet::find_position(TreeId tree_id, const SeekRequest& request) {

@@ -60,3 +60,33 @@ def test_hit_ratio_survives_takeovers(create_cluster, spare_count):
         print(f"{primary.name}: {percentage_before:.2f}% before, {percentage_after:.2f}% after")
         assert percentage_after >= percentage_before - 1
         wait_until_settled(cluster)
+
+
+@pytest.mark.parametrize("restarts_standby", [False, True])
+def test_values_on_overflow_pages_stay_cached(create_cluster, restarts_standby):
+    cluster = create_cluster(spares=0, buffer_pool=f"{BUFFER_POOL_MIB}MB")
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE seat_maps (id int PRIMARY KEY, layout text)")
+        connection.execute(
+            "INSERT INTO seat_maps SELECT n, repeat('x', 8000) FROM generate_series(1, 600) n"
+        )
+    LargeTable(cluster, size_mib=3 * BUFFER_POOL_MIB)
+    connection = cluster.open_connection()
+
+    def count_misses(node):
+        initial_count = fetch_counters(node)[1]
+        connection.execute("SELECT max(md5(layout)) FROM seat_maps")
+        return fetch_counters(node)[1] - initial_count
+
+    primary = cluster.find_node("primary")
+    assert count_misses(primary) >= 300
+    wait_until(lambda: count_misses(primary) == 0)
+    if restarts_standby:
+        kill_and_restart(cluster, "standby")
+    standby = cluster.find_node("standby")
+    wait_until(lambda: standby.fetch_status()["ready"])
+
+    # The standby counts a miss for each value that it loads.
+    wait_until(lambda: fetch_counters(standby)[1] >= 300)
+    kill_and_restart(cluster, "primary")
+    assert count_misses(standby) <= 60
