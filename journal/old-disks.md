@@ -57,3 +57,8 @@ Two members commit while every other voter is down. Take two runs that are equal
 
 All disks are then equal in both runs, and no memory is left, so the nodes act alike. They must recover from the first. Hence they recover from the second, unless
 every commit needs a third machine. With a third voter up, the same holds only for the time in which it has not synced.
+
+A review by an independent tester (a model) found this proof valid, but narrower than what the manual gives up. It needs the third voters to stop at the instant of
+the snapshots. If they stopped earlier, the members knew it, and could store that before their first unwitnessed reply. If they stopped later and in order, they could store
+that the members were serving. A recovery of two rebooted members would then ask for `confirm-recovery`. That was not built, for lack of time:
+`test_members_on_old_disks_do_not_serve_if_no_third_voter_was_running` is expected to fail.

@@ -11,11 +11,10 @@ creation time, and its configuration has the same `machine`.
 **Fix.** The record also has a hash of each member's `peer_address`, and the directory counts only at that address. A record of an earlier
 release has no hash, and is treated as before until the next role change.
 
-**Still open: a clone with the same address.** It and etcd are in exactly the state that follows a reboot, after which the pair must resume by itself.
-The originals, if they lack only etcd, are in exactly the state of an outage of etcd, in which the pair must keep serving. Neither side can stop without
-breaking one of these promises. The [lease](cut-off-pair-after-promotion.md) stops originals that have a spare and reach neither it nor etcd. A recovery could wait for
-that lease to expire, but that would delay every recovery after a reboot by 3 s, and help only if the clones start within 2.5 s of the cut. It was not built.
-`test_clones_and_their_originals_do_not_both_commit` is expected to fail.
+**Still open: a clone with the same address and hardware id.** To the voters, two exact clones equal two rebooted members, which must resume by themselves.
+The silent originals equal members without a third voter, which must commit. No message passes between the two sides, so no detection is possible, as an
+independent tester (a model) has confirmed. Prevention is possible, by a confirmation whenever both members have rebooted, or by a third voter in each commit. The present
+choice trades that for unattended recovery from a power failure. `test_clones_do_not_commit_although_their_originals_are_silent` is expected to fail.
 
 **Cost.** If the only member, or both members, change their addresses after a crash, the pair needs `holdfast promote --force`. After an
 orderly stop it does not.

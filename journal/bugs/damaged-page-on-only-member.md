@@ -22,6 +22,9 @@ A third way needs no mark: copy the damaged bytes as they are. The standby would
 so it could replace an absent node that has them. If the primary's read error passes, it also accepts a write to that page which the standby cannot apply.
 That was not built either.
 
+A review by an independent tester (a model), from reading, found no impossibility in this. Only the rows of a table's page are beyond repair. A secondary index could be
+rebuilt from its table, and a page could come from an archive or a backup. The objections apply to automatic repairs, and not to the operator's command. No fix has been attempted.
+
 **Many damaged pages.** A tester of the fix (a model) found that they were repaired one at a time, each after another start of the copy.
 After the second repair, the node now reads its whole file without the verification's rate limit, and rewrites all damaged
 pages in one checkpoint.

@@ -230,6 +230,23 @@ def test_members_on_old_disks_do_not_serve_without_a_spare_or_a_gateway(cluster,
         expect_refusal(primary)
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="no disk records that the members had no witness")
+def test_members_on_old_disks_do_not_serve_if_no_third_voter_was_running(cluster):
+    cluster.restart_with_node_options(progress_interval="60m")
+    *members, spare = find_nodes(cluster)
+    power_off(cluster, [spare, *cluster.list_arbiters()])
+    commit_sale(cluster, 1)
+    time.sleep(2)
+    take_disk_snapshots(members)
+    commit_sale(cluster, 2)
+    cluster.kill_gateway()
+    power_off(cluster, members)
+    restore_snapshots(cluster)
+
+    with start_without_waiting(cluster):
+        expect_refusal(members[0])
+
+
 def test_late_spare_keeps_the_last_copy_after_a_wrong_confirmation(cluster):
     nodes = commit_around_snapshots(cluster)
     spare = cluster.find_node("spare")

@@ -6,6 +6,8 @@ from pathlib import Path
 
 import psycopg
 import psycopg2
+import psycopg2.errors
+import pytest
 from change_stream import ChangeStream
 from disk_faults import invert_bytes, limit_disk_capacity, preload_injector
 from holdfast_tools.cluster import wait_until
@@ -33,7 +35,20 @@ def try_statement(connection, statement):
         return connection.execute(statement)
 
 
-def test_large_update_keeps_the_slot(create_cluster, monkeypatch):
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE archive SET note = upper(note)",
+        pytest.param(
+            "INSERT INTO archive SELECT repeat('x', 1000) FROM generate_series(1, 400000)",
+            marks=pytest.mark.xfail(
+                raises=psycopg2.errors.ObjectNotInPrerequisiteState,
+                reason="a low disk drops the WAL of an open transaction before it refuses rows",
+            ),
+        ),
+    ],
+)
+def test_large_statement_keeps_the_slot(create_cluster, monkeypatch, statement):
     preload_injector(monkeypatch)
     cluster = create_cluster(spares=0, buffer_pool="16MB")
     cluster.restart_with_node_options(disk_reserve="32MB", checkpoint_wal_size="8MB")
@@ -42,7 +57,7 @@ def test_large_update_keeps_the_slot(create_cluster, monkeypatch):
     connection = cluster.open_connection()
     load_archive(connection, 90)
     create_slot(connection)
-    try_statement(connection, "UPDATE archive SET note = upper(note)")
+    try_statement(connection, statement)
     wait_until(lambda: try_statement(connection, "INSERT INTO sales VALUES (1)"))
     with ChangeStream(cluster.uri) as stream:
         assert stream.read_new_rows() == [("1", None)]
