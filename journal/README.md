@@ -199,6 +199,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Concatenating text and an integer was refused in an index or a generated column](bugs/concatenation-not-immutable.md)
 - [Concurrent index builds, concurrent drops and VALIDATE CONSTRAINT blocked writers](bugs/concurrent-ddl-blocks-writers.md)
 - [DROP INDEX CONCURRENTLY of two indexes dropped the first under a scan](bugs/concurrent-drop-of-two-indexes.md)
+- [A confirmation applied to nodes that started after it](bugs/confirmation-covers-later-nodes.md)
 - [ON CONFLICT did not find a partial index with a time literal](bugs/conflict-target-misses-partial-index.md)
 - [ON CONFLICT missed a partial index with a NULL operand after a type change](bugs/conflict-target-with-null-operand.md)
 - [A condition on a parameter did not guard a cast in the ON clause of an outer join](bugs/constant-guard-in-outer-join.md)
@@ -326,6 +327,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One row of over 48 MiB made every move of its shard fail](bugs/large-row-blocks-move.md)
 - [A session or old row of over 32 MiB kept every restarted node out of the pair](bugs/large-session-blocks-rejoin.md)
 - [A checkpoint's undo was read a page at a time, and held three times](bugs/large-undo-in-checkpoints.md)
+- [Values on overflow pages were cold after a takeover](bugs/large-values-cold-after-takeover.md)
 - [A switchover of sites, or an orderly stop, left the last commits out of the archive](bugs/last-commits-stay-unarchived.md)
 - [A late answer from etcd extended the lease, so a replaced pair acknowledged commits](bugs/late-etcd-answer-extends-lease.md)
 - [A voter that returned late lost the evidence of a missing commit](bugs/late-voter-loses-witnessed-commit.md)
@@ -548,6 +550,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A run of dollar signs took quadratic time, and ignored the timeout](bugs/token-estimate-is-quadratic.md)
 - [Long keys in descending order made a tree too tall, and a rollback then aborted every node](bugs/tree-height.md)
 - [One DELETE of large rows passed both memory limits](bugs/undo-of-large-rows.md)
+- [Undoing a deletion silently ended the archive](bugs/undone-deletion-ends-archive.md)
 - [A retired or replaced node was admitted, and then stopped the pair](bugs/unlisted-node-is-admitted.md)
 - [After a takeover, the retry of a failed snapshot phase took no locks](bugs/unmirrored-session-flags.md)
 - [An unread CTE with an outer column crashed several pairs at once](bugs/unread-cte-in-fragment.md)

@@ -7,6 +7,7 @@
 #include "cli/progress_printer.h"
 #include "common/check.h"
 #include "failover/recovery.h"
+#include "fleet/directory.h"
 
 namespace holdfast::cli {
 namespace {
@@ -46,6 +47,17 @@ std::string describe_missing_commits(const PromotionPlan& plan) {
   HOLDFAST_UNREACHABLE();
 }
 
+std::string describe_deleted_pair(const PromotionPlan& plan) {
+  std::string text;
+  if (plan.deleted_record && plan.record.archive)
+    text += fmt::format(
+        "\nThe pair archives to {}, beside the deleted one. Restore it with --source {}.",
+        plan.record.archive->location.url, format_pair_id(plan.record.pair_id));
+  if (plan.deleted_record && plan.deleted_record->site)
+    text += "\nThe deleted pair had another site, which does not follow this one.";
+  return text;
+}
+
 }  // namespace
 
 std::string describe_record(const Configuration& record) {
@@ -73,13 +85,14 @@ std::string describe_log(const NodeInspection& inspection) {
 }
 
 std::string describe_loss(const PromotionPlan& plan, std::optional<InDoubtChoice> in_doubt_choice) {
-  if (plan.commits_in_doubt.empty() || !in_doubt_choice) return describe_missing_commits(plan);
+  if (plan.commits_in_doubt.empty() || !in_doubt_choice)
+    return describe_missing_commits(plan) + describe_deleted_pair(plan);
   return fmt::format("The commits at {} are {}. Apart from them:\n{}",
                      format_positions(plan.commits_in_doubt),
                      in_doubt_choice == InDoubtChoice::kKeep
                          ? "kept, although they MAY HAVE BEEN REFUSED"
                          : "rolled back, although they MAY HAVE BEEN ACKNOWLEDGED",
-                     describe_missing_commits(plan));
+                     describe_missing_commits(plan) + describe_deleted_pair(plan));
 }
 
 std::vector<std::string> list_missing_statements(const PromotionPlan& plan) {

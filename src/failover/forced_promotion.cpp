@@ -398,6 +398,10 @@ PromotionPlan plan_forced_promotion(const PromotionInput& input, Random& random)
       log.end_position, outcome == InDoubtChoice::kKeep ? log.end_position.lsn : confirmed_lsn);
   plan.record.voters = list_new_voters(latest, input.inspections, node.member.node_name);
   start_lineage(plan.record, find_last_epoch(evidence, input.inspections), random);
+  if (latest.epoch == Epoch{}) {
+    plan.deleted_record = find_inspection(input.inspections, node.member.node_name)->deleted_record;
+    if (plan.deleted_record && !latest.archive) plan.record.archive = plan.deleted_record->archive;
+  }
   ++plan.record.version;
   plan.record.published_epoch = log.history.get_position(plan.record.published_lsn).epoch;
   return plan;

@@ -29,6 +29,8 @@ struct NodeInspection {
   std::string peer_address;
   bool is_empty_voter = true;                    // See VoterState::is_empty.
   std::optional<Configuration> accepted_record;  // A successor that may have been chosen.
+  // Of the last deleted pair in which the node had the same data.
+  std::optional<Configuration> deleted_record;
   bool has_reachable_primary = false;
   // The record names this incarnation, which is in sync or reaches a quorum of the voters.
   bool is_working_member = false;
@@ -71,6 +73,8 @@ struct PromotionPlan {
   // The last commit that a witness has seen and the log lacks. It overrides `loss_risk`.
   std::optional<WitnessedCommit> lost_commit;
   Configuration latest_record;  // `loss_risk` refers to it.
+  // Of the pair whose deletion this undoes. `record` takes over its archive, but not its site.
+  std::optional<Configuration> deleted_record;
   // The data nodes that neither answered nor are in PromotionInput::fenced_node_names.
   std::vector<std::string> unfenced_node_names;
   // The frames with commit records that may have been either acknowledged or refused.

@@ -147,6 +147,20 @@ bool PairRegister::is_proposed_as_member() const {
          });
 }
 
+void PairRegister::confirm_disks() {
+  rule_ = QuorumRule::kConfirmedDisks;
+  confirmed_ids_ = {{context_.self.node_name, context_.self.continuity_id}};
+  for (const auto& [node_name, link] : links_) {
+    if (link.is_established() && link.get_last_reply())
+      confirmed_ids_[node_name] = link.get_last_reply()->condition.continuity_id;
+  }
+}
+
+bool PairRegister::was_confirmed(const std::string& node_name, ContinuityId continuity_id) const {
+  const auto entry = confirmed_ids_.find(node_name);
+  return entry != confirmed_ids_.end() && entry->second == continuity_id;
+}
+
 bool PairRegister::check_quorum(Duration max_age) {
   if (has_quorum(max_age)) return true;
   const TimePoint start_time = context_.loop.get_time();
@@ -218,6 +232,7 @@ void PairRegister::run_ballot(Configuration successor, TimePoint deadline) {
   const TimePoint start_time = context_.loop.get_time();
   proposer_.start_ballot(get_record(), std::move(successor),
                          replica_ != nullptr ? std::optional(replica_->self) : std::nullopt, rule_);
+  ballot_rule_ = rule_;
   is_ballot_running_ = true;
   const absl::Cleanup end_ballot = [this] {
     is_ballot_running_ = false;
@@ -229,7 +244,7 @@ void PairRegister::run_ballot(Configuration successor, TimePoint deadline) {
   changed_.wait_until([&] {
     polling_end_time_ = context_.loop.get_time() + context_.timeouts.record_delivery;
     return is_decided() || proposer_.is_preempted() || context_.loop.get_time() >= deadline ||
-           !has_quorum(context_.timeouts.voter_silence);
+           !has_quorum(context_.timeouts.voter_silence) || ballot_rule_ != rule_;
   });
   if (proposer_.get_phase() == Proposer::Phase::kChosen)
     ballot_duration_ =
@@ -269,6 +284,11 @@ void PairRegister::send_requests(const VoterRequest& request) {
 
 void PairRegister::handle_reply(const VoterReply& reply) {
   changed_.notify_all();
+  const bool is_confirmed = was_confirmed(reply.node_name, reply.condition.continuity_id);
+  if (!is_confirmed && std::exchange(rule_, QuorumRule::kStandard) != QuorumRule::kStandard) {
+    context_.logger.warn("the confirmation has lapsed, because node {} has started since",
+                         reply.node_name);
+  }
   if (reply.record) voter_.adopt_record(*reply.record);
   if (!reply.padding.empty() && replica_ != nullptr) replica_->role_event.notify_all();
   if (replica_ != nullptr && !get_record().has_member(reply.node_name))
@@ -278,6 +298,7 @@ void PairRegister::handle_reply(const VoterReply& reply) {
     if (!reply.request_time && !reply.confirms_commit) request_timer_.start_soon();
     return;
   }
+  if (ballot_rule_ == QuorumRule::kConfirmedDisks && !is_confirmed) return;
   const Proposer::Phase phase = proposer_.get_phase();
   proposer_.handle_vote(reply.node_name, *reply.vote);
   if (proposer_.get_phase() == phase) return;

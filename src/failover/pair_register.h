@@ -72,8 +72,11 @@ class PairRegister {
   bool propose_records(const SuccessorFunction& make_successor,
                        TimePoint deadline = TimePoint::max());
 
-  // See RecoveryConfirmation. It lapses with the first record under which there is a quorum.
-  void confirm_disks() { rule_ = QuorumRule::kConfirmedDisks; }
+  // See RecoveryConfirmation. It covers the voters that answer now. It lapses with the first record
+  // under which there is a quorum, and when any other voter answers.
+  void confirm_disks();
+  // Returns whether the last confirmation has covered this boot of the node.
+  [[nodiscard]] bool was_confirmed(const std::string& node_name, ContinuityId continuity_id) const;
   [[nodiscard]] bool are_disks_confirmed() const { return rule_ == QuorumRule::kConfirmedDisks; }
 
  private:
@@ -95,6 +98,8 @@ class PairRegister {
   std::optional<Member> detached_member_;
   Proposer proposer_;
   QuorumRule rule_ = QuorumRule::kStandard;
+  QuorumRule ballot_rule_ = QuorumRule::kStandard;     // Of the last ballot.
+  std::map<std::string, ContinuityId> confirmed_ids_;  // By node name.
   bool is_ballot_running_ = false;
   TimePoint polling_end_time_ = TimePoint::min();  // Applies without a replica.
   TimePoint request_time_;

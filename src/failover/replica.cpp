@@ -306,6 +306,13 @@ NodeInspection Replica::Implementation::inspect_node() const {
                             .last_frame_time = resources_.get_last_frame_time(),
                             .witnessed_commits = witnesses_.get_commits().get_commits()};
   register_.get_voter().complete_inspection(inspection);
+  for (const Configuration& record : voter_host_.list_records()) {
+    if (record.is_deleted && record.data_id == inspection.status.log.data_id &&
+        record.has_data_node(options_.node_name) &&
+        (!inspection.deleted_record || record.epoch > inspection.deleted_record->epoch)) {
+      inspection.deleted_record = record;
+    }
+  }
   if (const ReplicatedState* state = get_state();
       state != nullptr &&
       resources_.get_data()->get_applied_lsn() == inspection.status.log.end_position.lsn) {

@@ -99,13 +99,19 @@ void RoleController::run_transitions() {
 Observation RoleController::observe_node() const {
   const LocalData* data = resources_.get_data();
   const StreamReceiver* receiver = resources_.get_receiver();
+  std::vector<PeerStatus> live_peers = peers_.get_live_statuses();
+  // A peer's status may arrive before the reply of its voter, which ends the confirmation.
+  const auto was_confirmed = [this](const PeerStatus& peer) {
+    return register_.was_confirmed(peer.member.node_name, peer.member.continuity_id);
+  };
   return {.self = make_status_(),
           .quorum = register_.get_quorum_state(),
-          .is_recovery_confirmed = register_.are_disks_confirmed(),
+          .is_recovery_confirmed =
+              register_.are_disks_confirmed() && std::ranges::all_of(live_peers, was_confirmed),
           .is_witness_pending = requests_.is_witness_pending,
           .detached_member = register_.get_detached_member(),
           .voter_commit = register_.get_voter().get_last_commit(),
-          .live_peers = peers_.get_live_statuses(),
+          .live_peers = std::move(live_peers),
           .uptime = context_.loop.get_time() - creation_time_,
           .site_role_duration = context_.loop.get_time() - site_role_time_,
           .is_drained = is_drained(),

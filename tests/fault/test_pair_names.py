@@ -104,6 +104,27 @@ def test_deletion_can_be_undone(create_cluster):
     assert query_value(cluster.open_connection(), "SELECT seat FROM seats") == 7
 
 
+def test_undone_deletion_continues_the_archive(create_cluster, tmp_path):
+    cluster = create_cluster(spares=0)
+    url = (tmp_path / "archive").as_uri()
+    commit_sale(cluster, 1)
+    run_command(cluster, "archive", "enable", "--url", url)
+    run_command(cluster, "pair", "delete", "pair1", "--force")
+    run_command(cluster, "pair", "create", "pair1", "--nodes", "pair1-node1", "pair1-node2")
+    report = wait_for_promotion(cluster, "--in-doubt=keep").stdout
+    [pair_id] = re.findall(rf"archives to {url}, .* --source (\w+)", report)
+    commit_sale(cluster, 2)
+
+    def is_restore_point_archived():
+        cluster.open_connection().execute("SELECT pg_create_restore_point('undone')")
+        status = run_holdfast("archive", "status", "--url", url).stdout
+        return "undone" in status and f"{pair_id}) is restorable\n  from" in status
+
+    wait_until(is_restore_point_archived)
+    arguments = [f"--from-archive={url}", f"--source={pair_id}"]
+    assert list_sales(create_cluster(spares=0, arguments=arguments)) == [1, 2]
+
+
 def change_directory(cluster, *arguments):
     """Run `holdfast pair ARGUMENTS` only until etcd has the change."""
 

@@ -79,6 +79,21 @@ TEST_P(OldDisksTest, MembersWaitForTheSpareWithoutLimit) {
   EXPECT_THAT(list_sales(), ElementsAre(1, 2));
 }
 
+TEST_P(OldDisksTest, ConfirmationDoesNotCoverAMemberThatReturnsLater) {
+  commit_and_restore_voters();
+  spare->cut_power();
+  for (SimulatedNode* node : cluster.pair.list_voters()) {
+    if (node != spare && node != standby) node->start_process();
+  }
+  run_monitored(seconds(2));
+  confirm_recovery();
+  standby->start_process();
+  expect_wait_for_operator("the members have rebooted", OperatorAction::kConfirmRecovery);
+  spare->start_process();
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  EXPECT_THAT(list_sales(), ElementsAre(1, 2));
+}
+
 TEST_P(OldDisksTest, EachWitnessAlonePreventsTheRecovery) {
   enum Witness : std::uint8_t {
     kEtcd,
