@@ -280,12 +280,13 @@ Portal StatementBinder::resolve_execute_command(Portal portal) {
   const sql::Statement statement = *get_statement(*portal.source);
   const StatementPointer source =
       revalidate_statement(find_command<sql::ExecuteCommand>(statement)->name);
-  // A function can read and write like any query. Without one, the statement may be a sole query.
+  // The arguments run as their SELECT would. With only literals, the statement may be a sole query.
   const bool may_call_function = !has_only_literal_arguments(statement);
   if (may_call_function)
-    end_snapshot_phase_if_needed(environment_, session_, /*is_read_only=*/false);
+    end_snapshot_phase_if_needed(environment_, session_, /*is_read_only=*/true);
   StatementScope scope(environment_, session_,
                        may_call_function ? Purpose::kQuery : Purpose::kDescription);
+  if (may_call_function) scope.declare_read_only();
   const std::vector<std::optional<std::string>> arguments =
       environment_.sql.evaluate_arguments(statement, source->parameter_types, scope.get_context());
   const std::optional<sql::Statement>& target = get_statement(*source);

@@ -26,6 +26,24 @@ def test_serializable_argument_locks_what_it_reads(connections):
         other.execute("SET lock_timeout = 20; INSERT INTO sales VALUES (1)")
 
 
+def test_argument_continues_the_snapshot_phase(connections):
+    caller, other = connections
+    other.execute("INSERT INTO sales SELECT generate_series(1, 40000)")
+    caller.execute("BEGIN; SELECT count(*) FROM sales")
+    other.execute("DELETE FROM sales WHERE seat = 1")
+    assert query_value(caller, "EXECUTE echo(count_sales() + 0)") == 40000
+    assert caller.execute("COMMIT").statusmessage == "COMMIT"
+
+
+def test_write_of_an_argument_validates_the_snapshot_phase(connections):
+    caller, other = connections
+    other.execute("INSERT INTO sales SELECT generate_series(1, 40000)")
+    caller.execute("BEGIN; SELECT count(*) FROM sales")
+    other.execute("DELETE FROM sales WHERE seat = 1")
+    with pytest.raises(errors.SerializationFailure):
+        caller.execute("EXECUTE echo(sell()); COMMIT")
+
+
 def test_argument_writes(connections):
     caller, other = connections
     assert query_value(caller, "EXECUTE echo(sell())") == 7
