@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "distributed/routing_version.h"
+
 namespace holdfast::cli {
 
 AdminSession::AdminSession(const AdminOptions& options, const FleetDirectory& directory,
@@ -51,9 +53,8 @@ void AdminSession::log_in(std::string user, std::string password) {
   routed_session_.reset();
   SessionObserver& observer = *this;
   ClientSession& session = pair_session_.emplace(clients_.front(), observer);
-  session.open_with_password(
-      user, std::move(password),
-      database_ ? StartupParameters{{kDatabaseParameter, name_}} : StartupParameters());
+  session.open_with_password(user, std::move(password),
+                             database_ ? make_database_parameters(name_) : StartupParameters());
   wait_for_result();
   if (!database_) return;
   routed_session_.emplace(*database_, observer,

@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "common/sql_error.h"
+#include "distributed/routing_version.h"
 #include "protocol/digest.h"
 
 namespace holdfast {
@@ -26,8 +27,9 @@ EVP_MAC_CTX* get_mac_context() {
 
 std::array<char, kSignatureSize> MessageSigner::compute_signature(SignedKind kind,
                                                                   std::string_view content) const {
-  std::array<unsigned char, sizeof(role_id_) + 1> header{};
+  std::array<unsigned char, sizeof(role_id_) + 2> header{};
   boost::endian::store_big_u64(header.data(), role_id_);
+  header[sizeof(role_id_)] = kRoutingVersion;
   header.back() = static_cast<unsigned char>(kind);
   std::array<char, kSignatureSize> signature{};
   std::size_t size = 0;

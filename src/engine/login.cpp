@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
+#include "distributed/routing_version.h"
 #include "protocol/client_address.h"
 #include "request/commit_outcomes.h"
 #include "request/portable_state.h"
@@ -127,7 +128,7 @@ void initialize_session(Session& session, ClientId client_id, const OpenRequest&
     } else if (name == sql::kSubscriptionRoleParameter) {
       assume_subscription_role(session, value, role);
     } else if (name != "options" && name != kDatabaseParameter && name != kTicketParameter &&
-               name != kSponsorParameter &&
+               name != kSponsorParameter && name != kRoutingVersionParameter &&
                !set_address_part(session.identity.edit(), name, value)) {
       settings.set_startup_value(name, value);
     }
@@ -143,6 +144,14 @@ void set_session_database(Session& session, const OpenRequest& request,
                     fmt::format("the fleet directory lists this pair for database \"{}\", but its "
                                 "data is no part of it",
                                 name->second));
+  }
+  if (const auto version = request.parameters.find(kRoutingVersionParameter);
+      has_name &&
+      (version == request.parameters.end() || version->second != std::to_string(kRoutingVersion))) {
+    throw_sql_error(sqlstate::kProtocolViolation,
+                    fmt::format("this pair needs a gateway with routing version {}; upgrade all "
+                                "pairs and gateways of database \"{}\"",
+                                kRoutingVersion, name->second));
   }
   if (database == nullptr) return;
   if (session.identity->is_replication) sql::throw_not_distributable("a replication connection");

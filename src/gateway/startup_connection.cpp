@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "common/overloaded.h"
+#include "distributed/routing_version.h"
 #include "gateway/session_connection.h"
 #include "protocol/audit_events.h"
 #include "protocol/client_address.h"
@@ -178,6 +179,7 @@ void StartupConnection::start_login(postgres::StartupMessage message) {
   parameters_[kClientHostParameter] = std::move(endpoint.host);
   parameters_[kClientPortParameter] = std::move(endpoint.port);
   parameters_.erase(kDatabaseParameter);
+  parameters_.erase(kRoutingVersionParameter);
   parameters_.erase(kTicketParameter);
   parameters_.erase(kSponsorParameter);
   if (user_.empty()) {
@@ -201,7 +203,7 @@ void StartupConnection::select_pair() {
       entry != targets_.databases.end()) {
     DatabaseClient& database = entry->second;
     database_login_.emplace(DatabaseLogin{database, {database.choose_pair(), user_}});
-    parameters_[kDatabaseParameter] = database_name_;
+    parameters_.merge(make_database_parameters(database_name_));
     client_ = database.find_client(database_login_->first_session.pair);
     return;
   }

@@ -105,6 +105,16 @@ def test_trigger_may_clear_the_setting_and_restore_it(database, connection):
     )
 
 
+def test_after_trigger_may_set_a_key_of_another_pair(database, connection):
+    connection.execute(
+        f"""SET app.key = {database.keys[1]};
+        CREATE OR REPLACE FUNCTION change_key() RETURNS trigger LANGUAGE plpgsql
+            AS $$ BEGIN SET LOCAL app.key = {database.keys[2]}; RETURN NULL; END $$;
+        CREATE TRIGGER change AFTER DELETE ON seats FOR EACH ROW EXECUTE FUNCTION change_key()"""
+    )
+    assert connection.execute(f"DELETE FROM seats WHERE service_id = {SETTING}").rowcount == 5
+
+
 def test_ended_setting_is_empty_on_every_pair(database):
     query = (
         "SELECT current_setting('app.ended', true) FROM seats WHERE service_id = {} AND seat = 1"

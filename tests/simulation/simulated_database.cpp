@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "distributed/routing_version.h"
+
 namespace holdfast::testing {
 
 SimulatedGateway::SimulatedGateway(SimulatedWorld& world, const std::string& host)
@@ -85,8 +87,7 @@ void DatabaseConnection::open_session() {
   SessionObserver& observer = *this;
   pair_session_.emplace(gateway_.clients[to_integer(pair)], observer);
   pair_session_->open_with_password(
-      user, password,
-      only_pair_ ? StartupParameters() : StartupParameters{{kDatabaseParameter, kDatabaseName}});
+      user, password, only_pair_ ? StartupParameters() : make_database_parameters(kDatabaseName));
   wait_for_reply();
   login_payload = std::exchange(received_payload_, {});
   if (only_pair_ || !pair_session_->is_open()) return;

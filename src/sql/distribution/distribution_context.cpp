@@ -11,6 +11,7 @@
 #include "distributed/routing_messages.h"
 #include "sql/distribution/object_ids.h"
 #include "sql/distribution/pair_fence.h"
+#include "sql/routine_runner.h"
 #include "sql/types/storage_encoding.h"
 #include "txn/shard_lock.h"
 
@@ -285,9 +286,14 @@ void DistributionContext::recheck_shard_keys(const ExecutionContext& context) {
   auto checks = std::exchange(key_checks_, {});
   const absl::Cleanup restore_checks = [&] { key_checks_ = std::move(checks); };
   std::uint32_t depth = get_nesting_depth(context);
+  const TriggerCall* callee_trigger = nullptr;
   for (const ExecutionContext* level = &context; level != nullptr; level = level->caller) {
     const auto entry = checks.find(depth--);
-    if (entry == checks.end() || entry->second.plan != level->running_plan) continue;
+    // A statement has read all of its rows when its AFTER triggers fire.
+    const TriggerCall* call = std::exchange(callee_trigger, level->trigger);
+    if (entry == checks.end() || entry->second.plan != level->running_plan ||
+        (call != nullptr && call->trigger.timing == TriggerTiming::kAfter))
+      continue;
     ExecutionContext level_context = *level;
     entry->second.check(level_context);
   }
