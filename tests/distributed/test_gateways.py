@@ -2,10 +2,12 @@
 
 from pathlib import Path
 
+import pytest
 from distributed_database import fetch_owners, sell_seat
 from holdfast_tools.cluster import wait_until
 from postgres_tools import start_call
 from psycopg import errors
+from session_client import SessionClient
 
 
 def test_any_gateway_takes_a_cancel_request(create_database):
@@ -43,3 +45,17 @@ def test_gateway_disconnects_from_unused_pairs(create_database):
     wait_until(lambda: count_descriptors() <= connected_count - 4)
     with database.open_connection() as connection:
         assert fetch_owners(connection, database.keys) == ["Ada"] * 3
+
+
+@pytest.mark.parametrize("version_parameter", [{}, {"holdfast.routing_version": "1"}])
+def test_pair_refuses_another_routing_version(database, version_parameter):
+    client = SessionClient(database.cluster)
+    client.login["dbname"] = database.cluster.fetch_status()["pairs"][0]["name"]
+    client.connect_to_node(database.cluster.find_node("primary"))
+    try:
+        client.wait_until_serving()
+        with pytest.raises(AssertionError, match="needs a gateway with routing version"):
+            client.open_session({"holdfast.database": "rail"} | version_parameter)
+        client.open_session()
+    finally:
+        client.close_connection()

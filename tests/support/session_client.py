@@ -182,8 +182,9 @@ class SessionClient:
         answer = self.call_node(SALT_REQUEST, [encode_bytes(user_name.encode())], SALT_REPLY)
         return read_bytes(answer), read_uint(answer)
 
-    def open_session(self):
-        """Return the token of a new session."""
+    def open_session(self, parameters=None):
+        """Return the token of a new session with the startup `parameters`."""
+        parameters = parameters or {}
         user = encode_bytes(self.login["user"].encode())
         salt, iteration_count = self.fetch_salt(self.login["user"])
         password = self.login["password"].encode()
@@ -193,7 +194,9 @@ class SessionClient:
         signature = compute_hmac(hashlib.sha256(client_key).digest(), auth_message)
         proof = bytes(left ^ right for left, right in zip(client_key, signature))
 
-        fields = [user, encode_bytes(auth_message), encode_bytes(proof), encode_uint(0)]
+        fields = [user, encode_bytes(auth_message), encode_bytes(proof)]
+        fields.append(encode_uint(len(parameters)))
+        fields += [encode_bytes(text.encode()) for item in parameters.items() for text in item]
         answer = self.call_node(OPEN_REQUEST, fields, OPEN_REPLY)
         assert answer.read(1) == b"\1", answer.read()
         token = answer.read(TOKEN_SIZE)
