@@ -277,8 +277,12 @@ void Interpreter::assign_row(std::span<const Target> targets, std::span<const Va
   const VariableType type = get_variable_type(targets[0].variable);
   if (targets.size() == 1 && targets[0].path.empty() && sql::is_record_type(type.id)) {
     const LayoutPtr& target_layout = type.layout ? type.layout : layout;
-    Value record = target_layout->convert_row(row, layout->field_types, context_);
-    sql::check_domain_value(type.domain_id, record, context_);
+    // As in PostgreSQL, the NULL fields that stand for a missing row are not checked by domains.
+    const bool is_missing = row.size() < layout->fields.size();
+    Value record =
+        is_missing ? target_layout->make_record(std::vector<Value>(target_layout->fields.size()))
+                   : target_layout->convert_row(row, layout->field_types, context_);
+    if (!is_missing) sql::check_domain_value(type.domain_id, record, context_);
     frame_.variables[targets[0].variable] = {std::move(record), type.id, target_layout};
     frame_.outdated_layouts.erase(targets[0].variable);
     return;

@@ -293,8 +293,9 @@ void Interpreter::execute_operation(const OpenCursor& open) {
   if (is_in_use(name.get_string()))
     throw_formatted_error(sqlstate::kDuplicateCursor, "cursor \"{}\" already in use",
                           name.get_string());
-  cursors[std::string(name.get_string())] = {rows.layout->convert_row({}, {}, context_),
-                                             Value::from_array(records.take_values())};
+  cursors[std::string(name.get_string())] = {
+      rows.layout->make_record(std::vector<Value>(rows.layout->fields.size())),
+      Value::from_array(records.take_values())};
 }
 
 void Interpreter::execute_operation(const Fetch& fetch) {
@@ -320,8 +321,8 @@ void Interpreter::execute_operation(const Fetch& fetch) {
     frame_.row_count += std::abs(cursor.position - old_position) - 1;
   set_found(frame_.row_count > 0);
   if (fetch.targets.empty()) return;
-  const Value row = is_on_row ? cursor.rows.get_elements()[cursor.position - 1] : cursor.null_row;
-  assign_row(fetch.targets, row.get_elements(),
+  const Value row = is_on_row ? cursor.rows.get_elements()[cursor.position - 1] : Value();
+  assign_row(fetch.targets, is_on_row ? row.get_elements() : sql::Arguments(),
              convert_to_type({cursor.null_row, TypeId::kRecord}, {}, context_).layout);
 }
 
