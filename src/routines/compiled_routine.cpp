@@ -126,7 +126,9 @@ CompiledPtr compile_routine(sql::RoutinePtr definition, const CallSignature& sig
   routine->variable_types.assign(signature.variable_types.begin(), signature.variable_types.end());
   for (const VariableDeclaration& declaration :
        std::span(routine->program.variables).subspan(signature.variable_types.size())) {
-    sql::Collation collation = signature.collation;
+    // As in PostgreSQL, the collations of a RETURN or BEGIN ATOMIC body do not depend on the call.
+    sql::Collation collation =
+        source.body_form == sql::BodyForm::kString ? signature.collation : sql::Collation::kDefault;
     const ResolvedType type = resolve_declared_type(declaration, *routine, collation, catalog);
     routine->variable_types.emplace_back(describe_type(type, *layouts, catalog)).collation =
         collation;
