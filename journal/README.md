@@ -358,6 +358,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [MERGE into an inheritance parent with a trigger crashed the primary](bugs/merge-into-inheritance-parent.md)
 - [`11:59:59.9999999 PM` was stored as noon](bugs/meridiem-after-rounding.md)
 - [`10:00 PM-05:30` had another value than in PostgreSQL](bugs/meridiem-before-offset.md)
+- [A loop over no rows violated a NOT NULL domain](bugs/missing-row-checked-by-domains.md)
 - [Most of PostgreSQL's zone abbreviations were invalid input](bugs/missing-zone-abbreviations.md)
 - [A shard move let a violated constraint become valid](bugs/move-escapes-validation.md)
 - [Moving an invalid view of 0.1.0 to a schema changed the defaults and views of other tables](bugs/moved-invalid-view-changes-definitions.md)
@@ -401,6 +402,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Conditions, errors, `pg_locks` and EXPLAIN showed rows that a policy hides](bugs/policies-reveal-hidden-values.md)
 - [WITH CHECK missed a moved row, and followed the unique checks of a table with a generated column](bugs/policy-checked-on-another-row.md)
 - [Three kinds of condition on a join view or EXCEPT still scanned and locked a whole table](bugs/prefilters-without-indexes.md)
+- [EXECUTE rounded an argument by another schema's domain](bugs/prepared-domain-resolved-at-execute.md)
 - [Prepared statements resolved 'now' to 1970, and kept literals of a former column type](bugs/prepared-literals-rewritten.md)
 - [pgjdbc's ROLLBACK was refused for lack of memory](bugs/prepared-rollback-refused.md)
 - [A transaction that was prepared after SET ROLE belonged to the login role](bugs/prepared-transaction-owner.md)
@@ -512,6 +514,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The error of a stale prepared statement followed BindComplete](bugs/stale-statement-after-bind-complete.md)
 - [A stalled or slow disk beside a role change stopped the pair](bugs/stalled-disk-beside-role-change.md)
 - [A node with a stalled disk was ready, was never replaced, and made `backup` hang](bugs/stalled-disk-counts-as-healthy.md)
+- [A function with a RETURN body took the collation of its call](bugs/standard-body-took-collation-of-call.md)
 - [A standby reported that its pair could commit while the primary held all replies](bugs/standby-in-sync-without-lease.md)
 - [A member with slow reads delayed requests without end, and the healthy spare did not replace it](bugs/standby-with-slow-reads-stays.md)
 - [Without a spare, a standby that the gateways could not reach replaced a healthy primary](bugs/standby-without-clients-wins.md)

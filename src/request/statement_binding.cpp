@@ -36,15 +36,17 @@ bool has_only_literal_arguments(const sql::Statement& execute) {
 }
 
 // As in PostgreSQL, a type in the list of a PREPARE keeps its length or scale only in a domain.
-sql::TypeModifier find_parameter_modifier(const sql::Statement& statement, std::size_t index,
-                                          const sql::ExecutionContext& context) {
-  const auto* prepare =
-      std::get_if<sql::ast::SessionStatement>(&statement.get_data().shape->syntax.node);
-  if (prepare == nullptr || index >= prepare->parameter_types.size()) return sql::kNoTypeModifier;
+std::vector<sql::TypeModifier> resolve_parameter_modifiers(
+    std::span<const sql::ast::TypeName> names, const sql::ExecutionContext& context) {
   sql::CatalogReader catalog(context);
-  const sql::ast::TypeName& name = prepare->parameter_types[index];
-  const sql::ResolvedType type = sql::resolve_type_or_domain(name, catalog);
-  return type.domain_id != sql::kNoObject ? type.type_modifier : sql::kNoTypeModifier;
+  std::vector<sql::TypeModifier> modifiers;
+  modifiers.reserve(names.size());
+  for (const sql::ast::TypeName& name : names) {
+    const sql::ResolvedType type = sql::resolve_type_or_domain(name, catalog);
+    modifiers.push_back(type.domain_id != sql::kNoObject ? type.type_modifier
+                                                         : sql::kNoTypeModifier);
+  }
+  return modifiers;
 }
 
 using postgres::BackendType;
@@ -117,6 +119,15 @@ void StatementBinder::store_statement(const std::string& name, StatementSource s
     source.literal_analysis.reset();  // Each cursor gets its own.
   } else {
     source.parameter_types = describe_source(source)->parameter_types;
+  }
+  if (statement && source.is_inner) {
+    const auto& prepare =
+        std::get<sql::ast::SessionStatement>(statement->get_data().shape->syntax.node);
+    if (!prepare.parameter_types.empty()) {
+      StatementScope scope(environment_, session_, Purpose::kDescription);
+      source.parameter_modifiers =
+          resolve_parameter_modifiers(prepare.parameter_types, scope.get_context());
+    }
   }
   set_statement(name, std::move(source));
 }
@@ -295,8 +306,8 @@ Portal StatementBinder::resolve_execute_command(Portal portal) {
     const sql::TypeId type = source->parameter_types[index];
     const sql::Value value = parse_parameter(type, arguments[index], Format::kBinary);
     const sql::TypeModifier modifier =
-        target && !sql::is_user_type(type)
-            ? find_parameter_modifier(*target, index, scope.get_context())
+        index < source->parameter_modifiers.size() && !sql::is_user_type(type)
+            ? source->parameter_modifiers[index]
             : sql::kNoTypeModifier;
     sql::append_stored_value(parameters,
                              sql::convert_value(value, type, type, modifier, scope.get_context()));

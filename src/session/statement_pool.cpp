@@ -9,8 +9,8 @@ namespace holdfast {
 namespace {
 
 auto get_content(const StatementSource& source) {
-  return std::tie(source.text, source.is_inner, source.parameter_types, source.promised_columns,
-                  source.literal_analysis, source.key_parameter);
+  return std::tie(source.text, source.is_inner, source.parameter_types, source.parameter_modifiers,
+                  source.promised_columns, source.literal_analysis, source.key_parameter);
 }
 
 }  // namespace

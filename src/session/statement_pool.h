@@ -30,6 +30,8 @@ struct StatementSource {
   std::string text;       // Holds no statement or one.
   bool is_inner = false;  // The statement is the query of the DECLARE or PREPARE in `text`.
   std::vector<sql::TypeId> parameter_types;
+  // For each type in the list of a PREPARE: the length or scale of its domain at that time.
+  std::vector<sql::TypeModifier> parameter_modifiers;
   // The result that the client was told of; a plan must not change it.
   std::optional<std::vector<sql::ResultColumn>> promised_columns;
   std::optional<LiteralAnalysis> literal_analysis;  // Absent if no literal depends on it.

@@ -4,7 +4,7 @@ import pytest
 from postgres_tools import query_value
 from psycopg import errors
 
-pytestmark = pytest.mark.xfail(strict=True, reason="the value's domain is not recorded")
+expects_lost_domain = pytest.mark.xfail(strict=True, reason="the value's domain is not recorded")
 
 
 @pytest.fixture
@@ -14,6 +14,7 @@ def connection(create_cluster):
     return connection
 
 
+@expects_lost_domain
 def test_polymorphic_result(connection):
     connection.execute(
         "CREATE FUNCTION negate(anyelement) RETURNS anyelement AS 'SELECT -$1' LANGUAGE sql"
@@ -22,6 +23,7 @@ def test_polymorphic_result(connection):
         connection.execute("SELECT negate(1::amount)")
 
 
+@expects_lost_domain
 def test_field_of_a_record(connection):
     with pytest.raises(errors.CheckViolation):
         connection.execute(

@@ -109,7 +109,9 @@ void PreparedPlan::plan_query(const StatementData& statement, const ast::Stateme
     for (std::size_t index = 0; index < names.size(); ++index) {
       // The name of an enum type may have changed its meaning since PREPARE.
       if (is_user_type(parameter_types[index])) continue;
-      parameter_types[index] = resolve_type_name(names[index], catalog).type_id;
+      // This rejects a domain that has got constraints since PREPARE, which fixed the base type.
+      const TypeId type = resolve_type_name(names[index], catalog).type_id;
+      if (parameter_types[index] == TypeId{0}) parameter_types[index] = type;
     }
   }
   const std::vector<ast::Location> locations =
