@@ -14,4 +14,5 @@ over `numeric(8,0)`, `EXECUTE` turned 1.2345 into 1.
 **Not fixed.** The planner still looks the name up, to reject a domain that has got constraints. So `EXECUTE` fails with 42704 if the name is
 no longer visible, and with 0A000 if it now means a domain with constraints.
 
-**Test.** `tests/sql/scripts/prepared_domains.18.sql` and `tests/sql/test_lost_domains.py`.
+**Test.** `tests/sql/scripts/prepared_domains.18.sql`, `tests/fault/test_prepared_domains.py` and `tests/sql/test_lost_domains.py`, which
+expects the 42704.

@@ -40,3 +40,13 @@ def test_prepared_parameter_after_a_change_of_the_search_path(connection):
         SET search_path = other"""
     )
     assert query_value(connection, "EXECUTE echo(1.25)") == "1.25"
+
+
+@pytest.mark.xfail(strict=True, raises=errors.UndefinedObject, reason="the name is resolved again")
+def test_prepared_parameter_after_a_rename_of_its_domain(connection):
+    connection.execute(
+        """CREATE DOMAIN rate AS numeric(6, 2);
+        PREPARE echo (rate) AS SELECT $1::text;
+        ALTER DOMAIN rate RENAME TO old_rate"""
+    )
+    assert query_value(connection, "EXECUTE echo(1.25)") == "1.25"
