@@ -54,7 +54,10 @@ void SwitchoverPolicy::observe_pair(const Configuration& configuration, const Pe
   if (replacement_cause && context_.loop.get_time() >= backoff_end_time_) {
     cause_ = replacement_cause;
   }
-  if (is_stopping_ && standby != nullptr &&
+  // A failed offer has delayed every request, and those must finish before the next one.
+  const bool is_retry_due = context_.loop.get_time() + context_.timeouts.replacement_backoff >=
+                            backoff_end_time_ + context_.timeouts.failure;
+  if (is_stopping_ && standby != nullptr && is_retry_due &&
       (standby->is_cache_warm || context_.loop.get_time() >= warming_deadline_)) {
     cause_ = fmt::format("node {} is stopping", self.member.node_name);
   }
