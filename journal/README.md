@@ -153,6 +153,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 One entry for each cause: who found it, how it showed, the fix, its cost and its test.
 
 - [After a rename and a forced promotion, the replaced primary renewed its lease from an absent record](bugs/absent-record-renews-lease.md)
+- [A foreign key action ran some expressions as the caller](bugs/action-expressions-run-as-caller.md)
 - [`add-pair` ended a database's restorability, and accepted a pair with a replica](bugs/added-pair-lacks-archive.md)
 - [A role with the name of the initial administrator was listed twice](bugs/administrator-listed-twice.md)
 - [`status` advised emptying the second copy of the data](bugs/advice-to-empty-the-second-copy.md)
@@ -204,6 +205,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [ON CONFLICT missed a partial index with a NULL operand after a type change](bugs/conflict-target-with-null-operand.md)
 - [A condition on a parameter did not guard a cast in the ON clause of an outer join](bugs/constant-guard-in-outer-join.md)
 - [A released literal changed its meaning if it was cast through text or concatenated](bugs/constant-text-read-by-new-rules.md)
+- [A large COPY checked its foreign keys after its AFTER triggers](bugs/copy-checks-after-triggers.md)
 - [A restore dropped a U+FEFF at the start of a table's first value](bugs/copy-drops-leading-byte-order-mark.md)
 - [COPY refused a view with an INSTEAD OF trigger](bugs/copy-into-view-refused.md)
 - [A table that PostgreSQL rewrote before its initial copy arrived empty](bugs/copy-misses-rewritten-table.md)

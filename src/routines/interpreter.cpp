@@ -52,6 +52,7 @@ Interpreter::Interpreter(RoutineRuntime& runtime, CompiledPtr routine, Execution
   context_.call = this;
   if (routine_->definer) {
     context_.is_security_definer = true;
+    context_.cursor_object_ids = {};  // Removes kImplicitRoleMark. The caller keeps the other ids.
     context_.role_id = routine_->definer->id;
     context_.user_name = routine_->definer->name;
   }

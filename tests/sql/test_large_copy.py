@@ -60,6 +60,45 @@ def test_after_trigger_satisfies_a_foreign_key(connection):
     assert query_column(connection, "SELECT id FROM hubs") == [5]
 
 
+@pytest.mark.parametrize("is_partitioned", [False, True])
+@pytest.mark.parametrize(
+    "name, level",
+    [
+        ("add_hub", "STATEMENT"),
+        ("add_hub", "ROW WHEN (NEW.id >= 10)"),
+        ("add_hub", "ROW WHEN (NEW.id = 9)"),
+        ("add_hub", "ROW WHEN (NEW.id = 10)"),
+        ('"Add hub"', "ROW WHEN (NEW.id = 10)"),
+        ('"Add hub"', "ROW WHEN (NEW.id = 11)"),
+        ('"Add hub"', f"ROW WHEN (NEW.id = {ROW_COUNT})"),
+    ],
+)
+def test_check_keeps_its_position_among_triggers(server_uris, is_partitioned, name, level):
+    def copy_to_server(uri):
+        with psycopg.connect(uri) as connection, connection.transaction(force_rollback=True):
+            connection.execute(
+                "CREATE TABLE hubs (id int PRIMARY KEY);"
+                "CREATE TABLE stations (id int, hub_id int REFERENCES hubs, name text)"
+                + " PARTITION BY RANGE (id); CREATE TABLE any_station PARTITION OF stations DEFAULT"
+                * is_partitioned
+            )
+            connection.execute(
+                f"""CREATE FUNCTION add_hub() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                    INSERT INTO hubs VALUES (5) ON CONFLICT DO NOTHING; RETURN NULL; END $$;
+                CREATE TRIGGER {name} AFTER INSERT ON stations
+                    FOR EACH {level} EXECUTE FUNCTION add_hub()"""
+            )
+            try:
+                with connection.cursor().copy("COPY stations FROM STDIN") as copy:
+                    for station_id in range(1, ROW_COUNT + 1):
+                        copy.write_row((station_id, 5 if station_id == 10 else None, "x" * 1000))
+            except psycopg.errors.ForeignKeyViolation:
+                return False
+            return True
+
+    assert copy_to_server(server_uris[1]) == copy_to_server(server_uris[0])
+
+
 def test_deferrable_key_is_checked_at_the_end(connection):
     connection.execute("CREATE TABLE stations (id int UNIQUE DEFERRABLE, hub_id int, name text)")
     connection.execute("INSERT INTO stations VALUES (1)")

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <mutex>
 
 #include "common/lru_cache.h"
@@ -10,6 +11,7 @@
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/harmless_changes.h"
+#include "sql/catalog/implicit_role.h"
 #include "sql/catalog/virtual_tables.h"
 #include "sql/parser/name_text.h"
 #include "txn/table_lock_key.h"
@@ -47,6 +49,19 @@ TablePtr decode_shared_table(std::string_view value) {
                           table->columns.size() * sizeof(ColumnDefinition) +
                           table->indexes.size() * sizeof(IndexDefinition));
   return table;
+}
+
+// Follows a lookup that has found `name` in `schema`. See kImplicitRoleMark.
+void check_temporary_name(std::string_view schema, std::string_view name,
+                          const ExecutionContext* context, std::optional<RoleId>& plan_role_id) {
+  if (context == nullptr || schema == kTemporarySchemaAlias || !is_temporary_schema(schema)) return;
+  plan_role_id = context->role_id;
+  if (std::ranges::count(context->cursor_object_ids, kImplicitRoleMark) == 0) return;
+  throw SqlException(
+      {.sqlstate = sqlstate::kInsufficientPrivilege,
+       .message = fmt::format("permission denied for temporary object {}", name),
+       .detail = "A foreign key action or a deferred trigger is running as another role.",
+       .hint = "Qualify the name with its schema, or with pg_temp for the temporary object."});
 }
 
 }  // namespace
@@ -176,7 +191,9 @@ std::optional<RelationEntry> CatalogReader::find_relation(std::string_view schem
   if (!schema.empty()) {
     if (const TablePtr table = find_virtual_table(schema, name)) return make_relation_entry(*table);
     if (schema == kCatalogSchema) return std::nullopt;
-    return decode_entry(read_value(make_name_key(resolve_schema_alias(schema), name)));
+    auto relation = decode_entry(read_value(make_name_key(resolve_schema_alias(schema), name)));
+    if (relation) check_temporary_name(schema, name, context_, read_set_.role_id_);
+    return relation;
   }
   for (const std::string& searched_schema : list_searched_schemas(name)) {
     std::optional<RelationEntry> relation = find_relation(searched_schema, name);
@@ -266,6 +283,7 @@ std::optional<EnumDefinition> CatalogReader::find_enum(std::string_view schema,
   if (!schema.empty()) {
     const auto id =
         decode_entry<ObjectId>(read_value(make_type_name_key(resolve_schema_alias(schema), name)));
+    if (id) check_temporary_name(schema, name, context_, read_set_.role_id_);
     return id ? find_enum(*id) : std::nullopt;
   }
   for (const std::string& searched_schema : list_searched_schemas(name)) {

@@ -375,6 +375,23 @@ void add_immediate_constraints(const WritePlan& plan, DataAccess& access, std::s
     add_immediate_constraints(*member_plan, access, ids);
 }
 
+// Returns the constraints whose checks load_postponed_statement() must order among the events.
+// Without a row trigger, run_postponed_checks() runs them without holding them in memory.
+std::set<ObjectId> list_ordered_constraints(const WritePlan& plan, DataAccess& access) {
+  const auto has_row_trigger = [](const WritePlan& table_plan) {
+    return std::ranges::any_of(table_plan.table->triggers, [](const TriggerDefinition& trigger) {
+      return trigger.is_row_level && trigger.timing == TriggerTiming::kAfter &&
+             trigger.has_event(TriggerEvent::kInsert);
+    });
+  };
+  std::set<ObjectId> constraint_ids;
+  if (has_row_trigger(plan) || std::ranges::any_of(plan.member_plans, [&](const auto& entry) {
+        return has_row_trigger(*entry.second);
+      }))
+    add_immediate_constraints(plan, access, constraint_ids);
+  return constraint_ids;
+}
+
 // See ForeignKeyEnforcer::postpone_failed_checks().
 void run_postponed_checks(const WritePlan& plan, ExecutionContext& context) {
   if (!context.access.get_writer().has_written_tree(kDeferredCheckTree)) return;
@@ -417,16 +434,20 @@ std::uint64_t load_copy_piece(ast::CopyFrom statement, std::string& state, std::
   TriggerQueue& triggers = foreign_keys.get_triggers();
   request_commit_action(*plan->table, context.access);
   triggers.start_statement(plan, TriggerEvent::kInsert, {}, /*is_continued=*/!state.empty());
-  if (is_last && plan->has_triggers) triggers.load_postponed_events(plan);
+  if (is_last && plan->has_triggers)
+    foreign_keys.load_postponed_statement(plan, list_ordered_constraints(*plan, context.access));
   if (copy_state.write_id_limit)
     NestedView::restore_statement_view(context.access, *copy_state.write_id_limit);
   copy_state.schema = writer.get_table().schema;
   CopyReader reader(statement.options, copy_state.reader, data, is_last,
                     [&] { context.access.check_interrupts(); });
   PieceLoader(statement, copy_state, reader, writer, context).load_rows();
-  if (!is_last) triggers.postpone_events();
-  foreign_keys.finish_statement();
-  if (is_last) run_postponed_checks(*plan, context);
+  if (is_last) {
+    run_postponed_checks(*plan, context);
+    foreign_keys.finish_statement();
+  } else {
+    foreign_keys.postpone_statement();
+  }
   state = encode_value(copy_state);
   return copy_state.row_count;
 }

@@ -94,11 +94,26 @@ ReferentialAction get_action(const ForeignKeyDefinition& foreign_key,
 
 // Returns whether an action can evaluate anything that depends on the role.
 bool has_user_code(const WritePlan& plan) {
-  return plan.has_triggers || !plan.checks.empty() ||
-         std::ranges::any_of(plan.table->foreign_keys, [](const ForeignKeyDefinition& key) {
-           return key.on_delete == ReferentialAction::kSetDefault ||
-                  key.on_update == ReferentialAction::kSetDefault;
-         });
+  const auto has_expression_key = [](const std::vector<IndexKey>& keys) {
+    return std::ranges::count(keys, 0, &IndexKey::column_number) > 0;
+  };
+  const auto has_index_expression = [&](const IndexDefinition& index) {
+    return !index.predicate.is_empty() || has_expression_key(index.keys);
+  };
+  const auto has_key_expression = [&](const auto& entry) {
+    return has_expression_key(entry.second.table->partition_keys);
+  };
+  const auto sets_default = [](const ForeignKeyDefinition& key) {
+    return key.on_delete == ReferentialAction::kSetDefault ||
+           key.on_update == ReferentialAction::kSetDefault;
+  };
+  return plan.has_triggers || !plan.checks.empty() || !plan.domain_checks.empty() ||
+         !plan.generations.empty() ||
+         std::ranges::any_of(plan.table->indexes, has_index_expression) ||
+         std::ranges::any_of(plan.partitionings, has_key_expression) ||
+         std::ranges::any_of(plan.table->foreign_keys, sets_default) ||
+         std::ranges::any_of(plan.member_plans,
+                             [](const auto& entry) { return has_user_code(*entry.second); });
 }
 
 Value cast_for_assignment(const Value& value, TypeId source_type, const ColumnDefinition& column,
@@ -403,6 +418,44 @@ void ForeignKeyEnforcer::finish_statement() {
   if (const ExecutionContext& context = runtime_.get_context(); context.distribution != nullptr)
     context.distribution->end_statement(context);
   triggers_.finish_statement();
+}
+
+void ForeignKeyEnforcer::postpone_statement() {
+  if (pending_actions_.get_row_count() > 0) runtime_.get_access().advance_command();
+  ++statement_number_;
+  std::size_t index = 0;
+  const auto run_checks = [&](std::size_t end) {
+    for (; index < end; ++index)
+      run_check(decode_value<ForeignKeyCheck>(pending_actions_.get_row(index)));
+  };
+  triggers_.postpone_events([&](std::size_t begin, std::size_t end) {
+    run_checks(begin);
+    const std::size_t first_index = index;
+    for (; index < end; ++index) {
+      store_deferred_check(decode_value<ForeignKeyCheck>(pending_actions_.get_row(index)),
+                           runtime_.get_access());
+    }
+    return index - first_index;
+  });
+  run_checks(pending_actions_.get_row_count());
+  pending_actions_.clear();
+  finish_statement();
+}
+
+void ForeignKeyEnforcer::load_postponed_statement(const WritePlanPtr& plan,
+                                                  std::set<ObjectId> constraint_ids) {
+  constraint_ids.insert(plan->table->id);
+  for (const auto& [id, member_plan] : plan->member_plans) constraint_ids.insert(id);
+  take_stored_checks(constraint_ids, runtime_.get_access(), [&](const ForeignKeyCheck& check) {
+    if (check.kind == ForeignKeyCheck::Kind::kTriggerEvent) {
+      triggers_.load_postponed_event(plan, check, pending_actions_.get_row_count());
+    } else if (check.kind == ForeignKeyCheck::Kind::kIndexEntry) {
+      pending_checks_.append_row(encode_value(check));
+    } else {
+      pending_actions_.append_row(encode_value(check));
+    }
+  });
+  triggers_.record_actions(pending_actions_.get_row_count(), pending_actions_.get_row_count());
 }
 
 std::shared_ptr<ForeignKeyEnforcer::OpenTable> ForeignKeyEnforcer::open_table(ObjectId table_id,

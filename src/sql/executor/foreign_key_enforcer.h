@@ -46,12 +46,18 @@ class ForeignKeyEnforcer {
   // advances the command, so no scan of the statement may continue afterwards.
   void finish_statement();
 
-  // Stores the checks that would fail as if they were deferred. COPY runs them after its last
-  // piece, because a later row or an AFTER trigger may satisfy them.
+  // Stores the checks that would fail as if they were deferred. COPY runs them in its last piece,
+  // because a later row or an AFTER trigger may satisfy them.
   void postpone_failed_checks() { postpones_failed_checks_ = true; }
   // The same for only the foreign keys of a table to itself. The commit runs them on a pair that
   // receives the rows of a COPY.
   void defer_self_references() { defers_self_references_ = true; }
+
+  // Replaces finish_statement() in all pieces of a COPY but the last. It stores the AFTER events
+  // and the checks of their rows, in the order of the writes.
+  void postpone_statement();
+  // Queues those events and the stored checks of `constraint_ids`, before the last piece writes.
+  void load_postponed_statement(const WritePlanPtr& plan, std::set<ObjectId> constraint_ids);
 
   // Runs a check that was deferred.
   void run_check(const ForeignKeyCheck& check);

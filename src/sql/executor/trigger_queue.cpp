@@ -252,13 +252,18 @@ void TriggerQueue::queue_event(Event change) {
   events_.push_back(std::move(change));
 }
 
-// The table's id stands for the constraint of a postponed event. Its subject ends with the ids of
-// the triggers whose condition held.
-void TriggerQueue::postpone_events() {
+// The table's id stands for the constraint of a postponed event. Its subject ends with the number
+// of its row's actions, and the ids of the triggers whose condition held.
+void TriggerQueue::postpone_events(
+    absl::FunctionRef<std::size_t(std::size_t, std::size_t)> store_actions) {
   for (const Event& change : events_) {
+    const std::size_t row_action_count =
+        store_actions(change.previous_action_count, change.action_count);
     const ObjectId table_id = change.target->plan->table->id;
     ForeignKeyCheck stored = encode_event(table_id, table_id, change.target->event, change.old_row,
                                           change.new_row, runtime_.get_context());
+    append_stored_value(stored.subject,
+                        Value::from_integer(static_cast<std::int64_t>(row_action_count)));
     for (const TriggerDefinition* trigger : change.triggers)
       append_stored_value(stored.subject, Value::from_integer(to_integer(trigger->id)));
     store_deferred_check(stored, runtime_.get_access());
@@ -267,26 +272,27 @@ void TriggerQueue::postpone_events() {
   targets_.clear();
 }
 
-void TriggerQueue::load_postponed_events(const WritePlanPtr& plan) {
-  std::set<ObjectId> table_ids = {plan->table->id};
-  for (const auto& [id, member_plan] : plan->member_plans) table_ids.insert(id);
-  take_stored_checks(table_ids, runtime_.get_access(), [&](const ForeignKeyCheck& stored) {
-    std::string_view subject = stored.subject;
-    auto [event, old_row, new_row, role_id, role_name] = decode_event(subject);
-    const WritePlanPtr& owner =
-        stored.table_id == plan->table->id ? plan : plan->member_plans.at(stored.table_id);
-    Event change{.target = open_target(owner, TriggerEvent::kInsert),
-                 .action_count = 0,
-                 .new_row = std::move(new_row)};
-    if (change.target == nullptr) return;
-    const std::vector<TriggerDefinition>& triggers = change.target->plan->table->triggers;
-    while (!subject.empty()) {
-      const auto id = static_cast<ObjectId>(read_stored_value(subject).get_integer());
-      const auto trigger = std::ranges::find(triggers, id, &TriggerDefinition::id);
-      if (trigger != triggers.end()) change.triggers.push_back(&*trigger);
-    }
-    queue_event(std::move(change));
-  });
+void TriggerQueue::load_postponed_event(const WritePlanPtr& plan, const ForeignKeyCheck& stored,
+                                        std::size_t action_count) {
+  std::string_view subject = stored.subject;
+  auto [event, old_row, new_row, role_id, role_name] = decode_event(subject);
+  const auto row_action_count =
+      subject.empty() ? 0 : static_cast<std::size_t>(read_stored_value(subject).get_integer());
+  const WritePlanPtr& owner =
+      stored.table_id == plan->table->id ? plan : plan->member_plans.at(stored.table_id);
+  // SET CONSTRAINTS in a routine may have taken some of the actions.
+  Event change{.target = open_target(owner, TriggerEvent::kInsert),
+               .action_count = action_count,
+               .new_row = std::move(new_row),
+               .previous_action_count = action_count - std::min(row_action_count, action_count)};
+  if (change.target == nullptr) return;
+  const std::vector<TriggerDefinition>& triggers = change.target->plan->table->triggers;
+  while (!subject.empty()) {
+    const auto id = static_cast<ObjectId>(read_stored_value(subject).get_integer());
+    const auto trigger = std::ranges::find(triggers, id, &TriggerDefinition::id);
+    if (trigger != triggers.end()) change.triggers.push_back(&*trigger);
+  }
+  queue_event(std::move(change));
 }
 
 void TriggerQueue::queue_statement_events() {
@@ -366,11 +372,12 @@ void fire_deferred_trigger(const ForeignKeyCheck& event, ExecutionContext& conte
   const auto [kind, old_row, new_row, role_id, role_name] = decode_event(subject);
   // As in PostgreSQL, it runs as the role that has queued it, and cannot select another.
   ExecutionContext trigger_context = context.make_nested_context();
+  std::shared_ptr<const RoleDefinition> role;
   if (const auto id = static_cast<RoleId>(role_id.get_integer()); id != context.role_id) {
-    trigger_context.role_id = id;
-    trigger_context.user_name = role_name.get_string();
-    trigger_context.is_security_definer = true;
+    role = std::make_shared<const RoleDefinition>(
+        RoleDefinition{.id = id, .name = std::string(role_name.get_string())});
   }
+  const RoleScope use_role(trigger_context, std::move(role));
   context.get_routines().call_trigger(
       {*table, *trigger, static_cast<TriggerEvent>(kind.get_integer()), old_row, new_row},
       trigger_context);

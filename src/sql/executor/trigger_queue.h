@@ -34,11 +34,6 @@ class TriggerQueue {
   void record_write(const WritePlanPtr& plan, std::span<const Value> old_row,
                     std::span<const Value> new_row, bool is_descendant_row = false);
 
-  // COPY runs in several steps. It calls the first function before finish_statement() in all but
-  // the last, and the second before the writes of the last.
-  void postpone_events();
-  void load_postponed_events(const WritePlanPtr& plan);
-
   // As in PostgreSQL, AFTER events and foreign key actions run in the order in which they were
   // queued. An `action_count` is a position in the queue of the ForeignKeyEnforcer.
 
@@ -47,6 +42,12 @@ class TriggerQueue {
     previous_action_count_ = previous_action_count;
     action_count_ = action_count;
   }
+  // For ForeignKeyEnforcer::postpone_statement(). `store_actions` precedes the storing of each
+  // event. It gets the positions of the row's actions, and returns how many of those it has stored.
+  void postpone_events(absl::FunctionRef<std::size_t(std::size_t, std::size_t)> store_actions);
+  // `action_count` includes the stored actions of the event's row.
+  void load_postponed_event(const WritePlanPtr& plan, const ForeignKeyCheck& stored,
+                            std::size_t action_count);
   // These enclose the writes of a foreign key action. Its AFTER events fire as `role`, or if that
   // is null as the statement's role.
   void start_action(std::shared_ptr<const RoleDefinition> role) {
