@@ -1,37 +1,11 @@
 """After a forced promotion, a pair serves only once it is equal to the others."""
 
-import shutil
-from contextlib import contextmanager, suppress
-
 import pytest
 from distributed_database import SEAT_COUNT, fetch_owners, sell_seat
-from holdfast_tools.cluster import wait_until
-from node_tools import kill_nodes, start_without_waiting
+from forced_promotion import SEAT_QUERY, lose_commits, repair_database
+from node_tools import kill_nodes
 from postgres_tools import query_column, query_value
 from psycopg import errors
-from recovery_tools import wait_for_promotion
-
-SEAT_QUERY = "SELECT count(*) FROM seats"
-
-
-@contextmanager
-def lose_commits(database, pair_index):
-    """Yield a connection. The pair then loses both members, and with them the block's commits."""
-    cluster = database.cluster
-    spare = cluster.find_node("spare", pair_index)
-    members = [cluster.find_node(role, pair_index) for role in ("primary", "standby")]
-    end_lsn = members[0].fetch_status()["stream"]["end_lsn"]
-    wait_until(lambda: spare.fetch_status()["stream"]["durable_lsn"] >= end_lsn)
-    kill_nodes(cluster, [spare])
-    with database.open_connection() as connection:
-        yield connection
-    kill_nodes(cluster, members)
-    for node in members:
-        shutil.rmtree(node.data_directory)
-    with start_without_waiting(cluster) as command:
-        result = wait_for_promotion(cluster, f"--pair=pair{pair_index + 1}", "--in-doubt=keep")
-        assert "part of distributed database rail" in result.stdout
-        assert command.wait(60) == 0
 
 
 def read_refusal(database):
@@ -39,22 +13,6 @@ def read_refusal(database):
         with pytest.raises(errors.ObjectNotInPrerequisiteState) as failure:
             connection.execute(SEAT_QUERY)
     return failure.value.diag.message_detail
-
-
-def repair_database(database, *statements):
-    """Run `statements` without the comparisons, and wait until the database serves again."""
-    with database.open_connection() as connection:
-        connection.execute("SET holdfast.compare_catalogs = off")
-        for statement in statements:
-            connection.execute(statement)
-
-    def is_serving():
-        with database.open_connection() as connection:
-            with suppress(errors.ObjectNotInPrerequisiteState):
-                return connection.execute(SEAT_QUERY)
-
-    wait_until(is_serving)
-    database.check_pairs()
 
 
 def test_pair_that_has_lost_only_its_own_rows_serves_at_once(create_database):

@@ -1,27 +1,11 @@
 """A prepared statement whose columns have changed fails before BindComplete."""
 
-import os
-import socket
-
 import pytest
-from postgres_messages import encode_message
+from postgres_messages import encode_message, exchange_messages
 
 BIND = encode_message(b"B", "", "stale", suffix=bytes(6))
 DESCRIBE = encode_message(b"D", "P")
 EXECUTE = encode_message(b"E", "", suffix=bytes(4))
-
-
-def exchange_messages(connection, messages):
-    """Send `messages` and Sync. Return the types of the answers before ReadyForQuery."""
-    types = b""
-    with socket.socket(fileno=os.dup(connection.fileno())) as duplicate:
-        duplicate.settimeout(20)
-        duplicate.sendall(messages + encode_message(b"S"))
-        stream = duplicate.makefile("rb")
-        while (header := stream.read(5))[:1] != b"Z":
-            stream.read(int.from_bytes(header[1:]) - 4)
-            types += header[:1]
-    return types
 
 
 @pytest.mark.parametrize("statement", ["TABLE seats", "INSERT INTO seats VALUES (1) RETURNING *"])

@@ -1,0 +1,52 @@
+"""Forces a promotion that loses commits of one pair of a distributed database, and repairs it."""
+
+import shutil
+from contextlib import contextmanager, suppress
+
+from holdfast_tools.cluster import wait_until
+from node_tools import kill_nodes, start_without_waiting
+from psycopg import errors
+from recovery_tools import wait_for_promotion
+
+SEAT_QUERY = "SELECT count(*) FROM seats"
+
+
+@contextmanager
+def lose_pair_commits(cluster, pair_index):
+    """After the block, the pair loses both members, and with them the block's commits."""
+    spare = cluster.find_node("spare", pair_index)
+    members = [cluster.find_node(role, pair_index) for role in ("primary", "standby")]
+    end_lsn = members[0].fetch_status()["stream"]["end_lsn"]
+    wait_until(lambda: spare.fetch_status()["stream"]["durable_lsn"] >= end_lsn)
+    kill_nodes(cluster, [spare])
+    yield
+    kill_nodes(cluster, members)
+    for node in members:
+        shutil.rmtree(node.data_directory)
+    with start_without_waiting(cluster) as command:
+        result = wait_for_promotion(cluster, f"--pair=pair{pair_index + 1}", "--in-doubt=keep")
+        assert "part of distributed database rail" in result.stdout
+        assert command.wait(60) == 0
+
+
+@contextmanager
+def lose_commits(database, pair_index):
+    """Like `lose_pair_commits`, and yield a connection."""
+    with lose_pair_commits(database.cluster, pair_index), database.open_connection() as connection:
+        yield connection
+
+
+def repair_database(database, *statements):
+    """Run `statements` without the comparisons, and wait until the database serves again."""
+    with database.open_connection() as connection:
+        connection.execute("SET holdfast.compare_catalogs = off")
+        for statement in statements:
+            connection.execute(statement)
+
+    def is_serving():
+        with database.open_connection() as connection:
+            with suppress(errors.ObjectNotInPrerequisiteState):
+                return connection.execute(SEAT_QUERY)
+
+    wait_until(is_serving)
+    database.check_pairs()
