@@ -28,14 +28,15 @@ constexpr ConcurrencyMode kSnapshot = ConcurrencyMode::kTransactionSnapshot;
 class StatelessSession final : public SessionServices {
  public:
   std::optional<std::string> get_setting(std::string_view) const override { return {}; }
-  void set_setting(std::string_view, std::optional<std::string>, bool) override {}
+  void set_setting(const ExecutionContext&, std::string_view, std::optional<std::string>,
+                   bool) override {}
   std::optional<std::int64_t> get_sequence_value(TreeId) const override { return {}; }
   TreeId get_last_sequence_id() const override { return {}; }
   void set_sequence_value(TreeId, std::int64_t, bool) override {}
   bool acquire_advisory_lock(std::string_view, LockMode, WaitPolicy) override { return false; }
   bool release_advisory_lock(std::string_view, LockMode) override { return false; }
   void release_all_advisory_locks() override {}
-  bool signal_session(SessionId, SessionSignal) override { return false; }
+  bool signal_session(const ExecutionContext&, SessionId, SessionSignal) override { return false; }
   void send_notice(std::string_view, const SqlError&) override {}
 };
 

@@ -12,3 +12,7 @@ lowers a role: an ordinary writer that rebuilds an outdated index keeps its own,
 `search_path` there. That was left out, because it breaks functions that work in the last release.
 
 **Test.** `tests/sql/test_privilege_escalation.py`.
+
+**A regression of this fix.** A second tester showed that an administrator's REFRESH now emptied the administrator's own view over a table with
+`FORCE ROW LEVEL SECURITY`. A view now records whether policies applied to its creator; otherwise a refresh ignores them if its caller may.
+Binding the query as the caller was rejected, because the planner evaluates the owner's functions. `tests/sql/scripts/definer_attributes.18.sql` has both cases.

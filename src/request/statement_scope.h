@@ -65,7 +65,8 @@ class StatementScope final : private sql::SessionServices {
 
   std::optional<std::string> get_setting(std::string_view name) const override;
   std::vector<std::string_view> list_setting_names() const override;
-  void set_setting(std::string_view name, std::optional<std::string> value, bool is_local) override;
+  void set_setting(const sql::ExecutionContext& caller, std::string_view name,
+                   std::optional<std::string> value, bool is_local) override;
   sql::CheckedSetting check_setting(std::string_view name,
                                     const std::optional<std::string>& value) const override;
   std::vector<sql::CursorInfo> list_cursors() const override;
@@ -86,7 +87,8 @@ class StatementScope final : private sql::SessionServices {
   bool acquire_advisory_lock(std::string_view key, LockMode mode, WaitPolicy policy) override;
   bool release_advisory_lock(std::string_view key, LockMode mode) override;
   void release_all_advisory_locks() override;
-  bool signal_session(SessionId session_id, sql::SessionSignal signal) override;
+  bool signal_session(const sql::ExecutionContext& caller, SessionId session_id,
+                      sql::SessionSignal signal) override;
   Lsn create_restore_point(std::string_view name) override;
   [[nodiscard]] const NodeServices& get_node_services() const override {
     return environment_.node_services;

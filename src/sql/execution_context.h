@@ -40,6 +40,7 @@ enum class ConcurrencyMode : std::uint8_t {
 
 enum class SessionSignal : std::uint8_t { kCancel, kTerminate };
 
+struct ExecutionContext;
 struct SessionActivity;
 struct StatementData;
 
@@ -102,8 +103,9 @@ class SessionServices {
   [[nodiscard]] virtual std::optional<std::string> get_setting(std::string_view name) const = 0;
   // Returns the names of the built-in settings.
   [[nodiscard]] virtual std::vector<std::string_view> list_setting_names() const { return {}; }
-  virtual void set_setting(std::string_view name, std::optional<std::string> value,
-                           bool is_local) = 0;
+  // `caller` has the role, which is not the statement's within a SECURITY DEFINER routine.
+  virtual void set_setting(const ExecutionContext& caller, std::string_view name,
+                           std::optional<std::string> value, bool is_local) = 0;
   // Throws SqlException unless the setting `name` can have a default, and `value` is valid.
   [[nodiscard]] virtual CheckedSetting check_setting(
       std::string_view name, const std::optional<std::string>& value) const {
@@ -162,8 +164,9 @@ class SessionServices {
   virtual void release_all_advisory_locks() = 0;
 
   // Takes effect at once. Returns false if there is no such session, and throws 42501 if it belongs
-  // to another role and this one is not an administrator.
-  virtual bool signal_session(SessionId session_id, SessionSignal signal) = 0;
+  // to another role than that of `caller`, unless that is an administrator.
+  virtual bool signal_session(const ExecutionContext& caller, SessionId session_id,
+                              SessionSignal signal) = 0;
   // Calls `visit`, which may suspend, for every session of the pair.
   virtual void visit_sessions(const std::function<void(const SessionActivity&)>& /*visit*/) {}
 
@@ -211,7 +214,7 @@ class SessionServices {
   // The following functions are for routines, which run only in a session.
 
   // Gives `context` the roles that SET ROLE and SET SESSION AUTHORIZATION have selected by now.
-  virtual void copy_roles(struct ExecutionContext& /*context*/) const {}
+  virtual void copy_roles(ExecutionContext& /*context*/) const {}
   // Unlike the copy in a routine's context, this follows set_config in any routine.
   [[nodiscard]] virtual bool is_transaction_read_only() const { return true; }
   // The present value of the setting. It is valid until a setting changes.
@@ -276,6 +279,7 @@ struct ExecutionContext {
   std::string_view session_user_name =
       user_name;                     // It follows neither SET ROLE nor SECURITY DEFINER.
   bool is_security_definer = false;  // This routine or one of its callers is.
+  bool ignores_policies = false;     // Of the tables that the statement names. Its routines do not.
   std::string_view database_name;
   std::string_view search_path = "public";  // The setting, as of the start of the statement.
   // Set while a plan runs. Its functions then resolve names with get_search_path_text().
@@ -311,6 +315,7 @@ struct ExecutionContext {
     ExecutionContext context = *this;
     context.caller = this;
     context.is_sole_ddl = context.allows_write_list = context.can_end_transaction = false;
+    context.ignores_policies = false;
     context.running_plan = nullptr;
     context.literal_settings = nullptr;
     context.variables = nullptr;
@@ -322,7 +327,7 @@ struct ExecutionContext {
     if (is_security_definer && is_role_setting(name))
       throw_sql_error(sqlstate::kInsufficientPrivilege,
                       "cannot change the role within a security-definer function");
-    session.set_setting(name, std::move(value), is_local);
+    session.set_setting(*this, name, std::move(value), is_local);
   }
 
   [[nodiscard]] std::optional<std::string> get_time_zone_text() const {

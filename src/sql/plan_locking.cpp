@@ -6,6 +6,7 @@
 
 #include "sql/binder/row_security.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/harmless_changes.h"
 #include "sql/ddl/index_rebuild.h"
 #include "sql/executor/index_catch_up.h"
@@ -45,6 +46,16 @@ void reject_outdated_policies(const PreparedPlan& plan, ExecutionContext& contex
   }
 }
 
+// The plan may use later roles, which always apply.
+bool has_definitions_of_snapshot(const PreparedPlan& plan, DataAccess& access) {
+  if (plan.get_read_set().is_current(access, ReadMode::kSnapshot)) return true;
+  CatalogStore store(access, ReadMode::kSnapshot);
+  return std::ranges::all_of(plan.get_read_set().get_entries(), [&](const auto& entry) {
+    return get_key_kind(entry.first) == CatalogKeyKind::kRole ||
+           store.read_value(entry.first) == entry.second;
+  });
+}
+
 bool lock_and_revalidate_plan(const PreparedPlan& plan, const ast::Statement& syntax,
                               ExecutionContext& context) {
   DataAccess& access = context.access;
@@ -55,8 +66,7 @@ bool lock_and_revalidate_plan(const PreparedPlan& plan, const ast::Statement& sy
       access.get_reader().refresh_snapshot();
     if (!plan.get_read_set().is_current(access, ReadMode::kLatest)) return false;
     // A tree that was built after the snapshot would look empty.
-    if (is_in_snapshot_phase(context) &&
-        !plan.get_read_set().is_current(access, ReadMode::kSnapshot))
+    if (is_in_snapshot_phase(context) && !has_definitions_of_snapshot(plan, access))
       throw_concurrent_definition_change();
     check_all_privileges(context, plan.get_plan().required_privileges);
     return true;
@@ -133,12 +143,6 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax,
   if (!lock_and_revalidate_plan(plan, syntax, context)) return false;
   prepare_new_indexes(plan.get_plan(), context);
   return true;
-}
-
-void lock_scanned_indexes(const StatementPlan& plan, ExecutionContext& context) {
-  if (context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking) return;
-  for (const ObjectId index_id : plan.scanned_index_ids)
-    lock_table(context.access, index_id, LockMode::kAccessShare);
 }
 
 }  // namespace holdfast::sql

@@ -3,6 +3,7 @@
 // The privilege checks and table locks that precede a plan.
 
 #include "sql/cache/plan_cache.h"
+#include "sql/executor/index_locks.h"
 
 namespace holdfast::sql {
 
@@ -12,9 +13,6 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, Executi
 // Like lock_tables(), but leaves every error about the statement to its execution.
 bool lock_analyzed_tables(const PreparedPlan& plan, const ast::Statement& syntax,
                           ExecutionContext& context);
-// For a plan that runs without lock_tables(); the caller then checks that the catalog is unchanged.
-// DROP INDEX CONCURRENTLY locks no table. A snapshot keeps its index, but the latest rows do not.
-void lock_scanned_indexes(const StatementPlan& plan, ExecutionContext& context);
 
 // Returns whether a serializable transaction reads a snapshot instead of locking: see
 // SnapshotReadSet.

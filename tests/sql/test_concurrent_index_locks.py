@@ -113,3 +113,32 @@ def test_query_of_ddl_locks_its_index(connection, statement):
     connection.execute(f"BEGIN; {statement}")
     modes = query_column(connection, INDEX_LOCKS)
     assert "AccessShareLock" in modes
+
+
+@pytest.mark.parametrize(
+    "removal, restoration",
+    [
+        ("UPDATE seats SET price = 0 WHERE id = 7", "UPDATE seats SET price = 7 WHERE id = 7"),
+        ("DELETE FROM seats WHERE id = 7", "INSERT INTO seats VALUES (7, 7)"),
+    ],
+)
+def test_write_that_outlasts_a_drop_finds_no_duplicate(cluster, connection, removal, restoration):
+    """The holder's new plan leaves the entry that the waiter's old plan inserts again."""
+    first_writer, holder, waiter, dropper = (cluster.open_connection() for _ in range(4))
+
+    def wait_until_blocked(statement):
+        query = f"SELECT wait_event_type FROM pg_stat_activity WHERE query = '{statement}'"
+        wait_until(lambda: query_column(connection, query) == ["Lock"])
+
+    first_writer.execute("BEGIN; DELETE FROM seats WHERE id = 1")
+    drop = start_call(dropper.execute, "DROP INDEX CONCURRENTLY by_price")
+    wait_until_blocked("DROP INDEX CONCURRENTLY by_price")
+    holder.execute("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE seats SET note = '' WHERE id = 7")
+    waiter.execute("SET default_transaction_isolation = 'read committed'")
+    write = start_call(waiter.execute, restoration)
+    wait_until_blocked(restoration)
+    first_writer.execute("COMMIT")
+    drop.result()
+    holder.execute(f"{removal}; COMMIT")
+    assert write.result().rowcount == 1
+    assert query_value(connection, "SELECT price FROM seats WHERE id = 7") == 7

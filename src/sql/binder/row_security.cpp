@@ -36,7 +36,7 @@ ExpressionPtr lower_policy(Scope& scope, const SecuredRow& row, const StoredQuer
 std::optional<std::vector<RoleId>> find_policy_roles(const TableDefinition& table, bool is_in_view,
                                                      CatalogReader& catalog,
                                                      const ExecutionContext& context) {
-  if (!table.has_row_security) return std::nullopt;
+  if (!table.has_row_security || (context.ignores_policies && !is_in_view)) return std::nullopt;
   const Authorizer& authorizer = context.authorizer;
   const Authorization authorization =
       read_authorization(catalog, is_in_view ? authorizer.get_schema_owner(catalog)

@@ -4,6 +4,7 @@
 
 #include "common/scoped_assignment.h"
 #include "sql/binder/call_builder.h"
+#include "sql/binder/domain_lowering.h"
 #include "sql/binder/expression_analysis.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/expression_lowering.h"
@@ -219,7 +220,8 @@ ColumnNumber WriteTarget::map_assigned_column(const resolved::ColumnValue& colum
 }
 
 const ColumnDefinition& WriteTarget::find_default_source(ColumnNumber number) const {
-  const ColumnDefinition* source = &table_->get_column(number);
+  const ColumnDefinition& written = table_->get_column(number);
+  const ColumnDefinition* source = &written;
   std::set<ColumnNumber> numbers = {number};
   for (const View& view : std::views::reverse(views_)) {
     const std::set<ColumnNumber> inner_numbers = std::exchange(numbers, {});
@@ -228,10 +230,13 @@ const ColumnDefinition& WriteTarget::find_default_source(ColumnNumber number) co
           view.query->outputs[column.number - 1].value->find_node<resolved::Column>();
       if (inner == nullptr || !inner_numbers.contains(inner->number)) continue;
       numbers.insert(column.number);
-      if (!column.default_expression.is_empty()) source = &column;
+      // As in PostgreSQL, the default of the view column's domain precedes that of the table.
+      const StoredExpression value =
+          written.is_generated() ? column.default_expression
+                                 : find_effective_default(column, scope_.state.context.catalog);
+      if (!value.is_empty()) source = &column;
     }
   }
-  const ColumnDefinition& written = table_->get_column(number);
   if (source != &written && (written.is_generated() ||
                              get_identity_kind(*table_, written, scope_.state.context.catalog) ==
                                  IdentityKind::kAlways)) {

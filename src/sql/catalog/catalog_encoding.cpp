@@ -232,6 +232,7 @@ constexpr std::tuple kNumberedFields<TableDefinition>{
     Field{62, &TableDefinition::replica_identity_index_id},
     Field{63, &TableDefinition::is_being_populated},
     Field{70, &TableDefinition::is_read_only_view},
+    Field{71, &TableDefinition::is_refreshed_under_policies},
 };
 
 template <>

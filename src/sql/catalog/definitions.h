@@ -296,6 +296,7 @@ struct TableDefinition {
   bool is_being_populated = false;  // A materialized view, which has no `view_query` meanwhile.
   // A view whose write privileges were granted by a release in which they permitted no write.
   bool is_read_only_view = false;
+  bool is_refreshed_under_policies = false;  // A materialized view whose creator had no BYPASSRLS.
 
   [[nodiscard]] bool is_materialized_view() const {
     return kind == RelationKind::kTable && !view_query.is_empty();

@@ -42,6 +42,11 @@ QueryDescription describe_locked_query(CatalogEditor& editor, const ast::Query& 
   return description;
 }
 
+bool bypasses_policies(const CatalogEditor& editor) {
+  const ExecutionContext& context = editor.get_context();
+  return context.authorizer.get_authorization(context)->bypasses_row_security;
+}
+
 ViewQuery define_locked_query(CatalogEditor& editor, const ast::Query& query) {
   ViewQuery definition;
   editor.bind_under_locks([&](const BindingContext& context) {
@@ -207,6 +212,7 @@ std::optional<std::uint64_t> create_table_as(CatalogEditor& editor,
   }
   table.view_query = query;
   table.is_unpopulated = statement.is_materialized_view && !statement.has_data;
+  table.is_refreshed_under_policies = statement.is_materialized_view && !bypasses_policies(editor);
   return row_count;
 }
 
@@ -215,6 +221,9 @@ void refresh_view(CatalogEditor& editor, const ast::RefreshView& statement) {
       statement.name, statement.is_concurrent ? LockMode::kExclusive : LockMode::kAccessExclusive);
   if (!view.is_materialized_view()) throw_wrong_kind(view.name, RelationKind::kMaterializedView);
   editor.reject_if_in_use(view.id, "REFRESH MATERIALIZED VIEW", view.name);
+  // An administrator's view keeps all rows, although its functions run as the owner.
+  const ScopedAssignment policies(editor.get_context().ignores_policies,
+                                  !view.is_refreshed_under_policies && bypasses_policies(editor));
   const OwnerRoleScope owner_role(editor.get_context(), view);
   if (!statement.is_concurrent) {
     replace_trees(editor.get_access(), view);

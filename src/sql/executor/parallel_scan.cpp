@@ -13,7 +13,10 @@ class AbsentSession final : public SessionServices {
   [[nodiscard]] std::optional<std::string> get_setting(std::string_view) const override {
     throw_absent();
   }
-  void set_setting(std::string_view, std::optional<std::string>, bool) override { throw_absent(); }
+  void set_setting(const ExecutionContext&, std::string_view, std::optional<std::string>,
+                   bool) override {
+    throw_absent();
+  }
   [[nodiscard]] std::optional<std::int64_t> get_sequence_value(TreeId) const override {
     throw_absent();
   }
@@ -22,7 +25,9 @@ class AbsentSession final : public SessionServices {
   bool acquire_advisory_lock(std::string_view, LockMode, WaitPolicy) override { throw_absent(); }
   bool release_advisory_lock(std::string_view, LockMode) override { throw_absent(); }
   void release_all_advisory_locks() override { throw_absent(); }
-  bool signal_session(SessionId, SessionSignal) override { throw_absent(); }
+  bool signal_session(const ExecutionContext&, SessionId, SessionSignal) override {
+    throw_absent();
+  }
   void send_notice(std::string_view, const SqlError&) override { throw_absent(); }
 
  private:

@@ -660,6 +660,8 @@ void TableWriter::insert_new_entry(std::size_t tree_index, std::span<const Value
   do {
     if (try_insert_entry(tree_index, locks_conflict ? ConflictUse::kLock : ConflictUse::kTest))
       return;
+    // The key names this row. A later plan has left it in an index that is being dropped.
+    if (!entry.is_unique) return;
   } while (locks_conflict && !runtime_.get_access().get_reader().lock_key_if_present(
                                  tree_ids_[tree_index], entry.key));
   if (tree_index == 0 && !format_.has_primary_key()) {

@@ -152,9 +152,13 @@ class ViewWriteOperator final : public NodeOperator<InsertNode> {
 class InsertOperator final : public WriteOperator<InsertNode> {
  public:
   InsertOperator(const InsertNode& node, PlanExecutor& executor) : WriteOperator(node, executor) {
-    // As in PostgreSQL, DO UPDATE computes every generated column.
-    for (const ColumnDefinition& column : table_.columns) all_columns_.push_back(column.number);
     if (node.on_conflict) list_assigned_columns(node.on_conflict->assignments);
+    // As in PostgreSQL, DO UPDATE computes generated columns whichever it assigns, but tests no
+    // domain of a value that it keeps.
+    changed_columns_ = assigned_columns_;
+    for (const ColumnDefinition& column : table_.columns) {
+      if (column.domain_id == kNoObject) changed_columns_.push_back(column.number);
+    }
   }
 
   void start_rows() override {
@@ -265,10 +269,10 @@ class InsertOperator final : public WriteOperator<InsertNode> {
     if (!evaluator_.test_condition(action.condition)) return false;
     if (action.existing_row_check) evaluator_.evaluate_expression(*action.existing_row_check);
     return update_row(key, action.existing_row_slot, node_.new_row_slot, action.assignments,
-                      all_columns_, action.row_check);
+                      changed_columns_, action.row_check);
   }
 
-  std::vector<ColumnNumber> all_columns_;
+  std::vector<ColumnNumber> changed_columns_;
 };
 
 class UpdateOperator final : public WriteOperator<UpdateNode> {

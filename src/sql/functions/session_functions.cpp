@@ -175,7 +175,7 @@ Value list_blocking_processes(std::int64_t process_id, const CallContext& contex
 template <SessionSignal kSignal>
 bool signal_process(std::int64_t process_id, const CallContext& context) {
   SessionServices& session = context.execution->session;
-  if (!session.signal_session(static_cast<SessionId>(process_id), kSignal)) {
+  if (!session.signal_session(*context.execution, static_cast<SessionId>(process_id), kSignal)) {
     session.send_notice("WARNING", {.sqlstate = sqlstate::kWarning,
                                     .message = fmt::format(
                                         "PID {} is not a PostgreSQL backend process", process_id)});

@@ -47,7 +47,8 @@ class MigrationSession final : private SessionServices, private Random {
   }
   [[nodiscard]] TreeId get_last_sequence_id() const override { return {}; }
   void send_notice(std::string_view, const SqlError&) override {}
-  void set_setting(std::string_view, std::optional<std::string>, bool) override {
+  void set_setting(const ExecutionContext&, std::string_view, std::optional<std::string>,
+                   bool) override {
     throw_side_effect();
   }
   void set_sequence_value(TreeId, std::int64_t, bool) override { throw_side_effect(); }
@@ -56,7 +57,9 @@ class MigrationSession final : private SessionServices, private Random {
   }
   bool release_advisory_lock(std::string_view, LockMode) override { throw_side_effect(); }
   void release_all_advisory_locks() override { throw_side_effect(); }
-  bool signal_session(SessionId, SessionSignal) override { throw_side_effect(); }
+  bool signal_session(const ExecutionContext&, SessionId, SessionSignal) override {
+    throw_side_effect();
+  }
   void fill_bytes(std::span<std::byte>) override { throw_side_effect(); }
 
   Authorizer authorizer_{""};

@@ -10,3 +10,14 @@ SELECT '""'::date;
 CREATE DOMAIN coach AS int CHECK (VALUE > 0) CHECK (VALUE < 20);
 ALTER DOMAIN coach DROP CONSTRAINT coach_check1;
 SELECT 30::coach;
+-- An upsert tests no domain of a value that it keeps.
+CREATE DOMAIN seat_count AS int DEFAULT 4;
+CREATE TABLE coaches (id int PRIMARY KEY, seats seat_count DEFAULT 9, revision int);
+INSERT INTO coaches VALUES (1, 0, 1);
+ALTER DOMAIN seat_count ADD CHECK (VALUE > 0) NOT VALID;
+INSERT INTO coaches VALUES (1, 1, 1) ON CONFLICT (id) DO UPDATE SET revision = 2;
+INSERT INTO coaches VALUES (1, 1, 1) ON CONFLICT (id) DO UPDATE SET seats = coaches.seats - 1;
+-- A view's column has the default of its domain.
+CREATE VIEW listed_coaches AS SELECT id, seats FROM coaches;
+INSERT INTO listed_coaches (id) VALUES (2);
+SELECT * FROM coaches ORDER BY id;

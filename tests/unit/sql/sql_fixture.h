@@ -96,14 +96,15 @@ class TestSession final : public SessionServices {
   [[nodiscard]] Interrupts& get_interrupts() { return interrupts_; }
 
   std::optional<std::string> get_setting(std::string_view name) const override;
-  void set_setting(std::string_view name, std::optional<std::string> value, bool is_local) override;
+  void set_setting(const ExecutionContext& /*caller*/, std::string_view name,
+                   std::optional<std::string> value, bool is_local) override;
   std::optional<std::int64_t> get_sequence_value(TreeId sequence_id) const override;
   TreeId get_last_sequence_id() const override { return last_sequence_id_; }
   void set_sequence_value(TreeId sequence_id, std::int64_t value, bool is_nextval) override;
   bool acquire_advisory_lock(std::string_view key, LockMode mode, WaitPolicy policy) override;
   bool release_advisory_lock(std::string_view key, LockMode mode) override;
   void release_all_advisory_locks() override;
-  bool signal_session(SessionId, SessionSignal) override { return false; }
+  bool signal_session(const ExecutionContext&, SessionId, SessionSignal) override { return false; }
   void send_notice(std::string_view severity, const SqlError& notice) override;
 
   IsolationLevel default_isolation_level = IsolationLevel::kSerializable;
