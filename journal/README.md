@@ -232,6 +232,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Deferred checks before a takeover counted as waiting for a standby](bugs/deferred-checks-shorten-commit-wait.md)
 - [A deferred trigger ran as the role at COMMIT](bugs/deferred-trigger-role.md)
 - [Deferred triggers ran inside the commit step, after its validation](bugs/deferred-triggers-after-validation.md)
+- [A SECURITY DEFINER routine used its caller's SUPERUSER attribute](bugs/definer-uses-callers-attributes.md)
 - [A default or a view could name a sequence that was being dropped or renamed](bugs/definition-names-dropped-relation.md)
 - [`pair delete` without `--force` ended open transactions while the primary was paused](bugs/delete-assumes-no-sessions.md)
 - [Open: a deleted pair cannot be promoted while another pair has its name](bugs/deleted-pair-beside-successor.md)
@@ -246,6 +247,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A serializable ON CONFLICT DO NOTHING deadlocked with a one-row statement](bugs/do-nothing-locks-row-and-entry.md)
 - [The documented move to a distributed database changed rows](bugs/documented-move-fires-triggers.md)
 - [Routines ignored a domain's scale, and COPY its default](bugs/domain-modifier-and-default-ignored.md)
+- [A view ignored its column's domain default, and an upsert tested a kept value](bugs/domain-of-views-and-upserts.md)
 - [Domains and inherited NOT NULL were skipped, or checked on the wrong columns](bugs/domains-checked-on-stored-rows.md)
 - [No backup of a database could be restored after `drain-pair`](bugs/drained-database-cannot-be-restored.md)
 - [A site command reported a draining site as the source, and then no site served](bugs/draining-site-called-the-source.md)
@@ -273,6 +275,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a failed FETCH, the cursor continued behind rows that the client had discarded](bugs/failed-fetch-skips-rows.md)
 - [An upgrade to an address in use ended every connection](bugs/failed-gateway-start-ends-connections.md)
 - [An operand that always fails showed whether a view hides a matching row](bugs/failing-operand-reveals-hidden-row.md)
+- [A write that waited across DROP INDEX CONCURRENTLY got 23505 from a plain index](bugs/false-duplicate-in-dropped-index.md)
 - [A gateway's credentials could stop a pair with one false notice](bugs/false-witness-stops-pair.md)
 - [FETCH failed after a REVOKE](bugs/fetch-checks-privileges.md)
 - [A finished cancel hit the next statement of a distributed database](bugs/finished-cancel-hits-next-statement.md)
@@ -301,6 +304,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Two gateways that had each lost another member tied, and the sessions of one ended](bugs/gateways-tie.md)
 - [An unrelated UPDATE changed a generated column](bugs/generated-column-recomputed.md)
 - [The SQL generator never produced the statements behind many wrong answers](bugs/generator-missed-statement-kinds.md)
+- [A GRANT on another table failed a serializable report](bugs/grant-fails-snapshot-report.md)
 - [The privilege functions refused WITH GRANT OPTION](bugs/grant-option-in-privilege-functions.md)
 - [Grouping sets took different expressions for one key](bugs/grouping-sets-confuse-keys.md)
 - [An exception handler released the lock of a concurrent index build or drop](bugs/handler-releases-index-gate.md)

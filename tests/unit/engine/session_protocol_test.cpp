@@ -220,7 +220,7 @@ TEST_P(SessionProtocolTest, SuspendsAndResumesAPortal) {
   EXPECT_EQ(session.run_query("EXECUTE s (3)"), "T:id|D:4|C:SELECT 1|Z:I");
   session.run_query("ALTER TABLE t ALTER id TYPE bigint");
   EXPECT_EQ(session.run_messages(Batch().add_bind("", "s", {"1"}).add_execute("").finish_with()),
-            "2|E:0A000|Z:I");
+            "E:0A000|Z:I");
   expect_results({{"DEALLOCATE s", "C:DEALLOCATE|Z:I"}, {"EXECUTE s (3)", "E:26000|Z:I"}});
 }
 
