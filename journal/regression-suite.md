@@ -22,7 +22,7 @@ A model classified the differences. Most differing rows are ties in windows, tra
 - A view's default on a generated or computed column was ignored, and a `BEFORE` trigger's condition could read generated values that did not exist yet.
 - `LOCK TABLE` on a `security_invoker` view needed no privilege on its tables. Every temporary view is one.
 
-After the fixes, only 15,646 statements of the 109 files were compared again. [known-issues.md](../docs/known-issues.md) and [sql.md](../docs/sql.md) have what remains.
+After the fixes, only 15,646 statements of the 109 files were compared again. The [known issues](../README.md#known-issues) and [sql.md](../docs/sql.md) have what remains.
 
 ## What failed
 

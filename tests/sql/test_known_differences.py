@@ -1,11 +1,11 @@
-"""Wrong answers that docs/known-issues.md describes."""
+"""Wrong answers that the README's known issues describe."""
 
 import psycopg
 import pytest
 from holdfast_tools.cluster import wait_until
 from postgres_tools import query_column, query_value
 
-pytestmark = pytest.mark.xfail(raises=AssertionError, reason="docs/known-issues.md")
+pytestmark = pytest.mark.xfail(raises=AssertionError, reason="a known issue in README.md")
 
 
 @pytest.fixture
