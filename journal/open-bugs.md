@@ -6,7 +6,6 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 
 | bug | evidence | why there is no test |
 |---|---|---|
-| 72000 during takeovers, for a restricted view's reader with `ROLLBACK TO` | About once in 23 kills of the primary, also on 38efb546. No node logged an expired snapshot, so one was used without a pin. | A single takeover at three fixed moments did not show it. |
 | A branch stays in doubt behind a cut link to its coordinator | An independent tester (a model), on real processes | The networked test cluster has one pair. |
 | Locks remain for 200 ms after a COMMIT whose participant had no primary | The fix's own runs | It needs a pause inside that window. |
 | A sequence value repeats after a pair's power loss | Reading | It was not reproduced. |
@@ -18,7 +17,7 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 - No build with sanitizers and no mutation run.
 - `bench/peak` with faults. [The cost of the fixes](cost-of-corrections.md) was measured only without faults.
 - Independent testers (models) tried the fixes in groups, and about 25 of their finds were regressions of those fixes. The last fixes have had no tester: the owner's role in foreign key actions,
-  the order of a large `COPY`'s checks, a definer's attributes, the scope of `confirm-recovery`, and the archive of an undone deletion.
+  the order of a large `COPY`'s checks, a definer's attributes, the scope of `confirm-recovery`, the archive of an undone deletion, and the pin of an ended snapshot phase.
 - The conversion of a worker thread's unexpected exception to XX000 has no test.
 - `test_rollback_on_low_disks_keeps_sessions_after_a_rolling_restart` failed once on an overloaded machine, for an unknown reason.
 - Several checks that earlier changes relaxed have not been reviewed, nor have most of the limits that the manual states in place of a promise.

@@ -33,7 +33,7 @@ void end_snapshot_phase_if_needed(SessionEnvironment& environment, Session& sess
          .hint = "A retry in the same session takes locks for all of its reads."});
   }
   session.snapshot_reads.erase_from(0);
-  session.snapshot_pin.reset();
+  // The pin stays until the step has ended, because a takeover repeats the validation.
   TransactionState& locking_transaction = session.transaction.edit();
   locking_transaction.snapshot_sequence.reset();
   locking_transaction.needs_read_locks = true;

@@ -44,6 +44,7 @@ void StatementAttempt::finish_attempt() {
   const bool keeps_reservations = session_.transaction->keeps_every_lock();
   session_.handle->finish_step(keeps_reservations);
   discard_attempt();
+  if (!session_.transaction->snapshot_sequence) session_.snapshot_pin.reset();
 
   RequestProgress& progress = session_.progress.edit();
   progress.first_write_id = session_.handle->get_next_write_id();
