@@ -512,6 +512,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Wrong values of intervals, time frames and `uuidv7`](bugs/small-wrong-time-values.md)
 - [Beside DDL, a snapshot saw a row that its own cascade had deleted, or lost its enum type](bugs/snapshot-beside-ddl.md)
 - [A snapshot kept a revoked membership or BYPASSRLS](bugs/snapshot-keeps-row-security-access.md)
+- [A takeover gave 72000 to the statement that ended a snapshot phase](bugs/snapshot-phase-loses-pin.md)
 - [A snapshot reader lost its privileges on a replaced view](bugs/snapshot-reader-privileges.md)
 - [A spare host handed its role back to a node whose disk was full](bugs/spare-host-resigns-to-full-node.md)
 - [A rejoining spare filled its disk, and then exited at every start](bugs/spare-outgrows-its-disk.md)

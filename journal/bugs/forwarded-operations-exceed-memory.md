@@ -9,3 +9,5 @@
 **Fix.** Every operation counts when it is added.
 
 **Test.** `tests/distributed/test_forwarded_size.py`.
+
+The first fix also limited the rounds of a shard move, which `test_row_of_50_mib_moves` caught. Those are bounded by their own size, and are exempt.

@@ -60,12 +60,6 @@ bool changes_catalog(const AddressedOperation& entry) {
                                     std::holds_alternative<sql::RepairStart>(entry.operation);
 }
 
-bool has_stored_rows(const AddressedOperation& entry) {
-  return std::holds_alternative<sql::MovedRows>(entry.operation) ||
-         std::holds_alternative<sql::CopiedEntries>(entry.operation) ||
-         std::holds_alternative<sql::RepairedRows>(entry.operation);
-}
-
 void append_operation(std::vector<sql::RemoteOperation>& operations,
                       const sql::RemoteOperation& operation) {
   const auto* batch = std::get_if<sql::RowBatch>(&operation);
@@ -235,7 +229,7 @@ void BranchCoordinator::send_operations(const std::vector<AddressedOperation>& o
     // A move cannot split a row, which may fill a whole message.
     total_size += works.back().size();
     if (total_size > kMaxPostgresMessageSize - kMessageOverheadSize ||
-        std::ranges::none_of(operations, has_stored_rows))
+        std::ranges::none_of(operations, sql::has_stored_rows, &AddressedOperation::operation))
       sql::check_transfer_size(total_size);
   }
 

@@ -49,6 +49,12 @@ void check_transfer_size(std::size_t size) {
   if (size > kMaxTransferSize) throw SqlException(make_transfer_size_error());
 }
 
+bool has_stored_rows(const RemoteOperation& operation) {
+  return std::holds_alternative<MovedRows>(operation) ||
+         std::holds_alternative<CopiedEntries>(operation) ||
+         std::holds_alternative<RepairedRows>(operation);
+}
+
 void throw_not_distributable(std::string_view feature, std::string hint) {
   throw SqlException(
       {.sqlstate = sqlstate::kFeatureNotSupported,
@@ -228,14 +234,16 @@ void DistributionContext::add_operation(RemoteOperation operation,
   if (!is_origin() || (!lock_pair_list(context) && operations_.empty())) return;
   may_change_map = false;
   check_can_send();
-  check_transfer_size(row_change_size_ += encode_value(operation).size());
+  if (!has_stored_rows(operation))
+    check_transfer_size(row_change_size_ += encode_value(operation).size());
   operations_.push_back({std::nullopt, std::move(operation)});
   end_row_batches();
 }
 
 void DistributionContext::add_operation(PairIndex pair, RemoteOperation operation) {
   check_can_send();
-  check_transfer_size(row_change_size_ += encode_value(operation).size());
+  if (!has_stored_rows(operation))
+    check_transfer_size(row_change_size_ += encode_value(operation).size());
   operations_.push_back({pair, std::move(operation)});
   end_row_batches();
 }

@@ -27,6 +27,8 @@ using ShardList = absl::InlinedVector<ShardNumber, 4>;
 
 // Throws 54000 if `size` exceeds kMaxTransferSize.
 void check_transfer_size(std::size_t size);
+// Returns whether `operation` is a round of a move or a copy, whose one row may exceed that size.
+[[nodiscard]] bool has_stored_rows(const RemoteOperation& operation);
 
 // Throws 0A000 with the message "<feature> is not supported in a distributed database".
 [[noreturn]] void throw_not_distributable(std::string_view feature, std::string hint = {});
