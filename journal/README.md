@@ -119,7 +119,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 ## Speed
 
 - [Baseline](baseline.md)
-- [What the corrections of 0.2.0 cost together](cost-of-corrections.md)
+- [What the bug fixes cost together](cost-of-corrections.md)
 - [The roofline of a booking statement](roofline.md)
 - [The fixed cost of a request](request-costs.md)
 - [Cost per scanned and per returned row](row-costs.md)

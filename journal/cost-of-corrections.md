@@ -1,4 +1,4 @@
-# What the corrections of 0.2.0 cost together
+# What the bug fixes cost together
 
 Many of the [bug fixes](README.md#bugs) add work to the statement path: Parse and `nextval` take locks, a READ COMMITTED write mirrors its snapshot, row locks
 look for markers, and allocations are counted. They were measured together, not one by one.
@@ -39,3 +39,21 @@ Then c5539ba and 7477e8a, which has the source of ae3f4c7, ran alternately on a 
 
 The rate follows the host, and not the commit. With TLS the primary's main thread has little headroom at the peak, so the offered load exceeds it as soon as the host withholds CPU time.
 No run had an abort, a refusal or a wrong answer. My mistake was to compare single runs on a machine whose speed I had not measured.
+
+## The fixes after 0.3.0
+
+Plain builds of 38efb546 and 497692f2 ran alternately on a virtual machine with 32 AMD EPYC cores that ran nothing else. The first three loads are
+`holdfast bench --sessions 256 --warmup 2s` with 200 services; the last is `bench/journeys commit --rounds 1`. Each cell has three runs.
+
+| | 38efb546 | 497692f2 |
+|---|---|---|
+| Wait for the host's CPUs, s | 0.2; 0.6; 65 | 0.3; 33; 64 |
+| One pair for 10 s, thousand statements/s | 265; 249; 225 | 271; 244; 168 |
+| Two pairs, `--journeys 20 --rate 10000` for 6 s: median COMMIT of a journey, ms | 1.15; 0.90; 2.11 | 0.82; 0.88; 2.24 |
+| Two pairs, `--journeys 100` for 8 s, thousand statements/s | 126; 125; 60 | 133; 75; 71 |
+| Median COMMIT on one pair, ms | 0.66; 0.71; 0.94 | 0.80; 0.89; 0.98 |
+| on two pairs | 1.91; 1.98; 2.48 | 2.46; 2.88; 3.16 |
+| on four pairs | 2.32; 2.40; 3.08 | 3.25; 3.90; 4.46 |
+
+No statement failed. In the last load, a COMMIT across pairs takes 0.55 to 1.5 ms longer, because it now waits until every pair has released its locks.
+The host disturbed three of the six runs, so they show no cost in throughput, and exclude none.
