@@ -332,8 +332,8 @@ std::optional<std::string> TestSession::get_setting(std::string_view name) const
   return setting == settings_.end() ? std::nullopt : std::optional(setting->second);
 }
 
-void TestSession::set_setting(std::string_view name, std::optional<std::string> value,
-                              bool /*is_local*/) {
+void TestSession::set_setting(const ExecutionContext& /*caller*/, std::string_view name,
+                              std::optional<std::string> value, bool /*is_local*/) {
   settings_[std::string(name)] = value.value_or("");
 }
 
