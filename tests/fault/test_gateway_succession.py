@@ -1,6 +1,7 @@
 """The next serving process keeps what the former one had, also in unusual circumstances."""
 
 import ctypes
+import fcntl
 import os
 import secrets
 import select
@@ -8,6 +9,7 @@ import shutil
 import signal
 import socket
 import struct
+import termios
 from pathlib import Path
 
 import psycopg
@@ -245,6 +247,8 @@ def test_vanished_host_loses_its_session_after_an_upgrade(cluster):
     with take_socket(open_transaction(cluster)) as application:
         application.sendall(encode_message(b"Q", "SELECT pg_advisory_lock(2)"))
         cluster.wait_for_lock_waiters(1)
+        # A host that retransmits an unacknowledged query has not vanished.
+        wait_until(lambda: fcntl.ioctl(application, termios.TIOCOUTQ, bytes(4)) == bytes(4))
         drop_all = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
         program = struct.pack("HP", 1, ctypes.addressof(drop_all))
         application.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
