@@ -400,6 +400,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)
 - [A procedure that had committed was reported as rolled back](bugs/partial-reply-hides-commit.md)
 - [The cache of patterns kept 2.5 GB after 31 small statements](bugs/pattern-cache-omits-captures.md)
+- [A backup that was paused for 2 s could fail](bugs/paused-backup-fails.md)
 - [A member that was paused 95% of the time was replaced late, or never](bugs/paused-member-replaced-late.md)
 - [A locking cursor evaluated expressions too often](bugs/paused-query-repeats-expressions.md)
 - [A subscriber that did not read filled the gateway](bugs/paused-subscriber-fills-gateway.md)

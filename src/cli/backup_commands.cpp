@@ -25,6 +25,7 @@
 #include "io/system_disk.h"
 #include "io/text_file.h"
 #include "node/data_directory.h"
+#include "protocol/handshake.h"
 #include "replication/backup_restore.h"
 
 namespace holdfast::cli {
@@ -131,11 +132,17 @@ bool download_backup(PairAccess& pair, const BackupOrigin& origin, const FileDes
   if (request.has_end_time) origin.end_time->start_backup(pair.get_id());
   ProgressPrinter progress("copying from node " + origin.node.node_name);
   auto progress_time = std::chrono::steady_clock::now();
+  std::optional<std::uint64_t> repeated_offset;
   for (bool is_complete = false; !is_complete;) {
     const auto request_time = std::chrono::steady_clock::now();
     const AdminReply reply = pair.send_request(origin.node.peer_address, request, kProgressTimeout);
     const auto* error = std::get_if<AdminError>(&reply);
-    if (error != nullptr && std::chrono::steady_clock::now() - request_time < kProgressTimeout) {
+    const auto elapsed_time = std::chrono::steady_clock::now() - request_time;
+    if (error != nullptr && elapsed_time < kProgressTimeout) {
+      // If this process was paused during the handshake, the node has closed the connection.
+      if (elapsed_time >= HandshakeOptions().timeout &&
+          std::exchange(repeated_offset, request.offset) != request.offset)
+        continue;
       throw std::runtime_error(fmt::format("the backup from node {} failed after {} bytes: {}",
                                            origin.node.node_name, request.offset, error->message));
     }
