@@ -17,8 +17,7 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 - No build with sanitizers and no mutation run.
 - `bench/peak` with faults. [The cost of the fixes](cost-of-corrections.md) was measured only without faults.
 - Independent testers (models) tried the fixes in groups, and about 25 of their finds were regressions of those fixes. The last fixes have had no tester: the owner's role in foreign key actions,
-  the order of a large `COPY`'s checks, a definer's attributes, the scope of `confirm-recovery`, the archive of an undone deletion, and the pin of an ended snapshot phase.
-- [A backup that is paused during a handshake](bugs/paused-backup-fails.md) has no deterministic test.
+  the order of a large `COPY`'s checks, a definer's attributes, the scope of `confirm-recovery`, the archive of an undone deletion, and the repetition of a paused backup's request.
 - The conversion of a worker thread's unexpected exception to XX000 has no test.
 - `test_rollback_on_low_disks_keeps_sessions_after_a_rolling_restart` failed once on an overloaded machine, for an unknown reason.
 - Several checks that earlier changes relaxed have not been reviewed, nor have most of the limits that the manual states in place of a promise.

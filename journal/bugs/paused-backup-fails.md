@@ -8,4 +8,4 @@
 
 **Fix.** The command repeats a request once if it has failed after that long. A pause of over 15 s in a handshake still counts as a silent node.
 
-**Test.** That test meets the handshake only by chance.
+**Test.** `tests/fault/test_paused_backup.py`
