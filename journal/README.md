@@ -134,6 +134,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [The profile-guided build](profile-guided-build.md)
 - [A load generator of our own](load-generator.md)
 - [Measuring 64 pairs on separate machines](fleet-measurement.md)
+- [Where the time goes on 64 pairs](where-the-time-goes.md)
 
 ## Testing
 
