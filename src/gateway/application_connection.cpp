@@ -30,6 +30,8 @@ class ClosingConnection final : public ApplicationConnection {
     start_timeout(kFinalOutputTimeout);
   }
 
+  [[nodiscard]] bool is_closing() const override { return true; }
+
  private:
   void process_input(std::string_view& input) override {
     input = {};

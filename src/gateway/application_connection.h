@@ -38,6 +38,8 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
 
   [[nodiscard]] virtual bool uses_client(const PairClient& /*client*/) const { return false; }
   [[nodiscard]] virtual bool is_logging_in() const { return false; }
+  // Returns whether the application has already had its last message.
+  [[nodiscard]] virtual bool is_closing() const { return false; }
   // Ends the phase and returns the socket's descriptor, if the next serving process can continue
   // it.
   virtual FileDescriptor release_to_successor() { return {}; }

@@ -1,5 +1,6 @@
 #include "gateway/connection_handover.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
@@ -61,6 +62,11 @@ HandoverResult send_connection(int channel, int descriptor, const ConnectionImag
                                                : HandoverResult::kRetryLater;
 } catch (const std::system_error&) {
   return HandoverResult::kRetryLater;
+}
+
+bool has_successor(int channel) {
+  pollfd entry{.fd = channel};
+  return poll(&entry, 1, 0) <= 0;
 }
 
 HandoverReceiver::HandoverReceiver(SystemEventLoop& loop, SharedGatewayState& state,

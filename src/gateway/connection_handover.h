@@ -26,6 +26,9 @@ enum class HandoverResult : std::uint8_t { kSent, kRetryLater, kNoSuccessor };
 // `channel` is a result of HandoverReceiver::get_send_descriptor(). Does not block.
 HandoverResult send_connection(int channel, int descriptor, const ConnectionImage& image);
 
+// Returns whether a serving process, or the supervisor for its next one, still receives `channel`.
+bool has_successor(int channel);
+
 class HandoverReceiver final : public PolledDescriptor {
  public:
   using Handler = std::function<void(FileDescriptor, ConnectionImage)>;

@@ -128,6 +128,12 @@ class GatewayThread {
     });
   }
 
+  void request_shutdown_after_upgrade(Duration drain_timeout) {
+    loop_.post_callback([this, drain_timeout] {
+      worker_.start_shutdown_after_upgrade(drain_timeout, [this] { loop_.request_stop(); });
+    });
+  }
+
   // The result never arrives if the thread has stopped.
   std::future<WorkerStatus> request_status() {
     const auto promise = std::make_shared<std::promise<WorkerStatus>>();
@@ -249,7 +255,10 @@ class Gateway {
     if (state_ == State::kReleasing && options_.shared_state->start_count != start_count_) {
       // The supervisor now has a descriptor table of its own.
       released_descriptors_.clear();
-      return start_shutdown(options_.drain_timeout);
+      stop_accepting();
+      for (GatewayThread& thread : threads_)
+        thread.request_shutdown_after_upgrade(options_.drain_timeout);
+      return;
     }
     if (state_ == State::kServing && phase == ReleasePhase::kRequested) start_release();
     upgrade_timer_.start_after(kUpgradePollInterval);
@@ -347,10 +356,14 @@ class Gateway {
     }
   }
 
-  void start_shutdown(Duration drain_timeout) {
+  void stop_accepting() {
     state_ = State::kShuttingDown;
     successor_timer_.cancel();
     if (listeners_) listeners_->close_listeners();
+  }
+
+  void start_shutdown(Duration drain_timeout) {
+    stop_accepting();
     for (GatewayThread& thread : threads_) thread.request_shutdown(drain_timeout);
     if (threads_.empty()) loop_.request_stop();
   }

@@ -173,8 +173,15 @@ void GatewayWorker::start_drain(Duration drain_timeout, std::function<void()> on
 
 void GatewayWorker::start_shutdown(Duration drain_timeout, std::function<void()> on_stopped) {
   on_stopped_ = std::move(on_stopped);
+  keeps_handovers_ = false;
   drain_deadline_ = std::min(drain_deadline_, loop_.get_time() + drain_timeout);
   drain_timer_.start_soon();
+}
+
+void GatewayWorker::start_shutdown_after_upgrade(Duration drain_timeout,
+                                                 std::function<void()> on_stopped) {
+  start_shutdown(drain_timeout, std::move(on_stopped));
+  keeps_handovers_ = true;
 }
 
 WorkerStatus GatewayWorker::get_status() const {
@@ -186,6 +193,18 @@ WorkerStatus GatewayWorker::get_status() const {
         client.is_disconnected() || client.get_primary_status().state == ServingState::kServing;
   }
   return status;
+}
+
+// Fails the connections that may not outlast drain_timeout. Returns false if others remain.
+bool GatewayWorker::expire_connections() {
+  keeps_handovers_ = keeps_handovers_ && has_successor(handover_channel_);
+  bool has_handovers = false;
+  connections_.fail_connections_if(make_shutdown_error(), [&](const auto& connection) {
+    const bool is_kept = keeps_handovers_ && connection.awaits_handover();
+    has_handovers |= is_kept;
+    return !is_kept && !connection.is_closing();
+  });
+  return !has_handovers;
 }
 
 void GatewayWorker::poll_drain() {
@@ -200,8 +219,8 @@ void GatewayWorker::poll_drain() {
   if (on_drained_ && !connections_.has_earlier_connections()) std::exchange(on_drained_, {})();
   if (!on_stopped_) return;
 
-  if (!shutdown_deadline_ && (now >= drain_deadline_ || get_connection_count() == 0)) {
-    connections_.fail_connections_if(make_shutdown_error(), [](const auto&) { return true; });
+  if (!shutdown_deadline_ && (now >= drain_deadline_ || get_connection_count() == 0) &&
+      expire_connections()) {
     shutdown_deadline_ = now + kShutdownTimeout;
   }
   const auto is_idle = [](const auto& entry) { return entry.second.get_pending_call_count() == 0; };

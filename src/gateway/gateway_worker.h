@@ -47,6 +47,9 @@ class GatewayWorker {
   // sessions and the output is delivered, or one second after `drain_timeout`. A later call can
   // only shorten the timeout.
   void start_shutdown(Duration drain_timeout, std::function<void()> on_stopped);
+  // Like start_shutdown(), but a connection that awaits its handover has no timeout while there is
+  // a successor, or until start_shutdown().
+  void start_shutdown_after_upgrade(Duration drain_timeout, std::function<void()> on_stopped);
 
   [[nodiscard]] WorkerStatus get_status() const;
   [[nodiscard]] std::size_t get_connection_count() const {
@@ -56,6 +59,7 @@ class GatewayWorker {
  private:
   void poll_drain();
   void poll_release();
+  bool expire_connections();
   [[nodiscard]] PairClient* find_client(PairId pair_id);
   // Returns nothing, which stands for a random id, without a supervisor.
   std::optional<ClientId> allocate_client_id(PairId pair_id);
@@ -81,6 +85,7 @@ class GatewayWorker {
   std::optional<TimePoint> shutdown_deadline_;     // Set when the drain ends.
   Timer drain_timer_{loop_, [this] { poll_drain(); }};
   std::function<void(std::vector<FileDescriptor>)> on_released_;
+  bool keeps_handovers_ = false;
   int handover_channel_ = -1;
   TimePoint release_deadline_;
   Timer release_timer_{loop_, [this] { poll_release(); }};

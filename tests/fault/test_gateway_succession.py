@@ -10,6 +10,7 @@ import signal
 import socket
 import struct
 import termios
+import time
 from pathlib import Path
 
 import psycopg
@@ -87,6 +88,54 @@ def test_login_that_spans_two_upgrades_passes_to_the_last_process(any_cluster, s
     wait_for_exit(former_process)
     crash_gateway(any_cluster)
     assert login.exec_(b"SHOW application_name").get_value(0, 0) == b"kept"
+
+
+def start_login_beyond_the_drain_timeout(cluster):
+    """Return a login in progress, and the former serving process, whose drain_timeout has passed."""
+    set_gateway_options(cluster, drain_timeout='"100ms"')
+    upgrade_and_wait(cluster)
+    former_process = find_serving_process(get_supervisor(cluster))
+    login = pq.PGconn.connect_start(f"{cluster.uri}?sslmode=disable&gssencmode=disable".encode())
+    continue_login(login, pq.ConnStatus.AWAITING_RESPONSE)
+    assert select.select([login.socket], [], [], 30)[0]
+    upgrade_gateway(cluster)
+    time.sleep(1.5)
+    return login, former_process
+
+
+def test_login_outlasts_the_drain_timeout_of_an_upgrade(cluster):
+    login, former_process = start_login_beyond_the_drain_timeout(cluster)
+    continue_login(login, pq.ConnStatus.OK)
+    assert login.exec_(b"SELECT 1").status == pq.ExecStatus.TUPLES_OK
+    wait_for_exit(former_process)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGINT])
+def test_login_in_a_former_process_does_not_delay_a_stop(cluster, signal_number):
+    login, _ = start_login_beyond_the_drain_timeout(cluster)
+    supervisor = get_supervisor(cluster)
+    os.kill(supervisor, signal_number)
+    wait_for_exit(supervisor)
+    login.finish()
+
+
+def test_large_request_outlasts_the_drain_timeout_of_an_upgrade(any_cluster):
+    set_gateway_options(any_cluster, memory_limit='"16MB"', drain_timeout='"100ms"')
+    upgrade_and_wait(any_cluster)
+    holder = any_cluster.open_connection(sslmode="disable")
+    holder.execute("SELECT pg_advisory_lock(2)")
+    with take_socket(open_transaction(any_cluster)) as application:
+        application.sendall(
+            encode_message(b"Q", "SELECT pg_advisory_lock(2) -- " + "x" * 6_000_000)
+        )
+        time.sleep(1)
+        upgrade_gateway(any_cluster)
+        time.sleep(1.5)
+        holder.close()
+        stream = application.makefile("rb")
+        assert read_error_codes(stream) == []
+        application.sendall(encode_message(b"Q", "COMMIT"))
+        assert read_error_codes(stream) == []
 
 
 def test_upgrade_keeps_a_connection_whose_input_exceeds_the_shared_memory(any_cluster):
