@@ -49,7 +49,8 @@ std::ptrdiff_t count_zone_voters(const std::vector<DirectoryNode>& voters,
 
 std::optional<DirectoryNode> choose_arbiter(const FleetDirectory& directory, PairId pair_id,
                                             const std::vector<DirectoryNode>& voters,
-                                            const NodeNames& live_nodes) {
+                                            const NodeNames& live_nodes,
+                                            const NodeNames& avoided_nodes) {
   const std::vector<DirectoryNode> present_arbiters = directory.list_arbiters(pair_id);
   std::vector<DirectoryNode> candidates = directory.list_nodes();
   // They may not have registered again yet.
@@ -77,12 +78,46 @@ std::optional<DirectoryNode> choose_arbiter(const FleetDirectory& directory, Pai
              return is_of_other_pair(voter) && voter.pair_id != node.pair_id;
            });
   };
+  // Starting with the pair that has the most present arbiters reproduces the previous choice.
+  const auto count_arbiters_of_same_pair = [&](const DirectoryNode& node) {
+    return std::ranges::count_if(present_arbiters, [&](const DirectoryNode& arbiter) {
+      return is_of_other_pair(arbiter) && is_of_other_pair(node) && arbiter.pair_id == node.pair_id;
+    });
+  };
   return std::ranges::min(candidates, {}, [&](const DirectoryNode& node) {
     // A node that declares no zone may be in that of a voter.
     return std::tuple(node.zone.empty() ? 1 : count_zone_voters(voters, node.zone),
-                      adds_second_pair(node), std::ranges::count(present_arbiters, node) == 0,
-                      !node.is_dedicated_arbiter, pair_counts_by_node[node.name]);
+                      adds_second_pair(node), avoided_nodes.contains(node.name),
+                      std::ranges::count(present_arbiters, node) == 0, !node.is_dedicated_arbiter,
+                      count_arbiters_of_same_pair(node) < 2, pair_counts_by_node[node.name]);
   });
+}
+
+std::optional<std::vector<DirectoryVoter>> complete_voters(
+    const FleetDirectory& directory, PairId pair_id, const std::vector<DirectoryNode>& data_nodes,
+    const NodeNames& live_nodes, const NodeNames& avoided_nodes) {
+  std::vector<DirectoryNode> nodes = data_nodes;
+  while (nodes.size() < kPreferredVoterCount) {
+    const std::optional<DirectoryNode> arbiter =
+        choose_arbiter(directory, pair_id, nodes, live_nodes, avoided_nodes);
+    if (!arbiter) break;
+    nodes.push_back(*arbiter);
+  }
+  if (nodes.size() < kMinVoterCount) return std::nullopt;
+  // A fourth voter enlarges the quorum, and tolerates no further failure.
+  if (nodes.size() < kPreferredVoterCount)
+    nodes.resize(std::max(kMinVoterCount, data_nodes.size()));
+
+  std::vector<DirectoryVoter> voters;
+  voters.reserve(nodes.size());
+  for (const DirectoryNode& node : nodes) {
+    voters.push_back({node.name, node.peer_address, voters.size() >= data_nodes.size()});
+  }
+  return voters;
+}
+
+bool has_majority_without(std::size_t voter_count, std::size_t lost_count) {
+  return 2 * lost_count < voter_count;
 }
 
 }  // namespace
@@ -139,25 +174,32 @@ std::vector<std::string> choose_data_nodes(const FleetDirectory& directory,
 
 std::optional<std::vector<DirectoryVoter>> choose_voters(
     const FleetDirectory& directory, PairId pair_id, const std::vector<DirectoryNode>& data_nodes,
-    const NodeNames& live_nodes) {
-  std::vector<DirectoryNode> nodes = data_nodes;
-  while (nodes.size() < kPreferredVoterCount) {
-    const std::optional<DirectoryNode> arbiter =
-        choose_arbiter(directory, pair_id, nodes, live_nodes);
-    if (!arbiter) break;
-    nodes.push_back(*arbiter);
-  }
-  if (nodes.size() < kMinVoterCount) return std::nullopt;
-  // A fourth voter enlarges the quorum, and tolerates no further failure.
-  if (nodes.size() < kPreferredVoterCount)
-    nodes.resize(std::max(kMinVoterCount, data_nodes.size()));
+    const NodeNames& live_nodes, const NodeNames& primary_names) {
+  auto voters = complete_voters(directory, pair_id, data_nodes, live_nodes, {});
+  if (!voters || survives_loss_of_primaries(*voters, primary_names)) return voters;
+  auto other_voters = complete_voters(directory, pair_id, data_nodes, live_nodes, primary_names);
+  const bool is_better = other_voters && other_voters->size() >= voters->size() &&
+                         survives_loss_of_primaries(*other_voters, primary_names);
+  return is_better ? other_voters : voters;
+}
 
-  std::vector<DirectoryVoter> voters;
-  voters.reserve(nodes.size());
-  for (const DirectoryNode& node : nodes) {
-    voters.push_back({node.name, node.peer_address, voters.size() >= data_nodes.size()});
+bool survives_loss_of_primaries(const std::vector<DirectoryVoter>& voters,
+                                const NodeNames& primary_names) {
+  const auto lost_arbiter_count = std::ranges::count_if(voters, [&](const DirectoryVoter& voter) {
+    return voter.is_arbiter && primary_names.contains(voter.node_name);
+  });
+  return has_majority_without(voters.size(), lost_arbiter_count + 1);
+}
+
+bool depends_on_roles(const FleetDirectory& directory, PairId pair_id,
+                      const std::vector<DirectoryVoter>& voters) {
+  std::set<PairId> pair_ids{pair_id};
+  for (const DirectoryVoter& voter : voters) {
+    const auto node = directory.nodes.find(voter.node_name);
+    if (node != directory.nodes.end() && node->second.state == NodeState::kAssigned)
+      pair_ids.insert(node->second.pair_id);
   }
-  return voters;
+  return !has_majority_without(voters.size(), pair_ids.size());
 }
 
 void create_pair(FleetDirectory& directory, PairId pair_id, const std::string& pair_name,

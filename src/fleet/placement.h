@@ -37,10 +37,18 @@ std::vector<std::string> choose_data_nodes(const FleetDirectory& directory,
 
 // Returns `data_nodes` and the arbiters from `live_nodes` that complete them to five voters, or
 // else to three. Returns nothing if there cannot be three. It prefers the zones with the fewest
-// voters, the present arbiters of the pair, dedicated ones, and those with the fewest pairs.
+// voters, the present arbiters of the pair, dedicated ones, and those with the fewest pairs. It
+// avoids the nodes of `primary_names` if the loss of all primaries would otherwise leave no quorum.
 std::optional<std::vector<DirectoryVoter>> choose_voters(
     const FleetDirectory& directory, PairId pair_id, const std::vector<DirectoryNode>& data_nodes,
-    const NodeNames& live_nodes);
+    const NodeNames& live_nodes, const NodeNames& primary_names = {});
+
+// Returns whether a majority of `voters` remains without the pair's primary and `primary_names`.
+bool survives_loss_of_primaries(const std::vector<DirectoryVoter>& voters,
+                                const NodeNames& primary_names);
+// Returns whether that depends on the roles in the other pairs of the arbiters.
+bool depends_on_roles(const FleetDirectory& directory, PairId pair_id,
+                      const std::vector<DirectoryVoter>& voters);
 
 // Adds a pair with the named data nodes, which may also be retired nodes of an unknown pair, and
 // with arbiters from `live_nodes`.

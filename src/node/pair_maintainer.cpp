@@ -15,27 +15,14 @@ namespace {
 constexpr Duration kChangeTimeout = std::chrono::seconds(3);
 constexpr Duration kMinSearchInterval = std::chrono::seconds(1);
 constexpr Duration kMaxSearchInterval = std::chrono::seconds(30);
+constexpr Duration kRolePollInterval = std::chrono::seconds(2);
+constexpr Duration kMaxPolledNodeSilence = std::chrono::milliseconds(500);
 
 // A node that is short of space would resign again, and refuse writes until then.
 bool has_enough_space(const nlohmann::json& disk, std::uint64_t own_available_size) {
   const auto reserve_size = disk.value("reserve_size", std::uint64_t{});
   return disk.value("available_size", std::uint64_t{}) >=
          std::min(3 * reserve_size, own_available_size);
-}
-
-// Returns the nodes that answer, and have not moved since the directory was read.
-NodeNames list_confirmed_nodes(FleetClient& fleet, const std::vector<DirectoryNode>& nodes) {
-  const std::vector<nlohmann::json> statuses =
-      fleet.fetch_statuses(nodes, FleetClient::kLivenessTimeout);
-  NodeNames names;
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    const nlohmann::json& status = statuses[index];
-    if (status.is_object() && status.value("machine", "") == nodes[index].machine &&
-        status.value("zone", "") == nodes[index].zone) {
-      names.insert(nodes[index].name);
-    }
-  }
-  return names;
 }
 
 VoterChange make_voter_change(const std::vector<DirectoryVoter>& present_voters,
@@ -99,7 +86,42 @@ NodeNames PairMaintainer::list_available_nodes(PairId pair_id, const Repair& rep
   return select_least_failed_nodes(names, retirement_counts_);
 }
 
+// Returns the nodes that answer, and have not moved since the directory was read. Records
+// their roles.
+NodeNames PairMaintainer::poll_nodes(const std::vector<DirectoryNode>& nodes) {
+  const std::vector<nlohmann::json> statuses =
+      fleet_.fetch_statuses(nodes, FleetClient::kLivenessTimeout);
+  NodeNames names;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const nlohmann::json& status = statuses[index];
+    primary_names_.erase(nodes[index].name);
+    if (status.is_object() && status.value("role", "") == "primary")
+      primary_names_.insert(nodes[index].name);
+    if (status.is_object() && status.value("machine", "") == nodes[index].machine &&
+        status.value("zone", "") == nodes[index].zone) {
+      names.insert(nodes[index].name);
+    }
+  }
+  return names;
+}
+
+void PairMaintainer::poll_arbiter_roles(const PairView& view) {
+  const FleetDirectory& directory = fleet_.get_directory();
+  const auto now = std::chrono::steady_clock::now();
+  if (now < role_poll_time_ + kRolePollInterval ||
+      !depends_on_roles(directory, view.pair_id, directory.pairs.at(view.pair_id).voters))
+    return;
+  role_poll_time_ = now;
+  std::vector<DirectoryNode> arbiters = directory.list_arbiters(view.pair_id);
+  // A silent node would block the caller until its timeout.
+  std::erase_if(arbiters, [&](const DirectoryNode& node) {
+    return node.status_address.empty() || view.get_silence(node.name) >= kMaxPolledNodeSilence;
+  });
+  poll_nodes(arbiters);
+}
+
 void PairMaintainer::repair_arbiters(const PairView& view) {
+  poll_arbiter_roles(view);
   const FleetDirectory& directory = fleet_.get_directory();
   const std::vector<DirectoryVoter>& present_voters = directory.pairs.at(view.pair_id).voters;
   // A present arbiter is judged only by its silence.
@@ -109,7 +131,7 @@ void PairMaintainer::repair_arbiters(const PairView& view) {
       if (view.get_silence(arbiter.name) >= replacement_delay_) live_nodes.erase(arbiter.name);
     }
     return choose_voters(directory, view.pair_id, directory.list_data_nodes(view.pair_id),
-                         live_nodes)
+                         live_nodes, primary_names_)
         .value_or(present_voters);
   };
 
@@ -117,13 +139,15 @@ void PairMaintainer::repair_arbiters(const PairView& view) {
   const std::vector<DirectoryVoter> best_voters = choose_next_voters({names.begin(), names.end()});
   if (std::exchange(sought_voters_, best_voters) != best_voters) search_interval_ = {};
   const auto now = std::chrono::steady_clock::now();
-  if (std::ranges::is_permutation(best_voters, present_voters) ||
+  // The known roles of other nodes may be outdated, so a pair that is at risk keeps searching.
+  if ((std::ranges::is_permutation(best_voters, present_voters) &&
+       survives_loss_of_primaries(present_voters, primary_names_)) ||
       now < search_time_ + search_interval_)
     return;
   search_time_ = now;
   search_interval_ = std::clamp(2 * search_interval_, kMinSearchInterval, kMaxSearchInterval);
 
-  const NodeNames live_nodes = list_confirmed_nodes(fleet_, directory.list_nodes());
+  const NodeNames live_nodes = poll_nodes(directory.list_nodes());
   // A voter that has just restarted may be in another zone than the directory shows.
   const auto is_location_uncertain = [&](const DirectoryVoter& voter) {
     return !live_nodes.contains(voter.node_name);

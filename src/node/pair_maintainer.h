@@ -46,6 +46,8 @@ class PairMaintainer {
 
  private:
   NodeNames list_available_nodes(PairId pair_id, const Repair& repair);
+  NodeNames poll_nodes(const std::vector<DirectoryNode>& nodes);
+  void poll_arbiter_roles(const PairView& view);
   void change_voters(PairId pair_id, VoterChange change);
 
   FleetClient& fleet_;
@@ -57,6 +59,8 @@ class PairMaintainer {
   Duration search_interval_{};
   std::chrono::steady_clock::time_point search_time_;
   std::vector<DirectoryVoter> sought_voters_;
+  NodeNames primary_names_;  // The nodes that were primaries when they last answered this one.
+  std::chrono::steady_clock::time_point role_poll_time_;
 };
 
 }  // namespace holdfast

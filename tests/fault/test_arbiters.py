@@ -118,3 +118,21 @@ def test_node_of_the_pool_keeps_its_vote_through_a_restore(create_cluster, tmp_p
         wait_until(lambda: node.fetch_status()["arbiter_of"] == ["pair1"])
     cluster.start_processes()
     assert list_sales(cluster) == [1]
+
+
+def test_arbiter_follows_the_roles_of_the_only_other_pair(create_cluster):
+    cluster = create_cluster(pairs=2, spares=0, buffer_pool="16MB")
+    arbiters = cluster.list_arbiters()
+    commit_sale(cluster, 1)
+    for arbiter in arbiters:
+        kill_nodes(cluster, [arbiter])
+        run_command(cluster, "pool", "remove", arbiter.name)
+        run_command(cluster, "status", "--wait", "30s")
+    for _ in range(2):
+        run_command(cluster, "switchover", "--all")
+        wait_until(lambda: list_arbiter_names(cluster) == [cluster.find_node("standby", 1).name])
+    run_command(cluster, "status", "--wait", "30s")
+    connection = cluster.open_connection()
+    connection.execute("BEGIN; INSERT INTO sales VALUES (2)")
+    kill_nodes(cluster, [cluster.find_node("primary", index) for index in range(2)])
+    assert connection.execute("SELECT count(*) FROM sales").fetchone() == (2,)

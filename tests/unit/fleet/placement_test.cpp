@@ -68,6 +68,35 @@ TEST_F(PlacementTest, AtMostOneArbiterCanBeAPrimary) {
   }
 }
 
+// Two pairs without spares have three voters each, and more have five.
+TEST_F(PlacementTest, ArbitersFollowTheRolesIfNoFixedChoiceSurvivesTheLossOfAllPrimaries) {
+  live_nodes.erase("x");
+  std::vector<PairId> pair_ids;
+  add_nodes({"0a", "0b", "1a", "1b"});
+  pair_ids = {add_pair("p0", 0), add_pair("p1", 0)};
+  for (int pair_count = 2; pair_count <= 4; ++pair_count) {
+    for (unsigned roles = 0; roles < 1U << pair_count; ++roles) {
+      NodeNames primary_names;
+      for (int index = 0; index < pair_count; ++index)
+        primary_names.insert(fmt::format("{}{}", index, (roles >> index) % 2 == 0 ? 'a' : 'b'));
+      for (const PairId pair_id : pair_ids) {
+        const auto choose = [&] {
+          return choose_voters(directory, pair_id, directory.list_data_nodes(pair_id), live_nodes,
+                               primary_names)
+              .value();
+        };
+        const std::vector<DirectoryVoter> voters = choose();
+        EXPECT_TRUE(depends_on_roles(directory, pair_id, voters));
+        EXPECT_TRUE(survives_loss_of_primaries(voters, primary_names));
+        change_pair(pair_id, [&](DirectoryPair& pair) { pair.voters = voters; });
+        EXPECT_THAT(choose(), testing::UnorderedElementsAreArray(voters));
+      }
+    }
+    add_nodes({fmt::format("{}a", pair_count), fmt::format("{}b", pair_count)});
+    pair_ids.push_back(add_pair(fmt::format("p{}", pair_count), 0));
+  }
+}
+
 TEST_F(PlacementTest, RefusesNodesThatShareAMachineOrAZone) {
   add_node({.name = "a", .machine = "m1", .zone = "east"});
   add_node({.name = "b", .machine = "m1", .zone = "east"});
