@@ -9,6 +9,7 @@
 #include "request/portable_state.h"
 #include "session/setting_definitions.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/mock_salt_key.h"
 #include "sql/subscription_host.h"
 #include "sql/types/utf8.h"
 
@@ -76,13 +77,15 @@ LoginRole read_login_role(const EngineOptions& options, TransactionManager& tran
     sql::CatalogReader catalog(access, ReadMode::kLatest);
     role = authorizer.find_role(catalog, user).value_or(role);
   }
-  const std::string& database_name =
-      database ? database->member.database_name : options.database_name;
-  return {role,
-          {scram::parse_verifier(role.verifier)
-               .value_or(scram::make_mock_verifier(
-                   options.mock_salt_key.get_current() + database_name, user))},
-          sql::read_login_settings(access, role.id)};
+  // A pair has no stored key before its first CREATE ROLE or ALTER ROLE.
+  const std::string salt_key =
+      database ? database->member.signing_key
+               : sql::read_mock_salt_key(access).value_or(options.mock_salt_key.get_current() +
+                                                          options.database_name);
+  return {
+      role,
+      {scram::parse_verifier(role.verifier).value_or(scram::make_mock_verifier(salt_key, user))},
+      sql::read_login_settings(access, role.id)};
 }
 
 void check_login_allowed(const EngineLimits& limits, const sql::RoleDefinition& role,

@@ -8,10 +8,12 @@
 #include "common/background_job.h"
 #include "protocol/scram.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/mock_salt_key.h"
 #include "sql/ddl/defaults_ddl.h"
 #include "sql/ddl/privilege_ddl.h"
 #include "sql/ddl/routine_ddl.h"
 #include "sql/distribution/distribution_context.h"
+#include "sql/distribution/membership.h"
 #include "sql/types/value_errors.h"
 #include "sql/types/wire_format.h"
 
@@ -34,6 +36,12 @@ void lock_role(CatalogEditor& editor, std::string_view name) {
 void write_role(CatalogEditor& editor, const RoleDefinition& role) {
   editor.get_access().get_writer().put_entry(kCatalogTree, make_role_key(role.name),
                                              encode_catalog_entry(role));
+}
+
+// A distributed database derives the salts of unknown roles from its own secret.
+void prepare_mock_salts(CatalogEditor& editor) {
+  if (!read_membership(editor.get_access()))
+    create_mock_salt_key(editor.get_access(), editor.get_context().random);
 }
 
 // It can never be locked out, and all nodes must agree on it before there is a catalog.
@@ -247,6 +255,7 @@ void create_role(CatalogEditor& editor, const ast::CreateRole& statement) {
   }
   RoleDefinition role{.id = editor.get_access().get_writer().allocate_id(), .name = statement.name};
   apply_attributes(role, statement.attributes, editor.get_context());
+  prepare_mock_salts(editor);
   // The initial role may have had this name.
   drop_default_privileges(editor, role);
   store_role(editor, role);
@@ -255,7 +264,10 @@ void create_role(CatalogEditor& editor, const ast::CreateRole& statement) {
 
 void alter_role(CatalogEditor& editor, const ast::AlterRole& statement) {
   const ExecutionContext& context = editor.get_context();
-  if (!is_own_password_change(statement, context)) lock_roles(editor);
+  if (!is_own_password_change(statement, context)) {
+    lock_roles(editor);
+    prepare_mock_salts(editor);
+  }
   lock_role(editor, resolve_role_name(context, statement.name));
   // Meanwhile the name may have passed to another role.
   if (!is_own_password_change(statement, context) && !is_administrator(context))
