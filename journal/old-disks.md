@@ -60,5 +60,36 @@ every commit needs a third machine. With a third voter up, the same holds only f
 
 A review by an independent tester (a model) found this proof valid, but narrower than what the manual gives up. It needs the third voters to stop at the instant of
 the snapshots. If they stopped earlier, the members knew it, and could store that before their first unwitnessed reply. If they stopped later and in order, they could store
-that the members were serving. A recovery of two rebooted members would then ask for `confirm-recovery`. That was not built, for lack of time:
-`test_members_on_old_disks_do_not_serve_if_no_third_voter_was_running` is expected to fail.
+that the members were serving. A recovery of two rebooted members would then ask for `confirm-recovery`.
+
+## Generations
+
+A second review (a model) agreed with both points, and found the gap wider. An idle pair told its third voters nothing. So snapshots of any age passed, if the third voters
+lost power at any later time and the members then committed. No orderly stop is involved, so a mark at a voter's exit would not have helped.
+
+The primary now starts a *generation* every 2 s. Both members sync its number in their voter files, and only then the other voters. After both members have rebooted:
+
+| the members' highest generation | meaning | recovery |
+|---|---|---|
+| Lower than another voter's | Both disks are old. | Needs a confirmation |
+| Higher, and marked as started after 1 s without any other voter | The members knew that they had no witness. | Needs a confirmation |
+| Any other | The other voters stopped with the members, or later. | Automatic |
+
+A primary's orderly exit skips the check, because its record names the last commit.
+
+| option | outcome |
+|---|---|
+| Publish the idle stream's position as a commit | Not built. `promote` would report lost commits where there are none. |
+| No mark, and a confirmation whenever the members lead by two generations | Built first. An erased arbiter of three voters then looks like an absent one, although the members had a witness. |
+| Read the partner's generation from its voter's reply | Built first, and lost a commit in 4 of 4 simulated seeds. The partner restarted with its current disk, and its new generation arrived while the status of its old log was still cached. It is now in that status. |
+| Only the primary tells the other voters | Built first. One cut link and a power failure needed an operator, so the standby passes the number on. |
+
+**Cost.** Each voter syncs one block every 2 s for each pair, also while it is idle. Members that outlive all other voters by 1 s and then lose power need `confirm-recovery`.
+So do members on snapshots that a running spare could bring up to date, because it may have been cut off before their last commits. The random simulations gained an operator who
+confirms in the first of these cases, and only there.
+
+**What remains** is the proof's own case: every other voter stops between 1 s before the snapshots and 2 s after them. Shorter intervals narrow it, and none closes it.
+Snapshots of both data nodes while the record of three voters has only one member are not checked either.
+
+**Tests.** `test_members_on_old_disks_do_not_serve_if_no_third_voter_was_running`, `test_members_on_old_disks_do_not_serve_if_the_third_voters_stopped_later`, and the five
+`OldDisksTest` cases whose names end in "Confirmation" or "ConfirmationUnnecessary".

@@ -16,6 +16,10 @@ The silent originals equal members without a third voter, which must commit. No 
 independent tester (a model) has confirmed. Prevention is possible, by a confirmation whenever both members have rebooted, or by a third voter in each commit. The present
 choice trades that for unattended recovery from a power failure. `test_clones_do_not_commit_although_their_originals_are_silent` is expected to fail.
 
+A further review (a model) checked this against the promises, and it holds. Two members must commit without any other process, so the originals cannot stop. All voters must recover from
+a power failure without an operator, so their clones cannot wait. A lease would need the originals to reach a third machine. A counter in the hardware would tell a clone from a reboot, but a
+clone of a virtual machine copies that too. One case is now caught: clones that were taken after the originals had lost all other voters for 1 s [wait for a confirmation](../old-disks.md#generations).
+
 **Cost.** If the only member, or both members, change their addresses after a crash, the pair needs `holdfast promote --force`. After an
 orderly stop it does not.
 

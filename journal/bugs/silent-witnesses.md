@@ -1,4 +1,4 @@
-# Open: members on old disks resume without a commit if every witness is silent
+# Members on old disks resume without a commit if every witness is silent
 
 **Found by** the developers, and shown by an independent tester of failover (a model).
 
@@ -17,4 +17,4 @@ states differ only if something else remembers each commit before it is acknowle
 
 **To avoid it,** stop the pair in order before restoring disks, which records the last commit in etcd, or start the spare with the members.
 
-**Test.** `test_members_on_old_disks_do_not_serve_while_every_witness_is_silent` is expected to fail.
+**Since then,** the members wait for their spare, and a third disk records commits and generations. [old-disks.md](../old-disks.md) has the present rules, what remains, and the tests.

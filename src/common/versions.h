@@ -22,6 +22,6 @@ inline constexpr std::uint32_t kProtocolVersion = 2;
 inline constexpr VersionSupport kFormatVersions{2, 1, 2};
 // Everything on a node's peer port: peer messages, the mirror stream and administrative requests.
 // That includes frames and checkpoints, so a new format version needs a new version here too.
-inline constexpr std::uint32_t kReplicationVersion = 5;
+inline constexpr std::uint32_t kReplicationVersion = 6;
 
 }  // namespace holdfast

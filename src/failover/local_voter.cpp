@@ -87,6 +87,11 @@ void LocalVoter::handle_request(Sender& sender, const VoterRequest& request) {
   sender.delay_time = sender.request_time - request.time_since_delay;
   if (request.record) adopt_record(*request.record);
   advance_last_commit(request.last_commit, request.commit_history);
+  if (request.witness_generation.is_later_than(witness_generation_, get_state().record.epoch))
+    witness_generation_ = request.witness_generation;
+  store_.advance_generation(get_state().record.has_member(context_.self.node_name)
+                                ? request.member_generation
+                                : request.witness_generation);
   if (request.syncs_last_commit && has_record()) {
     sender.awaited_commit = request.last_commit;
     store_.include_last_commit();
@@ -125,7 +130,8 @@ VoterReply LocalVoter::make_reply(const Sender& sender) const {
       .is_disk_working = store_.is_disk_working(),
       .is_sender_rejected = is_clone(sender),
       .last_commit = get_last_commit(),
-      .synced_commit = store_.get_synced().last_commit};
+      .synced_commit = store_.get_synced().last_commit,
+      .synced_generation = store_.get_synced().generation};
   if (has_record()) reply.record_id = get_state().record.get_id();
   if (reply.record_id > sender.record_id) reply.record = get_state().record;
   const std::optional<Proposal>& accepted = get_state().accepted_proposal;

@@ -31,6 +31,9 @@ class LocalVoter {
   [[nodiscard]] VoterStore& get_store() { return store_; }
   [[nodiscard]] const VoterState& get_state() const { return store_.get_current().state; }
   [[nodiscard]] Position get_last_commit() const { return store_.get_current().last_commit; }
+  [[nodiscard]] DiskGeneration get_generation() const { return store_.get_current().generation; }
+  // Returns the latest generation that, as this process has heard, both members have synced.
+  [[nodiscard]] DiskGeneration get_witness_generation() const { return witness_generation_; }
   // Empty, or the history of a log that has the epoch of the last commit.
   [[nodiscard]] const EpochHistory& get_commit_history() const { return commit_history_; }
   [[nodiscard]] bool is_disk_working() const { return store_.is_disk_working(); }
@@ -79,6 +82,7 @@ class LocalVoter {
   PairId pair_id_;
   Handlers handlers_;
   EpochHistory commit_history_;
+  DiskGeneration witness_generation_;
   Sender own_sender_;
   std::list<Sender> senders_;
   TimePoint next_progress_time_;

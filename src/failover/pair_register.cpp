@@ -36,6 +36,7 @@ void PairRegister::detach_replica() {
 }
 
 void PairRegister::handle_tick() {
+  update_generation();
   voter_.handle_tick();
   update_links();
   for (auto& [node_name, link] : links_) link.handle_tick();
@@ -45,6 +46,40 @@ void PairRegister::handle_tick() {
   if (!links_.empty() && context_.loop.get_time() - request_time_ > interval)
     send_requests(make_request());
   changed_.notify_all();
+}
+
+void PairRegister::update_generation() {
+  const Configuration& record = get_record();
+  if (replica_ == nullptr || record.primary != replica_->self || !record.standby ||
+      record.is_replica() || record.is_deleted) {
+    return generation_rule_.reset();
+  }
+  const TimePoint now = context_.loop.get_time();
+  if (!generation_rule_ || generation_rule_->get_member_generation().epoch != record.epoch)
+    generation_rule_.emplace(context_.timeouts, record.epoch, now);
+  VoterStore& store = voter_.get_store();
+  GenerationRule::Input input{.witness_number = get_witness_generation_number(),
+                              .witness_silence = Duration::max()};
+  for (const auto& [node_name, link] : links_) {
+    if (!record.has_member(node_name)) {
+      input.witness_silence = std::min(input.witness_silence, link.get_silence());
+    } else if (const std::optional<VoterReply>& reply = link.get_last_reply()) {
+      input.member_number = std::min(store.get_synced().generation.get_number(record.epoch),
+                                     reply->synced_generation.get_number(record.epoch));
+    }
+  }
+  if (!generation_rule_->handle_tick(input, now)) return;
+  store.advance_generation(generation_rule_->get_member_generation());
+  request_timer_.start_soon();
+}
+
+std::uint64_t PairRegister::get_witness_generation_number() const {
+  std::uint64_t number = 0;
+  for (const auto& [node_name, link] : links_) {
+    if (!get_record().has_member(node_name) && link.get_last_reply())
+      number = std::max(number, link.get_last_reply()->synced_generation.get_number(get_epoch()));
+  }
+  return number;
 }
 
 void PairRegister::update_links() {
@@ -266,7 +301,12 @@ VoterRequest PairRegister::make_request() const {
   VoterRequest request{.record_id = get_record().get_id(),
                        .last_commit = voter_.get_last_commit(),
                        .commit_history = voter_.get_commit_history(),
+                       .witness_generation = voter_.get_witness_generation(),
                        .send_time = context_.loop.get_time()};
+  if (generation_rule_) {
+    request.member_generation = generation_rule_->get_member_generation();
+    request.witness_generation = generation_rule_->get_witness_generation();
+  }
   if (is_ballot_running_) {
     if (VoteRequest vote_request = proposer_.get_request();
         vote_request.record_id == request.record_id)

@@ -55,6 +55,9 @@ class PairRegister {
   [[nodiscard]] bool has_discontinuous_voter() const;
   // Returns whether a voter has accepted a successor that names this node as a member.
   [[nodiscard]] bool is_proposed_as_member() const;
+  // Returns the highest DiskGeneration of the record's epoch that a voter other than this node and
+  // the members has reported as synced.
+  [[nodiscard]] std::uint64_t get_witness_generation_number() const;
   // Returns how long the last successful ballot of this node took, up to a bound.
   [[nodiscard]] Duration get_ballot_duration() const { return ballot_duration_; }
 
@@ -88,6 +91,7 @@ class PairRegister {
   void send_requests(const VoterRequest& request);
   void handle_reply(const VoterReply& reply);
   void handle_record_change();
+  void update_generation();
   void update_links();
   void update_replica_addresses();
 
@@ -96,6 +100,7 @@ class PairRegister {
   std::function<void()> on_record_changed_;
   NodeContext* replica_ = nullptr;
   std::optional<Member> detached_member_;
+  std::optional<GenerationRule> generation_rule_;  // Only on a primary with a standby.
   Proposer proposer_;
   QuorumRule rule_ = QuorumRule::kStandard;
   QuorumRule ballot_rule_ = QuorumRule::kStandard;     // Of the last ballot.

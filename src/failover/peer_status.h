@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "coordination/configuration.h"
+#include "failover/disk_generation.h"
 #include "failover/latency_window.h"
+#include "failover/replica_status.h"
 #include "failover/witnessed_commits.h"
 #include "replication/log_description.h"
 
@@ -60,6 +62,8 @@ struct PeerStatus {
   bool is_seeking_candidate = false;  // The node asks the spares to follow it.
   // The node is a primary that reaches no quorum for a due change of the record in `configuration`.
   bool requests_takeover = false;
+  QuorumState quorum = QuorumState::kReachable;
+  DiskGeneration generation;  // Of its voter, which is on the disk of `log`.
   bool is_cache_warm = false;
   Duration disk_wait_time{};  // See MonitoredDisk::get_wait_time().
   std::uint64_t available_disk_size = 0;

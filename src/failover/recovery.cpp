@@ -272,6 +272,42 @@ std::optional<Remain> check_other_data_nodes(const Observation& observation) {
   return std::nullopt;
 }
 
+// For a recovery after both members have rebooted. Two members commit without a witness, so their
+// disks count as current only if another voter has synced as recently as they have. After a
+// member's orderly exit, no commit has followed the record.
+std::optional<Remain> check_generations(const Observation& observation, const PeerStatus& partner) {
+  const Configuration& record = observation.self.configuration;
+  if (observation.is_recovery_confirmed || record.primary.resources == ExclusiveResources{})
+    return std::nullopt;
+  const DiskGeneration& own_generation = observation.self.generation;
+  const DiskGeneration generation = partner.generation.is_later_than(own_generation, record.epoch)
+                                        ? partner.generation
+                                        : own_generation;
+  const std::uint64_t number = generation.get_number(record.epoch);
+  if (number < observation.witness_generation_number) {
+    return wait_for_operator(
+        "the members have rebooted with old disks, which may lack commits that no voter has seen",
+        OperatorAction::kConfirmRecovery);
+  }
+  if (number == observation.witness_generation_number || !generation.is_unwitnessed)
+    return std::nullopt;
+  return wait_for_operator(
+      "the members have rebooted, and no other voter ran long enough to show that their disks are "
+      "current",
+      OperatorAction::kConfirmRecovery);
+}
+
+// Returns whether this node is the former primary, and its former standby reaches a quorum under
+// the same record. It may then catch up from that node without a quorum of its own.
+bool can_rely_on_standby(const Observation& observation, const Configuration& configuration) {
+  if (!configuration.standby ||
+      configuration.primary.node_name != observation.self.member.node_name)
+    return false;
+  const PeerStatus* peer = find_node(observation.live_peers, configuration.standby->node_name);
+  return peer != nullptr && peer->member != *configuration.standby &&
+         peer->configuration == configuration && peer->quorum == QuorumState::kReachable;
+}
+
 Remain wait_for_witnesses() {
   return wait_for("waiting for nodes and clients that may have seen later commits");
 }
@@ -359,7 +395,8 @@ const PeerStatus* find_longest_log(const Observation& observation,
 }
 
 // Both members copy the longest log, which is a spare's if both have lost the ends of theirs. The
-// former primary then recovers, whichever log it had.
+// former primary then recovers, whichever log it had, or the former standby if only that reaches a
+// quorum. The voters choose at most one of them.
 Transition select_pair_recovery(const Observation& observation, const Configuration& configuration,
                                 const FailoverTimeouts& timeouts) {
   if (const auto cause = find_later_epoch(observation, configuration))
@@ -411,8 +448,13 @@ Transition select_pair_recovery(const Observation& observation, const Configurat
   if (is_awaiting_witnesses(observation, timeouts)) return wait_for_witnesses();
   if (has_rebooted(observation.self, own_member) && has_rebooted(*peer, partner)) {
     if (auto remain = check_other_data_nodes(observation)) return std::move(*remain);
+    if (auto remain = check_generations(observation, *peer)) return std::move(*remain);
   }
-  if (was_primary && peer->log.end_position == log.end_position &&
+  const bool is_primary_without_quorum = peer->quorum == QuorumState::kUnreachable ||
+                                         peer->quorum == QuorumState::kUnconfirmedMajority;
+  const bool is_proposer = was_primary || (is_primary_without_quorum &&
+                                           observation.uptime >= timeouts.primary_without_quorum);
+  if (is_proposer && peer->log.end_position == log.end_position &&
       peer->log.durable_lsn >= log.end_position.lsn) {
     return Recover{log.end_position.lsn};
   }
@@ -471,7 +513,13 @@ Transition select_without_role(const Observation& observation, const Configurati
     if (find_node(observation.live_peers, partner.node_name) == nullptr)
       return wait_for_absent_partner(observation, partner, timeouts);
   }
-  if (auto remain = check_quorum(observation, timeouts)) return std::move(*remain);
+  if (auto remain = check_quorum(observation, timeouts)) {
+    if (can_rely_on_standby(observation, configuration)) {
+      Transition step = select_pair_recovery(observation, configuration, timeouts);
+      if (is_one_of<Follow, CopyData>(step)) return step;
+    }
+    return std::move(*remain);
+  }
   return configuration.standby
              ? select_pair_recovery(observation, configuration, timeouts)
              : select_single_member_recovery(observation, configuration, timeouts);

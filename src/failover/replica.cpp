@@ -212,6 +212,8 @@ PeerStatus Replica::Implementation::make_peer_status() const {
       .handover = switchover_.get_offer(),
       .is_seeking_candidate = controller_ && controller_->is_seeking_candidate(),
       .requests_takeover = controller_ && controller_->requests_takeover(),
+      .quorum = register_.get_quorum_state(),
+      .generation = register_.get_voter().get_generation(),
       .site_link = controller_ ? controller_->get_site_link() : SiteLink::kNone,
       .replica_needed_lsn = context_.replica_needed_lsn};
   status.disk_wait_time = context_.disk.get_wait_time(context_.clock);

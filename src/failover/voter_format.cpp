@@ -66,6 +66,8 @@ std::string format_voter_slot(const StoredVoter& voter) {
               {"last_commit_lsn", voter.last_commit.lsn}};
   if (voter.exited_incarnation != Incarnation{})
     header["exited_incarnation"] = voter.exited_incarnation;
+  if (const DiskGeneration& generation = voter.generation; generation.number != 0)
+    header["generation"] = {generation.epoch, generation.number, generation.is_unwitnessed};
   std::string slot =
       fmt::format("{}\n{}\n", header.dump(), format_configuration(voter.state.record));
   if (accepted) slot += format_configuration(accepted->successor) + '\n';
@@ -90,6 +92,8 @@ std::optional<StoredVoter> parse_voter_slot(std::string_view slot) try {
                               .creation_id = header.at("creation_id")},
                     .last_commit = {header.at("last_commit_epoch"), header.at("last_commit_lsn")},
                     .exited_incarnation = header.value("exited_incarnation", Incarnation{})};
+  if (const auto generation = header.find("generation"); generation != header.end())
+    voter.generation = {generation->at(0), generation->at(1), generation->at(2)};
   if (const Json& ballot = header.at("accepted_ballot"); !ballot.is_null())
     voter.state.accepted_proposal = {parse_ballot(ballot), parse_record(take_line(text))};
   return voter;

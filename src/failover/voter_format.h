@@ -11,6 +11,7 @@
 #include <string>
 #include <string_view>
 
+#include "failover/disk_generation.h"
 #include "failover/membership_protocol.h"
 
 namespace holdfast {
@@ -23,6 +24,7 @@ struct StoredVoter {
   Position last_commit;  // The highest published position that the voter has been told of.
   // The last member on this disk that has exited in order, or 0. See RecordMaintainer.
   Incarnation exited_incarnation{};
+  DiskGeneration generation;
 };
 
 std::string make_voter_file_name(PairId pair_id);

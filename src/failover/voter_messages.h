@@ -9,6 +9,7 @@
 #include <string>
 
 #include "common/event_loop.h"
+#include "failover/disk_generation.h"
 #include "failover/membership_protocol.h"
 #include "replication/epoch_history.h"
 
@@ -24,6 +25,10 @@ struct VoterRequest {
   // See LocalVoter::get_commit_history(). Empty unless the voter has reported an earlier epoch.
   EpochHistory commit_history;
   bool syncs_last_commit = false;
+  DiskGeneration member_generation;  // Only from a primary. Its standby stores it.
+  // Both members have synced it, and any other voter stores it. The standby passes it on, in case
+  // the primary reaches no other voter.
+  DiskGeneration witness_generation;
   TimePoint send_time;
   Duration time_since_delay{};  // On this link; see PeerLatency.
   std::string padding;          // Returned in the reply; see StatusMessage::padding.
@@ -42,6 +47,7 @@ struct VoterReply {
   std::optional<Vote> vote;
   Position last_commit;
   Position synced_commit;
+  DiskGeneration synced_generation;
   bool confirms_commit = false;           // The second reply to VoterRequest::syncs_last_commit.
   std::optional<TimePoint> request_time;  // VoterRequest::send_time, in the immediate reply.
   std::map<std::string, Duration> times_since_delay;  // For the link of each sender, by node name.

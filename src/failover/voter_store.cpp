@@ -81,12 +81,14 @@ bool VoterStore::load_file() {
   advance_last_commit(stored.last_commit);
   if (stored.sequence_number <= current_.sequence_number &&
       stored.state.record.get_id() <= current_.state.record.get_id()) {
+    advance_generation(stored.generation);
     return true;
   }
   // Continuity memory stays behind until the caller has renewed the id, in case of a crash.
   current_.sequence_number = std::max(current_.sequence_number, stored.sequence_number);
   current_.state = std::move(stored.state);
   current_.exited_incarnation = stored.exited_incarnation;
+  current_.generation = stored.generation;
   return false;
 }
 
@@ -106,6 +108,12 @@ void VoterStore::set_state(VoterState state) {
 
 void VoterStore::set_exited_incarnation(Incarnation incarnation) {
   current_.exited_incarnation = incarnation;
+  set_state(current_.state);
+}
+
+void VoterStore::advance_generation(DiskGeneration generation) {
+  if (!generation.is_later_than(current_.generation, current_.state.record.epoch)) return;
+  current_.generation = generation;
   set_state(current_.state);
 }
 

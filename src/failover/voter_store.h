@@ -38,6 +38,8 @@ class VoterStore {
 
   void set_state(VoterState state);
   void set_exited_incarnation(Incarnation incarnation);
+  // Has no effect unless `generation` is a later one of the record's epoch.
+  void advance_generation(DiskGeneration generation);
   // Has no effect unless `position` is higher than the stored one. Cheap enough for every commit.
   void advance_last_commit(Position position);
   // Makes the next sync include the last commit, even if the state is unchanged.

@@ -22,6 +22,7 @@ struct FailoverTimeouts {
   Duration latency_interval = std::max(failure, disk / 8);
   Duration large_probe_interval = std::chrono::milliseconds(500);
   Duration witness_interval = std::chrono::milliseconds(50);  // See WitnessRule.
+  Duration generation_interval = std::chrono::seconds(2);     // See GenerationRule.
 
   // Detection by datagrams (failover/heartbeat_tracker.h). An operator who has raised `failure`
   // expects pauses, so it then saves no time.
@@ -74,6 +75,7 @@ struct FailoverTimeouts {
   Duration silent_witness = 4 * failure;
   Duration opening_witness = 40 * failure;  // Also for the candidate of the record.
   Duration partner_after_rename = 16 * failure;
+  Duration primary_without_quorum = 8 * failure;  // Then the former standby recovers.
 
   // Voters.
   Duration voter_silence = 2 * failure;

@@ -1,9 +1,11 @@
 """A pair does not serve without a commit that etcd, a node or a gateway has seen."""
 
 import os
+import re
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -31,6 +33,13 @@ from recovery_tools import (
 def expect_refusal(node):
     status = wait_for_activity(node, "cannot recover", "serving", "mirroring")
     assert status["needs_operator"], status["activity"]
+
+
+def read_generation(node):
+    """Return the highest epoch and generation number in the node's voter file."""
+    [path] = Path(node.data_directory).glob("voter-*")
+    matches = re.findall(rb'"generation":\[(\d+),(\d+),', path.read_bytes())
+    return max(((int(epoch), int(number)) for epoch, number in matches), default=(0, 0))
 
 
 def replace_members_after_snapshots(cluster):
@@ -230,7 +239,6 @@ def test_members_on_old_disks_do_not_serve_without_a_spare_or_a_gateway(cluster,
         expect_refusal(primary)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="no disk records that the members had no witness")
 def test_members_on_old_disks_do_not_serve_if_no_third_voter_was_running(cluster):
     cluster.restart_with_node_options(progress_interval="60m")
     *members, spare = find_nodes(cluster)
@@ -244,7 +252,25 @@ def test_members_on_old_disks_do_not_serve_if_no_third_voter_was_running(cluster
     restore_snapshots(cluster)
 
     with start_without_waiting(cluster):
-        expect_refusal(members[0])
+        status = wait_for_activity(members[0], "no other voter ran", "serving", "mirroring")
+        assert status["needs_operator"], status["activity"]
+
+
+def test_members_on_old_disks_do_not_serve_if_the_third_voters_stopped_later(cluster):
+    cluster.restart_with_node_options(progress_interval="60m")
+    *members, spare = find_nodes(cluster)
+    commit_sale(cluster, 1)
+    take_disk_snapshots(members)
+    generation = read_generation(members[0])
+    wait_until(lambda: read_generation(spare) > generation)
+    power_off(cluster, [spare, *cluster.list_arbiters()])
+    commit_sale(cluster, 2)
+    cluster.kill_gateway()
+    power_off(cluster, members)
+    restore_snapshots(cluster)
+
+    with start_without_waiting(cluster):
+        assert wait_for_activity(members[0], "old disks", "serving", "mirroring")["needs_operator"]
 
 
 def test_late_spare_keeps_the_last_copy_after_a_wrong_confirmation(cluster):

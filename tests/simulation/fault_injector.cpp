@@ -244,6 +244,14 @@ void FaultInjector::throttle_process(SimulatedNode& node, Duration duration) {
   }
 }
 
+void FaultInjector::confirm_unwitnessed_disks() {
+  for (const auto& node : pair_.nodes) {
+    const std::optional<ReplicaStatus> status = node->get_status();
+    if (status && status->activity.find("no other voter ran") != std::string::npos)
+      operator_.send_request(*node, RecoveryConfirmation{});
+  }
+}
+
 void FaultInjector::remove_arbiter(const SimulatedNode& proposer, Duration duration) {
   const SimulatedNode& arbiter = *choose_element(pair_.arbiters);
   operator_.send_request(

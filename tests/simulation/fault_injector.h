@@ -63,6 +63,9 @@ class FaultInjector {
   }
   // Restarts the nodes that have exited by themselves.
   void restart_exited_nodes();
+  // Confirms the recovery of members that have rebooted after running without any other voter. That
+  // is true, because the faults never damage two disks.
+  void confirm_unwitnessed_disks();
   // Keeps a copy of each disk for kOldDisk, and notices when a lost disk has been replaced.
   void observe_pair();
 

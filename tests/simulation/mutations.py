@@ -211,9 +211,9 @@ MUTATIONS = {
         (RECOVERY, "if (is_behind) return select_catch_up(observation, *peer);", ""),
         (
             RECOVERY,
-            "was_primary && peer->log.end_position == log.end_position && "
+            "is_proposer && peer->log.end_position == log.end_position && "
             "peer->log.durable_lsn >= log.end_position.lsn",
-            "was_primary && log.contains_position(configuration.start_position)",
+            "is_proposer && log.contains_position(configuration.start_position)",
         ),
     ],
     "recovery compares epochs before LSNs": [

@@ -498,6 +498,7 @@ class Simulation {
       }
       world_.scheduler.sleep_for(kPollInterval);
       injector_.restart_exited_nodes();
+      injector_.confirm_unwitnessed_disks();
     }
     return true;
   }

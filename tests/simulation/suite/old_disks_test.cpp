@@ -34,6 +34,12 @@ class OldDisksTest : public SalesFixture {
     cluster.world.records.forget_records();
   }
 
+  void cut_power_of_other_voters() {
+    cluster.world.etcd.is_down = true;
+    spare->cut_power();
+    for (const auto& arbiter : cluster.pair.arbiters) arbiter->cut_power();
+  }
+
   void start_other_voters() {
     for (SimulatedNode* node : cluster.pair.list_voters()) {
       if (node != spare) node->start_process();
@@ -152,6 +158,79 @@ TEST_P(OldDisksTest, BusyPairLeavesAWitnessAgainstSnapshotsOf120Milliseconds) {
   restore_member_disks();
   cluster.start_nodes();
   expect_wait_for_operator("has seen");
+}
+
+// The parameter selects whether the other voters stop before the snapshots or after them.
+TEST_P(OldDisksTest, MembersThatCommittedWithoutAWitnessWaitForAConfirmation) {
+  const bool is_snapshot_first = GetParam() % 2 == 0;
+  if (is_snapshot_first) run_monitored(milliseconds(2400));
+  cut_power_of_other_voters();
+  if (!is_snapshot_first) {
+    run_monitored(milliseconds(1200));
+    for (SimulatedNode* member : {primary, standby}) old_disks[member] = member->disk_content;
+  }
+  commit_sale(2);
+  const DiskContent current_disk = standby->disk_content;
+  restore_member_disks();
+  cluster.start_nodes();
+  expect_wait_for_operator(is_snapshot_first ? "with old disks" : "no other voter ran",
+                           OperatorAction::kConfirmRecovery);
+
+  standby->cut_power();
+  standby->disk_content = current_disk;
+  standby->start_process();
+  run_monitored(seconds(2));
+  confirm_recovery();
+  EXPECT_THAT(list_sales(), ElementsAre(1, 2));
+}
+
+TEST_P(OldDisksTest, WitnessThatReturnsMakesAConfirmationUnnecessary) {
+  cut_power_of_other_voters();
+  commit_sale(2);
+  run_monitored(seconds(10));
+  cluster.pair.arbiters.front()->start_process();
+  run_monitored(seconds(1));
+  for (SimulatedNode* node : cluster.pair.list_voters()) node->cut_power();
+  cluster.start_nodes();
+  EXPECT_THAT(list_sales(), ElementsAre(1, 2));
+}
+
+TEST_P(OldDisksTest, WitnessesThatOnlyTheStandbyReachesMakeAConfirmationUnnecessary) {
+  for (SimulatedNode* node : cluster.pair.list_voters()) {
+    if (node != primary && node != standby)
+      cluster.world.network.cut_two_way(primary->get_name(), node->get_name(), CutMode::kLoss);
+  }
+  commit_sale(2);
+  run_monitored(milliseconds(1500));
+  for (SimulatedNode* node : cluster.pair.list_voters()) node->cut_power();
+  cluster.world.network.heal_all();
+  cluster.start_nodes();
+  EXPECT_THAT(list_sales(), ElementsAre(1, 2));
+}
+
+TEST_P(OldDisksTest, OrderlyStopWithoutAWitnessNeedsNoConfirmation) {
+  cut_power_of_other_voters();
+  commit_sale(2);
+  run_monitored(seconds(5));
+  for (SimulatedNode* member : {primary, standby}) member->start_shutdown();
+  run_monitored(seconds(3));
+  for (SimulatedNode* member : {primary, standby}) member->cut_power();
+  cluster.start_nodes();
+  EXPECT_THAT(list_sales(), ElementsAre(1, 2));
+}
+
+// The power fails at another point of a generation in each round.
+TEST_P(OldDisksTest, OneOldDiskNeedsNoConfirmation) {
+  for (int round = 0; round < 4; ++round) {
+    ASSERT_TRUE(cluster.wait_until_healthy());
+    SimulatedNode& member = *cluster.pair.find_node(round % 2 ? Role::kPrimary : Role::kStandby);
+    old_disks[&member] = member.disk_content;
+    run_monitored(milliseconds(4000 + 5 * (4 * GetParam() + round)));
+    for (SimulatedNode* node : cluster.pair.list_voters()) node->cut_power();
+    restore_disk(member);
+    cluster.start_nodes();
+    commit_sale(2 + round);
+  }
 }
 
 TEST_P(OldDisksTest, CommitDoesNotNeedAThirdDisk) {

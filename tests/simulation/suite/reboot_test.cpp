@@ -70,6 +70,28 @@ TEST_P(RebootTest, MajorityWithARebootedVoterWaitsForAConfirmation) {
   expect_wait_for_operator("one more voter", OperatorAction::kConfirmRecovery);
 }
 
+// The parameter also selects whether the primary's log is the shorter one.
+TEST_P(RebootTest, StandbyRecoversIfTheFormerPrimaryReachesNoQuorum) {
+  // Two of three voters are a quorum.
+  if (get_configuration().voters.size() == 3) return;
+  const DiskContent old_disk = primary->disk_content;
+  commit_sale(2);
+  for (SimulatedNode* member : {primary, standby}) member->kill_process();
+  if (GetParam() > 4) {
+    primary->cut_power();
+    primary->disk_content = old_disk;
+  }
+  for (SimulatedNode* node : cluster.pair.list_voters()) {
+    if (node != primary && node != standby)
+      cluster.world.network.cut_two_way(primary->get_name(), node->get_name(), CutMode::kLoss);
+  }
+  cluster.start_nodes();
+  run_monitored(seconds(4));
+  ASSERT_EQ(standby->get_status()->role, Role::kPrimary);
+  commit_sale(3);
+  EXPECT_THAT(list_sales(), ElementsAre(1, 2, 3));
+}
+
 // With a plain majority, the primary would evict the node that has replaced it.
 TEST_P(RebootTest, VoterOnAnOldDiskDoesNotReviveAReplacedPrimary) {
   std::vector<SimulatedNode*> stale_voters{primary};
