@@ -91,7 +91,7 @@ def test_login_that_spans_two_upgrades_passes_to_the_last_process(any_cluster, s
 
 
 def start_login_beyond_the_drain_timeout(cluster):
-    """Return a login in progress, and the former serving process, whose drain_timeout has passed."""
+    """Return a login in progress, and the former serving process, past its drain_timeout."""
     set_gateway_options(cluster, drain_timeout='"100ms"')
     upgrade_and_wait(cluster)
     former_process = find_serving_process(get_supervisor(cluster))
