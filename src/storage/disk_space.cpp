@@ -24,12 +24,25 @@ std::int64_t get_size_of_pages(std::uint64_t page_count) {
 }  // namespace
 
 void DiskSpace::measure_free_size(std::uint64_t unwritten_log_size) {
+  measured_staged_count_ = file_.get_statistics().staged_count;
   const std::uint64_t written_size = file_.get_statistics().written_count * kPageSize + log_size_ -
                                      std::min(unwritten_log_size, log_size_);
   const FileSystemSpace space = disk_.measure_space();
   max_written_size_ = written_size + space.free_size;
   reserve_size_ = static_cast<std::int64_t>(std::min(max_reserve_size_, space.total_size / 4));
   measured_.notify_all();
+}
+
+void DiskSpace::measure_after_writes() {
+  const storage::PageFileStatistics& statistics = file_.get_statistics();
+  if (!max_written_size_ || get_size_of_pages(statistics.staged_count - measured_staged_count_) <
+                                std::max(reserve_size_ / 4, kMinLogMargin))
+    return;
+  measured_staged_count_ = statistics.staged_count;
+  // This takes the whole WAL for written, so it must not raise the estimate.
+  const std::uint64_t written_size = statistics.written_count * kPageSize + log_size_;
+  const std::uint64_t free_size = disk_.measure_space().free_size;
+  max_written_size_ = std::min(*max_written_size_, written_size + free_size);
 }
 
 bool DiskSpace::should_release_blocks() const {
@@ -112,6 +125,7 @@ bool DiskSpace::has_checkpoint_space() const {
 void DiskSpace::count_metadata_page() { checkpoint_->staged_metadata_size += kPageSize; }
 
 bool DiskSpace::wait_for_checkpoint_space() {
+  measure_after_writes();
   // The estimate also counts pages that went to reused blocks, so only a measurement can refuse.
   for (bool is_measured = false; compute_free_size() < compute_log_margin(checkpoint_->undo_size);
        is_measured = true) {

@@ -39,6 +39,9 @@ class DiskSpace {
   // Asks the file system. Must be called periodically; until the first call, space is ample.
   // `unwritten_log_size` is the part of the counted bytes that is still in memory. Suspends.
   void measure_free_size(std::uint64_t unwritten_log_size);
+  // For a task that can write pages faster than the periodic measurements notice that another
+  // program has taken space. Measures again after each quarter of the reserve. May suspend.
+  void measure_after_writes();
   void wait_for_measurement() { measured_.wait_for_notification(); }
   // Counts bytes that are appended to the WAL.
   void count_log_bytes(std::uint64_t size) { log_size_ += size; }
@@ -118,6 +121,7 @@ class DiskSpace {
   std::uint64_t log_size_ = 0;
   // The total size of staged pages and log bytes at which the file system would be full.
   std::optional<std::uint64_t> max_written_size_;
+  std::uint64_t measured_staged_count_ = 0;  // The staged pages at the last measurement.
   std::function<std::uint64_t()> get_undo_size_;
   std::int64_t committed_undo_size_ = 0;
   std::optional<CheckpointProgress> checkpoint_;  // Begun and not committed.

@@ -137,6 +137,7 @@ void UndoCleaner::clean_records(WriteSet& write_set, absl::FunctionRef<void()> o
   while (const std::optional<UndoRecord> record = write_set.find_uncleaned_record()) {
     clean_entry(record->tree_id, record->key, on_wait);
     table_.skip_cleaned_record(write_set);
+    store_.get_disk_space().measure_after_writes();
     scheduler_.yield_if_due();
   }
 }
@@ -168,6 +169,7 @@ void UndoCleaner::clean_range(TreeId tree_id, std::string_view first_key,
     const WriteSet* writer = table_.find_write_set(decode_version(cursor.get_value()).write_id);
     if (writer != nullptr && writer->state == WriteState::kRolledBack) {
       clean_entry(tree_id, cursor.get_key(), [] {});
+      store_.get_disk_space().measure_after_writes();
     }
     scheduler_.yield_if_due();
   }

@@ -51,7 +51,10 @@ def delay_disk_operations(node, operations, delay_ms):
 
 def limit_disk_capacity(node, capacity):
     """Make the node's directory act as a file system of `capacity` bytes."""
-    Path(f"{node.data_directory}.capacity").write_text(f"{capacity}\n")
+    # While the file is empty, the node would see the free space of the machine.
+    path = Path(f"{node.data_directory}.new_capacity")
+    path.write_text(f"{capacity}\n")
+    path.replace(f"{node.data_directory}.capacity")
 
 
 def measure_used_size(node):

@@ -107,6 +107,24 @@ TEST_F(LargeMetadataTest, ACheckpointWithoutSpaceIsAbandoned) {
   });
 }
 
+TEST_F(LargeMetadataTest, ACheckpointIsAbandonedIfItsSpaceIsTakenBetweenTwoMeasurements) {
+  run_task([&](PageStore& store) {
+    DiskFaults& faults = process_->disk.faults;
+    faults.reported_space.free_size = 10 * kMetadataSize;
+    store.get_disk_space().measure_free_size(0);
+    store.begin_checkpoint();
+    faults.capacity = content_.get_total_size() + kMetadataSize / 2;
+    faults.reported_space.free_size = 0;
+    // The next periodic measurement is too late.
+    process_->tasks.push_back(process_->scheduler.start_task([&] {
+      process_->scheduler.sleep_for(std::chrono::seconds(10));
+      while (store.get_disk_space().release_free_blocks()) continue;
+      store.get_disk_space().measure_free_size(0);
+    }));
+    EXPECT_FALSE(store.write_checkpoint(metadata_));
+  });
+}
+
 TEST_F(LargeMetadataTest, AvailableSpaceExcludesTwoCopiesOfTheUndo) {
   limit_free_size(6 * kMetadataSize);
   run_task([&](PageStore& store) {
