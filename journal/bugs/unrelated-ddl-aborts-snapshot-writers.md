@@ -12,9 +12,9 @@ So is a change of a role whose USAGE on the searched schemas is the same. My fir
 that a write then went to the table of a later schema in the path. Any other difference still gives 40001. Planning with the latest catalog was not tried,
 because an old snapshot cannot read a newer index or a rewritten table.
 
-**Still open.** Dropping or renaming an unrelated column of a table that the write only reads or references gives 40001. An attempt accepted every change that kept the table's tree, its column types and the
+Dropping or renaming a column of a table that the write only reads or references still gave 40001. An attempt accepted every change that kept the table's tree, its column types and the
 columns that the statement reads. It passed its tests, but was dropped: it replaces a list of harmless changes by a list of harmful ones, and an omission there would turn an error that can be retried into a wrong write.
-`test_write_continues_after_a_column_of_a_referenced_table_is_dropped` is expected to fail.
+The list of harmless changes was extended instead, by dropped and renamed columns, defaults, NOT NULL, dropped indexes, foreign keys and triggers. A rewrite or a rename of the table still gives 40001.
 
 **Cost.** Each write of such a transaction repeats the comparison.
 

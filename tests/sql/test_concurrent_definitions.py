@@ -46,6 +46,9 @@ def sessions(cluster):
         "CREATE INDEX CONCURRENTLY ON rail.trips (origin)",
         "ALTER TABLE rail.trips ADD destination text DEFAULT 'Bern' CHECK (destination <> '')",
         "ALTER TABLE rail.reports ADD FOREIGN KEY (id) REFERENCES rail.trips",
+        "ALTER TABLE rail.trips RENAME origin TO source",
+        "ALTER TABLE rail.trips ALTER origin SET DEFAULT 'Bern'",
+        "UPDATE rail.trips SET origin = ''; ALTER TABLE rail.trips ALTER origin SET NOT NULL",
         "ALTER TYPE rail.class ADD VALUE 'sleeper' BEFORE 'second'",
         "COMMENT ON TABLE rail.bookings IS 'sold seats'",
         "CREATE VIEW rail.seats AS SELECT seat FROM rail.bookings",
@@ -133,10 +136,23 @@ def test_table_that_is_replaced_during_the_binding_is_found(cluster):
         assert future.result() == 1
 
 
-@pytest.mark.xfail(
-    raises=psycopg.errors.SerializationFailure, reason="only additions count as harmless"
-)
 def test_write_continues_after_a_column_of_a_referenced_table_is_dropped(sessions):
     admin, app = sessions
     admin.execute("ALTER TABLE rail.trips DROP origin")
     assert app.execute(INSERT_BOOKING).rowcount == 1
+
+
+def test_write_reads_its_snapshot_through_an_index_that_has_been_dropped(sessions):
+    admin, app = sessions
+    admin.execute(
+        """CREATE TABLE rail.fares (code int UNIQUE, price int NOT NULL);
+        INSERT INTO rail.fares SELECT n, n FROM generate_series(1, 2000) n;
+        GRANT SELECT ON rail.fares TO app"""
+    )
+    app.execute("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    admin.execute(
+        """ALTER TABLE rail.fares DROP CONSTRAINT fares_code_key, ALTER price DROP NOT NULL;
+        UPDATE rail.fares SET code = 7, price = NULL"""
+    )
+    app.execute("INSERT INTO bookings (seat) SELECT price FROM fares WHERE code = 7; COMMIT")
+    assert admin.execute("SELECT seat FROM rail.bookings").fetchall() == [(7,)]

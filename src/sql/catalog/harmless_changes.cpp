@@ -49,6 +49,27 @@ bool has_written_partition(const TableDefinition& table, DataAccess& access,
       &TableDefinition::id);
 }
 
+// Reverts, in `latest`, the changes that leave the rows and the index entries of the snapshot
+// readable by the `old` definition. Each is listed, so that any other one stays harmful.
+void revert_changes_for_reader(TableDefinition& latest, TableDefinition& old) {
+  for (ColumnDefinition& column : latest.columns) {
+    const ColumnDefinition& old_column = old.get_column(column.number);
+    if (column.is_dropped) column = old_column;
+    column.name = old_column.name;
+    column.is_not_null = old_column.is_not_null;
+    column.not_null = old_column.not_null;
+    column.default_expression = old_column.default_expression;
+    column.default_id = old_column.default_id;
+    column.identity = old_column.identity;
+  }
+  std::erase_if(old.indexes, [&](const IndexDefinition& index) {
+    return !index.is_primary && latest.find_index(index.id) == nullptr;
+  });
+  latest.foreign_keys = old.foreign_keys;
+  latest.owned_sequence_ids = old.owned_sequence_ids;
+  latest.triggers = old.triggers;
+}
+
 bool is_table_change_harmless(std::string_view old_value, std::string_view latest_value,
                               DataAccess& access, absl::FunctionRef<bool(ObjectId)> is_written) {
   auto old_definition = decode_catalog_entry<StoredDefinition>(old_value);
@@ -67,11 +88,13 @@ bool is_table_change_harmless(std::string_view old_value, std::string_view lates
   });
   // Foreign key checks and actions read the latest definition of the other table themselves.
   if (!is_written(old->id) && old->kind != RelationKind::kDomain) {
+    const bool is_written_parent = has_written_partition(*old, access, is_written);
     remove_additions(latest->columns, old->columns);
+    if (old->kind == RelationKind::kTable && !is_written_parent)
+      revert_changes_for_reader(*latest, *old);
     remove_additions(latest->indexes, old->indexes);
     remove_additions(latest->foreign_keys, old->foreign_keys);
-    if (!has_written_partition(*old, access, is_written))
-      latest->referencing_foreign_keys = old->referencing_foreign_keys;
+    if (!is_written_parent) latest->referencing_foreign_keys = old->referencing_foreign_keys;
     latest->checks = old->checks;
   }
   clear_descriptive_fields(*old);

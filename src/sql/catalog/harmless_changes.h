@@ -10,8 +10,9 @@
 namespace holdfast::sql {
 
 // Returns whether the latest catalog differs from `read_set` only in comments, dependent views,
-// new enum labels, roles that have kept their schemas, and additions to tables for which
-// `is_written` is false. The caller checks the privileges on relations. May suspend.
+// new enum labels, roles that have kept their schemas, and those changes of tables for which
+// `is_written` is false that rewrite no row. The caller checks the privileges on relations. May
+// suspend.
 bool has_only_harmless_changes(const CatalogReadSet& read_set, const ExecutionContext& context,
                                absl::FunctionRef<bool(ObjectId)> is_written);
 
