@@ -287,7 +287,14 @@ void BranchCoordinator::request_votes() {
   const std::string context = export_context(session_);
   if (has_writes_under_remote_locks()) edit_branch(kFirstPair).is_in_transaction = true;
   BranchCall call{.mode = CallMode::kVote, .context = context};
-  for (const PairIndex pair : list_participants()) call.targets.push_back({pair});
+  if (session_.routing->votes == VoteState::kPostponed) {
+    call.targets.push_back({kFirstPair});
+  } else {
+    for (const PairIndex pair : list_participants()) call.targets.push_back({pair});
+    work.may_wait_elsewhere = call.targets.size() > 1 ||
+                              session_.handle->get_summary().has_deferred_checks ||
+                              !session_.unlocked_reads.get_slots().empty();
+  }
   append_call(std::move(call), work);
 }
 

@@ -36,9 +36,15 @@ struct OperationWork {
 };
 
 // Ends the branch with PREPARE TRANSACTION or, if no branch has writes, with COMMIT. A reply
-// without an error is a vote to commit, and its answer is the pair's last timestamp.
+// without an error is a vote to commit, and its answer is the pair's last timestamp, as an
+// optional.
+//
+// The first pair's vote fixes the order of the transaction's notifications, so it must follow every
+// wait for a lock. A branch that may notify therefore postpones its vote, with an empty answer,
+// while `may_wait_elsewhere`.
 struct VoteWork {
   std::optional<CommitReference> reference;
+  bool may_wait_elsewhere = false;
 };
 
 // Ends the branch, whether it is open, prepared or gone.

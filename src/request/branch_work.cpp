@@ -48,6 +48,14 @@ class WorkVisitor {
   }
 
   WorkOutcome operator()(const VoteWork& work) {
+    // A restart may find the branch prepared by its earlier attempt.
+    const auto may_notify = [&](TransactionManager& manager) {
+      return manager.versions.has_written_system_tree(session_.id, kDeferredCheckTree) &&
+             manager.versions.get_prepared_transactions().find_by_session(session_.id) == nullptr;
+    };
+    if (work.may_wait_elsewhere && session_.distribution->get_own_pair() == kFirstPair &&
+        session_.handle->get_summary().has_deferred_checks && call_write_thread(may_notify))
+      return send_answer(std::optional<WallTime>());
     session_.routing.edit().is_voting = true;
     // After a takeover, the summary claims writes until the write thread has been asked.
     const auto has_writes = [&](TransactionManager& manager) {
@@ -69,12 +77,11 @@ class WorkVisitor {
   }
 
   WorkOutcome operator()(const FinishWork& work) {
-    // Such a branch is not prepared.
-    if (session_.routing->transaction_id != GlobalTransactionId{}) {
-      block_.roll_back(/*is_chained=*/false);
-    }
+    // Such a branch is not prepared, and the step must not suspend after its rollback.
+    const bool is_open = session_.routing->transaction_id != GlobalTransactionId{};
+    if (is_open) block_.roll_back(/*is_chained=*/false);
     block_.start_if_idle();
-    if (work.prepared_name.empty()) return WorkOutcome::kNeedsCommit;
+    if (is_open || work.prepared_name.empty()) return WorkOutcome::kNeedsCommit;
     session_.routing.edit().timestamp_floor = work.timestamp;
     return call_write_thread([&](TransactionManager& manager) {
       const PreparedTransactionTable& table = manager.versions.get_prepared_transactions();

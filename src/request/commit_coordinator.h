@@ -66,6 +66,12 @@ class CommitCoordinator final : public ListCommitter {
   };
 
   void finish_list_commits();
+  void collect_unappended_notifiers();
+  // Returns whether the session has notified after a transaction that has yet to append its commit
+  // record.
+  [[nodiscard]] bool is_behind_notifier(SessionId session_id);
+  [[nodiscard]] std::optional<SessionId> find_first_notifier();
+  void wake_next_notifier();
   [[nodiscard]] bool has_turn(SessionId session_id) const {
     return !turns_.empty() && turns_.front().session_id == session_id;
   }
@@ -81,6 +87,9 @@ class CommitCoordinator final : public ListCommitter {
   absl::btree_map<SessionId, TimePoint> pause_end_times_;
   absl::btree_map<SessionId, Signal*> waiters_;
   std::deque<Turn> turns_;
+  // The transactions that had taken their turn, and had no commit record, when commits were last
+  // enabled. By their last write set, and thus in the order of their turns.
+  absl::btree_map<WriteId, SessionId> unappended_notifiers_;
   std::deque<ListCommit> list_commits_;  // In the order of their commit records.
   Timer list_timer_{transactions_.scheduler.get_loop(), [this] { finish_list_commits(); }};
 };

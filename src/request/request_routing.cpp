@@ -161,10 +161,12 @@ void RequestRunner::finish_calls() {
   const std::uint64_t row_count =
       are_votes ? 0 : run_follow_up_operations(environment_, session_, answers);
   RoutingState& routing = session_.routing.edit();
-  routing.has_votes = are_votes;
+  routing.votes = are_votes ? VoteState::kComplete : VoteState::kNone;
   for (const std::string_view answer : answers) {
-    if (are_votes)
-      routing.timestamp_floor = std::max(routing.timestamp_floor, decode_value<WallTime>(answer));
+    if (!are_votes) break;
+    const auto timestamp = decode_value<std::optional<WallTime>>(answer);
+    if (!timestamp) routing.votes = VoteState::kPostponed;
+    routing.timestamp_floor = std::max(routing.timestamp_floor, timestamp.value_or(WallTime{}));
   }
   forget_step_route();
   if (routing.completion && routing.completion->row_count)
@@ -220,7 +222,7 @@ void RequestRunner::continue_snapshot() {
 
 bool RequestRunner::request_missing_votes() {
   BranchCoordinator coordinator(environment_, session_);
-  if (session_.routing->has_votes || !coordinator.needs_votes()) return false;
+  if (session_.routing->votes == VoteState::kComplete || !coordinator.needs_votes()) return false;
   coordinator.request_votes();
   return true;
 }
@@ -323,7 +325,7 @@ void RequestRunner::finish_routed_reply(ReplyStatus status) {
   }
   if (status == ReplyStatus::kComplete && session_.routing->is_voting) {
     session_.routing.edit().is_voting = false;
-    append_work_answer(session_, get_versions(session_).get_last_timestamp());
+    append_work_answer(session_, std::optional(get_versions(session_).get_last_timestamp()));
   }
   if (status == ReplyStatus::kComplete && is_active_session_ && session_.identity->is_routed) {
     report_if_movable(session_);

@@ -32,6 +32,12 @@ enum class AwaitedCalls : std::uint8_t {
   kSnapshot,  // The unfinished step starts again once the last stage has ended.
 };
 
+enum class VoteState : std::uint8_t {
+  kNone,
+  kPostponed,  // Only the first pair has yet to vote; see VoteWork.
+  kComplete,
+};
+
 // See request/global_snapshot.h.
 enum class SnapshotStage : std::uint8_t {
   kPause,   // No commit point follows on this pair.
@@ -68,7 +74,7 @@ struct RoutingState {
   std::optional<StatementCompletion> completion;
   // In a commit: the name under which the branches are prepared. Empty if none needs that.
   std::string prepared_name;
-  bool has_votes = false;
+  VoteState votes = VoteState::kNone;
   std::uint8_t redirect_count = 0;     // Of the unfinished step.
   std::uint64_t map_version = 0;       // The latest that has routed that step or its rows.
   std::string continuation;            // See DistributionContext::set_continuation().

@@ -3,8 +3,12 @@
 import itertools
 import time
 
+import pytest
+from change_stream import ChangeStream
+from disk_faults import Operation, delay_disk_operations, preload_injector
 from holdfast_tools.cluster import wait_until
-from postgres_tools import start_call
+from node_tools import kill_nodes
+from postgres_tools import receive_payloads, start_call
 
 
 def collect_payloads(listener):
@@ -66,3 +70,30 @@ def test_notifications_of_a_transaction_are_contiguous(create_cluster):
     wait_for_payload(listener, payloads, "last")
     kinds = [kind for kind, _ in itertools.groupby(payload.split()[0] for payload in payloads)]
     assert kinds.count("large") == 1
+
+
+@pytest.mark.parametrize("role", ["primary", "standby"])
+def test_repeated_commits_keep_the_order_of_their_notifications(create_cluster, monkeypatch, role):
+    """The publication shows the order of the commits, which one member has not synced at the fault."""
+    preload_injector(monkeypatch)
+    cluster = create_cluster()
+    listener = cluster.open_connection()
+    listener.execute("CREATE TABLE sales (id int); CREATE PUBLICATION feed FOR TABLE sales")
+    listener.execute("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
+    listener.execute("LISTEN sales")
+    senders = [cluster.open_connection() for _ in range(8)][::-1]
+    for index, sender in enumerate(senders):
+        sender.execute(f"BEGIN; INSERT INTO sales VALUES ({index}); NOTIFY sales, '{index}'")
+    node = cluster.find_node(role)
+    commits = []
+    with delay_disk_operations(node, Operation.SYNC, delay_ms=5000):
+        for sender in senders:
+            commits.append(start_call(sender.execute, "COMMIT"))
+            time.sleep(0.01)
+        kill_nodes(cluster, [node])
+    for commit in commits:
+        commit.result(timeout=30)
+    senders[0].execute("NOTIFY sales, 'last'")
+    payloads = receive_payloads(listener, "last")[:-1]
+    with ChangeStream(cluster.uri) as stream:
+        assert [stream.read_new_rows() for _ in senders] == [[(payload,)] for payload in payloads]
