@@ -13,4 +13,4 @@ I first wanted to catch it around the whole expression, but an expression can ho
 
 **Cost.** None on the path without an exception, apart from code size.
 
-**Test.** `FunctionFailureTest`. No SQL input is known to throw any more, so it uses a function of its own.
+**Test.** `FunctionFailureTest`. No SQL input is known to throw any more, so it uses a function of its own. `WorkerDefectTest` covers a failed bounds check elsewhere on a worker thread.

@@ -12,9 +12,4 @@ To keep the later locks, no block of a restarted statement released any.
 writes and releases nothing. After its first wait or failed request it has taken again whatever it relies on, under its own savepoint
 numbers, so blocks release as usual.
 
-**Not fixed.** The statements of a restarted routine take new snapshots. So one that locks rows in a fixed order can deadlock with a
-transaction that arrived later, and one that has released an advisory lock fails with 40001 at READ COMMITTED. Two designs were considered and
-not built. Restoring only the waiting statement's snapshot lets it miss rows that an earlier statement has seen. Giving the earlier statements
-that snapshot too lets a restart that takes another path read stale rows after a lock. Both would turn a reported rollback into a wrong answer.
-
-**Test.** `tests/fault/test_restarted_handlers.py`, in which the two open cases are expected to fail.
+**Test.** `tests/fault/test_restarted_handlers.py`.

@@ -30,7 +30,10 @@ The first version wrote the short outcome inside the `catch` block. With a small
 **Cost.** While notifications are stored, the primary visits all sessions once a second, or once in 250 µs for each session if that
 is longer. This was not measured. A listener that reads nothing can still make writes fail with 53100, until its session ends.
 
-**What remains.** Outcomes of up to 256 bytes are never refused. A node that another program has left no space at all starts once;
+Short outcomes were at first never refused, so connections that only called `nextval` could use up the reserve. Below half of it, a session's first
+outcome is now refused if its transaction has changed no entry.
+
+**What remains.** The outcome of a `TRUNCATE` or of other DDL that needs no space is never refused. A node that another program has left no space at all starts once;
 it cannot write a checkpoint.
 
 **Tests.** `tests/fault/test_system_tree_space.py`.

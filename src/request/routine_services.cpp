@@ -59,12 +59,16 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
     if (session.distribution) session.distribution->roll_back_operations(operation_mark_);
     access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
       TransactionManager& manager = access.get_manager();
+      SnapshotLog& snapshots = session.handle->get_snapshot_log();
+      snapshots.roll_back_subtransaction(log_position_);
       if (is_behind_earlier_attempt()) {
         manager.versions.reserve_writes(session.id, first_write_id_);
       } else if (session.transaction->keeps_every_lock()) {
         manager.versions.reserve_writes(session.id, first_write_id_);
         manager.locks.cancel_wait(session.id);
       } else {
+        snapshots.end_replay();  // The later locks of an earlier attempt may be released too.
+        snapshots.mirror_entries(manager.attempts, session.id);
         manager.roll_back_to_savepoint(session.id, first_write_id_, first_released_number_);
       }
       if (scope_.has_changed_sequence_ || session.transaction->has_changed_sequence)
@@ -92,6 +96,7 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
   StatementScope& scope_;
   bool is_read_only_ = scope_.context_.is_read_only;
   WriteId first_write_id_;
+  SnapshotLog::Position log_position_ = scope_.session_.handle->get_snapshot_log().get_position();
   std::size_t operation_mark_ = 0;
   SavepointNumber first_released_number_{UINT64_MAX};
   std::unique_ptr<Settings> settings_;

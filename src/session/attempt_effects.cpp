@@ -41,6 +41,7 @@ void AttemptEffects::start_replay(std::string log_bytes) {
   mirrored_size_ = log_bytes.size();
   is_mirrored_ = !log_bytes.empty();
   log_ = EffectLog(std::move(log_bytes));
+  report_released_locks();
 
   const std::vector<AdvisoryLock> held_locks = session_.advisory_lock_counts.get_sorted_keys();
   if (held_locks.empty()) return;
@@ -98,6 +99,7 @@ void AttemptEffects::handle_divergence(const EffectCall* next_call) {
   if (is_at_end || log_.is_at_end()) return;
 
   unreplayed_unlock_counts_.clear();
+  report_released_locks();
   for (const auto& [counter_id, setval] : last_setvals_) {
     append_effect({.call = SetvalCall{counter_id, setval.position},
                    .result = {setval.call_number, true},
@@ -169,6 +171,7 @@ bool AttemptEffects::acquire_advisory_lock(DataAccess& access, const AdvisoryLoc
                                                         policy, LockScope::kSession)};
   });
   if (!result.flag) return false;
+  session_.handle->get_snapshot_log().add_session_lock(lock.first, lock.second);
   ++edit_lock_count(lock);
   released_locks_.erase(lock);
   detect_earlier_release(access.get_manager(), lock);
@@ -195,8 +198,11 @@ void AttemptEffects::release_all_advisory_locks(DataAccess& access) {
 }
 
 void AttemptEffects::run_unlock(DataAccess& access, const AdvisoryLock& lock) {
+  SnapshotLog& snapshots = session_.handle->get_snapshot_log();
   run_effect(access, UnlockCall{lock}, [&]() HOLDFAST_ON_WRITE_THREAD {
     session_.attempt.mirror_snapshot(access);
+    snapshots.end_replay();
+    snapshots.mirror_entries(access.get_manager().attempts, session_.id);
     access.get_manager().locks.release_advisory_lock(session_.id, lock.first, lock.second);
     return EffectResult{};
   });
@@ -204,6 +210,8 @@ void AttemptEffects::run_unlock(DataAccess& access, const AdvisoryLock& lock) {
   const auto count = unreplayed_unlock_counts_.find(lock);
   if (count != unreplayed_unlock_counts_.end() && --count->second == 0)
     unreplayed_unlock_counts_.erase(count);
+  snapshots.add_session_lock(lock.first, lock.second);
+  report_released_locks();
 }
 
 void AttemptEffects::detect_earlier_release(const TransactionManager& manager,
@@ -213,6 +221,12 @@ void AttemptEffects::detect_earlier_release(const TransactionManager& manager,
   if (unreplayed_unlock_counts_.contains(lock) ||
       !manager.locks.get_state().is_held(session_.id, request))
     released_locks_.insert(lock);
+  report_released_locks();
+}
+
+void AttemptEffects::report_released_locks() {
+  session_.handle->get_snapshot_log().set_needs_replay(!unreplayed_unlock_counts_.empty() ||
+                                                       !released_locks_.empty());
 }
 
 std::uint64_t& AttemptEffects::edit_lock_count(const AdvisoryLock& lock) {

@@ -76,6 +76,8 @@ class AttemptEffects {
   void run_unlock(DataAccess& access, const AdvisoryLock& lock) HOLDFAST_ON_WRITE_THREAD;
   // Adds `lock`, which this attempt counts as held, to `released_locks_` if it belongs there.
   void detect_earlier_release(const TransactionManager& manager, const AdvisoryLock& lock);
+  // Follows each change of the locks that earlier attempts have released.
+  void report_released_locks();
 
   Session& session_;
   EffectLog log_;

@@ -19,6 +19,7 @@ void StatementAttempt::resume_attempt(absl::FunctionRef<bool()> has_stored_outco
     if (const MirroredAttempt* attempt = manager.attempts.find_attempt(session_.id)) {
       inherited_snapshot_sequence_ = attempt->snapshot_sequence;
       effect_log = attempt->effect_log;
+      session_.handle->get_snapshot_log().start_replay(*attempt);
     }
     is_committing = has_stored_outcome();
     if (is_committing) return;
@@ -74,9 +75,14 @@ AttemptEffects& StatementAttempt::get_effects() {
   return *effects_;
 }
 
+CommitSequence StatementAttempt::get_outer_sequence(const SnapshotReader& reader) const {
+  return session_.handle->get_snapshot_log().find_outer_sequence().value_or(
+      reader.get_snapshot_sequence());
+}
+
 void StatementAttempt::mirror_snapshot(DataAccess& access) {
   // The first attempt's snapshot stays mirrored, so that each restart knows if it has another one.
-  const CommitSequence sequence = access.get_reader().get_snapshot_sequence();
+  const CommitSequence sequence = get_outer_sequence(access.get_reader());
   if (inherited_snapshot_sequence_ || session_.transaction->snapshot_sequence ||
       sequence == CommitSequence{})
     return;
@@ -89,13 +95,14 @@ void StatementAttempt::mirror_snapshot(DataAccess& access) {
 }
 
 void StatementAttempt::check_snapshot_restored(const SnapshotReader& reader) const {
-  if (!inherited_snapshot_sequence_ ||
-      inherited_snapshot_sequence_ == reader.get_snapshot_sequence())
+  if (!session_.handle->get_snapshot_log().has_lost_snapshot() &&
+      (!inherited_snapshot_sequence_ || inherited_snapshot_sequence_ == get_outer_sequence(reader)))
     return;
   throw SqlException({.sqlstate = sqlstate::kSerializationFailure,
                       .message = "could not restart a statement that releases advisory locks",
-                      .detail = "Its snapshot from before a takeover has expired, or predates a "
-                                "schema change. Locks that it has released stay released."});
+                      .detail = "Its snapshot from before a takeover has expired or predates a "
+                                "schema change, or its routine has taken another path. Locks that "
+                                "it has released stay released."});
 }
 
 std::size_t StatementAttempt::get_restarted_write_size() const {

@@ -17,6 +17,7 @@ namespace holdfast {
 // | Writes                | Undone, but their keys stay locked    | RequestProgress |
 // | Timeouts              | They continue                         | RequestProgress |
 // | Snapshot              | Restored, if locks depend on it       | AttemptTable    |
+// | Snapshots of routines | Replayed; see txn/snapshot_log.h      | AttemptTable    |
 // | Other effects         | Replayed; see AttemptEffects          | AttemptTable    |
 //
 // It belongs to the step and not to a statement, so all statements that a step runs share it.
@@ -53,7 +54,8 @@ class StatementAttempt {
     if (inherited_snapshot_sequence_)
       reader.restore_snapshot(*inherited_snapshot_sequence_, is_usable);
   }
-  // Throws 40001 if that has failed. Precedes the release of an advisory lock.
+  // Throws 40001 if that, or the replay of a routine's snapshots, has failed. Precedes the release
+  // of an advisory lock.
   void check_snapshot_restored(const SnapshotReader& reader) const;
 
   // See AccessOptions.
@@ -68,6 +70,8 @@ class StatementAttempt {
   [[nodiscard]] TimePoint get_commit_wait_start_time() const;
 
  private:
+  // Returns the snapshot of the client's statement, also inside a routine.
+  [[nodiscard]] CommitSequence get_outer_sequence(const SnapshotReader& reader) const;
   [[nodiscard]] TimePoint get_time() const;
   void account_for_takeover(bool is_waiting);
 

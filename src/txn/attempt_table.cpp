@@ -6,15 +6,22 @@
 #include "common/overloaded.h"
 
 namespace holdfast {
+namespace {
+
+auto& get_log(auto& attempt, AttemptLogKind kind) {
+  return kind == AttemptLogKind::kEffects ? attempt.effect_log : attempt.snapshot_log;
+}
+
+}  // namespace
 
 void AttemptTable::apply_record(const AttemptRecord& record) {
   const auto entry = attempts_.try_emplace(record.session_id).first;
-  std::string& log = entry->second.effect_log;
   std::visit(Overloaded{
                  [&](const AttemptSnapshotRecord& change) {
                    entry->second.snapshot_sequence = change.snapshot_sequence;
                  },
                  [&](const AttemptLogRecord& change) {
+                   std::string& log = get_log(entry->second, change.kind);
                    if (change.offset > log.size()) return;
                    total_log_size_ -= log.size();
                    log.replace(change.offset, change.bytes.size(), change.bytes);
@@ -22,7 +29,8 @@ void AttemptTable::apply_record(const AttemptRecord& record) {
                    total_log_size_ += log.size();
                  },
                  [&](const AttemptEndRecord&) {
-                   total_log_size_ -= log.size();
+                   total_log_size_ -=
+                       entry->second.effect_log.size() + entry->second.snapshot_log.size();
                    attempts_.erase(entry);
                  },
              },
@@ -57,17 +65,20 @@ void AttemptTable::produce_image(SessionId session_id,
   const MirroredAttempt* attempt = find_attempt(session_id);
   if (attempt != nullptr && attempt->snapshot_sequence)
     consume({session_id, AttemptSnapshotRecord{*attempt->snapshot_sequence}});
-  for (std::size_t offset = 0;; offset += kFragmentSize) {
-    attempt = find_attempt(session_id);
-    if (attempt == nullptr || offset >= attempt->effect_log.size()) return;
-    const std::string_view log = attempt->effect_log;
-    consume({session_id, AttemptLogRecord{log.size(), offset, log.substr(offset, kFragmentSize)}});
+  for (const AttemptLogKind kind : {AttemptLogKind::kEffects, AttemptLogKind::kSnapshots}) {
+    for (std::size_t offset = 0;; offset += kFragmentSize) {
+      attempt = find_attempt(session_id);
+      if (attempt == nullptr || offset >= get_log(*attempt, kind).size()) break;
+      const std::string_view log = get_log(*attempt, kind);
+      consume({session_id,
+               AttemptLogRecord{log.size(), offset, log.substr(offset, kFragmentSize), kind}});
+    }
   }
 }
 
 void AttemptTable::add_to_digest(SessionId session_id, Digest& digest) const {
   if (const MirroredAttempt* attempt = find_attempt(session_id))
-    digest.add_values(attempt->snapshot_sequence, attempt->effect_log);
+    digest.add_values(attempt->snapshot_sequence, attempt->effect_log, attempt->snapshot_log);
 }
 
 }  // namespace holdfast

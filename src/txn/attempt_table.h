@@ -19,13 +19,16 @@ struct AttemptSnapshotRecord {
   CommitSequence snapshot_sequence;
 };
 
-// Overwrites a part of the effect log, and limits the log to `log_size`. It has no effect on a log
+enum class AttemptLogKind : std::uint8_t { kEffects, kSnapshots };
+
+// Overwrites a part of one of the logs, and limits the log to `log_size`. It has no effect on a log
 // that is shorter than `offset`. So a follower always has a prefix of the log, an image completes
 // that prefix, and a follower that has the whole log can apply an image too.
 struct AttemptLogRecord {
   std::uint64_t log_size;
   std::uint64_t offset;
   std::string_view bytes;
+  AttemptLogKind kind = AttemptLogKind::kEffects;
 };
 
 struct AttemptEndRecord {};
@@ -40,6 +43,7 @@ struct AttemptRecord {
 struct MirroredAttempt {
   std::optional<CommitSequence> snapshot_sequence;
   std::string effect_log;
+  std::string snapshot_log;              // See snapshot_log.h.
   std::optional<Snapshot> snapshot_pin;  // On a primary that has inherited `snapshot_sequence`.
 };
 
@@ -53,6 +57,9 @@ class AttemptTable {
   // Primary: each of these appends a record to the stream and applies it, without suspending.
   void set_record_writer(RecordWriter& writer) { writer_ = &writer; }
   void set_snapshot(SessionId session_id, CommitSequence snapshot_sequence);
+  void change_log(SessionId session_id, const AttemptLogRecord& change) {
+    emit_record({session_id, change});
+  }
   // Precondition: the table has the bytes of `log` before `changed_offset`.
   void set_effect_log(SessionId session_id, std::string_view log, std::size_t changed_offset) {
     emit_record(
@@ -76,7 +83,8 @@ class AttemptTable {
   }
   [[nodiscard]] std::size_t get_memory_size(SessionId session_id) const {
     const MirroredAttempt* attempt = total_log_size_ > 0 ? find_attempt(session_id) : nullptr;
-    return attempt == nullptr ? 0 : kLogCopyCount * attempt->effect_log.size();
+    if (attempt == nullptr) return 0;
+    return kLogCopyCount * (attempt->effect_log.size() + attempt->snapshot_log.size());
   }
   [[nodiscard]] std::size_t get_total_memory_size() const {
     return kLogCopyCount * total_log_size_;

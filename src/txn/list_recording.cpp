@@ -35,6 +35,18 @@ void ListRecording::release_claims() {
   for (const auto slot : list_->get_claims()) access_.get_claimed_keys().erase_key(slot);
 }
 
+bool ListRecording::submit_with_snapshots() {
+  SnapshotLog& log = handle_.get_snapshot_log();
+  const bool mirrors_log =
+      (list_->has_key_locks() || list_->has_writes()) && log.has_unmirrored_changes();
+  list_->edit_header().snapshot_log = mirrors_log ? &log : nullptr;
+  // Without a lock or a write, each read is valid as of its own time.
+  if ((list_->has_changes() || list_->get_header().is_partial) && !handle_.submit_list(*list_))
+    return false;
+  log.set_pending_snapshots(access_.get_published_sequence());
+  return true;
+}
+
 void ListRecording::apply_part() {
   if (!allows_parts_) throw WriteListAbandoned{};
   // A round trip for every few rows takes longer than a second run on the write thread.
@@ -48,7 +60,7 @@ void ListRecording::apply_part() {
   }
   header.is_partial = true;
   handle_.set_write_list(nullptr, nullptr);
-  const bool is_applied = handle_.submit_list(*list_);
+  const bool is_applied = submit_with_snapshots();
   handle_.set_write_list(list_.get(), this);
   if (!is_applied) throw WriteListAbandoned{};
 
@@ -83,20 +95,21 @@ WriteId ListRecording::resolve_write_id(WriteId write_id) const {
 
 bool ListRecording::submit_list() {
   handle_.set_write_list(nullptr, nullptr);
-  // Without a lock or a write, each read is valid as of its own time.
-  if (!list_->has_changes()) return true;
   if (!list_->has_key_locks()) list_->edit_header().mirrored_snapshot.reset();
-  return handle_.submit_list(*list_);
+  return submit_with_snapshots();
 }
 
 void ListRecording::roll_back_parts() {
   handle_.set_write_list(nullptr, nullptr);
+  SnapshotLog& log = handle_.get_snapshot_log();
+  log.roll_back_to(log_position_);
   if (!has_applied_part()) return;
   handle_.forget_locks();
   handle_.call_write_thread([&](Interrupts&) {
-    handle_.get_link().get_manager().roll_back_to_savepoint(
-        handle_.get_session_id(), first_write_id_,
-        first_released_number_.value_or(SavepointNumber{UINT64_MAX}));
+    TransactionManager& manager = handle_.get_link().get_manager();
+    log.mirror_entries(manager.attempts, handle_.get_session_id());
+    manager.roll_back_to_savepoint(handle_.get_session_id(), first_write_id_,
+                                   first_released_number_.value_or(SavepointNumber{UINT64_MAX}));
   });
 }
 

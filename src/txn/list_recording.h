@@ -53,6 +53,7 @@ class ListRecording {
  private:
   void start_validation();
   void release_claims();
+  [[nodiscard]] bool submit_with_snapshots();
 
   DataAccess& access_;
   TransactionHandle& handle_;
@@ -63,6 +64,7 @@ class ListRecording {
   WriteId first_write_id_;
   std::optional<std::uint64_t> catalog_version_ =
       handle_.get_link().get_view().stable_catalog_version;
+  SnapshotLog::Position log_position_ = handle_.get_snapshot_log().get_position();
   std::optional<SavepointNumber> first_released_number_;
   bool allows_parts_ = true;
   std::size_t part_count_ = 0;

@@ -7,6 +7,20 @@ namespace holdfast {
 template <typename Function>
 bool LockClient::request_lock(const LockRequest& request, WaitPolicy policy, WriterWait writer_wait,
                               const Function& take_lock) {
+  TransactionHandle* handle = task_.find_session_handle();
+  const auto log_request = [&] {
+    if (handle != nullptr && request.scope == LockScope::kTransaction)
+      handle->get_snapshot_log().add_lock(request);
+  };
+  if (policy == WaitPolicy::kWait) log_request();  // Also if the wait fails.
+  if (!submit_request(request, policy, writer_wait, take_lock)) return false;
+  if (policy == WaitPolicy::kNoWait) log_request();
+  return true;
+}
+
+template <typename Function>
+bool LockClient::submit_request(const LockRequest& request, WaitPolicy policy,
+                                WriterWait writer_wait, const Function& take_lock) {
   if (policy == WaitPolicy::kNoWait && request.target.kind == LockTarget::Kind::kKey &&
       can_use_held_keys(request.space, request.mode) &&
       is_held_by_other(request.space, request.target.begin))
@@ -145,6 +159,9 @@ bool LockClient::has_inserted_key(TreeId tree_id, std::string_view key) {
 
 bool LockClient::acquire_lock(const LockRequest& request, WaitPolicy policy,
                               std::optional<Ticket> earlier_ticket) {
+  if (TransactionHandle* handle = task_.find_session_handle();
+      handle != nullptr && request.space != kTableLockSpace)
+    handle->get_snapshot_log().mirror_entries(task_.get_manager().attempts, task_.get_session_id());
   const bool had_met_conflict = std::exchange(has_met_conflict_, true);  // A deadlock throws.
   const LockResult result = task_.get_manager().locks.acquire_lock(
       task_.get_session_id(), request, policy, task_.get_interrupts().get_signal(), earlier_ticket);

@@ -153,10 +153,14 @@ class LockClient {
     std::optional<Ticket> ticket;  // Of the first such wait. It is the key's position in the queue.
   };
 
-  // Runs `take_lock` on the write thread, unless a worker gets the lock without a call.
+  // Calls submit_request(), and adds `request` to the step's SnapshotLog.
   template <typename Function>
   bool request_lock(const LockRequest& request, WaitPolicy policy, WriterWait writer_wait,
                     const Function& take_lock);
+  // Runs `take_lock` on the write thread, unless a worker gets the lock without a call.
+  template <typename Function>
+  bool submit_request(const LockRequest& request, WaitPolicy policy, WriterWait writer_wait,
+                      const Function& take_lock);
   // Adds `request` to the list being recorded, or else submits it as a list of its own.
   static bool try_lock_by_list(TransactionHandle& handle, const LockRequest& request,
                                WaitPolicy policy, WriterWait writer_wait);

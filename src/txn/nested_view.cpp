@@ -3,6 +3,16 @@
 #include "txn/list_recording.h"
 
 namespace holdfast {
+namespace {
+
+SnapshotLog* find_enabled_log(const DataAccess& access) {
+  TransactionHandle* handle = access.find_session_handle();
+  const bool is_enabled = handle != nullptr && handle->get_snapshot_log().is_enabled() &&
+                          access.get_reader().get_snapshot_sequence() != CommitSequence{};
+  return is_enabled ? &handle->get_snapshot_log() : nullptr;
+}
+
+}  // namespace
 
 void NestedView::start_statement() {
   SnapshotReader& reader = access_.get_reader();
@@ -25,9 +35,28 @@ void NestedView::start_statement() {
   if (mode_ == Mode::kFixed) return;
   access_.advance_command();
   if (mode_ == Mode::kOwnWrites) return;
+  if (SnapshotLog* log = find_enabled_log(access_)) {
+    if (std::exchange(log_, log) == nullptr) log->enter_routine(reader.get_snapshot_sequence());
+    log->observe_commit(reader.get_snapshot_sequence());
+  }
   reader.owns_snapshot_ = true;
   reader.keeps_snapshot_ = false;
   reader.refresh_snapshot();
+  choose_snapshot(access_, [] { return true; });
+}
+
+void NestedView::choose_snapshot(DataAccess& access, absl::FunctionRef<bool()> is_usable) {
+  SnapshotLog* log = find_enabled_log(access);
+  SnapshotReader& reader = access.get_reader();
+  if (log == nullptr || !log->find_outer_sequence() || !reader.has_own_snapshot()) return;
+  if (const WriteList* list = access.find_write_list();
+      list != nullptr &&
+      (list->validates_snapshot_reads() || list->has_key_locks() || list->has_writes()))
+    return log->add_pending_snapshot();
+  log->choose_snapshot(reader.get_snapshot_sequence(), [&](CommitSequence sequence) {
+    reader.restore_snapshot(sequence, is_usable);
+    return reader.get_snapshot_sequence() == sequence;
+  });
 }
 
 std::optional<WriteId> NestedView::save_statement_view(DataAccess& access) {
@@ -42,6 +71,10 @@ void NestedView::restore_statement_view(DataAccess& access, WriteId write_id_lim
 NestedView::~NestedView() {
   if (!caller_) return;
   SnapshotReader& reader = access_.get_reader();
+  if (log_ != nullptr) {
+    log_->observe_commit(reader.get_snapshot_sequence());
+    log_->leave_routine();
+  }
   // The caller's further writes follow those of the routine.
   if (mode_ != Mode::kFixed) access_.advance_command();
   if (WriteList* list = access_.find_write_list()) {

@@ -6,8 +6,8 @@ namespace holdfast {
 
 // Gives the statements of a routine their own views, through the DataAccess of the calling
 // statement. The destructor returns to the caller's view, whose snapshot stays pinned meanwhile and
-// which does not include the routine's writes. Only start_statement() may suspend, and all
-// functions run on one thread.
+// which does not include the routine's writes. Unless stated, only start_statement() may suspend,
+// and all functions run on one thread.
 class NestedView {
  public:
   // What each statement sees beyond the caller's view.
@@ -23,6 +23,9 @@ class NestedView {
   ~NestedView();
 
   void start_statement();
+  // Follows the table locks of a nested statement. Logs its own snapshot, or returns to that of an
+  // earlier attempt if `is_usable()` is true there; see snapshot_log.h. May suspend.
+  static void choose_snapshot(DataAccess& access, absl::FunctionRef<bool()> is_usable);
 
   // For a statement that writes in several steps, each with another DataAccess. The first function
   // returns what the second needs to hide the writes since then from the statement and from its
@@ -42,6 +45,7 @@ class NestedView {
 
   DataAccess& access_;
   Mode mode_;
+  SnapshotLog* log_ = nullptr;        // Set once a statement has logged its snapshot.
   std::optional<CallerView> caller_;  // Absent before the first statement.
 };
 

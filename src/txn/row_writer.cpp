@@ -51,6 +51,17 @@ void check_disk_space(const DiskSpace& space, const WriteRecord& record, std::si
   }
 }
 
+// Returns whether the transaction needs its commit only for a sequence value or a transaction id.
+bool is_transaction_empty(const VersionStore& versions, SessionId session_id) {
+  const auto has_changes = [](const std::shared_ptr<WriteSet>& write_set) {
+    return write_set->get_undo_log().get_record_count() > 0 ||
+           !write_set->inserted_ranges.empty() || !write_set->dropped_ids.empty();
+  };
+  return versions.get_prepared_transactions().find_by_session(session_id) == nullptr &&
+         std::ranges::none_of(versions.get_table().find_transaction(session_id)->write_sets,
+                              has_changes);
+}
+
 void write_fragments(TransactionManager& manager, Interrupts& interrupts,
                      const WriteRecord& record) {
   const auto size = static_cast<std::uint32_t>(record.payload->size());
@@ -102,6 +113,8 @@ InsertResult RowWriter::write_entry(WriteKind kind, TreeId tree_id, std::string_
     list->add_write(kind, tree_id, key, value,
                     !is_insert(kind) && (list->has_lock(request) ||
                                          task_.find_worker_handle()->is_lock_remembered(request)));
+    if (is_insert(kind))
+      task_.find_worker_handle()->get_snapshot_log().add_inserted_key(tree_id, key);
     return InsertResult::kNewKey;
   }
   task_.assert_write_thread();
@@ -109,7 +122,13 @@ InsertResult RowWriter::write_entry(WriteKind kind, TreeId tree_id, std::string_
   const WriteRecord record = make_record(kind, tree_id, key, value);
   if (needs_fragments(value.size())) [[unlikely]]
     write_fragments(task_.get_manager(), task_.get_interrupts(), record);
-  return wait_and_write(kind, record, use);
+  TransactionHandle* handle = task_.find_session_handle();
+  if (handle == nullptr) return wait_and_write(kind, record, use);
+  SnapshotLog& log = handle->get_snapshot_log();
+  log.mirror_entries(task_.get_manager().attempts, task_.get_session_id());
+  const InsertResult result = wait_and_write(kind, record, use);
+  if (is_insert(kind) && result != InsertResult::kDuplicate) log.add_inserted_key(tree_id, key);
+  return result;
 }
 
 WriteRecord RowWriter::make_record(WriteKind kind, TreeId tree_id, std::string_view key,
@@ -218,6 +237,10 @@ void RowWriter::store_version(TreeSlot& slot, const WriteRecord& record, const E
     return;
   check_disk_space(versions.get_pages().get_disk_space(), record,
                    slot.get_value().value_or(std::string_view()).size());
+  // An exhausted disk refuses new rows, so only such commits can add outcomes without bound.
+  if (record.tree_id == kCommitOutcomeTree && replaced == nullptr &&
+      is_transaction_empty(versions, task_.get_session_id()))
+    versions.get_pages().get_disk_space().check_level(SpaceLevel::kExhausted);
   if (replaced != nullptr && !replaced->is_from_current_command)
     quota_.account_for_undo(replaced->value.size());
   versions.write_entry(slot, record);

@@ -121,6 +121,7 @@ void TransactionHandle::post_effect(
 }
 
 void TransactionHandle::finish_step(bool keeps_reservations) {
+  snapshot_log_ = {};
   if (get_summary().has_step_state) {
     summary_.has_step_state = false;
     post_effect([=](TransactionManager& manager, SessionId session_id) {

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "txn/snapshot_log.h"
 #include "txn/worker_link.h"
 
 namespace holdfast {
@@ -57,6 +58,9 @@ class TransactionHandle {
   void remember_lock(const LockRequest& request);
   void forget_locks() { remembered_locks_.clear(); }
 
+  // That of the unfinished step. A call to the write thread may use it too.
+  [[nodiscard]] SnapshotLog& get_snapshot_log() { return snapshot_log_; }
+
   [[nodiscard]] TransactionSummary get_summary() const {
     return link_.has_thread() ? summary_ : summarize_transaction(link_.get_manager(), session_id_);
   }
@@ -79,6 +83,7 @@ class TransactionHandle {
   ListRecording* recording_ = nullptr;
   std::uint64_t last_effect_number_ = 0;
   std::string remembered_locks_;
+  SnapshotLog snapshot_log_;
 };
 
 }  // namespace holdfast

@@ -1,5 +1,7 @@
 #include "txn/version_resolver.h"
 
+#include "txn/transaction_handle.h"
+
 namespace holdfast {
 namespace {
 
@@ -33,6 +35,9 @@ VersionResolution VersionResolver::resolve_version(TreeId tree_id, std::string_v
     if (visibility == Visibility::kBlocked) return {VersionResolution::Kind::kBlocked, write_set};
     if (visibility == Visibility::kVisible) {
       entry.value = version.payload;
+      if (entry.is_newer_than_snapshot && tree_id >= kFirstUserTree &&
+          task_.find_session_handle() != nullptr)
+        task_.find_session_handle()->get_snapshot_log().observe_commit(write_set->commit_sequence);
       return {version.is_tombstone ? VersionResolution::Kind::kAbsent
                                    : VersionResolution::Kind::kVisible,
               {}};

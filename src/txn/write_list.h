@@ -18,6 +18,7 @@
 namespace holdfast {
 
 class ListCommitter;
+class SnapshotLog;
 
 enum class WriteKind : std::uint8_t {
   kInsert,
@@ -80,6 +81,7 @@ class WriteList {
     std::optional<std::uint64_t> catalog_version;
     std::optional<std::uint64_t> strong_table_release_count;
     std::optional<CommitSequence> mirrored_snapshot;  // For the AttemptTable.
+    SnapshotLog* snapshot_log = nullptr;              // If set, its new entries are mirrored.
     ListCommitter* committer = nullptr;               // If set, the transaction then commits.
     bool exposes_locks = false;  // It has a kNoWait request: see LockState::get_held_keys().
     bool is_partial = false;     // The statement continues in another list.

@@ -4,6 +4,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "txn/row_writer.h"
+#include "txn/snapshot_log.h"
 
 namespace holdfast {
 namespace {
@@ -49,6 +50,8 @@ class ListApplier {
     }
     if (header_.mirrored_snapshot)
       manager_.attempts.set_snapshot(header_.session_id, *header_.mirrored_snapshot);
+    if (header_.snapshot_log != nullptr)
+      header_.snapshot_log->mirror_entries(manager_.attempts, header_.session_id);
     for (const Operation& operation : list_.get_operations()) {
       if (operation.kind != Operation::Kind::kLock) continue;
       const LockRequest request = list_.get_lock(operation);

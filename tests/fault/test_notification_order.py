@@ -74,7 +74,7 @@ def test_notifications_of_a_transaction_are_contiguous(create_cluster):
 
 @pytest.mark.parametrize("role", ["primary", "standby"])
 def test_repeated_commits_keep_the_order_of_their_notifications(create_cluster, monkeypatch, role):
-    """The publication shows the order of the commits, which one member has not synced at the fault."""
+    """The publication shows the order of the commits, which one member has not synced."""
     preload_injector(monkeypatch)
     cluster = create_cluster()
     listener = cluster.open_connection()

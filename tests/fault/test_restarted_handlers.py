@@ -80,7 +80,6 @@ def test_deadlock_handler_releases_the_locks_of_its_block(cluster):
     call.result(timeout=20)
 
 
-@pytest.mark.xfail(strict=True, reason="the statements of a restarted routine take new snapshots")
 def test_routine_that_locks_in_order_meets_no_deadlock(cluster):
     holder, first, second = open_connections(cluster, 3)
     statement = "DO 'BEGIN PERFORM FROM seats ORDER BY id FOR UPDATE; END'"
@@ -93,7 +92,6 @@ def test_routine_that_locks_in_order_meets_no_deadlock(cluster):
     assert [call.exception(timeout=30) for call in calls] == [None, None]
 
 
-@pytest.mark.xfail(strict=True, reason="the statements of a restarted routine take new snapshots")
 def test_routine_that_has_released_an_advisory_lock_continues(cluster):
     holder, caller, other = open_connections(cluster, 3)
     holder.execute("BEGIN; SELECT FROM seats WHERE id = 1 FOR UPDATE")

@@ -148,6 +148,7 @@ def test_exhausted_disk_refuses_everything_but_what_frees_space(cluster):
            CREATE SCHEMA old; CREATE ROLE clerk; GRANT SELECT ON trains TO clerk;
            CREATE PUBLICATION feed FOR TABLE trains, days"""
     )
+    connection.execute("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
     connection.execute("BEGIN; INSERT INTO sales VALUES (1); PREPARE TRANSACTION 'earlier'")
     for node in cluster.fetch_pair().nodes:
         occupy_disk(node, 4 << 20)
@@ -155,7 +156,11 @@ def test_exhausted_disk_refuses_everything_but_what_frees_space(cluster):
 
     for statement in "NOTIFY seats", "CREATE SCHEMA a", "BEGIN; PREPARE TRANSACTION 'later'":
         assert not try_statement(connection, statement), statement
+    # The first commit of each session stores an outcome.
+    for statement in "SELECT nextval('trains_id_seq')", "SELECT pg_current_xact_id()":
+        assert not try_statement(cluster.open_connection(), statement), statement
     for statement in (
+        "SELECT pg_drop_replication_slot('feed')",
         "COMMIT PREPARED 'earlier'",
         "TRUNCATE trains, days RESTART IDENTITY CASCADE",
         "ALTER TABLE trains DROP name CASCADE",
@@ -164,7 +169,7 @@ def test_exhausted_disk_refuses_everything_but_what_frees_space(cluster):
         "DROP TABLE trains, days CASCADE",
         "DROP PUBLICATION feed; DROP SCHEMA old",
     ):
-        assert try_statement(connection, statement), statement
+        assert try_statement(cluster.open_connection(), statement), statement
 
 
 def test_nodes_start_without_a_free_block(cluster):

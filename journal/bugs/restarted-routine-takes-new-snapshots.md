@@ -1,0 +1,26 @@
+# A restarted routine took new snapshots
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After a takeover, a routine that locks rows in a fixed order got 40P01. One that had released an advisory lock got 40001.
+
+**Cause.** Only the client's statement mirrored its snapshot. A nested statement saw a new row, and requested it while it held later ones.
+
+**Fix.** `SnapshotLog` has an entry for each snapshot of a routine, with a hash of the locks that the step has requested before it. It is mirrored
+with the next lock or write. A restart uses an entry only if its own hash is equal, and it has seen no later commit. The routine that starts a REPEATABLE READ
+transaction mirrors that transaction's snapshot.
+
+| option | why not |
+|---|---|
+| Restore only the waiting statement's snapshot | It can miss rows that an earlier statement of the restart has seen |
+| Replay by position, without the hash | A restart that takes another path locks another row, and then misses the commit of that row's former holder |
+| Keep the entries of a block that was rolled back | Its locks were released, so the first iteration of a retry loop would read stale rows under the locks of the last one |
+| Hash the keys that the routine has inserted | A restart draws other sequence values, so a booking with a serial key would never match |
+| Log the snapshot that a trigger takes in a write list | It precedes the grant of the list's locks. Such an entry gets the snapshot that follows the list |
+
+**Cost.** At READ COMMITTED each row lock is hashed, and a nested statement that runs before a lock or a write adds 32 bytes to the stream, which count twice
+toward `transaction_memory_limit`. Not measured.
+
+**What remains.** The replay ends at another path, at DDL or `LOCK`, in a block that has locked rows and fails again, and after 2^18 entries. The triggers of a `COPY` have none.
+
+**Tests.** `RestartedRoutineTest`, and `tests/fault/test_restarted_handlers.py`.

@@ -1,0 +1,189 @@
+// A restarted routine has the snapshots of its earlier attempt, as long as it has the same locks.
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include "unit/engine/test_session.h"
+
+namespace holdfast::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+const std::string kWaiting = "(waiting)";
+// False in a restart.
+const std::string kIsFirst = "clock_timestamp() < now() + interval '500 ms'";
+const std::string kLockSeats = "PERFORM FROM seats ORDER BY id FOR UPDATE;";
+
+// The seed decides the number of workers of each node.
+class RestartedRoutineTest : public ::testing::TestWithParam<std::uint64_t> {
+ protected:
+  RestartedRoutineTest() {
+    expect_success(holder.run_query(
+        "CREATE TABLE seats (id int PRIMARY KEY, fare int);"
+        "INSERT INTO seats VALUES (1, 0), (2, 0), (3, 0);"
+        "CREATE TABLE shows (id int PRIMARY KEY); INSERT INTO shows VALUES (1), (2);"
+        "CREATE TABLE bookings (id serial PRIMARY KEY);"
+        "CREATE TABLE tickets (booking_id int REFERENCES bookings);"
+        "CREATE TABLE results (value bigint)"));
+    for (TestSession* session : {&holder, &caller, &other})
+      session->run_query("SET default_transaction_isolation = 'read committed'");
+  }
+
+  static void expect_success(const std::string& result) {
+    EXPECT_TRUE(result != kWaiting && result.find("E:") == std::string::npos) << result;
+  }
+
+  void start_waiting_statement(const std::string& statement) {
+    expect_success(holder.run_query("BEGIN; SELECT FROM seats WHERE id = 2 FOR UPDATE"));
+    ASSERT_EQ(caller.run_query(statement), kWaiting);
+  }
+
+  std::string finish_after_takeovers() {
+    pair.take_over();
+    EXPECT_EQ(caller.wait_for_result(), kWaiting);
+    pair.switch_over();
+    EXPECT_EQ(caller.wait_for_result(), kWaiting);
+    EXPECT_TRUE(pair.are_digests_equal());
+    holder.run_query("COMMIT");
+    return caller.wait_for_result();
+  }
+
+  // With a new snapshot, `statement` would request seat 0 while it holds seat 1.
+  void expect_no_deadlock(const std::string& statement) {
+    start_waiting_statement(statement);
+    expect_success(other.run_query("INSERT INTO seats VALUES (0, 0)"));
+    ASSERT_EQ(other.run_query("SELECT FROM seats ORDER BY id FOR UPDATE"), kWaiting);
+    expect_success(finish_after_takeovers());
+    expect_success(other.wait_for_result());
+  }
+
+  void expect_results(const std::string& expected_text) {
+    EXPECT_EQ(holder.run_query("SELECT string_agg(value::text, ' ') AS v FROM results"),
+              fmt::format("T:v|D:{}|C:SELECT 1|Z:I", expected_text));
+  }
+
+  static std::string make_block(const std::string& body) {
+    return fmt::format("DO $$ DECLARE seat int; n bigint; BEGIN {} END $$", body);
+  }
+
+  EnginePair pair{GetParam()};
+  TestSession holder{pair};
+  TestSession caller{pair};
+  TestSession other{pair};
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RestartedRoutineTest, ::testing::Values(1, 2, 3));
+
+TEST_P(RestartedRoutineTest, LocksTheRowsOfAnEarlierQueryInALoop) {
+  expect_no_deadlock(
+      make_block("FOR seat IN SELECT id FROM seats ORDER BY id LOOP"
+                 "  UPDATE seats SET fare = 1 WHERE id = seat; END LOOP;"));
+}
+
+TEST_P(RestartedRoutineTest, KeepsItsSnapshotsAlthoughItGeneratesOtherKeys) {
+  holder.run_query(
+      "CREATE FUNCTION book() RETURNS void LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN"
+      "  INSERT INTO bookings DEFAULT VALUES RETURNING id INTO n; INSERT INTO tickets VALUES (n);" +
+      kLockSeats + "END $$");
+  expect_no_deadlock("SELECT book()");
+}
+
+TEST_P(RestartedRoutineTest, KeepsItsSnapshotsAfterAHandledDuplicate) {
+  expect_no_deadlock(
+      make_block("BEGIN INSERT INTO shows VALUES (1); EXCEPTION WHEN unique_violation THEN END;" +
+                 kLockSeats));
+}
+
+TEST_P(RestartedRoutineTest, KeepsTheSnapshotsOfTriggers) {
+  holder.run_query(
+      "CREATE FUNCTION lock_seats() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN " + kLockSeats +
+      "RETURN NULL; END $$;"
+      "CREATE TRIGGER sale AFTER DELETE ON shows FOR EACH ROW EXECUTE FUNCTION lock_seats()");
+  expect_no_deadlock("DELETE FROM shows WHERE id = 1");
+}
+
+TEST_P(RestartedRoutineTest, KeepsTheSnapshotsOfDeferredTriggers) {
+  holder.run_query("CREATE FUNCTION lock_seats() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN " +
+                   kLockSeats +
+                   "RETURN NULL; END $$;"
+                   "CREATE CONSTRAINT TRIGGER sale AFTER DELETE ON shows INITIALLY DEFERRED"
+                   "  FOR EACH ROW EXECUTE FUNCTION lock_seats()");
+  expect_no_deadlock("DELETE FROM shows WHERE id = 1");
+}
+
+TEST_P(RestartedRoutineTest, KeepsTheSnapshotsOfStatementsAfterATriggerOnAWorker) {
+  holder.run_query(
+      "CREATE FUNCTION log_sale() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN"
+      "  INSERT INTO results VALUES (OLD.id); RETURN NULL; END $$;"
+      "CREATE TRIGGER sale AFTER DELETE ON shows FOR EACH ROW EXECUTE FUNCTION log_sale()");
+  expect_no_deadlock(make_block("DELETE FROM shows WHERE id = 1;" + kLockSeats));
+}
+
+TEST_P(RestartedRoutineTest, KeepsTheSnapshotThatStartsARepeatableReadTransaction) {
+  caller.run_query("SET default_transaction_isolation = 'repeatable read'");
+  expect_no_deadlock(make_block(kLockSeats));
+}
+
+TEST_P(RestartedRoutineTest, ReadsWhatAReleasedAdvisoryLockHasProtected) {
+  start_waiting_statement(
+      make_block("PERFORM pg_advisory_lock(1); SELECT count(*) INTO n FROM shows;"
+                 "PERFORM pg_advisory_unlock(1);" +
+                 kLockSeats + "INSERT INTO results VALUES (n), ((SELECT count(*) FROM shows));"));
+  expect_success(other.run_query("SELECT pg_advisory_lock(1); DELETE FROM shows"));
+  expect_success(finish_after_takeovers());
+  expect_results("2 0");
+}
+
+TEST_P(RestartedRoutineTest, FailsIfItTakesAnotherPathUnderAReleasedAdvisoryLock) {
+  start_waiting_statement(
+      make_block("PERFORM pg_advisory_lock(1); PERFORM FROM shows WHERE id = 1 AND " + kIsFirst +
+                 " FOR UPDATE; SELECT count(*) INTO n FROM shows; PERFORM pg_advisory_unlock(1);" +
+                 kLockSeats));
+  pair.take_over();
+  EXPECT_EQ(caller.wait_for_result(), "E:40001|Z:I");
+}
+
+TEST_P(RestartedRoutineTest, SeesTheCommitsOfTheFormerHolderOfAnotherLock) {
+  start_waiting_statement(
+      make_block("seat := CASE WHEN " + kIsFirst +
+                 " THEN 1 ELSE 2 END; PERFORM FROM shows WHERE id = seat FOR UPDATE;"
+                 "SELECT count(*) INTO n FROM bookings;" +
+                 kLockSeats + "INSERT INTO results VALUES (n);"));
+  expect_success(other.run_query(
+      "SELECT FROM shows WHERE id = 2 FOR UPDATE; INSERT INTO bookings DEFAULT VALUES"));
+  expect_success(finish_after_takeovers());
+  expect_results("1");
+}
+
+TEST_P(RestartedRoutineTest, SeesTheCommitsBetweenTheReleaseOfALockAndItsNextGrant) {
+  start_waiting_statement(make_block(
+      "LOOP BEGIN"
+      "  PERFORM FROM shows WHERE id = 1 FOR UPDATE; SELECT count(*) INTO n FROM bookings;"
+      "  IF " +
+      kIsFirst + " THEN RAISE 'again'; END IF;" + kLockSeats +
+      "  INSERT INTO results VALUES (n); RETURN;"
+      "EXCEPTION WHEN raise_exception THEN PERFORM pg_sleep(1.5); END; END LOOP;"));
+  expect_success(other.run_query(
+      "SELECT FROM shows WHERE id = 1 FOR UPDATE; INSERT INTO bookings DEFAULT VALUES"));
+  ASSERT_EQ(caller.wait_for_result(), kWaiting);
+  expect_success(other.run_query("INSERT INTO seats VALUES (0, 0)"));
+  ASSERT_EQ(other.run_query("SELECT FROM seats ORDER BY id FOR UPDATE"), kWaiting);
+  expect_success(finish_after_takeovers());
+  expect_success(other.wait_for_result());
+  expect_results("1");
+}
+
+TEST_P(RestartedRoutineTest, SeesARowThatItHasMetAsADuplicate) {
+  start_waiting_statement(
+      make_block("seat := CASE WHEN " + kIsFirst +
+                 " THEN 2 ELSE 5 END; INSERT INTO shows VALUES (seat) ON CONFLICT DO NOTHING;"
+                 "SELECT count(*) INTO n FROM shows WHERE id = seat;" +
+                 kLockSeats + "INSERT INTO results VALUES (n);"));
+  expect_success(other.run_query("INSERT INTO shows VALUES (5)"));
+  expect_success(finish_after_takeovers());
+  expect_results("1");
+}
+
+}  // namespace
+}  // namespace holdfast::testing
