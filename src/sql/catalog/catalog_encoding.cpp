@@ -50,6 +50,7 @@ constexpr std::tuple kNumberedFields<NotNullConstraint>{
     Field{1, &NotNullConstraint::id},
     Field{2, &NotNullConstraint::name},
     Field{3, &NotNullConstraint::comment},
+    Field{4, &NotNullConstraint::is_local},
 };
 
 template <>

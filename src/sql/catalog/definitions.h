@@ -62,6 +62,9 @@ struct NotNullConstraint {
   ObjectId id = kNoObject;
   std::string name;
   std::string comment;
+  // While a parent has NOT NULL on the column: whether this one remains when the parents drop
+  // theirs. Earlier releases left it empty. Then it does if the table declares the column itself.
+  std::optional<bool> is_local;
 };
 
 struct ColumnDefinition {
@@ -127,7 +130,7 @@ struct IndexDefinition {
   std::vector<ColumnNumber> included_columns;    // INCLUDE. They are not stored in the entries.
   // That with which the entries were computed (index_versions.h). Empty: none.
   std::string function_version;
-  bool needs_rebuild = false;  // The migration found that the entries may differ from the keys.
+  bool needs_rebuild = false;  // A task without a session has left entries that may be wrong.
   IndexMethod method = IndexMethod::kBtree;
   bool has_equal_nulls = false;  // NULLS NOT DISTINCT.
   bool is_deferrable = false;

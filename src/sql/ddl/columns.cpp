@@ -14,14 +14,6 @@ namespace {
 
 constexpr std::size_t kMaxColumnCount = 1600;
 
-std::optional<TypeId> find_serial_type(const ast::TypeName& type) {
-  if (type.is_array || !type.modifiers.empty() || !type.schema.empty()) return std::nullopt;
-  if (type.name == "smallserial" || type.name == "serial2") return TypeId::kInt2;
-  if (type.name == "serial" || type.name == "serial4") return TypeId::kInt4;
-  if (type.name == "bigserial" || type.name == "serial8") return TypeId::kInt8;
-  return std::nullopt;
-}
-
 // PostgreSQL could not restore the dump of such a table.
 void reject_system_column_name(const TableDefinition& table, std::string_view name) {
   if (table.kind != RelationKind::kTable || !is_system_column_name(name)) return;
@@ -30,6 +22,14 @@ void reject_system_column_name(const TableDefinition& table, std::string_view na
 }
 
 }  // namespace
+
+std::optional<TypeId> find_serial_type(const ast::TypeName& type) {
+  if (type.is_array || !type.modifiers.empty() || !type.schema.empty()) return std::nullopt;
+  if (type.name == "smallserial" || type.name == "serial2") return TypeId::kInt2;
+  if (type.name == "serial" || type.name == "serial4") return TypeId::kInt4;
+  if (type.name == "bigserial" || type.name == "serial8") return TypeId::kInt8;
+  return std::nullopt;
+}
 
 ColumnDefinition& append_column(TableDefinition& table, const std::string& name,
                                 ResolvedType type) {

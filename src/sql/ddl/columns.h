@@ -7,6 +7,9 @@ namespace holdfast::sql {
 // Appends a nullable column without a default. Throws 42701, 42P16 or 54011.
 ColumnDefinition& append_column(TableDefinition& table, const std::string& name, ResolvedType type);
 
+// Returns the integer type that `type` stands for if it is a serial type.
+std::optional<TypeId> find_serial_type(const ast::TypeName& type);
+
 // Appends a column with its default and, for serial or identity, its sequence. Changes no row.
 ColumnNumber declare_column(CatalogEditor& editor, TableDefinition& table,
                             const ast::ColumnDeclaration& declaration);

@@ -131,6 +131,20 @@ ast::CreateTable qualify_hidden_names(CatalogEditor& editor, ast::CreateTable st
   return statement;
 }
 
+// `local_columns` are those that the statement declares for `table`, which has parents.
+void record_local_not_null(TableDefinition& table,
+                           std::span<const ast::ColumnDeclaration> local_columns) {
+  const IndexDefinition* primary_key = table.find_primary_key();
+  for (ColumnDefinition& column : table.columns) {
+    if (!column.is_not_null) continue;
+    const auto local = std::ranges::find(local_columns, column.name, &ast::ColumnDeclaration::name);
+    column.not_null.is_local =
+        (local != local_columns.end() && (local->is_not_null || find_serial_type(local->type))) ||
+        (primary_key != nullptr && primary_key->parent_index_id == kNoObject &&
+         std::ranges::count(primary_key->referenced_columns, column.number) > 0);
+  }
+}
+
 }  // namespace
 
 void create_table(CatalogEditor& editor, const ast::CreateTable& creation) {
@@ -188,6 +202,7 @@ void create_table(CatalogEditor& editor, const ast::CreateTable& creation) {
   add_constraints(editor, table, foreign_keys);
   for (TableDefinition* parent : parents)
     link_new_table(editor, *parent, table, statement.partition_bound);
+  if (!parents.empty()) record_local_not_null(table, local_columns);
 }
 
 std::optional<std::uint64_t> create_table_as(CatalogEditor& editor,

@@ -23,6 +23,41 @@ CheckDefinition* find_check(TableDefinition& table, std::string_view name) {
   return check == table.checks.end() ? nullptr : &*check;
 }
 
+int count_not_null_parents(const TableDefinition& table, std::string_view column_name,
+                           CatalogReader& catalog) {
+  return static_cast<int>(std::ranges::count_if(table.parent_ids, [&](ObjectId id) {
+    const ColumnDefinition* column = catalog.find_table(id)->find_column(column_name);
+    return column != nullptr && column->is_not_null;
+  }));
+}
+
+// Precondition: a parent of `table` has NOT NULL on the column, or has just dropped it.
+bool has_local_not_null(const TableDefinition& table, const ColumnDefinition& column) {
+  return column.not_null.is_local.value_or(!column.is_only_inherited && !table.is_partition);
+}
+
+// Returns whether `column` of a table has NOT NULL, which it lacks in `old_table`.
+bool has_new_not_null(const ColumnDefinition& column, const TableDefinition& old_table) {
+  return !column.is_dropped && column.is_not_null &&
+         (std::cmp_greater(column.number, old_table.columns.size()) ||
+          !old_table.get_column(column.number).is_not_null);
+}
+
+// Records the origin of each NOT NULL that `child` has begun to inherit from `parent`.
+void record_not_null_origins(const TableDefinition& old_parent, const TableDefinition& parent,
+                             const TableDefinition& old_child, TableDefinition& child,
+                             CatalogReader& catalog) {
+  for (const ColumnDefinition& parent_column : parent.columns) {
+    if (!has_new_not_null(parent_column, old_parent)) continue;
+    ColumnDefinition& column = edit_column(child, parent_column.name);
+    if (has_new_not_null(column, old_child)) {
+      column.not_null.is_local = false;
+    } else if (count_not_null_parents(child, column.name, catalog) == 1) {
+      column.not_null.is_local = true;
+    }
+  }
+}
+
 // `other` is from a later parent, or with `is_local` from the statement itself.
 void merge_declaration(CatalogEditor& editor, ast::ColumnDeclaration& column,
                        const ast::ColumnDeclaration& other, bool is_local) {
@@ -221,11 +256,8 @@ void check_action_is_local(CatalogEditor& editor, const TableDefinition& table,
   };
   CatalogReader& catalog = editor.open_reader();
   const auto reject_inherited_not_null = [&](const std::string& column_name) {
-    for (const ObjectId id : table.parent_ids) {
-      const ColumnDefinition* column = catalog.find_table(id)->find_column(column_name);
-      reject_action_if(column != nullptr && column->is_not_null,
-                       "drop the inherited NOT NULL of column", column_name);
-    }
+    reject_action_if(count_not_null_parents(table, column_name, catalog) > 0,
+                     "drop the inherited NOT NULL of column", column_name);
   };
   std::visit(
       Overloaded{
@@ -285,13 +317,11 @@ class ChildActionBuilder {
   std::vector<ast::AlterTableAction> build_actions(
       std::span<const ast::AlterTableAction> parent_actions) {
     for (const ast::AlterTableAction& action : parent_actions) std::visit(*this, action);
-    for (const ColumnDefinition& old_column : old_parent_.columns) {
-      const ColumnDefinition& column = parent_.get_column(old_column.number);
-      if (!column.is_dropped && column.is_not_null != old_column.is_not_null &&
-          (column.is_not_null ||
-           count_column_parents(child_, column.name, editor_.open_reader()) == 1)) {
+    for (const ColumnDefinition& column : parent_.columns) {
+      const ColumnDefinition* match = column.is_dropped ? nullptr : child_.find_column(column.name);
+      if (match != nullptr &&
+          (has_new_not_null(column, old_parent_) || loses_not_null(column, *match)))
         actions_.emplace_back(ast::SetColumnNullability{column.name, column.is_not_null});
-      }
     }
     return std::move(actions_);
   }
@@ -327,6 +357,14 @@ class ChildActionBuilder {
   void operator()(const auto& /*action*/) {}
 
  private:
+  bool loses_not_null(const ColumnDefinition& parent_column, const ColumnDefinition& column) {
+    return !parent_column.is_not_null &&
+           std::cmp_less_equal(parent_column.number, old_parent_.columns.size()) &&
+           old_parent_.get_column(parent_column.number).is_not_null &&
+           !has_local_not_null(child_, column) &&
+           count_not_null_parents(child_, column.name, editor_.open_reader()) == 0;
+  }
+
   bool is_dropped_in_child(const std::string& name) {
     const ColumnDefinition* column = child_.find_column(name);
     return column != nullptr && (column->is_only_inherited || child_.is_partition) &&
@@ -358,9 +396,9 @@ void alter_descendants(CatalogEditor& editor, TableDefinition& table,
     TableDefinition& child = editor.edit_child(table, link.id);
     const std::vector<ast::AlterTableAction> child_actions =
         ChildActionBuilder(editor, old_table, table, child).build_actions(actions);
-    const std::size_t old_column_count = child.columns.size();
+    const TableDefinition old_child{.columns = child.columns};
     if (!is_only) alter_descendants(editor, child, child_actions, is_only, converted_columns);
-    for (ColumnDefinition& column : std::span(child.columns).subspan(old_column_count))
+    for (ColumnDefinition& column : std::span(child.columns).subspan(old_child.columns.size()))
       column.is_only_inherited = true;
     for (const ast::AlterTableAction& action : child_actions) {
       const auto* nullability = std::get_if<ast::SetColumnNullability>(&action);
@@ -371,6 +409,7 @@ void alter_descendants(CatalogEditor& editor, TableDefinition& table,
       if (is_only && !is_optional) throw_missing_recursion(table);
     }
     check_child_columns(table, child, old_table.columns.size());
+    record_not_null_origins(old_table, table, old_child, child, editor.open_reader());
   }
   propagate_constraints(editor, old_table, table, is_only);
 }
@@ -484,6 +523,12 @@ void link_child(CatalogEditor& editor, TableDefinition& parent, TableDefinition&
   parent.children.push_back({child.id, std::move(bound)});
   child.parent_ids.push_back(parent.id);
   child.is_partition = parent.is_partitioned();
+  for (const ColumnDefinition& parent_column : parent.columns) {
+    if (parent_column.is_dropped || !parent_column.is_not_null) continue;
+    // ATTACH PARTITION gives the constraint to the parent.
+    if (count_not_null_parents(child, parent_column.name, editor.open_reader()) == 1)
+      edit_column(child, parent_column.name).not_null.is_local = !child.is_partition;
+  }
   for (const TriggerDefinition& trigger : child.triggers) check_hierarchy_trigger(child, trigger);
   update_child_constraints(editor, {}, parent, child, missing_checks);
 }
@@ -535,6 +580,13 @@ void run_hierarchy_actions(CatalogEditor& editor, TableDefinition& table,
       release_identity_sequence(editor, table, drop->column_name);
   }
   run_actions_recursively(editor, table, actions, is_only);
+  for (const ast::AlterTableAction& action : actions) {
+    const auto* nullability = std::get_if<ast::SetColumnNullability>(&action);
+    if (nullability == nullptr || table.parent_ids.empty()) continue;
+    const ColumnDefinition* column = table.find_column(nullability->column_name);
+    if (column != nullptr && column->is_not_null)
+      table.get_column(column->number).not_null.is_local = true;
+  }
 }
 
 std::vector<TableDefinition*> edit_renamed_hierarchy(CatalogEditor& editor, TableDefinition& table,
