@@ -8,6 +8,6 @@ precedes BindComplete, as it does in PostgreSQL.
 **Cause.** The columns are compared when the execution has its plan, and Bind has no other reason to make one.
 
 **Fix.** Bind and its Execute are one step, whose output is not sent before its end. That error now replaces the whole output. A Bind
-whose Execute comes in a later request still succeeds.
+without its Execute opens a query, which compares them. For a write it opens nothing, and so at first succeeded; it now describes the statement.
 
 **Test.** `tests/sql/test_stale_statements.py`.

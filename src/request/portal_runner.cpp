@@ -323,6 +323,9 @@ void PortalRunner::open_portal(const std::string& name, Portal portal) {
     scope->finish_step();
     portal.read_object_ids = description->read_object_ids;
     portal.query = std::move(select.query);
+  } else if (scope && source.promised_columns) {
+    check_result_columns(source, *environment_.sql.describe_statement(
+                                     *statement, source.parameter_types, scope->get_context()));
   }
   session_.store_portal(name, std::move(portal));
   if (description) session_.set_portal_position(name, {.view = scope->get_view()});

@@ -192,7 +192,13 @@ void RequestRunner::run_step() {
 
 void RequestRunner::finish_step() {
   session_.attempt.finish_attempt();
-  session_.progress.edit().message_offset += std::exchange(command_size_, 0);
+  RequestProgress& progress = session_.progress.edit();
+  progress.message_offset += std::exchange(command_size_, 0);
+  // As in PostgreSQL, each message of a pipeline has its own time, and a Query's statements share
+  // one. It is mirrored with this step, so a restart of the next one has the same.
+  if (progress.phase == Phase::kNextCommand && !progress.query && !*session_.copy_in &&
+      progress.message_offset > 0 && progress.message_offset < session_.request->size())
+    progress.arrival_time = loop_.get_wall_time();
 
   command_type_.reset();
   running_portal_name_.reset();

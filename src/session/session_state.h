@@ -189,7 +189,7 @@ struct RequestProgress {
   WriteId first_write_id{};
   // The number of primaries that were replaced for silence while they ran the unfinished step.
   std::uint8_t stall_count = 0;
-  WallTime arrival_time;  // For now() and statement_timestamp().
+  WallTime arrival_time;  // Of the unfinished command, for now() and statement_timestamp().
   // The start of the current statement or commit wait, from Session::request_start_time.
   Duration timeout_start_offset{};
   // A commit that starts before this offset counts the difference as waiting for a standby. That is
