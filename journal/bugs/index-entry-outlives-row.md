@@ -10,8 +10,14 @@ deletion could erase the unique entry of another row.
 **Fix.** For an index that calls a routine, the writer checks that the computed entry belongs to the row. Otherwise it scans the index for the row's
 entries. If only the predicate calls one, it looks the entry up whatever the predicate says. An error instead would have made the row undeletable.
 
-**Remaining.** If the predicate has become false and the keys are expressions, which it may protect from errors, the entry stays. So do tokens of an
-inverted index that the function no longer yields, if it yields no new one. Finding them needs a scan at each write. `REINDEX` removes them.
+A predicate that had become false still left the entry behind if the keys were expressions, or the index inverted. Keys without a routine are now computed
+whatever the predicate says, and an error of their input means that there is no entry. A key's routine is not called like that, because the predicate may keep it from
+running forever, and a scan for each row outside the index would be quadratic. Such an index can thus have orphaned entries, and its users allow for them: no scan of it
+is index-only, and a writer erases a unique entry whose row is missing.
+
+**Remaining.** If both a key and the predicate call a changed routine, an orphaned entry names a later row with the same primary key, and counts for an exclusion constraint.
+`holdfast_check_table` reports it, and so it does a token that an inverted index's function no longer yields, which changes no result. `REINDEX` removes both.
+A map from rows to their entries would end this, but needs a second tree in each such index, its builds and the moves of shards.
 
 **Cost.** One more read for each old entry of such an index, and a scan of the index for each row whose key has changed.
 

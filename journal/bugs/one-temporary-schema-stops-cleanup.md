@@ -6,6 +6,6 @@
 
 **Cause.** All abandoned schemas were dropped in one transaction. Rewriting that table needs a session, which the maintenance task lacks.
 
-**Fix.** Each schema has its own transaction, lock timeout and retry time. The failing schema itself remains until the index or the column is dropped: the task has an administrator's rights, so it must not run a user's routine.
+**Fix.** Each schema has its own transaction, lock timeout and retry time. The task has an administrator's rights, so it must not run a user's routine. The rewrite therefore marks such an index as outdated, and the table's next writer rebuilds it as the owner.
 
-**Test.** `test_schema_that_cannot_be_dropped_keeps_no_other` in `tests/sql/test_temporary_cleanup.py`.
+**Test.** `test_schema_that_cannot_be_dropped_keeps_no_other` and `test_temporary_type_of_a_permanent_key_is_dropped` in `tests/sql/test_temporary_cleanup.py`.

@@ -15,35 +15,6 @@ def connection(server_uris):
         connection.rollback()
 
 
-def test_deletion_removes_an_entry_whose_predicate_has_become_false(connection):
-    connection.execute(
-        """CREATE FUNCTION is_open(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE
-            AS 'BEGIN RETURN true; END';
-        CREATE TABLE seats (id int);
-        CREATE UNIQUE INDEX ON seats ((id + 1)) WHERE is_open(id);
-        INSERT INTO seats VALUES (1);
-        CREATE OR REPLACE FUNCTION is_open(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE
-            AS 'BEGIN RETURN false; END';
-        DELETE FROM seats;
-        CREATE OR REPLACE FUNCTION is_open(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE
-            AS 'BEGIN RETURN true; END'"""
-    )
-    assert connection.execute("INSERT INTO seats VALUES (1) ON CONFLICT DO NOTHING").rowcount == 1
-
-
-def test_child_keeps_its_own_not_null(connection):
-    connection.execute(
-        """CREATE TABLE seats (id int NOT NULL);
-        CREATE TABLE window_seats (id int NOT NULL) INHERITS (seats);
-        ALTER TABLE seats ALTER id DROP NOT NULL"""
-    )
-    assert query_value(
-        connection,
-        "SELECT attnotnull FROM pg_attribute"
-        " WHERE attrelid = 'window_seats'::regclass AND attname = 'id'",
-    )
-
-
 def test_stable_default_of_a_large_copy_reads_one_snapshot(connection, server_uris):
     with psycopg.connect(server_uris[1], autocommit=True) as writer:
         writer.execute(

@@ -1,5 +1,6 @@
 """Emptying and removing temporary tables uses up nothing, and cannot be stopped by one session."""
 
+import psycopg
 import pytest
 from holdfast_tools.cluster import wait_until
 from postgres_tools import query_value
@@ -37,9 +38,7 @@ def test_on_commit_delete_rows_takes_no_ids_for_few_rows(create_cluster, isolati
     fill_tables(5000)
 
 
-@pytest.fixture
-def observer(create_cluster):
-    """A connection to a pair that has tried to drop two schemas, and dropped the second."""
+def test_temporary_type_of_a_permanent_key_is_dropped(create_cluster):
     cluster = create_cluster(spares=0)
     with cluster.open_connection() as connection:
         # Dropping the key's type rewrites the table, whose index needs a session.
@@ -48,20 +47,31 @@ def observer(create_cluster):
             CREATE FUNCTION negate(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
                 AS 'BEGIN RETURN -$1; END';
             CREATE TABLE tariffs (zone pg_temp.zone PRIMARY KEY, fare int);
-            CREATE INDEX ON tariffs (negate(fare)); INSERT INTO tariffs VALUES ('inner', 2)"""
+            CREATE UNIQUE INDEX ON tariffs (negate(fare));
+            INSERT INTO tariffs VALUES ('inner', 2)"""
         )
+    observer = cluster.open_connection()
+    query = "SELECT count(*) FROM pg_type WHERE typname = 'zone'"
+    wait_until(lambda: query_value(observer, query) == 0)
+    assert query_value(observer, "SELECT fare FROM tariffs WHERE negate(fare) = -2") == 2
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        observer.execute("INSERT INTO tariffs VALUES (2)")
+    observer.execute("INSERT INTO tariffs VALUES (3)")
+    assert query_value(observer, "SELECT holdfast_check_table('tariffs')") == 2
+
+
+def test_schema_that_cannot_be_dropped_keeps_no_other(create_cluster):
+    cluster = create_cluster(spares=0)
+    observer = cluster.open_connection()
+    with cluster.open_connection() as connection:
+        connection.execute(
+            """CREATE TYPE pg_temp.zone AS ENUM ('inner');
+            CREATE TABLE tariffs (zone pg_temp.zone, fare int)"""
+        )
+        locker = cluster.open_connection()
+        locker.execute("BEGIN; LOCK tariffs IN ACCESS SHARE MODE")
     with cluster.open_connection() as connection:
         connection.execute("CREATE TEMPORARY TABLE cart (id int)")
-    observer = cluster.open_connection()
     query = "SELECT count(*) FROM pg_class WHERE relname = 'cart'"
     wait_until(lambda: query_value(observer, query) == 0)
-    return observer
-
-
-def test_schema_that_cannot_be_dropped_keeps_no_other(observer):
-    assert query_value(observer, "SELECT count(*) FROM tariffs") == 1
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="the maintenance task cannot call a routine")
-def test_temporary_type_of_a_permanent_key_is_dropped(observer):
-    assert query_value(observer, "SELECT count(*) FROM pg_type WHERE typname = 'zone'") == 0
+    assert query_value(observer, "SELECT count(*) FROM pg_type WHERE typname = 'zone'") == 1

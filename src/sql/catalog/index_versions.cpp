@@ -25,8 +25,26 @@ constexpr auto kSecondRevisionNames = std::to_array<std::string_view>(
      "json_extract_path", "json_extract_path_text", "ln", "log", "log10"});
 
 constexpr int kPowerRevision = 4;
-// Stored routines apply the modifiers of domains and the collation of their arguments.
-constexpr int kRoutineRevision = 5;
+// Stored routines apply the collation of their arguments, and the modifiers of domains (5), also to
+// polymorphic parameters and the fields of a record (6).
+constexpr int kRoutineRevision = 6;
+
+constexpr int kSeventhRevision = 7;
+
+// That revision changed the text of some large floats, the tests of existence in a lax jsonpath,
+// and the position in an empty bit string.
+bool is_in_seventh_revision(const ResolvedExpression& expression) {
+  const auto has_argument = [&](TypeId type) {
+    return std::ranges::any_of(expression.arguments,
+                               [&](const ResolvedPtr& value) { return value->type.id == type; });
+  };
+  if (!expression.has_node<resolved::Call, resolved::Cast>()) return false;
+  if (has_argument(TypeId::kFloat4) || has_argument(TypeId::kFloat8))
+    return get_type_info(expression.type.id).category == TypeCategory::kString;
+  return has_argument(TypeId::kJsonPath) ||
+         (has_argument(TypeId::kBit) && expression.has_node<resolved::Call>() &&
+          get_callee(expression).name == "position");
+}
 
 int get_name_revision(std::string_view name) {
   if (name == "^" || name == "pow" || name == "power") return kPowerRevision;
@@ -64,6 +82,7 @@ int get_node_revision(const ResolvedExpression& expression) {
     if (!name || has_changing_offset(*name)) return 3;
   }
   if (expression.has_node<resolved::RoutineCall>()) return kRoutineRevision;
+  if (is_in_seventh_revision(expression)) return kSeventhRevision;
   if (expression.has_node<resolved::Call>()) return get_name_revision(get_callee(expression).name);
   if (const auto* comparison = expression.find_node<resolved::ArrayComparison>()) {
     return get_name_revision(get_function(comparison->function_id).name);
@@ -86,6 +105,15 @@ std::string format_zone_version(const ResolvedExpression& expression) {
   for (const absl::TimeZone zone : list_installed_zones(*name))
     versions += fmt::format(", {} {:x}", zone.name(), hash_zone_rules(zone));
   return versions;
+}
+
+bool has_routine_call(const StoredExpression& expression) {
+  bool has_call = false;
+  const auto check_node = [&](const ResolvedExpression& node, EnclosingQueries /*queries*/) {
+    has_call |= node.has_node<resolved::RoutineCall>();
+  };
+  if (!expression.bytes.empty()) visit_nodes(*decode_expression(expression), {check_node});
+  return has_call;
 }
 
 bool is_writing_action(ReferentialAction action) {
@@ -127,6 +155,14 @@ bool has_changed_power_call(const StoredExpression& expression) {
 
 void record_function_version(IndexDefinition& index) {
   index.function_version = find_function_version(index).value_or("");
+}
+
+bool has_routine_in_keys(const IndexDefinition& index) {
+  return std::ranges::any_of(index.keys, has_routine_call, &IndexKey::expression);
+}
+
+bool has_routine_in_predicate(const IndexDefinition& index) {
+  return has_routine_call(index.predicate);
 }
 
 bool has_outdated_object(const TableDefinition& table) {

@@ -16,6 +16,14 @@ bool has_changed_power_call(const StoredExpression& expression);
 // Records that this program computed the entries of `index`.
 void record_function_version(IndexDefinition& index);
 bool is_index_outdated(const IndexDefinition& index);
+// A routine that is declared IMMUTABLE can change its results.
+bool has_routine_in_keys(const IndexDefinition& index);
+bool has_routine_in_predicate(const IndexDefinition& index);
+// Returns whether `index` can keep the entry of a deleted row after such a change, because the
+// writer can tell neither whether the row has an entry, nor where.
+inline bool may_have_orphaned_entries(const IndexDefinition& index) {
+  return has_routine_in_predicate(index) && has_routine_in_keys(index);
+}
 // Also considers CheckDefinition::needs_revalidation.
 bool has_outdated_object(const TableDefinition& table);
 

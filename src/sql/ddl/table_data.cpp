@@ -361,6 +361,12 @@ void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, Tabl
   feed.flush_entries();
   for (IndexDefinition& index : table.indexes) {
     if (index.is_primary) continue;
+    // The removal of a session's temporary objects must not run a user's routine.
+    if (editor.get_context().routines == nullptr &&
+        (has_routine_in_keys(index) || has_routine_in_predicate(index))) {
+      index.needs_rebuild = true;
+      continue;
+    }
     build_index(editor, table, index.id);
     record_function_version(index);
   }

@@ -6,13 +6,22 @@
 
 namespace holdfast::sql {
 
-bool calls_routine(const BoundIndex& index) {
+bool has_routine_predicate(const BoundIndex& index) {
   PlanEffects effects;
   if (index.predicate != nullptr) add_call_effects(*index.predicate, effects);
+  return effects.calls_routine;
+}
+
+bool has_routine_key(const BoundIndex& index) {
+  PlanEffects effects;
   for (const ExpressionPtr& key : index.keys) {
     if (key != nullptr) add_call_effects(*key, effects);
   }
   return effects.calls_routine;
+}
+
+bool calls_routine(const BoundIndex& index) {
+  return has_routine_predicate(index) || has_routine_key(index);
 }
 
 bool has_stored_entry(const IndexDefinition& index, std::string_view entry_key,
@@ -45,6 +54,23 @@ void correct_computed_entry(const IndexDefinition& index, std::string_view row_k
       return;
     }
   }
+}
+
+void erase_orphaned_entry(const TableDefinition& table, const IndexDefinition& index,
+                          std::string_view entry_key, std::optional<std::string_view> new_row_key,
+                          DataAccess& access) {
+  const auto is_orphaned = [&] {
+    SnapshotReader& reader = access.get_reader();
+    const auto entry = reader.read_entry(index.tree_id, entry_key, ReadMode::kLatest);
+    if (!entry) return false;
+    const std::string row_key(get_indexed_row_key(index, entry_key, entry->value));
+    return row_key == new_row_key || !reader.read_entry(table.tree_id, row_key, ReadMode::kLatest);
+  };
+  if (!is_orphaned()) return;
+  // Without the lock, a commit between the two reads may have deleted both.
+  access.abandon_write_list();
+  access.get_locks().lock_key(index.tree_id, entry_key, LockMode::kForUpdate);
+  if (is_orphaned()) access.get_writer().erase_entry(index.tree_id, entry_key);
 }
 
 }  // namespace holdfast::sql

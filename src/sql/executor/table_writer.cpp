@@ -36,6 +36,12 @@ bool has_routine_call(const WritePlan& plan) {
   return effects.calls_routine || std::ranges::any_of(plan.indexes, calls_routine);
 }
 
+// Returns whether an expression without a routine would fail like this again for the same row.
+bool is_caused_by_input(SqlState state) {
+  return std::ranges::any_of(std::array{"0A", "22", "23", "42", "54"},
+                             [&](const char* prefix) { return state.code.starts_with(prefix); });
+}
+
 }  // namespace
 
 TableWriter::TableWriter(WritePlanPtr plan, StatementRuntime& runtime,
@@ -219,6 +225,7 @@ std::optional<TableWriter::Conflict> TableWriter::find_conflict(
       }
     }
     if (!entry.is_present || !entry.is_unique) continue;
+    erase_orphan(tree_index, std::nullopt);
     if (const std::optional<Entry> existing_entry =
             runtime_.get_access().get_reader().read_conflict(tree_ids_[tree_index], entry.key,
                                                              use)) {
@@ -547,16 +554,34 @@ void TableWriter::find_old_entry(std::size_t index, std::string_view row_key,
   if (!index_calls_routine_[index]) return encode_index_entry(index, row_key, row, entry);
   const IndexDefinition& definition = get_table().indexes[index];
   DataAccess& access = runtime_.get_access();
-  // The predicate may keep an expression from failing, so only columns can do without it.
-  if (definition.is_inverted() ||
-      std::ranges::count(definition.keys, 0, &IndexKey::column_number) > 0) {
+  // The predicate may keep a routine from running forever, so only other keys can do without it.
+  if (has_routine_key(plan_->indexes[index])) {
     encode_index_entry(index, row_key, row, entry);
     return correct_computed_entry(definition, row_key, entry, access);
   }
   entry.token_keys.clear();
-  encode_index_keys(index, row_key, row, entry);
-  entry.is_present =
-      entry.key.size() <= kMaxKeySize && has_stored_entry(definition, entry.key, row_key, access);
+  entry.is_present = true;
+  try {
+    encode_index_keys(index, row_key, row, entry);
+  } catch (const SqlException& exception) {
+    // The insertion would have failed likewise, unless the predicate was false.
+    if (!is_caused_by_input(exception.get_error().sqlstate)) throw;
+    entry = {};
+  }
+  const auto is_stored = [&](const std::string& key) {
+    return key.size() <= kMaxKeySize && has_stored_entry(definition, key, row_key, access);
+  };
+  entry.is_present = entry.is_present && is_stored(entry.key);
+  if (!entry.token_keys.empty() && !is_stored(entry.token_keys.front())) entry.token_keys.clear();
+}
+
+void TableWriter::erase_orphan(std::size_t tree_index,
+                               std::optional<std::string_view> new_row_key) {
+  if (tree_index == 0 || !index_calls_routine_[get_index_of_tree(tree_index)]) return;
+  const BoundIndex& index = plan_->indexes[get_index_of_tree(tree_index)];
+  if (has_routine_predicate(index) && has_routine_key(index))
+    erase_orphaned_entry(get_table(), *index.definition, new_entries_[tree_index].key, new_row_key,
+                         runtime_.get_access());
 }
 
 void TableWriter::encode_index_keys(std::size_t index, std::string_view row_key,
@@ -655,6 +680,7 @@ void TableWriter::insert_new_entry(std::size_t tree_index, std::span<const Value
   if (tree_index > 0 && get_table().indexes[get_index_of_tree(tree_index)].has_exclusion()) {
     return insert_excluding_entry(get_table().indexes[get_index_of_tree(tree_index)], entry);
   }
+  if (entry.is_unique) erase_orphan(tree_index, new_entries_[0].key);
   // The error tells the transaction that the key exists, and a savepoint lets it act on that.
   const bool locks_conflict = runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking;
   do {

@@ -153,6 +153,7 @@ class TableWriter {
                          IndexEntry& entry);
   void find_old_entry(std::size_t index, std::string_view row_key, std::span<const Value> row,
                       IndexEntry& entry);
+  void erase_orphan(std::size_t tree_index, std::optional<std::string_view> new_row_key);
   void evaluate_keys(const BoundIndex& index, std::span<const Value> row);
   void load_row_if_needed(std::span<const Value> row);
   [[nodiscard]] bool try_insert_entry(std::size_t tree_index, ConflictUse use = ConflictUse::kLock);

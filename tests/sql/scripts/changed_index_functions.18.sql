@@ -14,3 +14,39 @@ SELECT count(*) FROM runs WHERE get_day(departure) IN ('2020-01-01', '2020-01-05
 INSERT INTO runs VALUES (4, '2020-01-02 11:00+00')
 INSERT INTO runs VALUES (5, '2020-01-01 23:30+00'), (6, '2020-01-05 10:00+00')
 SELECT id FROM runs ORDER BY id
+-- The predicate has become false.
+CREATE TABLE trips (id int PRIMARY KEY, departure timestamptz, seat int, stops int[])
+CREATE UNIQUE INDEX ON trips ((12 / seat)) WHERE get_day(departure) < '2020-01-02'
+CREATE INDEX ON trips USING gin (stops) WHERE get_day(departure) < '2020-01-02'
+INSERT INTO trips VALUES (1, '2020-01-01 23:30+00', 1, '{1}'), (2, '2020-01-01 23:30+00', 2, '{2}'), (3, '2020-03-01', 0, '{3}')
+SET timezone = 'Europe/Berlin'
+DELETE FROM trips WHERE id <> 2
+UPDATE trips SET seat = 3, stops = '{4}', departure = '2020-03-01'
+SET timezone = 'UTC'
+INSERT INTO trips VALUES (4, '2020-01-01', 1, '{1}'), (5, '2020-01-01', 2, '{2}')
+-- So has a key. The entry then stays, and neither a reader nor a writer heeds it.
+CREATE SCHEMA orphaned
+CREATE TABLE orphaned.runs (id int PRIMARY KEY, departure timestamptz)
+CREATE UNIQUE INDEX ON orphaned.runs (get_day(departure)) WHERE extract(day FROM get_day(departure))::int % 2 = 1
+INSERT INTO orphaned.runs SELECT n, timestamptz '2020-01-01 23:30+00' + 2 * n * interval '1 day' FROM generate_series(0, 4) n
+SET timezone = 'Europe/Berlin'
+DELETE FROM orphaned.runs WHERE id < 4
+SET timezone = 'UTC'
+SELECT count(*) FROM orphaned.runs WHERE get_day(departure) < '2020-02-01' AND extract(day FROM get_day(departure))::int % 2 = 1
+SELECT id FROM orphaned.runs WHERE extract(day FROM get_day(departure))::int % 2 = 1 ORDER BY get_day(departure) OFFSET 1
+INSERT INTO orphaned.runs VALUES (10, '2020-01-01'), (1, '2020-01-03')
+INSERT INTO orphaned.runs VALUES (12, '2020-01-05') ON CONFLICT DO NOTHING
+UPDATE orphaned.runs SET departure = '2020-01-07' WHERE id = 10
+INSERT INTO orphaned.runs VALUES (13, '2020-01-09')
+INSERT INTO orphaned.runs VALUES (4, '2020-01-09') ON CONFLICT DO NOTHING
+SELECT id FROM orphaned.runs WHERE extract(day FROM get_day(departure))::int % 2 = 1 ORDER BY get_day(departure)
+-- A function yields fewer tokens than it did.
+CREATE FUNCTION list_days(timestamptz) RETURNS date[] LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN RETURN ARRAY[$1::date, ($1 + '1 hour')::date]; END $$
+CREATE TABLE orphaned.trips (id int PRIMARY KEY, departure timestamptz)
+CREATE INDEX ON orphaned.trips USING gin (list_days(departure))
+INSERT INTO orphaned.trips VALUES (1, '2020-01-01 23:30+00'), (2, '2020-01-01 23:30+00')
+SET timezone = 'Europe/Berlin'
+DELETE FROM orphaned.trips
+SET timezone = 'UTC'
+INSERT INTO orphaned.trips VALUES (1, '2020-06-01')
+SELECT count(*) FROM orphaned.trips WHERE list_days(departure) @> '{2020-01-01}'
