@@ -6,8 +6,8 @@
 
 **Cause.** PostgreSQL ignores such punctuation.
 
-**Fix.** Dates, times and intervals ignore quotes at both ends. Other punctuation, and the forms `2027.006` and `06/Jan/2027:10:00:00`, still give
+**Fix.** Dates, times and intervals ignore all punctuation but signs and points around their fields. The first fix covered only quotes at both ends. The form `2027.006` still gives
 22007. Besides, a domain's unnamed CHECK now gets PostgreSQL's name. The fuzzer of text values showed that the two intervals which encode the
 infinities must be refused as text too.
 
-**Test.** `tests/sql/scripts/input_modifiers.18.sql`.
+**Test.** `tests/sql/scripts/input_modifiers.18.sql` and `tests/sql/test_rare_values.py`.

@@ -80,14 +80,25 @@ ExpressionPtr build_overload_call(BinderState& state, const ResolvedCall& call,
   return fold_call(state, *call.function, {call.result_type}, std::move(arguments));
 }
 
-const Function* select_zone_variant(const Function& function, const ExpressionList& arguments) {
+// Returns whether `function` can read a name otherwise in the session's zone than by the defaults.
+bool depends_on_session_zone(BinderState& state, const Function& function) {
+  const ExecutionContext& execution = state.context.execution;
+  state.context.catalog.record_time_zone(execution);
+  const absl::TimeZone zone = execution.format_settings.time_zone;
+  return redefines_abbreviation(zone) ||
+         (function.name == "date_trunc" && has_ambiguous_abbreviation(zone));
+}
+
+const Function* select_zone_variant(BinderState& state, const Function& function,
+                                    const ExpressionList& arguments) {
   for (const SessionZoneVariant& variant : get_session_zone_variants()) {
     if (variant.function.name != function.name ||
         variant.function.parameter_types != function.parameter_types)
       continue;
-    // A call with a zone column, or with a constant that is no abbreviation, can match an index.
+    // Only a call of `function` itself can match an index.
     const Expression& zone = *arguments[variant.zone_argument_index];
-    if (!get_slots(zone).empty()) return &function;
+    if (!get_slots(zone).empty())
+      return depends_on_session_zone(state, function) ? &variant.function : &function;
     const bool is_literal = zone.kind == ExpressionKind::kConstant || zone.literal_usage != nullptr;
     if (!is_literal || zone.constant.is_null()) return &variant.function;
     require_constant_literals(zone);
@@ -180,7 +191,7 @@ ExpressionPtr build_call(BinderState& state, const Function& function, TypeId re
                                {build_cast(state, arguments[0], {TypeId::kText})});
   }
   const Function& variant =
-      state.ignores_session_settings ? function : *select_zone_variant(function, arguments);
+      state.ignores_session_settings ? function : *select_zone_variant(state, function, arguments);
   return fold_call(state, variant, {result_type}, std::move(arguments));
 }
 

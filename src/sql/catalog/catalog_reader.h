@@ -45,6 +45,7 @@ class CatalogReadSet {
            (!role_id_ || *role_id_ == context.role_id) &&
            matches_temporary_schema(context.session.get_temporary_schema()) &&
            (!needs_row_security_ || context.session.get_setting("row_security") != "off") &&
+           (!time_zone_ || *time_zone_ == context.format_settings.time_zone) &&
            (!literal_settings_ || *literal_settings_ == get_literal_settings(context));
   }
   // Adds the entries of `other` whose keys this set lacks.
@@ -74,6 +75,7 @@ class CatalogReadSet {
   std::optional<RoleId> role_id_;
   std::optional<std::string> temporary_schema_;
   std::optional<LiteralSettings> literal_settings_;
+  std::optional<absl::TimeZone> time_zone_;
   bool needs_row_security_ = false;
   NameFilter permanent_names_ = 0;  // Their lookups have skipped the temporary schema.
   static constexpr std::uint64_t kNoVersion = ~std::uint64_t{0};
@@ -174,6 +176,10 @@ class CatalogReader {
   // Restricts the read set to statements that read dates and times as that of `context` does.
   void record_literal_settings(const ExecutionContext& context) {
     read_set_.literal_settings_ = CatalogReadSet::get_literal_settings(context);
+  }
+  // Restricts it to statements that run in the time zone of `context`.
+  void record_time_zone(const ExecutionContext& context) {
+    read_set_.time_zone_ = context.format_settings.time_zone;
   }
   [[nodiscard]] const CatalogReadSet& get_read_set() const { return read_set_; }
   // The results of find_table() so far.

@@ -11,14 +11,15 @@ namespace {
 using enum TypeId;
 
 // The arguments are the document, the path, the variables and `silent`.
+template <auto kEvaluate = evaluate_json_path>
 PathResult evaluate_arguments(Arguments arguments, const CallContext& context,
                               bool is_silent = false) {
   const std::string_view variables = arguments.size() > 2 ? arguments[2].get_string() : "{}";
   if (!variables.starts_with('{'))
     throw_sql_error(sqlstate::kInvalidParameterValue, "\"vars\" argument is not an object");
   PathResult result =
-      evaluate_json_path(*parse_repeated_argument<parse_json_path>(arguments[1].get_string()),
-                         arguments[0].get_string(), variables, context);
+      kEvaluate(*parse_repeated_argument<parse_json_path>(arguments[1].get_string()),
+                arguments[0].get_string(), variables, context);
   if (result.error && !(arguments.size() > 3 ? arguments[3].get_bool() : is_silent))
     throw SqlException(*result.error);
   return result;
@@ -26,10 +27,8 @@ PathResult evaluate_arguments(Arguments arguments, const CallContext& context,
 
 template <bool kIsOperator>
 Value test_existence(Arguments arguments, const CallContext& context) {
-  const PathResult result = evaluate_arguments(arguments, context, kIsOperator);
-  const bool is_unknown =
-      result.error && (result.items.empty() || arguments[1].get_string().starts_with("strict"));
-  return is_unknown ? Value() : Value::from_bool(!result.items.empty());
+  const PathResult result = evaluate_arguments<test_json_path>(arguments, context, kIsOperator);
+  return result.error ? Value() : Value::from_bool(!result.items.empty());
 }
 
 template <bool kIsOperator>

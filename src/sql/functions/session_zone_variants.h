@@ -2,7 +2,7 @@
 
 // AT TIME ZONE and date_trunc look an abbreviation up in the session's zone first. The functions
 // that SQL names use only the default abbreviations, so that an index can call them. The binder
-// replaces them with these stable variants elsewhere, unless the zone comes from a column.
+// replaces them with these stable variants elsewhere, unless that could change no result.
 
 #include <cstddef>
 #include <span>

@@ -82,7 +82,7 @@ Value overlay_text(Arguments arguments, const CallContext& context) {
 
 int64_t find_position(string_view text, string_view pattern, const CallContext& context) {
   const std::size_t index = find_substring(text, pattern);
-  if (index == string_view::npos) return 0;
+  if (index == string_view::npos || (text.empty() && context.argument_types[0] == kBit)) return 0;
   const string_view prefix = text.substr(0, index);
   return 1 + (context.argument_types[0] == kBytea ? std::ssize(prefix) : get_length(prefix));
 }

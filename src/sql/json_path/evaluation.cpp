@@ -106,6 +106,22 @@ class PathEvaluator {
     });
   }
 
+  // Lax mode needs only the first item, and lets a sign skip the items that are not numbers.
+  bool has_item(const PathNode& node, Scope scope) {
+    if (is_strict_) return !list_items(node, scope, /*unwraps_arrays=*/false).empty();
+    if (node.kind == kArithmetic && node.operands.size() == 1) {
+      return std::ranges::any_of(list_items(node.operands[0], scope), [](string_view item) {
+        return has_kind(item, JsonKind::kNumber);
+      });
+    }
+    bool is_found = false;
+    const std::optional<SqlError> error = catch_data_error([&] {
+      visit_items(node, scope, /*unwraps_arrays=*/false, [&](string_view) { is_found = true; });
+    });
+    if (error && !is_found) throw SqlException(*error);
+    return is_found;
+  }
+
  private:
   void visit_items(const PathNode& node, Scope scope, bool unwraps_arrays, ItemVisitor visit) {
     check_stack_depth();
@@ -294,10 +310,8 @@ class PathEvaluator {
     if (node.text == "is unknown") return make_truth(test_operand(0) == Truth::kUnknown);
     Truth result = Truth::kUnknown;
     catch_data_error([&] {
-      result =
-          node.text == "exists"
-              ? make_truth(!list_items(node.operands[0], scope, /*unwraps_arrays=*/false).empty())
-              : compare_operands(node, scope);
+      result = node.text == "exists" ? make_truth(has_item(node.operands[0], scope))
+                                     : compare_operands(node, scope);
     });
     return result;
   }
@@ -309,6 +323,16 @@ class PathEvaluator {
 };
 
 }  // namespace
+
+PathResult test_json_path(const JsonPath& path, string_view document, string_view variables,
+                          const CallContext& context) {
+  PathResult result;
+  result.error = catch_data_error([&] {
+    if (PathEvaluator(path.is_strict, document, variables, context).has_item(path.root, {}))
+      result.items.emplace_back("true");
+  });
+  return result;
+}
 
 PathResult evaluate_json_path(const JsonPath& path, string_view document, string_view variables,
                               const CallContext& context) {

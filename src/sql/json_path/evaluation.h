@@ -16,5 +16,8 @@ struct PathResult {
 // `document` and the object `variables` are jsonb.
 PathResult evaluate_json_path(const JsonPath& path, std::string_view document,
                               std::string_view variables, const CallContext& context);
+// Likewise, but the result has one item if the path has any, and then no error.
+PathResult test_json_path(const JsonPath& path, std::string_view document,
+                          std::string_view variables, const CallContext& context);
 
 }  // namespace holdfast::sql

@@ -33,7 +33,7 @@ class DateTimeParser {
   DateTimeParser(TypeId type, std::string_view text, const FormatSettings& settings)
       : type_(type),
         text_(text),
-        input_(trim_quotes(text)),
+        input_(trim_field_separators(text)),
         zone_(settings.time_zone),
         is_day_first_(settings.is_day_first),
         current_time_(settings.transaction_time),
@@ -46,7 +46,7 @@ class DateTimeParser {
     }
     while (!input_.empty()) {
       parse_token();
-      ascii::consume_while(input_, [](char next) { return ascii::is_space(next) || next == ','; });
+      skip_field_separators(input_);
     }
     if (type_ == TypeId::kTime) {
       if (!time_) throw_invalid_input(type_, text_);
@@ -163,7 +163,9 @@ class DateTimeParser {
 
   void parse_digits() {
     const std::string_view digits = ascii::consume_digits(input_);
-    if (ascii::consume_character(input_, ':')) {
+    const bool is_in_joined_date = rules_ == InputRules::kCurrent && !is_date_complete() &&
+                                   date_separator_.value_or(' ') != ' ';
+    if (!is_in_joined_date && ascii::consume_character(input_, ':')) {
       const std::int64_t minute = read_number();
       // Two fields with a fraction are minutes and seconds.
       if (input_.starts_with('.') && rules_ != InputRules::kFirstRelease)
@@ -286,8 +288,10 @@ class DateTimeParser {
   }
 
   void parse_zone_name() {
-    const std::string_view name =
-        ascii::consume_while(input_, [](char next) { return !ascii::is_space(next); });
+    const std::string_view name = ascii::consume_while(input_, [](char next) {
+      return kFieldSeparators.find(next) == std::string_view::npos ||
+             std::string_view("/:_").find(next) != std::string_view::npos;
+    });
     require_syntax(!has_zone_);
     zone_name_ = name;
     has_zone_ = true;

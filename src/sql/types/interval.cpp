@@ -80,7 +80,7 @@ class IntervalParser {
  public:
   IntervalParser(std::string_view text, TypeModifier modifier, InputRules rules)
       : text_(text),
-        input_(trim_quotes(text)),
+        input_(trim_field_separators(text)),
         range_(get_field_range(modifier)),
         has_strict_numbers_(rules >= InputRules::kThirdRelease) {}
 
@@ -88,8 +88,7 @@ class IntervalParser {
     if (ascii::consume_character(input_, 'P')) {
       parse_iso_duration();
     } else {
-      ascii::consume_character(input_, '@');
-      while (skip_separators(), !input_.empty()) parse_quantity();
+      while (skip_field_separators(input_), !input_.empty()) parse_quantity();
     }
     require_syntax(used_units_ != 0 && !needs_hours_);
     const int sign = is_ago_ ? -1 : 1;
@@ -121,10 +120,6 @@ class IntervalParser {
   [[nodiscard]] T narrow_field(Int128 number) const {
     if (number != static_cast<T>(number)) throw_field_overflow();
     return static_cast<T>(number);
-  }
-
-  void skip_separators() {
-    ascii::consume_while(input_, [](char next) { return ascii::is_space(next) || next == ','; });
   }
 
   Number read_unsigned_number(bool is_negative) {
@@ -190,7 +185,8 @@ class IntervalParser {
       add_quantity(number, TimeUnit::kYear);
       return add_quantity(months, TimeUnit::kMonth);
     }
-    ascii::skip_spaces(input_);
+    require_syntax(!input_.starts_with('/'));
+    skip_field_separators(input_);
     if (input_.empty() || ascii::equals_ignoring_case(input_, "ago")) {
       return add_quantity(number, range_.last->unit);
     }

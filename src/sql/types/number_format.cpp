@@ -54,6 +54,39 @@ T parse_padded_number(std::string_view text, TypeId type) {
   throw_invalid_input(type, text);
 }
 
+// Returns whether the integer `text`, in scientific notation, is halfway between two Floats.
+template <typename Float>
+bool is_rounding_boundary(std::string_view text) {
+  constexpr int kMaxZeroCount = 23;  // 5^24 has more bits than any boundary.
+  const std::size_t exponent_offset = text.find('e');
+  int zero_count = ascii::parse_number<int>(text.substr(exponent_offset + 2)).value() + 1;
+  unsigned __int128 odd_part = 0;
+  for (const char character : text.substr(0, exponent_offset)) {
+    if (!ascii::is_digit(character)) continue;
+    odd_part = 10 * odd_part + static_cast<unsigned>(character - '0');
+    --zero_count;
+  }
+  if (zero_count < 0 || zero_count > kMaxZeroCount) return false;
+  for (; zero_count > 0; --zero_count) odd_part *= 5;
+  while (odd_part % 2 == 0) odd_part /= 2;
+  return odd_part >> std::numeric_limits<Float>::digits == 1;
+}
+
+// Like PostgreSQL, adds digits to the shortest text of `number`, which ends at `end`, while only
+// the rule for ties makes it read as `number`. Returns the new end.
+template <typename Float>
+char* avoid_rounding_boundary(char* buffer, char* end, char* limit, Float number) {
+  constexpr auto kMinMagnitude =
+      static_cast<Float>(std::uint64_t{1} << std::numeric_limits<Float>::digits);
+  if (std::abs(number) < kMinMagnitude || !is_rounding_boundary<Float>({buffer, end})) return end;
+  for (int precision = 0;; ++precision) {
+    end = std::to_chars(buffer, limit, number, std::chars_format::scientific, precision).ptr;
+    Float parsed_number = 0;
+    std::from_chars(buffer, end, parsed_number);
+    if (parsed_number == number && !is_rounding_boundary<Float>({buffer, end})) return end;
+  }
+}
+
 template <typename Float>
 void append_finite_float(std::string& output, Float number, int extra_float_digits) {
   constexpr int kDigitCount = std::numeric_limits<Float>::digits10;
@@ -69,6 +102,7 @@ void append_finite_float(std::string& output, Float number, int extra_float_digi
     const bool is_fixed = magnitude == 0 || (magnitude >= Float{1e-4} && magnitude < kFixedLimit);
     const auto format = is_fixed ? std::chars_format::fixed : std::chars_format::scientific;
     end = std::to_chars(buffer, limit, number, format).ptr;
+    end = avoid_rounding_boundary(buffer, end, limit, number);
   }
   output.append(buffer, end);
 }

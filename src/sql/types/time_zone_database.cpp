@@ -115,6 +115,24 @@ bool has_several_offsets(std::string_view abbreviation, absl::TimeZone zone) {
   return offsets != nullptr && offsets->size() > 1;
 }
 
+bool redefines_abbreviation(absl::TimeZone zone) {
+  return std::ranges::any_of(get_abbreviation_history(zone), [](const auto& entry) {
+    const auto& [name, offsets] = entry;
+    if (!is_default_abbreviation(name)) return false;
+    if (has_changing_offset(name)) return true;
+    const int default_offset = get_time_zone_or_abbreviation(name, 0).At(absl::UnixEpoch()).offset;
+    return std::ranges::any_of(offsets, [&](const auto& period) {
+      return period.second.At(period.first).offset != default_offset;
+    });
+  });
+}
+
+bool has_ambiguous_abbreviation(absl::TimeZone zone) {
+  return std::ranges::any_of(get_abbreviation_history(zone), [](const auto& entry) {
+    return entry.second.size() > 1 && is_default_abbreviation(entry.first);
+  });
+}
+
 bool is_local_abbreviation(std::string_view zone_name) {
   const std::string name = ascii::convert_to_lower(zone_name);
   return std::ranges::all_of(name, ascii::is_letter) && name != "z" && name != "utc" &&

@@ -25,6 +25,10 @@ std::optional<absl::TimeZone> find_abbreviation_at_instant(std::string_view abbr
 // Returns whether `zone` used `abbreviation` for several offsets, or for both standard time and
 // daylight saving time, as Europe/Dublin did with GMT.
 bool has_several_offsets(std::string_view abbreviation, absl::TimeZone zone);
+// Returns whether `zone` gives a default abbreviation another offset at any time.
+bool redefines_abbreviation(absl::TimeZone zone);
+// Returns whether has_several_offsets() holds for a default abbreviation.
+bool has_ambiguous_abbreviation(absl::TimeZone zone);
 // Returns whether a zone might give `zone_name` another meaning than its default.
 bool is_local_abbreviation(std::string_view zone_name);
 

@@ -17,3 +17,6 @@ SELECT '$ like_regex "a" flag "qxmii"'::jsonpath, '$ like_regex "a" flag ""'::js
 SELECT '$ like_regex "a" flag "z"'::jsonpath
 SELECT '$ like_regex $'::jsonpath
 SELECT '"a"'::jsonb @? '$ ? (@ like_regex "(")'
+-- A test of existence in lax mode needs only one item, and lets a sign skip what is not a number.
+SELECT document @? path, jsonb_path_exists(document, path, '{}', true) FROM unnest('{"[\"a\", 1]", "[1, \"a\"]", "[\"a\"]", "[]", "[1, 0]"}'::jsonb[]) document, unnest('{"-$[*]", "+$", "strict -$[*]", "(-$[*]).abs()", "-(-$[*])", "$[*].abs()", "strict $[*].abs()"}'::jsonpath[]) path ORDER BY document::text, path::text
+SELECT document @@ path FROM unnest('{"[\"a\", 1]", "[1, \"a\"]", "[\"a\"]"}'::jsonb[]) document, unnest('{"exists(-$[*])", "strict exists(-$[*])", "exists($[*].abs())", "strict exists($[*].abs())"}'::jsonpath[]) path ORDER BY document::text, path::text

@@ -13,3 +13,4 @@ INSERT INTO flags VALUES (DEFAULT, '1111')
 INSERT INTO flags DEFAULT VALUES RETURNING *
 SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef ORDER BY adnum
 SELECT get_byte('\x01ff', 1), set_byte('\x01ff', 0, 7), get_bit('\x02'::bytea, 1), set_bit('\x02'::bytea, 0, 1)
+SELECT position(B'' IN B''), position(B'' IN B'1'), position('' IN ''), position(''::bytea IN ''::bytea)
