@@ -17,7 +17,6 @@ This fix, and the one for collations, change the results of stored functions. An
 one then missed rows. A call of a stored routine is now a new revision in `index_versions`, so queries ignore such an index until the next write
 of its table has rebuilt it (`tests/compatibility/test_routine_indexes.py`). Generated columns, checks and partition keys are not computed again.
 
-**Not fixed.** Polymorphic parameters and the fields of `record` variables have no domain.
-`tests/sql/test_lost_domains.py` expects these to fail.
+Polymorphic parameters and the fields of `record` variables [followed later](domain-lost-in-routines.md).
 
 **Test.** `tests/sql/scripts/domain_modifiers.18.sql` and `tests/sql/test_copy_defaults.py`.

@@ -7,12 +7,7 @@ over `numeric(8,0)`, `EXECUTE` turned 1.2345 into 1.
 
 **Cause.** Each `EXECUTE` resolved the type's name again to find its modifier. The planner did the same for the base type.
 
-**Fix.** `PREPARE` stores the modifiers in `StatementSource`, and the planner keeps the base types that `PREPARE` found.
+**Fix.** The first attempt stored only the modifiers, and still looked the name up to reject a domain with constraints. So `EXECUTE` failed with 42704
+after a rename, and with 0A000 if the name meant another domain. Now [a parameter has the domain itself](parameter-without-domain.md), and only `PREPARE` resolves names.
 
-**Cost.** The mirror stream's encoding of a statement has one more field.
-
-**Not fixed.** The planner still looks the name up, to reject a domain that has got constraints. So `EXECUTE` fails with 42704 if the name is
-no longer visible, and with 0A000 if it now means a domain with constraints.
-
-**Test.** `tests/sql/scripts/prepared_domains.18.sql`, `tests/fault/test_prepared_domains.py` and `tests/sql/test_lost_domains.py`, which
-expects the 42704.
+**Test.** `tests/sql/scripts/prepared_domains.18.sql` and `tests/fault/test_prepared_domains.py`.

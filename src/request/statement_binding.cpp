@@ -12,10 +12,10 @@
 #include "sql/catalog/standard_functions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/large_values.h"
-#include "sql/functions/value_conversion.h"
 #include "sql/resolver/binding_context.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/type_info.h"
+#include "sql/types/type_modifier.h"
 #include "sql/types/utf8.h"
 
 namespace holdfast {
@@ -35,18 +35,18 @@ bool has_only_literal_arguments(const sql::Statement& execute) {
       });
 }
 
-// As in PostgreSQL, a type in the list of a PREPARE keeps its length or scale only in a domain.
-std::vector<sql::TypeModifier> resolve_parameter_modifiers(
-    std::span<const sql::ast::TypeName> names, const sql::ExecutionContext& context) {
+// See StatementSource::reported_types. `requested_types` are those of the Parse message.
+std::vector<sql::TypeId> list_reported_types(const StatementSource& source,
+                                             std::span<const sql::TypeId> requested_types,
+                                             const sql::ExecutionContext& context) {
   sql::CatalogReader catalog(context);
-  std::vector<sql::TypeModifier> modifiers;
-  modifiers.reserve(names.size());
-  for (const sql::ast::TypeName& name : names) {
-    const sql::ResolvedType type = sql::resolve_type_or_domain(name, catalog);
-    modifiers.push_back(type.domain_id != sql::kNoObject ? type.type_modifier
-                                                         : sql::kNoTypeModifier);
+  std::vector<sql::TypeId> types = source.parameter_types;
+  for (std::size_t index = 0; index < types.size(); ++index) {
+    if (index >= requested_types.size() || requested_types[index] != types[index])
+      types[index] = sql::resolve_declared_type(types[index], catalog).type_id;
   }
-  return modifiers;
+  if (types == source.parameter_types) types.clear();
+  return types;
 }
 
 using postgres::BackendType;
@@ -111,6 +111,7 @@ void StatementBinder::store_statement(const std::string& name, StatementSource s
   if (!name.empty())
     check_new_object(name, source, session_.statements.get_slots().size(), "prepared statements");
   const std::optional<sql::Statement>& statement = get_statement(source);
+  const std::vector<sql::TypeId> requested_types = source.parameter_types;
   if (is_query(statement)) {
     // The result of FETCH or EXECUTE is not promised: it depends on whichever object has the name.
     source.promised_columns = analyze_query(*statement, source, use)->columns;
@@ -120,14 +121,9 @@ void StatementBinder::store_statement(const std::string& name, StatementSource s
   } else {
     source.parameter_types = describe_source(source)->parameter_types;
   }
-  if (statement && source.is_inner) {
-    const auto& prepare =
-        std::get<sql::ast::SessionStatement>(statement->get_data().shape->syntax.node);
-    if (!prepare.parameter_types.empty()) {
-      StatementScope scope(environment_, session_, Purpose::kDescription);
-      source.parameter_modifiers =
-          resolve_parameter_modifiers(prepare.parameter_types, scope.get_context());
-    }
+  if (std::ranges::any_of(source.parameter_types, sql::is_row_type)) {
+    StatementScope scope(environment_, session_, Purpose::kDescription);
+    source.reported_types = list_reported_types(source, requested_types, scope.get_context());
   }
   set_statement(name, std::move(source));
 }
@@ -223,6 +219,27 @@ void StatementBinder::check_new_object(std::string_view name, const StatementSou
 
 sql::Value StatementBinder::parse_parameter(sql::TypeId type, postgres::FieldValue bytes,
                                             Format format) {
+  if (!sql::has_row_elements(type)) return parse_base_value(type, bytes, format);
+  const sql::ResolvedType domain = [&] {
+    StatementScope scope(environment_, session_, Purpose::kDescription);
+    sql::CatalogReader catalog(scope.get_context());
+    return sql::resolve_declared_type(type, catalog);
+  }();
+  std::optional<sql::Value> value;
+  if (bytes && format == Format::kText) {
+    sql::validate_utf8(*bytes);
+    value = sql::parse_by_modifier(domain.type_id, domain.type_modifier, *bytes);
+  }
+  if (!value) value = parse_base_value(domain.type_id, bytes, format);
+  if (domain.domain_id == sql::kNoObject) return std::move(*value);
+  value = sql::apply_type_modifier(domain.type_id, domain.type_modifier, *value);
+  StatementScope scope(environment_, session_, Purpose::kDescription);
+  sql::check_domain_value(domain.domain_id, *value, scope.get_context());
+  return std::move(*value);
+}
+
+sql::Value StatementBinder::parse_base_value(sql::TypeId type, postgres::FieldValue bytes,
+                                             Format format) {
   if (!bytes) return {};
   const bool is_text = format == Format::kText;
   if (is_text) sql::validate_utf8(*bytes);
@@ -298,19 +315,14 @@ Portal StatementBinder::resolve_execute_command(Portal portal) {
   StatementScope scope(environment_, session_,
                        may_call_function ? Purpose::kQuery : Purpose::kDescription);
   if (may_call_function) scope.declare_read_only();
-  const std::vector<std::optional<std::string>> arguments =
-      environment_.sql.evaluate_arguments(statement, source->parameter_types, scope.get_context());
+  const std::vector<std::optional<std::string>> arguments = environment_.sql.evaluate_arguments(
+      statement, source->reported_types.empty() ? source->parameter_types : source->reported_types,
+      scope.get_context());
   const std::optional<sql::Statement>& target = get_statement(*source);
   std::string parameters;
   for (std::size_t index = 0; index < arguments.size(); ++index) {
-    const sql::TypeId type = source->parameter_types[index];
-    const sql::Value value = parse_parameter(type, arguments[index], Format::kBinary);
-    const sql::TypeModifier modifier =
-        index < source->parameter_modifiers.size() && !sql::is_user_type(type)
-            ? source->parameter_modifiers[index]
-            : sql::kNoTypeModifier;
-    sql::append_stored_value(parameters,
-                             sql::convert_value(value, type, type, modifier, scope.get_context()));
+    sql::append_stored_value(parameters, parse_parameter(source->parameter_types[index],
+                                                         arguments[index], Format::kBinary));
   }
   if (target && find_command<sql::ExecuteCommand>(*target) != nullptr) {
     throw_unsupported("EXECUTE of a prepared EXECUTE statement");
@@ -335,7 +347,9 @@ void StatementBinder::handle_describe(const postgres::ObjectReference& object) {
   const DescriptionPointer description = describe_source(source);
   std::vector<std::uint32_t> oids;
   oids.reserve(source.parameter_types.size());
-  for (const sql::TypeId type : source.parameter_types) oids.push_back(to_integer(type));
+  for (const sql::TypeId type :
+       source.reported_types.empty() ? source.parameter_types : source.reported_types)
+    oids.push_back(to_integer(type));
   postgres::append_parameter_description(output, oids);
   append_result_description(output, *description, {});
 }

@@ -56,8 +56,10 @@ class StatementBinder {
   void reject_if_failed(const std::optional<sql::Statement>& statement);
 
  private:
-  // Suspends if it looks up the name of a catalog object.
+  // These suspend if they read the catalog. The first also accepts a domain, and enforces it.
   sql::Value parse_parameter(sql::TypeId type, postgres::FieldValue bytes, postgres::Format format);
+  sql::Value parse_base_value(sql::TypeId type, postgres::FieldValue bytes,
+                              postgres::Format format);
   void store_statement(const std::string& name, StatementSource source, StatementUse use);
   // Locks the tables of `query`, which is the statement of `source` or that of its DECLARE.
   DescriptionPointer analyze_query(const sql::Statement& query, StatementSource& source,

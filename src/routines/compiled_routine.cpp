@@ -63,12 +63,15 @@ ResolvedType resolve_declared_type(const VariableDeclaration& declaration,
                  [&](ParameterType type) -> ResolvedType {
                    if (routine.trigger_table_id != sql::kNoObject)
                      return {sql::make_row_type(routine.trigger_table_id)};
-                   if (!type.parameter_index) return {routine.result_type.id};
+                   if (!type.parameter_index)
+                     return {.type_id = routine.result_type.id,
+                             .domain_id = routine.result_type.domain_id};
                    const sql::RoutineParameter& parameter =
                        routine.definition->parameters[*type.parameter_index];
                    return {.type_id = sql::instantiate_type(parameter.type_id, *routine.definition,
-                                                            routine.argument_types),
-                           .domain_id = parameter.domain_id};
+                                                            routine.input_types),
+                           .domain_id = sql::get_parameter_domain(parameter, *routine.definition,
+                                                                  routine.input_domain_ids)};
                  }},
       declaration.type);
 }
@@ -102,13 +105,19 @@ CompiledPtr compile_routine(sql::RoutinePtr definition, const CallSignature& sig
   const sql::RoutineDefinition& source = *routine->definition;
   routine->program = parse_program(source, [&] { context.access.check_interrupts(); });
   routine->description = describe_routine(source, catalog);
+  for (const TypeId declared_type : routine->argument_types) {
+    const ResolvedType type = sql::resolve_declared_type(declared_type, catalog);
+    routine->input_types.push_back(type.type_id);
+    routine->input_domain_ids.push_back(type.domain_id);
+  }
   const auto layouts = std::make_shared<RowLayoutSet>();
   routine->result_type = describe_type(
-      {.type_id = sql::instantiate_type(source.result_type, source, routine->argument_types),
-       .domain_id = source.result_domain_id},
+      {.type_id = sql::instantiate_type(source.result_type, source, routine->input_types),
+       .domain_id = sql::get_result_domain(source, routine->input_domain_ids)},
       *layouts, catalog);
   if (source.result_type == TypeId::kRecord && source.has_output_parameter()) {
-    std::vector<sql::RecordField> fields = sql::list_output_fields(source, routine->argument_types);
+    std::vector<sql::RecordField> fields =
+        sql::list_output_fields(source, routine->input_types, routine->input_domain_ids);
     for (sql::RecordField& field : fields) {
       field.type_modifier =
           describe_type({field.type_id, field.type_modifier, field.domain_id}, *layouts, catalog)

@@ -7,7 +7,8 @@ namespace holdfast::routines {
 
 // What distinguishes the compilations of one routine.
 struct CallSignature {
-  std::span<const TypeId> argument_types;  // Of the input parameters. None is polymorphic.
+  // Of the input parameters. None is polymorphic. See sql::RoutineRunner::call_routine().
+  std::span<const TypeId> argument_types;
   sql::Collation collation = sql::Collation::kDefault;  // Of the arguments.
   sql::ObjectId trigger_table_id = sql::kNoObject;
   // For a call that continues in another transaction. Its declarations may no longer resolve.
@@ -33,6 +34,10 @@ struct CompiledRoutine {
   sql::CatalogReadSet definition_read_set;  // Covers `definition` and `definer`.
   sql::CatalogReadSet read_set;             // Covers what the names in the declarations stand for.
   LayoutSetPtr layouts;                     // Of the variables and the result.
+
+  // `argument_types`, split into base types and domains.
+  std::vector<TypeId> input_types;
+  std::vector<sql::ObjectId> input_domain_ids;
 
   Program program;
   std::vector<VariableType> variable_types;   // Parallel to program.variables.

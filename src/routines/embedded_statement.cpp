@@ -7,11 +7,13 @@
 #include "common/scoped_assignment.h"
 #include "routines/routine_runtime.h"
 #include "routines/row_layouts.h"
+#include "sql/binder/domain_lowering.h"
 #include "sql/cache/plan_cache.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/row_locking.h"
 #include "sql/nested_execution.h"
 #include "sql/planner/planner.h"
+#include "sql/resolved/row_types.h"
 #include "sql/resolver/collation_derivation.h"
 #include "sql/routine_runner.h"
 #include "sql/types/ascii.h"
@@ -30,10 +32,10 @@ sql::ObjectId get_transition_trigger_id(const ExecutionContext& context) {
              : sql::kNoObject;
 }
 
-sql::ValueType make_variable_type(TypeId type, sql::Collation collation) {
+sql::ValueType make_variable_type(sql::ResolvedType type, sql::Collation collation) {
   return collation == sql::Collation::kDefault
-             ? sql::make_value_type({type})
-             : sql::make_value_type({type}, sql::DerivedCollation{collation});
+             ? sql::make_value_type(type)
+             : sql::make_value_type(type, sql::DerivedCollation{collation});
 }
 
 sql::NameConflictRule read_conflict_setting(const sql::SessionServices& session) {
@@ -50,12 +52,14 @@ struct VariableUse {
   VariableIndex variable;
   TypeId variable_type;
   LayoutPtr layout;
+  sql::ObjectId domain_id;  // Of an argument of dynamic SQL.
   std::optional<std::size_t> field_index;
 
   [[nodiscard]] bool matches_scope(const VariableScope& scope) const {
     if (variable >= scope.values.size()) return false;
     const TypedValue& current = scope.values[variable];
     return current.type == variable_type &&
+           (scope.program != nullptr || current.domain_id == domain_id) &&
            (current.layout && layout ? *current.layout == *layout : current.layout == layout);
   }
 
@@ -85,6 +89,7 @@ struct EmbeddedStatement::Plan {
   std::vector<VariableUse> uses;  // Parallel to the parameters.
   std::vector<VariableIndex> call_targets;
   LayoutPtr layout;
+  LayoutPtr first_column_layout;  // Null unless that column is a record of known fields.
   sql::ObjectId transition_trigger_id{};
   std::optional<sql::NameConflictRule> conflict_setting;  // Set if it has resolved a conflict.
   bool is_simple = false;
@@ -115,14 +120,17 @@ class ScopeResolver final : public sql::VariableSource {
                              std::vector<TypeId>& parameter_types) override {
     auto [variable, name_count] = *find_variable(names);
     const TypedValue& current = scope_.values[variable];
-    VariableUse use{variable, current.type, current.layout};
-    sql::ValueType type = make_variable_type(
-        current.type, scope_.program != nullptr ? scope_.declared_types[variable].collation
-                                                : sql::Collation::kDefault);
+    VariableUse use{variable, current.type, current.layout, current.domain_id};
+    const VariableType declared = scope_.program != nullptr
+                                      ? scope_.declared_types[variable]
+                                      : VariableType{.domain_id = current.domain_id};
+    sql::ValueType type = make_variable_type({current.type, declared.modifier, declared.domain_id},
+                                             declared.collation);
     if (name_count < names.size()) {
       use.field_index = get_field_index(current, names[name_count - 1], names[name_count]);
       const sql::RecordField& field = current.layout->fields[*use.field_index];
-      type = make_variable_type(field.type_id, field.collation);
+      type = make_variable_type({field.type_id, field.type_modifier, field.domain_id},
+                                field.collation);
       ++name_count;
     } else if (current.type == TypeId::kRecord && current.layout) {
       type.row_type =
@@ -144,6 +152,46 @@ class ScopeResolver final : public sql::VariableSource {
       parameter_types.push_back(type.id);
     }
     return {sql::make_resolved(sql::resolved::Parameter{index}, type), name_count};
+  }
+
+  void set_outputs(std::span<const sql::resolved::OutputColumn> outputs,
+                   sql::CatalogReader& catalog) override {
+    const auto apply_domain_modifiers = [&](std::vector<sql::RecordField> fields) {
+      for (sql::RecordField& field : fields) {
+        field.type_modifier =
+            sql::find_domain_modifier(field.domain_id, catalog).value_or(field.type_modifier);
+      }
+      return fields;
+    };
+    output_fields_.clear();
+    for (const sql::resolved::OutputColumn& output : outputs) {
+      const sql::ValueType& type = output.value->type;
+      output_fields_.push_back({.type_modifier = type.modifier, .domain_id = type.domain_id});
+    }
+    output_fields_ = apply_domain_modifiers(std::move(output_fields_));
+    first_column_layout_ = nullptr;
+    if (outputs.size() != 1 || outputs[0].value->type.row_type == nullptr) return;
+    const sql::ValueType& type = outputs[0].value->type;
+    first_column_layout_ = std::make_shared<const RowLayout>(
+        type.id, apply_domain_modifiers(sql::list_row_fields(*type.row_type, catalog)));
+  }
+
+  // Gives `plan` the layouts of its result, which has `columns`.
+  void set_layouts(EmbeddedStatement::Plan& plan,
+                   std::span<const sql::ResultColumn> columns) const {
+    std::vector<sql::RecordField> fields;
+    for (const sql::ResultColumn& column : columns) {
+      const std::size_t index = fields.size();
+      fields.push_back({column.name, static_cast<sql::ColumnNumber>(index + 1), column.type_id,
+                        column.type_modifier, column.collation});
+      if (output_fields_.size() != columns.size() ||
+          output_fields_[index].domain_id == sql::kNoObject)
+        continue;
+      fields.back().type_modifier = output_fields_[index].type_modifier;
+      fields.back().domain_id = output_fields_[index].domain_id;
+    }
+    plan.layout = std::make_shared<const RowLayout>(TypeId::kRecord, std::move(fields));
+    plan.first_column_layout = first_column_layout_;
   }
 
   void set_call_targets(std::span<const sql::ast::ExpressionPtr> arguments) override {
@@ -185,6 +233,8 @@ class ScopeResolver final : public sql::VariableSource {
   const VariableScope& scope_;
   NameIndex name_scope_;
   EmbeddedStatement::Plan* plan_;
+  std::vector<sql::RecordField> output_fields_;  // Only their modifiers and domains are set.
+  LayoutPtr first_column_layout_;
 };
 
 class CollectingSink final : public sql::RowSink {
@@ -278,10 +328,12 @@ EmbeddedStatement::PlanPtr EmbeddedStatement::find_or_make_plan(const VariableSc
 }
 
 EmbeddedStatement::PlanPtr EmbeddedStatement::make_plan(const VariableScope& scope,
-                                                        ExecutionContext& context) const {
+                                                        ExecutionContext& context,
+                                                        VariableBinding binding) const {
   auto& runtime = static_cast<RoutineRuntime&>(context.get_routines());
   auto plan = std::make_shared<Plan>();
-  ScopeResolver resolver(scope, name_scope_, plan.get());
+  ScopeResolver resolver(scope, name_scope_,
+                         binding == VariableBinding::kParameters ? plan.get() : nullptr);
   const ScopedAssignment<sql::VariableSource*> use_variables(context.variables, &resolver);
   plan->prepared = std::make_shared<sql::PreparedPlan>(
       data_, sql::PreparedPlan::Options{{}, runtime.get_samples()}, context);
@@ -290,14 +342,8 @@ EmbeddedStatement::PlanPtr EmbeddedStatement::make_plan(const VariableScope& sco
   plan->transition_trigger_id = get_transition_trigger_id(context);
   plan->is_simple = is_one_expression(get_syntax(), planned) &&
                     plan->prepared->get_route().local_object_name.empty();
-  if (planned.columns && !sql::is_call_without_result(get_syntax(), planned)) {
-    std::vector<sql::RecordField> fields;
-    for (const sql::ResultColumn& column : *planned.columns) {
-      fields.push_back({column.name, static_cast<sql::ColumnNumber>(fields.size() + 1),
-                        column.type_id, column.type_modifier, column.collation});
-    }
-    plan->layout = std::make_shared<const RowLayout>(TypeId::kRecord, std::move(fields));
-  }
+  if (planned.columns && !sql::is_call_without_result(get_syntax(), planned))
+    resolver.set_layouts(*plan, *planned.columns);
   return plan;
 }
 
@@ -308,6 +354,15 @@ const std::vector<VariableIndex>& EmbeddedStatement::get_call_targets(const Plan
 bool EmbeddedStatement::is_simple(const Plan& plan) { return plan.is_simple; }
 bool EmbeddedStatement::calls_routine(const Plan& plan) {
   return plan.prepared->get_plan().effects.calls_routine;
+}
+
+TypedValue EmbeddedStatement::describe_value(const Plan& plan, const RowLayout& columns,
+                                             Value value) {
+  const sql::RecordField& column = columns.fields[0];
+  const LayoutPtr& layout = plan.first_column_layout;
+  const bool has_layout =
+      layout && layout->type == column.type_id && !value.is_null() && layout->matches_record(value);
+  return {std::move(value), column.type_id, has_layout ? layout : nullptr, column.domain_id};
 }
 
 TypedValue EmbeddedStatement::evaluate_simple_plan(Plan& plan, const VariableScope& scope,
@@ -321,8 +376,8 @@ TypedValue EmbeddedStatement::evaluate_simple_plan(Plan& plan, const VariableSco
   const std::span<Value> parameters = state->evaluator.get_parameters();
   for (std::size_t index = 0; index < parameters.size(); ++index)
     parameters[index] = plan.uses[index].get_value(scope);
-  TypedValue result{state->evaluator.evaluate_expression(*planned.root.outputs[0]),
-                    plan.layout->field_types[0]};
+  TypedValue result = describe_value(
+      plan, *plan.layout, state->evaluator.evaluate_expression(*planned.root.outputs[0]));
   state->evaluator.clear_values();
   state->runtime.release_all_memory();
   if (pool.size() < kMaxIdleEvaluatorCount) pool.push_back(std::move(state));
@@ -333,7 +388,9 @@ QueryResult EmbeddedStatement::run_query(const VariableScope& scope, RowLimits l
                                          ExecutionContext& context) {
   context.session.audit_nested_statement(data_);
   while (true) {
-    const PlanPtr plan = get_plan(scope, context);
+    PlanPtr plan = get_plan(scope, context);
+    if (!plan->prepared->get_plan().folded_parameter_indexes.empty())
+      plan = make_plan(scope, context, VariableBinding::kConstants);
     absl::InlinedVector<Value, 8> parameters;
     for (const VariableUse& use : plan->uses) parameters.push_back(use.get_value(scope));
     QueryResult result{plan->layout};

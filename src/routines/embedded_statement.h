@@ -94,14 +94,19 @@ class EmbeddedStatement {
   static bool is_simple(const Plan& plan);
   static bool calls_routine(const Plan& plan);
 
+  // Describes `value`, which is from the first of the `columns` of a result of the statement.
+  static TypedValue describe_value(const Plan& plan, const RowLayout& columns, Value value);
   // Precondition: is_simple(plan).
   static TypedValue evaluate_simple_plan(Plan& plan, const VariableScope& scope,
                                          ExecutionContext& context);
   QueryResult run_query(const VariableScope& scope, RowLimits limits, ExecutionContext& context);
 
  private:
+  enum class VariableBinding : std::uint8_t { kParameters, kConstants };
+
   PlanPtr find_or_make_plan(const VariableScope& scope, ExecutionContext& context);
-  PlanPtr make_plan(const VariableScope& scope, ExecutionContext& context) const;
+  PlanPtr make_plan(const VariableScope& scope, ExecutionContext& context,
+                    VariableBinding binding = VariableBinding::kParameters) const;
 
   sql::StatementData data_;
   NameIndex name_scope_;

@@ -70,7 +70,8 @@ Interpreter::Interpreter(RoutineRuntime& runtime, CompiledPtr routine, Execution
 void Interpreter::set_arguments(sql::Arguments arguments) {
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     assign_target({routine_->input_variables[index]},
-                  {arguments[index], routine_->argument_types[index]});
+                  {arguments[index], routine_->input_types[index], nullptr,
+                   routine_->input_domain_ids[index]});
   }
 }
 
@@ -282,7 +283,7 @@ void Interpreter::assign_row(std::span<const Target> targets, std::span<const Va
     const bool is_missing = row.size() < layout->fields.size();
     Value record =
         is_missing ? target_layout->make_record(std::vector<Value>(target_layout->fields.size()))
-                   : target_layout->convert_row(row, layout->field_types, context_);
+                   : target_layout->convert_row(row, *layout, context_);
     if (!is_missing) sql::check_domain_value(type.domain_id, record, context_);
     frame_.variables[targets[0].variable] = {std::move(record), type.id, target_layout};
     frame_.outdated_layouts.erase(targets[0].variable);
@@ -290,7 +291,8 @@ void Interpreter::assign_row(std::span<const Target> targets, std::span<const Va
   }
   for (std::size_t index = 0; index < targets.size(); ++index) {
     assign_target(targets[index], index < row.size()
-                                      ? TypedValue{row[index], layout->field_types[index]}
+                                      ? TypedValue{row[index], layout->field_types[index], nullptr,
+                                                   layout->fields[index].domain_id}
                                       : TypedValue{.type = TypeId::kUnknown});
   }
 }

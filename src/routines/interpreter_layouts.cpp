@@ -101,7 +101,7 @@ void Interpreter::assign_outdated_row(std::span<const Target> targets, std::span
   // A row that fitted the variable has its columns where that had its fields.
   if (targets.size() == 1 && targets[0].path.empty() && old_layout &&
       old_layout->fields.size() == row.size()) {
-    Value record = old_layout->convert_row(row, layout->field_types, context_);
+    Value record = old_layout->convert_row(row, *layout, context_);
     if (type.domain_id != sql::kNoObject) {
       sql::check_domain_value(type.domain_id,
                               convert_layouts(record, type.id, *layouts, *frame_.layouts, context_),

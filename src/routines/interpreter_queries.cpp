@@ -39,8 +39,8 @@ EmbeddedStatement& Interpreter::start_statement(SqlIndex index) {
 
 TypedValue Interpreter::evaluate_expression(SqlIndex index) {
   EmbeddedStatement& statement = start_statement(index);
-  if (const auto plan = statement.get_plan(get_scope(), context_);
-      EmbeddedStatement::is_simple(*plan)) {
+  const auto plan = statement.get_plan(get_scope(), context_);
+  if (EmbeddedStatement::is_simple(*plan)) {
     if (EmbeddedStatement::calls_routine(*plan)) view_.start_statement();
     return EmbeddedStatement::evaluate_simple_plan(*plan, get_scope(), context_);
   }
@@ -49,7 +49,8 @@ TypedValue Interpreter::evaluate_expression(SqlIndex index) {
     throw_formatted_error(sqlstate::kSyntaxError, "query returned {} columns", count);
   if (rows.row_count > 1)
     throw_sql_error(sqlstate::kCardinalityViolation, "query returned more than one row");
-  return {rows.row_count == 0 ? Value() : rows.get_row(0)[0], rows.layout->field_types[0]};
+  return EmbeddedStatement::describe_value(*plan, *rows.layout,
+                                           rows.row_count == 0 ? Value() : rows.get_row(0)[0]);
 }
 
 Value Interpreter::evaluate_expression(SqlIndex index, TypeId type) {
@@ -182,10 +183,12 @@ void Interpreter::return_rows(const QueryResult& rows) {
   const VariableType type = get_current_type(routine_->result_type);
   const bool has_fields = check_result_columns(rows.layout.get());
   const auto make_result = [&](std::uint64_t index) {
-    const std::span<const TypeId> types = rows.layout->field_types;
-    if (!has_fields) return convert_result({rows.get_row(index)[0], types[0]});
+    if (!has_fields) {
+      const sql::RecordField& field = rows.layout->fields[0];
+      return convert_result({rows.get_row(index)[0], field.type_id, nullptr, field.domain_id});
+    }
     Value record = (type.layout ? type.layout : rows.layout)
-                       ->convert_row(rows.get_row(index), types, context_);
+                       ->convert_row(rows.get_row(index), *rows.layout, context_);
     sql::check_domain_value(type.domain_id, record, context_);
     return record;
   };
@@ -295,7 +298,8 @@ void Interpreter::execute_operation(const OpenCursor& open) {
                           name.get_string());
   cursors[std::string(name.get_string())] = {
       rows.layout->make_record(std::vector<Value>(rows.layout->fields.size())),
-      Value::from_array(records.take_values())};
+      Value::from_array(records.take_values()), 0,
+      std::make_shared<const sql::RowType>(sql::RowType{.fields = rows.layout->fields})};
 }
 
 void Interpreter::execute_operation(const Fetch& fetch) {
@@ -323,7 +327,7 @@ void Interpreter::execute_operation(const Fetch& fetch) {
   if (fetch.targets.empty()) return;
   const Value row = is_on_row ? cursor.rows.get_elements()[cursor.position - 1] : Value();
   assign_row(fetch.targets, is_on_row ? row.get_elements() : sql::Arguments(),
-             convert_to_type({cursor.null_row, TypeId::kRecord}, {}, context_).layout);
+             std::make_shared<const RowLayout>(TypeId::kRecord, cursor.row_type->fields));
 }
 
 void Interpreter::execute_operation(const CloseCursor& close) {

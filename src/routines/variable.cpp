@@ -14,7 +14,14 @@ namespace {
 
 using sql::throw_formatted_error;
 
-LayoutPtr make_layout(TypeId type, const Value& record) {
+LayoutPtr make_layout(TypeId type, const Value& record, ExecutionContext& context) {
+  if (sql::is_row_type(type)) {
+    sql::CatalogReader catalog(context);
+    if (catalog.find_table(sql::get_definition_id(type))) {
+      if (LayoutPtr layout = read_layout(type, catalog); layout->matches_record(record))
+        return layout;
+    }
+  }
   std::vector<sql::RecordField> fields;
   const Value& names = record.get_field_names();
   for (const TypeId field_type : record.get_field_types()) {
@@ -62,12 +69,20 @@ RowLayout::RowLayout(TypeId record_type, std::vector<sql::RecordField> record_fi
 }
 
 bool RowLayout::operator==(const RowLayout& other) const {
+  const auto get_properties = [](const sql::RecordField& field) {
+    return std::tie(field.name, field.type_id, field.type_modifier, field.collation,
+                    field.domain_id);
+  };
   return this == &other ||
-         (type == other.type && field_types == other.field_types &&
-          std::ranges::equal(fields, other.fields, {}, &sql::RecordField::name,
-                             &sql::RecordField::name) &&
-          std::ranges::equal(fields, other.fields, {}, &sql::RecordField::collation,
-                             &sql::RecordField::collation));
+         (type == other.type &&
+          std::ranges::equal(fields, other.fields, {}, get_properties, get_properties));
+}
+
+bool RowLayout::matches_record(const Value& record) const {
+  const Value& names = record.get_field_names();
+  return std::ranges::equal(record.get_field_types(), field_types) &&
+         (names.is_null() || std::ranges::equal(names.get_elements(), fields, {},
+                                                &Value::get_string, &sql::RecordField::name));
 }
 
 std::optional<std::size_t> RowLayout::find_field(std::string_view name) const {
@@ -76,7 +91,7 @@ std::optional<std::size_t> RowLayout::find_field(std::string_view name) const {
 }
 
 Value RowLayout::convert_row(std::span<const Value> values, std::span<const TypeId> types,
-                             ExecutionContext& context) const {
+                             const RowLayout* source, ExecutionContext& context) const {
   std::vector<Value> converted(fields.size());
   std::size_t size = 0;
   for (std::size_t index = 0; index < std::min(fields.size(), values.size()); ++index) {
@@ -84,7 +99,11 @@ Value RowLayout::convert_row(std::span<const Value> values, std::span<const Type
                                           fields[index].type_modifier, context);
     sql::check_value_size(size += converted[index].get_heap_size());
   }
-  sql::check_field_domains(fields, converted, context);
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    if (source == nullptr || index >= std::min(values.size(), source->fields.size()) ||
+        source->fields[index].domain_id != fields[index].domain_id)
+      sql::check_domain_value(fields[index].domain_id, converted[index], context);
+  }
   return make_record(std::move(converted));
 }
 
@@ -98,7 +117,7 @@ TypedValue convert_to_type(TypedValue source, const VariableType& target,
   const Value& value = source.value;
   const bool is_record = !value.is_null() && sql::is_record_type(source.type);
   if (target.id == TypeId::kUnspecified || target.id == TypeId::kRecord) {
-    if (is_record && !source.layout) source.layout = make_layout(source.type, value);
+    if (is_record && !source.layout) source.layout = make_layout(source.type, value, context);
     if (is_record || target.id == TypeId::kUnspecified) return source;
     if (value.is_null()) return {.type = TypeId::kRecord};
     throw_sql_error(sqlstate::kDatatypeMismatch,
@@ -108,11 +127,12 @@ TypedValue convert_to_type(TypedValue source, const VariableType& target,
       is_record && target.layout &&
       (source.type != target.id ||
        !std::ranges::equal(value.get_field_types(), target.layout->field_types));
-  Value result =
-      converts_fields
-          ? target.layout->convert_row(value.get_elements(), value.get_field_types(), context)
-          : sql::convert_value(value, source.type, target.id, target.modifier, context);
-  sql::check_domain_value(target.domain_id, result, context);
+  Value result = converts_fields
+                     ? target.layout->convert_row(value.get_elements(), value.get_field_types(),
+                                                  source.layout.get(), context)
+                     : sql::convert_value(value, source.type, target.id, target.modifier, context);
+  if (target.domain_id != source.domain_id)
+    sql::check_domain_value(target.domain_id, result, context);
   return {std::move(result), target.id, target.layout};
 }
 
@@ -141,7 +161,8 @@ Value replace_part(const TypedValue& container, sql::TypeModifier modifier,
     const RowLayout& layout = *container.layout;
     elements.resize(layout.fields.size());
     replace_element(layout.fields[index].type_id, layout.fields[index].type_modifier);
-    sql::check_domain_value(layout.fields[index].domain_id, elements[index], context);
+    if (path.size() > 1 || layout.fields[index].domain_id != part.domain_id)
+      sql::check_domain_value(layout.fields[index].domain_id, elements[index], context);
     return layout.make_record(std::move(elements));
   }
   std::int64_t lower_bound =

@@ -24,9 +24,15 @@ struct RowLayout {
     return Value::from_record(std::move(values), field_types, field_names);
   }
   // Converts `values`, which have `types`, by position. Ignores further values, and makes further
-  // fields NULL.
+  // fields NULL. A value is not checked by the domain that it has in `source`, which may be null.
   [[nodiscard]] Value convert_row(std::span<const Value> values, std::span<const TypeId> types,
-                                  ExecutionContext& context) const;
+                                  const RowLayout* source, ExecutionContext& context) const;
+  [[nodiscard]] Value convert_row(std::span<const Value> values, const RowLayout& source,
+                                  ExecutionContext& context) const {
+    return convert_row(values, source.field_types, &source, context);
+  }
+  // Returns whether `record`, which is not NULL, has the types and the names of the fields.
+  [[nodiscard]] bool matches_record(const Value& record) const;
 
   TypeId type;
   std::vector<sql::RecordField> fields;
@@ -49,7 +55,12 @@ struct VariableType {
 struct TypedValue {
   Value value;
   TypeId type = TypeId::kUnspecified;
-  LayoutPtr layout;  // Set for a variable of a row type, and an assigned one of type `record`.
+  // Set for a variable of a row type, an assigned one of type `record`, and an expression whose
+  // fields are known.
+  LayoutPtr layout;
+  // Of an expression. As in PostgreSQL, an assignment to the same domain does not check the value,
+  // which may be the NULL of an outer join.
+  sql::ObjectId domain_id = sql::kNoObject;
 };
 
 // Applies PL/pgSQL's rules of assignment. May suspend.

@@ -9,7 +9,7 @@ namespace holdfast {
 namespace {
 
 auto get_content(const StatementSource& source) {
-  return std::tie(source.text, source.is_inner, source.parameter_types, source.parameter_modifiers,
+  return std::tie(source.text, source.is_inner, source.parameter_types, source.reported_types,
                   source.promised_columns, source.literal_analysis, source.key_parameter);
 }
 

@@ -29,9 +29,10 @@ struct LiteralAnalysis {
 struct StatementSource {
   std::string text;       // Holds no statement or one.
   bool is_inner = false;  // The statement is the query of the DECLARE or PREPARE in `text`.
-  std::vector<sql::TypeId> parameter_types;
-  // For each type in the list of a PREPARE: the length or scale of its domain at that time.
-  std::vector<sql::TypeModifier> parameter_modifiers;
+  std::vector<sql::TypeId> parameter_types;  // A domain has its own OID.
+  // The types that Describe reports, or empty if they are the same. It reports the base type of a
+  // domain that the client has not named, because any driver can encode that.
+  std::vector<sql::TypeId> reported_types;
   // The result that the client was told of; a plan must not change it.
   std::optional<std::vector<sql::ResultColumn>> promised_columns;
   std::optional<LiteralAnalysis> literal_analysis;  // Absent if no literal depends on it.

@@ -11,6 +11,7 @@
 namespace holdfast::sql {
 
 struct RoutineDefinition;
+struct RowType;
 struct TableDefinition;
 struct TriggerDefinition;
 
@@ -49,9 +50,10 @@ using LoopRowsFinder = absl::FunctionRef<std::string_view(std::uint64_t hash)>;
 
 // A cursor that a routine has opened in the present step.
 struct RoutineCursor {
-  Value null_row;             // A record with the names and types of the columns.
-  Value rows;                 // An array of records.
-  std::int64_t position = 0;  // The 1-based number of the current row.
+  Value null_row;                           // A record with the names and types of the columns.
+  Value rows;                               // An array of records.
+  std::int64_t position = 0;                // The 1-based number of the current row.
+  std::shared_ptr<const RowType> row_type;  // Also has the columns' modifiers and domains.
 };
 
 class RunningRoutine {
@@ -68,7 +70,8 @@ class RoutineRunner {
   virtual ~RoutineRunner() = default;
 
   // Returns the result, or for a set-returning function NULL or an array of the results.
-  // `collation` is that of the arguments.
+  // `collation` is that of the arguments. The type of a polymorphic parameter may be the OID of a
+  // domain, which its argument satisfies.
   virtual Value call_routine(TreeId routine_id, Arguments arguments,
                              std::span<const TypeId> argument_types, Collation collation,
                              ExecutionContext& context) = 0;

@@ -36,7 +36,7 @@ struct CopyFormat {
 };
 
 struct StatementDescription {
-  std::vector<TypeId> parameter_types;
+  std::vector<TypeId> parameter_types;  // A domain has its own OID.
   // Absent if the statement returns no rows, and for COPY.
   std::optional<std::vector<ResultColumn>> columns;
   // Present for COPY. COPY TO produces the rows that copy/copy_to.h describes.

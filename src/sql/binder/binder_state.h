@@ -41,6 +41,10 @@ struct BinderState {
   bool ignores_session_settings = false;
   // For a conflict target: a literal that depends on the session's settings becomes a constant.
   bool folds_session_literals = false;
+  // For the predicate of a conflict target: a parameter becomes one of `parameter_values`.
+  bool folds_parameters = false;
+  std::optional<std::span<const Value>> parameter_values;
+  std::vector<std::uint32_t> folded_parameter_indexes;
   BoundCte* open_cte = nullptr;  // The innermost WITH query that is being lowered.
 
   void check_interrupts() const { context.execution.access.check_interrupts(); }

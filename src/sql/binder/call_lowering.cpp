@@ -218,7 +218,7 @@ ExpressionPtr lower_call(Scope& scope, const ResolvedExpression& expression,
           : nullptr;
   const ExpressionList inputs = lower_expressions(scope, expression.arguments);
   AggregateCall aggregate{
-      .call = routine ? build_accumulation(scope.state, *routine, inputs)
+      .call = routine ? build_accumulation(scope.state, *routine, inputs, node.input_domain_ids)
                       : build_call(scope.state, function, expression.type.id, inputs),
       .filter = lower_expression(scope, node.filter),
       .is_distinct = node.is_distinct,
@@ -234,7 +234,8 @@ ExpressionPtr lower_call(Scope& scope, const ResolvedExpression& expression,
                                           {.aggregate = aggregate.call, .filter = aggregate.filter},
                                           *node.window, expression.location);
   const ExpressionPtr result = make_slot(slot, call->type_id);
-  return routine ? build_final_value(scope.state, *routine, *call, result, expression.type.id)
+  return routine ? build_final_value(scope.state, *routine, *call, result, expression.type.id,
+                                     node.input_domain_ids)
                  : result;
 }
 

@@ -33,6 +33,8 @@ class NodeLowering {
     return lower_constant(state_, expression_, node);
   }
   ExpressionPtr operator()(const resolved::Parameter& node) {
+    if (state_.folds_parameters)
+      return make_constant((*state_.parameter_values)[node.index], expression_.type.id);
     return bind_current_labels(state_, make_expression({.kind = ExpressionKind::kParameter,
                                                         .type_id = expression_.type.id,
                                                         .index = node.index,

@@ -1,6 +1,7 @@
 #include "sql/binder/function_lowering.h"
 
 #include "sql/binder/call_builder.h"
+#include "sql/binder/domain_lowering.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/catalog/routines.h"
 #include "sql/functions/json_records.h"
@@ -11,14 +12,22 @@
 namespace holdfast::sql {
 namespace {
 
-// Unlike build_call(), this never evaluates `function`.
-ExpressionPtr make_call(const Function& function, TypeId type, ExpressionList arguments) {
+// Unlike build_call(), this never evaluates `function`. `domain_ids` are those of the last
+// arguments. See RoutineRunner::call_routine().
+ExpressionPtr make_call(const Function& function, TypeId type, ExpressionList arguments,
+                        std::span<const ObjectId> domain_ids = {}) {
   Expression call{.kind = ExpressionKind::kCall,
                   .type_id = type,
                   .arguments = std::move(arguments),
                   .function = &function};
   for (const ExpressionPtr& argument : call.arguments)
     call.argument_types.push_back(argument->type_id);
+  if (domain_ids.size() <= call.argument_types.size()) {
+    const std::span<TypeId> types = std::span(call.argument_types).last(domain_ids.size());
+    std::ranges::transform(types, domain_ids, types.begin(), [](TypeId base_type, ObjectId id) {
+      return get_declared_type(base_type, id);
+    });
+  }
   return make_expression(std::move(call));
 }
 
@@ -102,13 +111,15 @@ ExpressionPtr build_resolved_call(BinderState& state, const ResolvedExpression& 
   } else {
     return build_call(state, function, call.type.id, std::move(inputs));
   }
-  if (!is_set_returning_call(call)) return make_call(function, call.type.id, std::move(inputs));
+  const auto domain_ids = routine ? std::span(node->input_domain_ids) : std::span<const ObjectId>();
+  if (!is_set_returning_call(call))
+    return make_call(function, call.type.id, std::move(inputs), domain_ids);
   return make_call(get_element_generator(), call.type.id,
-                   {make_call(function, TypeId::kAnyArray, std::move(inputs))});
+                   {make_call(function, TypeId::kAnyArray, std::move(inputs), domain_ids)});
 }
 
 ExpressionPtr build_accumulation(BinderState& state, const RoutineDefinition& aggregate,
-                                 ExpressionList inputs) {
+                                 ExpressionList inputs, std::span<const ObjectId> domain_ids) {
   if (!aggregate.is_executable_by_public)
     state.statement.required_privileges[aggregate.id] |= kExecutePrivilege;
   const RoutinePtr transition = get_called_routine({aggregate.function_id}, state.context.catalog);
@@ -117,10 +128,26 @@ ExpressionPtr build_accumulation(BinderState& state, const RoutineDefinition& ag
   const ExpressionPtr initial_text = make_constant(
       aggregate.initial_state ? Value::from_string(*aggregate.initial_state) : Value(),
       TypeId::kText);
+  const ObjectId state_domain_id = instantiate_domain(aggregate.state_type, aggregate, domain_ids);
+  const TypeId state_type = instantiate_type(aggregate.state_type, aggregate, input_types);
+  ExpressionPtr initial_state = build_cast(
+      state, initial_text,
+      {state_type,
+       find_domain_modifier(state_domain_id, state.context.catalog).value_or(kNoTypeModifier)});
+  if (aggregate.initial_state)
+    initial_state = bind_domain_checks(state, state_domain_id, std::move(initial_state));
+  Value declared_types;
+  if (domain_ids.size() == inputs.size() && transition->language != RoutineLanguage::kInternal) {
+    std::vector<Value> types = {
+        Value::from_integer(to_integer(get_declared_type(state_type, state_domain_id)))};
+    for (std::size_t index = 0; index < inputs.size(); ++index)
+      types.push_back(Value::from_integer(
+          to_integer(get_declared_type(input_types[index], domain_ids[index]))));
+    declared_types = Value::from_array(std::move(types));
+  }
   inputs.insert(inputs.begin(),
                 {make_routine_id(transition->id), make_boolean(transition->is_strict),
-                 build_cast(state, initial_text,
-                            {instantiate_type(aggregate.state_type, aggregate, input_types)})});
+                 make_constant(std::move(declared_types), TypeId::kInt8Array), initial_state});
   const Function& caller = get_aggregate_caller(transition->volatility);
   record_routine_call(state, caller);
   return make_call(caller, TypeId::kRecord, std::move(inputs));
@@ -128,8 +155,8 @@ ExpressionPtr build_accumulation(BinderState& state, const RoutineDefinition& ag
 
 ExpressionPtr build_final_value(BinderState& state, const RoutineDefinition& aggregate,
                                 const Expression& accumulation, const ExpressionPtr& accumulated,
-                                TypeId result_type) {
-  const ExpressionPtr& initial_state = accumulation.arguments[2];
+                                TypeId result_type, std::span<const ObjectId> domain_ids) {
+  const ExpressionPtr& initial_state = accumulation.arguments[kAggregateStateIndex];
   ExpressionPtr last_state =
       make_expression(ExpressionKind::kCase, initial_state->type_id,
                       {make_is_null(accumulated), initial_state,
@@ -140,8 +167,10 @@ ExpressionPtr build_final_value(BinderState& state, const RoutineDefinition& agg
   if (function->language == RoutineLanguage::kInternal)
     return build_call(state, get_function(FunctionId{to_integer(function->id)}), result_type,
                       {last_state});
-  return build_resolved_call(state, {resolved::RoutineCall{function->id}, {result_type}},
-                             {last_state});
+  const resolved::RoutineCall call{
+      .routine_id = function->id,
+      .input_domain_ids = {instantiate_domain(aggregate.state_type, aggregate, domain_ids)}};
+  return build_resolved_call(state, {call, {result_type}}, {last_state});
 }
 
 ExpressionPtr make_single_row_generator(const ExpressionPtr& value) {

@@ -18,10 +18,11 @@ ExpressionPtr make_single_row_generator(const ExpressionPtr& value);
 
 // An aggregate of CREATE AGGREGATE has two parts. The first accumulates `inputs`, and the second
 // computes a value of `result_type` from the result of the first, which `accumulated` reads.
+// `domain_ids` are resolved::AggregateCall::input_domain_ids.
 ExpressionPtr build_accumulation(BinderState& state, const RoutineDefinition& aggregate,
-                                 ExpressionList inputs);
+                                 ExpressionList inputs, std::span<const ObjectId> domain_ids);
 ExpressionPtr build_final_value(BinderState& state, const RoutineDefinition& aggregate,
                                 const Expression& accumulation, const ExpressionPtr& accumulated,
-                                TypeId result_type);
+                                TypeId result_type, std::span<const ObjectId> domain_ids);
 
 }  // namespace holdfast::sql

@@ -180,7 +180,9 @@ std::vector<std::size_t> find_matching_indexes(Scope& scope, const TableDefiniti
                                                const ResolvedPtr& index_predicate) {
   const ScopedAssignment settings_guard(scope.state.ignores_session_settings, true);
   const ScopedAssignment literal_guard(scope.state.folds_session_literals, true);
+  const bool folds_parameters = std::exchange(scope.state.folds_parameters, false);
   const ExpressionList keys = lower_expressions(scope, index_keys);
+  scope.state.folds_parameters = folds_parameters;
   // Only with folded constants does a key have the shape of the stored expression.
   for (const ExpressionPtr& key : keys) require_constant_literals(*key);
   ExpressionList conditions;
@@ -208,12 +210,35 @@ std::vector<std::size_t> find_matching_indexes(Scope& scope, const TableDefiniti
   return arbiters;
 }
 
+// Returns the parameters whose values can decide whether `predicate` implies that of an index.
+std::vector<std::uint32_t> list_deciding_parameters(const TableDefinition& table,
+                                                    const ResolvedPtr& predicate) {
+  std::vector<std::uint32_t> indexes;
+  if (predicate == nullptr || std::ranges::none_of(table.indexes, [](const IndexDefinition& index) {
+        return index.is_declared_unique() && !index.predicate.is_empty();
+      }))
+    return indexes;
+  visit_nodes(*predicate, {[&](const ResolvedExpression& node, EnclosingQueries /*queries*/) {
+    if (const auto* parameter = node.find_node<resolved::Parameter>())
+      indexes.push_back(parameter->index);
+  }});
+  return indexes;
+}
+
 std::vector<std::size_t> infer_arbiter_indexes(Scope& scope, const TableDefinition& table,
                                                const resolved::OnConflict& clause) {
   if (clause.constraint_index_id != kNoObject) {
     return {static_cast<std::size_t>(table.find_index(clause.constraint_index_id) -
                                      table.indexes.data())};
   }
+  BinderState& state = scope.state;
+  const std::vector<std::uint32_t> parameters =
+      list_deciding_parameters(table, clause.index_predicate);
+  std::ranges::copy(parameters, std::back_inserter(state.folded_parameter_indexes));
+  if (!parameters.empty() &&
+      (!state.parameter_values || state.parameter_values->size() < state.parameter_types.size()))
+    return {};
+  const ScopedAssignment fold_parameters(state.folds_parameters, !parameters.empty());
   std::vector<std::size_t> arbiters =
       find_matching_indexes(scope, table, clause.index_keys, clause.index_predicate);
   if (!arbiters.empty() || clause.index_keys.empty()) return arbiters;

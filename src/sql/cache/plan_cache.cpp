@@ -107,11 +107,10 @@ void PreparedPlan::plan_query(const StatementData& statement, const ast::Stateme
     const std::vector<ast::TypeName>& names = session_statement->parameter_types;
     parameter_types.resize(std::max(parameter_types.size(), names.size()));
     for (std::size_t index = 0; index < names.size(); ++index) {
-      // The name of an enum type may have changed its meaning since PREPARE.
-      if (is_user_type(parameter_types[index])) continue;
-      // This rejects a domain that has got constraints since PREPARE, which fixed the base type.
-      const TypeId type = resolve_type_name(names[index], catalog).type_id;
-      if (parameter_types[index] == TypeId{0}) parameter_types[index] = type;
+      // Only PREPARE itself resolves the names, whose meanings may change afterwards.
+      if (parameter_types[index] != TypeId{0}) continue;
+      const ResolvedType type = resolve_type_or_domain(names[index], catalog);
+      parameter_types[index] = get_declared_type(type.type_id, type.domain_id);
     }
   }
   const std::vector<ast::Location> locations =
@@ -128,6 +127,7 @@ void PreparedPlan::plan_query(const StatementData& statement, const ast::Stateme
       get_query(syntax),
       {.parameter_count = hides_parameters ? 0 : syntax.parameter_count,
        .parameter_types = parameter_types,
+       .parameter_values = options.parameters.values,
        .literal_locations = locations,
        .route = context.distribution != nullptr ? &route_ : nullptr,
        .part = options.part,
@@ -138,10 +138,20 @@ void PreparedPlan::plan_query(const StatementData& statement, const ast::Stateme
        .statistics = &statistics},
       {get_function_registry(), catalog, context}));
   assumptions_ = statistics.take_assumptions(get_plan());
-  is_provisional_ = !options.parameters.values && statistics.was_used();
+  is_provisional_ = !options.parameters.values &&
+                    (statistics.was_used() || !get_plan().folded_parameter_indexes.empty());
+  if (options.parameters.values) folded_values_ = encode_folded_values(*options.parameters.values);
   read_set_ = catalog.get_read_set();
   outdated_table_ids_ = find_outdated_tables(list_written_tables(get_plan()), catalog);
   if (options.is_shared) bind_literals(statement);
+}
+
+std::string PreparedPlan::encode_folded_values(std::span<const Value> parameters) const {
+  std::string bytes;
+  for (const std::uint32_t index : get_plan().folded_parameter_indexes) {
+    if (index < parameters.size()) append_stored_value(bytes, parameters[index]);
+  }
+  return bytes;
 }
 
 void PreparedPlan::bind_literals(const StatementData& statement) {
@@ -220,8 +230,9 @@ bool PreparedPlan::parse_literals(const StatementData& statement, const FormatSe
 
 bool PreparedPlan::suits_values(std::span<const Value> parameters, std::span<const Value> literals,
                                 SampleCache& samples, ExecutionContext& context) {
-  return !is_provisional_ && (assumptions_ == nullptr ||
-                              assumptions_->test_values(parameters, literals, samples, context));
+  return !is_provisional_ && encode_folded_values(parameters) == folded_values_ &&
+         (assumptions_ == nullptr ||
+          assumptions_->test_values(parameters, literals, samples, context));
 }
 
 BoundPlan PlanCache::bind_plan(const StatementData& statement, const PlanParameters& parameters,

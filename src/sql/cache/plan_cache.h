@@ -61,11 +61,11 @@ class PreparedPlan : public ExecutablePlan {
   // Returns false if a literal of `statement` is not valid input for its type.
   [[nodiscard]] bool parse_literals(const StatementData& statement, const FormatSettings& settings,
                                     LiteralValues& values) const;
-  // Returns whether the plan is efficient for these values. May suspend.
+  // Returns whether the plan is valid and efficient for these values. May suspend.
   [[nodiscard]] bool suits_values(std::span<const Value> parameters,
                                   std::span<const Value> literals, SampleCache& samples,
                                   ExecutionContext& context);
-  // Returns whether it was made only to describe a statement that reads large tables.
+  // Returns whether it was made only to describe a statement whose plan depends on its parameters.
   [[nodiscard]] bool is_provisional() const { return is_provisional_; }
 
   std::shared_ptr<const SplitPlan> split_plan;  // See get_split_plan().
@@ -82,6 +82,7 @@ class PreparedPlan : public ExecutablePlan {
   void plan_query(const StatementData& statement, const ast::Statement& syntax,
                   const Options& options, CatalogReader& catalog, ExecutionContext& context);
   void bind_literals(const StatementData& statement);
+  [[nodiscard]] std::string encode_folded_values(std::span<const Value> parameters) const;
 
   CatalogReadSet read_set_;
   std::vector<TypeId> requested_types_;
@@ -90,7 +91,8 @@ class PreparedPlan : public ExecutablePlan {
   StatementRoute route_;
   std::unique_ptr<PlanAssumptions> assumptions_;  // May be null.
   bool is_provisional_ = false;
-  SharedBytes encoded_plan_;  // Null until a query is opened.
+  std::string folded_values_;  // See StatementPlan::folded_parameter_indexes.
+  SharedBytes encoded_plan_;   // Null until a query is opened.
 };
 
 using PreparedPlanPtr = std::shared_ptr<PreparedPlan>;

@@ -204,16 +204,13 @@ bool is_polymorphic_type(TypeId type) {
 TypeId instantiate_type(TypeId type, const RoutineDefinition& routine,
                         std::span<const TypeId> input_types) {
   if (!is_polymorphic_type(type)) return type;
-  const auto is_compatible = [](TypeId other) {
-    return other == TypeId::kAnyCompatible || other == TypeId::kAnyCompatibleArray;
-  };
   const auto is_array = [](TypeId other) {
     return other == TypeId::kAnyArray || other == TypeId::kAnyCompatibleArray;
   };
   const std::vector<TypeId> declared_types = routine.list_input_types();
   for (std::size_t index = 0; index < declared_types.size(); ++index) {
     const TypeId declared = declared_types[index];
-    if (!is_polymorphic_type(declared) || is_compatible(declared) != is_compatible(type)) continue;
+    if (!are_in_one_family(declared, type)) continue;
     if (is_array(declared) == is_array(type) || input_types[index] == declared)
       return input_types[index];
     return is_array(type) ? get_array_type(input_types[index])
@@ -226,15 +223,54 @@ TypeId instantiate_type(TypeId type, const RoutineDefinition& routine,
                              format_type_name(type))});
 }
 
+bool can_stand_for_domain(TypeId type) {
+  return type == TypeId::kAnyElement || type == TypeId::kAnyNonArray ||
+         type == TypeId::kAnyCompatible;
+}
+
+bool are_in_one_family(TypeId left, TypeId right) {
+  const auto is_compatible = [](TypeId type) {
+    return type == TypeId::kAnyCompatible || type == TypeId::kAnyCompatibleArray;
+  };
+  return is_polymorphic_type(left) && is_polymorphic_type(right) &&
+         is_compatible(left) == is_compatible(right);
+}
+
+ObjectId instantiate_domain(TypeId type, const RoutineDefinition& routine,
+                            std::span<const ObjectId> input_domain_ids) {
+  if (input_domain_ids.empty() || !can_stand_for_domain(type)) return kNoObject;
+  const std::vector<TypeId> declared_types = routine.list_input_types();
+  for (std::size_t index = 0; index < std::min(declared_types.size(), input_domain_ids.size());
+       ++index) {
+    if (are_in_one_family(declared_types[index], type)) return input_domain_ids[index];
+  }
+  return kNoObject;
+}
+
+ObjectId get_parameter_domain(const RoutineParameter& parameter, const RoutineDefinition& routine,
+                              std::span<const ObjectId> input_domain_ids) {
+  return parameter.domain_id != kNoObject
+             ? parameter.domain_id
+             : instantiate_domain(parameter.type_id, routine, input_domain_ids);
+}
+
+ObjectId get_result_domain(const RoutineDefinition& routine,
+                           std::span<const ObjectId> input_domain_ids) {
+  return routine.result_domain_id != kNoObject
+             ? routine.result_domain_id
+             : instantiate_domain(routine.result_type, routine, input_domain_ids);
+}
+
 std::vector<RecordField> list_output_fields(const RoutineDefinition& routine,
-                                            std::span<const TypeId> input_types) {
+                                            std::span<const TypeId> input_types,
+                                            std::span<const ObjectId> input_domain_ids) {
   std::vector<RecordField> fields;
   for (const RoutineParameter& parameter : routine.parameters) {
     if (!is_output_mode(parameter.mode)) continue;
     const auto number = static_cast<ColumnNumber>(fields.size() + 1);
     fields.push_back({parameter.name.empty() ? fmt::format("column{}", number) : parameter.name,
                       number, instantiate_type(parameter.type_id, routine, input_types)});
-    fields.back().domain_id = parameter.domain_id;
+    fields.back().domain_id = get_parameter_domain(parameter, routine, input_domain_ids);
   }
   return fields;
 }

@@ -33,8 +33,21 @@ bool is_polymorphic_type(TypeId type);
 // Returns what `type`, which may be polymorphic, stands for if the inputs have `input_types`.
 TypeId instantiate_type(TypeId type, const RoutineDefinition& routine,
                         std::span<const TypeId> input_types);
+// Returns whether `type` is polymorphic, and can stand for a domain.
+bool can_stand_for_domain(TypeId type);
+// Returns whether both types are polymorphic, and one determines the other in a call.
+bool are_in_one_family(TypeId left, TypeId right);
+// Returns the domain that `type` stands for, or kNoObject. See RoutineCall::input_domain_ids.
+ObjectId instantiate_domain(TypeId type, const RoutineDefinition& routine,
+                            std::span<const ObjectId> input_domain_ids);
+// Likewise, but also returns the declared domain of `parameter` or of the result.
+ObjectId get_parameter_domain(const RoutineParameter& parameter, const RoutineDefinition& routine,
+                              std::span<const ObjectId> input_domain_ids);
+ObjectId get_result_domain(const RoutineDefinition& routine,
+                           std::span<const ObjectId> input_domain_ids);
 std::vector<RecordField> list_output_fields(const RoutineDefinition& routine,
-                                            std::span<const TypeId> input_types);
+                                            std::span<const TypeId> input_types,
+                                            std::span<const ObjectId> input_domain_ids = {});
 // Returns the table, view or composite type of `name%ROWTYPE`.
 TablePtr get_row_relation(const ast::RelationName& name, CatalogReader& catalog);
 // Returns the column of `table.column%TYPE`.

@@ -36,7 +36,9 @@ class InputParameters final : public VariableSource {
       if (name != "$" + std::to_string(++number) && name != parameter.name) continue;
       // A scalar parameter does not hide a table of its name.
       if (name_count < names.size() && !is_record_type(parameter.type_id)) break;
-      return {make_resolved(resolved::Parameter{number - 1}, make_value_type({parameter.type_id})),
+      return {make_resolved(resolved::Parameter{number - 1},
+                            make_value_type(
+                                {.type_id = parameter.type_id, .domain_id = parameter.domain_id})),
               name_count};
     }
     return {};

@@ -201,7 +201,7 @@ std::optional<KeyParameter> find_key_parameter(const StatementRoute& route,
       key->index >= plan.parameter_types.size()) {
     return std::nullopt;
   }
-  const auto kind = find_shard_key_kind(plan.parameter_types[key->index]);
+  const auto kind = find_shard_key_kind(key->type_id);
   return kind ? std::optional(KeyParameter{key->index, *kind}) : std::nullopt;
 }
 

@@ -24,9 +24,10 @@ Value call_routine(Arguments arguments, const CallContext& context) {
 class RoutineAccumulator final : public Accumulator {
  public:
   void add_row(Arguments arguments, const CallContext& context) override {
-    std::vector<Value> inputs(arguments.begin() + kStateIndex, arguments.end());
+    std::vector<Value> inputs(arguments.begin() + kAggregateStateIndex, arguments.end());
     const bool is_strict = arguments[1].get_bool();
-    if (is_strict && std::ranges::any_of(arguments.subspan(kStateIndex + 1), &Value::is_null))
+    if (is_strict &&
+        std::ranges::any_of(arguments.subspan(kAggregateStateIndex + 1), &Value::is_null))
       return;
     if (std::exchange(has_row_, true)) {
       inputs[0] = std::move(state_);
@@ -34,13 +35,21 @@ class RoutineAccumulator final : public Accumulator {
       state_ = inputs[1];
       return;
     }
-    state_ = call_any_routine(static_cast<TreeId>(arguments[0].get_integer()), inputs,
-                              {context.argument_types.subspan(kStateIndex),
-                               context.argument_types[kStateIndex], context.execution});
+    std::vector<TypeId> declared_types;
+    if (!arguments[2].is_null()) {
+      for (const Value& type : arguments[2].get_elements())
+        declared_types.push_back(static_cast<TypeId>(type.get_integer()));
+    }
+    state_ = call_any_routine(
+        static_cast<TreeId>(arguments[0].get_integer()), inputs,
+        {declared_types.empty() ? context.argument_types.subspan(kAggregateStateIndex)
+                                : declared_types,
+         context.argument_types[kAggregateStateIndex], context.execution});
   }
 
   [[nodiscard]] Value get_result(const CallContext& context) const override {
-    return has_row_ ? Value::from_record({state_}, {context.argument_types[kStateIndex]}) : Value();
+    return has_row_ ? Value::from_record({state_}, {context.argument_types[kAggregateStateIndex]})
+                    : Value();
   }
   [[nodiscard]] std::size_t get_heap_size() const override { return state_.get_heap_size(); }
   void serialize_state(ValueArchive& archive) override {
@@ -48,8 +57,6 @@ class RoutineAccumulator final : public Accumulator {
   }
 
  private:
-  static constexpr std::size_t kStateIndex = 2;
-
   Value state_;
   bool has_row_ = false;
 };

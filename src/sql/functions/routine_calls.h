@@ -14,9 +14,10 @@ Value encode_callee(TreeId routine_id, Collation collation);
 // Its arguments are such a value, then the values of all input parameters. For a
 // set-returning routine it returns an array of the results.
 const Function& get_routine_caller(Volatility volatility);
-// Implements the aggregates of CREATE AGGREGATE. Three values precede their arguments: the id of
-// the transition function, whether that is strict, and the initial state. The result is a record
-// with the last state, or NULL if no row has changed it.
+// Implements the aggregates of CREATE AGGREGATE. Four values precede their arguments: the id of
+// the transition function, whether that is strict, its argument types if any is a domain, and the
+// initial state. The result is a record with the last state, or NULL if no row has changed it.
+inline constexpr std::size_t kAggregateStateIndex = 3;
 const Function& get_aggregate_caller(Volatility volatility);
 // Takes the id of a built-in function and its arguments, of which the last is a VARIADIC array.
 const Function& get_variadic_caller(Volatility volatility);

@@ -408,7 +408,11 @@ struct StatementPlan {
   Slot slot_count = 0;
   std::uint32_t cache_count = 0;
 
-  std::vector<TypeId> parameter_types;  // Of $1 to $n.
+  // Of $1 to $n. A domain has its own OID, and the caller enforces it.
+  std::vector<TypeId> parameter_types;
+  // It is valid only for PlanOptions::parameter_values of these parameters. If those are absent, it
+  // only describes the statement.
+  std::vector<std::uint32_t> folded_parameter_indexes;
   // Parallel to PlanOptions::literal_locations. Literal N is the parameter at index
   // parameter_types.size() + N, whose value is parse_text_value of the literal's text with this
   // type. The plan itself applies any type modifier. kUnspecified means that the literal stayed a

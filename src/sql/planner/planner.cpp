@@ -142,6 +142,7 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
   if (!query.has_write() || !query.columns.empty()) plan->columns = query.columns;
   plan->slot_count = static_cast<Slot>(statement.slots.size());
   plan->parameter_types = binder.parameter_types;
+  plan->folded_parameter_indexes = binder.folded_parameter_indexes;
   for (const LiteralParameter& literal : binder.literals) {
     plan->literal_types.push_back(literal.type_id);
   }
@@ -191,6 +192,7 @@ StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& opti
   // Each pass that is repeated has enabled sampling, or turned another literal into a constant.
   while (true) {
     BinderState binder{context, statement.parameter_types, literals};
+    binder.parameter_values = options.parameter_values;
     if (try_lower_statement(binder, *statement.query)) {
       if (options.part != nullptr) select_query_part(binder, *options.part);
       if (options.route != nullptr)

@@ -20,7 +20,9 @@ struct StatementRoute;
 struct PlanOptions {
   int parameter_count = 0;  // ast::Statement::parameter_count.
   // May be shorter or longer than `parameter_count`. kUnspecified and kUnknown are inferred.
-  std::span<const TypeId> parameter_types;
+  std::span<const TypeId> parameter_types;  // A domain has its own OID.
+  // See StatementPlan::folded_parameter_indexes.
+  std::optional<std::span<const Value>> parameter_values;
   // Ascending locations of number and string literals to bind as parameters; see
   // StatementPlan::literal_types. The plan is valid for other literals of the same class: a string,
   // an integer that fits int4, one that fits only int8, or any other number.

@@ -26,6 +26,8 @@ class DependencyCollector {
     for (const resolved::Relation& relation : query.relations) {
       if (const auto* table = std::get_if<resolved::Table>(&relation.source)) {
         dependencies_.relation_ids.insert(table->id);
+      } else if (const auto* functions = std::get_if<resolved::FunctionTable>(&relation.source)) {
+        add_column_definitions(*functions);
       }
     }
     PrivilegesByPart written_columns;
@@ -42,16 +44,18 @@ class DependencyCollector {
     } else if (const auto* field = expression.find_node<resolved::FieldSelection>()) {
       add_column(expression.arguments[0]->type.row_type->table_id, field->number);
     } else if (const auto* cast = expression.find_node<resolved::Cast>()) {
-      if (cast->domain_id != kNoObject) dependencies_.relation_ids.insert(cast->domain_id);
+      add_domain(cast->domain_id);
     } else if (const auto* builtin_call = expression.find_node<resolved::Call>()) {
       if (const Function* function =
               get_function_registry().find_function(builtin_call->function_id))
         dependencies_.extensions.insert(get_owning_extension(*function));
     } else if (const auto* call = expression.find_node<resolved::RoutineCall>()) {
       dependencies_.routine_ids.insert(call->routine_id);
+      for (const ObjectId domain_id : call->input_domain_ids) add_domain(domain_id);
     } else if (const auto* aggregate = expression.find_node<resolved::AggregateCall>()) {
       if (aggregate->routine_id != kNoObject)
         dependencies_.routine_ids.insert(aggregate->routine_id);
+      for (const ObjectId domain_id : aggregate->input_domain_ids) add_domain(domain_id);
     } else if (const auto* constant = expression.find_node<resolved::Constant>()) {
       add_constant(expression.type.id, constant->value);
     }
@@ -83,6 +87,18 @@ class DependencyCollector {
       if (field_index < column_count) return;
       field_index -= column_count;
     }
+  }
+
+  void add_column_definitions(const resolved::FunctionTable& functions) {
+    for (const std::uint32_t index : functions.defined_call_indexes) {
+      if (index >= functions.expansions.size()) continue;
+      for (const RecordField& field : functions.expansions[index].fields)
+        add_domain(field.domain_id);
+    }
+  }
+
+  void add_domain(ObjectId domain_id) {
+    if (domain_id != kNoObject) dependencies_.relation_ids.insert(domain_id);
   }
 
   void add_column(ObjectId table_id, ColumnNumber number) {

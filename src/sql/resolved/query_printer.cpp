@@ -381,9 +381,11 @@ class QueryPrinter {
   void print_column_definitions(const RowType& row_type) {
     printer_.append_text("(");
     printer_.print_list(row_type.fields, [&](const RecordField& field) {
-      printer_.append_text(
-          format_identifier(field.name), " ",
-          format_value_type({field.type_id, field.type_modifier}, printer_.context.catalog));
+      printer_.append_text(format_identifier(field.name), " ",
+                           format_value_type(field.domain_id != kNoObject
+                                                 ? ValueType{make_row_type(field.domain_id)}
+                                                 : ValueType{field.type_id, field.type_modifier},
+                                             printer_.context.catalog));
     });
     printer_.append_text(")");
   }

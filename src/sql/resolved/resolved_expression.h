@@ -169,9 +169,10 @@ struct AggregateCall {
   FunctionId function_id{};
   bool is_distinct = false;
   std::vector<SortKey> order_by;
-  ResolvedPtr filter;               // May be null.
-  WindowPtr window;                 // Null without OVER.
-  ObjectId routine_id = kNoObject;  // Of CREATE AGGREGATE. It replaces `function_id`.
+  ResolvedPtr filter;                      // May be null.
+  WindowPtr window;                        // Null without OVER.
+  ObjectId routine_id = kNoObject;         // Of CREATE AGGREGATE. It replaces `function_id`.
+  std::vector<ObjectId> input_domain_ids;  // As in RoutineCall.
 };
 
 // Arguments: those of `kind`. Optional ones may be absent.
@@ -267,6 +268,8 @@ struct RoutineCall {
   std::vector<std::uint32_t>
       parameter_indexes;                      // Of each argument, in RoutineDefinition::parameters.
   CallSyntax syntax = CallSyntax::kFunction;  // kSpecial for a cast.
+  // For each input parameter, the domain that its polymorphic type stands for. Empty if none does.
+  std::vector<ObjectId> input_domain_ids;
 };
 
 // The order of the alternatives is stored. Add new ones at the end.

@@ -174,7 +174,8 @@ inline constexpr std::tuple kNumberedFields<resolved::AggregateCall>{
     Field{3, &resolved::AggregateCall::order_by},
     Field{4, &resolved::AggregateCall::filter},
     Field{5, &resolved::AggregateCall::window},
-    Field{6, &resolved::AggregateCall::routine_id}};
+    Field{6, &resolved::AggregateCall::routine_id},
+    Field{7, &resolved::AggregateCall::input_domain_ids}};
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::WindowCall>{
     Field{1, &resolved::WindowCall::kind}, Field{2, &resolved::WindowCall::window}};
@@ -215,7 +216,8 @@ inline constexpr std::tuple kNumberedFields<resolved::ColumnDefault>{
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::RoutineCall>{
     Field{1, &resolved::RoutineCall::routine_id}, Field{2, &resolved::RoutineCall::returns_set},
-    Field{3, &resolved::RoutineCall::parameter_indexes}, Field{4, &resolved::RoutineCall::syntax}};
+    Field{3, &resolved::RoutineCall::parameter_indexes}, Field{4, &resolved::RoutineCall::syntax},
+    Field{5, &resolved::RoutineCall::input_domain_ids}};
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::Table>{Field{1, &resolved::Table::id},
                                                              Field{2, &resolved::Table::is_only}};

@@ -11,7 +11,7 @@ namespace holdfast::sql {
 
 class ReleasedTextRules;
 
-// The values of a statement's parameters, with their types in parallel.
+// The values of a statement's parameters, with their declared types in parallel.
 struct ParameterValues {
   std::span<const TypeId> types;
   std::span<const Value> values;
@@ -36,6 +36,8 @@ struct ResolvedType {
 ResolvedType resolve_type_name(const ast::TypeName& name, CatalogReader& catalog);
 // For a caller that enforces the constraints of ResolvedType::domain_id.
 ResolvedType resolve_type_or_domain(const ast::TypeName& name, CatalogReader& catalog);
+// The inverse of get_declared_type(). Throws 42704 if a row type or a domain has been dropped.
+ResolvedType resolve_declared_type(TypeId declared_type, CatalogReader& catalog);
 
 // The surroundings of an expression outside a query.
 struct ExpressionOptions {

@@ -211,8 +211,11 @@ class CallResolver {
           fmt::format("{}(*) must be used to call a parameterless aggregate function", node_.name));
     }
     resolved::AggregateCall aggregate{.is_distinct = node_.is_distinct};
-    if (is_declared_aggregate_)
-      aggregate.routine_id = call->find_node<resolved::RoutineCall>()->routine_id;
+    if (is_declared_aggregate_) {
+      const auto& routine_call = std::get<resolved::RoutineCall>(call->node);
+      aggregate.routine_id = routine_call.routine_id;
+      aggregate.input_domain_ids = routine_call.input_domain_ids;
+    }
     aggregate.function_id =
         (is_declared_aggregate_ ? get_aggregate_caller(Volatility::kStable) : get_callee(*call)).id;
     if (node_.filter != nullptr)

@@ -40,6 +40,7 @@ ResolvedPtr apply_cast(ResolverState& state, ResolvedPtr expression, ResolvedTyp
       expression->has_node<resolved::Constant, resolved::Parameter>()) {
     expression = assign_type(state, *expression, target);
   }
+  target.domain_id = kNoObject;
   const bool keeps_modifier = target.type_modifier == expression->type.modifier ||
                               (target.type_modifier == kNoTypeModifier && !cast.is_explicit);
   if (expression->type.id != target.type_id || !keeps_modifier) {
@@ -166,6 +167,13 @@ ResolvedPtr coerce_to_column(ResolverState& state, const ResolvedPtr& expression
       fmt::format("column \"{}\" is of type {} but expression is of type {}", column_name,
                   format_type_name(target.type_id), format_type_name(expression->type.id)),
       "You will need to rewrite or cast the expression.");
+}
+
+ResolvedPtr make_domain_cast(const ResolvedPtr& value, ObjectId domain_id, ast::Location location) {
+  ValueType type = value->type;
+  type.domain_id = domain_id;
+  return make_resolved(resolved::Cast{.is_explicit = true, .domain_id = domain_id}, std::move(type),
+                       {value}, location);
 }
 
 ResolvedPtr resolve_unknown_type(ResolverState& state, const ResolvedPtr& expression) {

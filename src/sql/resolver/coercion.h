@@ -10,7 +10,8 @@
 namespace holdfast::sql {
 
 // Returns null if `context` allows no such cast. With kNoTypeModifier, a value of the target type
-// keeps its modifier unless the cast is explicit.
+// keeps its modifier unless the cast is explicit. `target.domain_id` only applies to an untyped
+// parameter, so the caller must enforce that domain's constraints.
 ResolvedPtr try_coerce(ResolverState& state, const ResolvedPtr& expression, ResolvedType target,
                        CastContext context);
 // Throws 42846 if there is no explicit cast.
@@ -25,6 +26,8 @@ ResolvedPtr coerce_argument(ResolverState& state, const ResolvedPtr& expression,
 ResolvedPtr coerce_to_column(ResolverState& state, const ResolvedPtr& expression,
                              ResolvedType target, std::string_view column_name,
                              ast::Location location);
+// Casts `value`, which has the base type of the domain, to it.
+ResolvedPtr make_domain_cast(const ResolvedPtr& value, ObjectId domain_id, ast::Location location);
 // Makes an untyped literal or parameter text.
 ResolvedPtr resolve_unknown_type(ResolverState& state, const ResolvedPtr& expression);
 

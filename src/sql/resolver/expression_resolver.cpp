@@ -140,21 +140,19 @@ class NodeResolver {
 
   ResolvedPtr operator()(const ast::Cast& node) {
     const ResolvedType target = resolve_type_or_domain(node.type, state_.context.catalog);
-    ResolvedPtr value = resolve_cast(node, {target.type_id, target.type_modifier});
+    ResolvedPtr value = resolve_cast(node, target);
     if (target.domain_id == value->type.domain_id) return value;
+    if (target.domain_id != kNoObject) return make_domain_cast(value, target.domain_id, location_);
     ValueType type = value->type;
-    type.domain_id = target.domain_id;
-    if (target.domain_id == kNoObject)
-      return make_resolved(value->node, type, value->arguments, value->location);
-    return make_node(resolved::Cast{.is_explicit = true, .domain_id = target.domain_id}, type,
-                     {value});
+    type.domain_id = kNoObject;
+    return make_resolved(value->node, type, value->arguments, value->location);
   }
 
   ResolvedPtr resolve_cast(const ast::Cast& node, ResolvedType target) {
     check_value_type(target.type_id);
     const auto* array = std::get_if<ast::ArrayConstructor>(&node.operand->node);
     if (array != nullptr && is_array_type(target.type_id))
-      return resolve_array_cast(*array, target);
+      return resolve_array_cast(*array, {target.type_id, target.type_modifier});
     if (const auto* row = std::get_if<ast::RowConstructor>(&node.operand->node);
         row != nullptr && is_row_type(target.type_id)) {
       // The fields keep their unknown types.
@@ -193,7 +191,12 @@ class NodeResolver {
     ResolvedList fields = resolve_row_fields(scope_, node.fields);
     RowType row_type;
     for (ResolvedPtr& field : fields) {
+      const auto* parameter = field->find_node<resolved::Parameter>();
+      const auto untyped_index = parameter != nullptr && field->type.id == TypeId::kUnknown
+                                     ? std::optional(parameter->index)
+                                     : std::nullopt;
       field = resolve_unknown_type(state_, field);
+      if (untyped_index) state_.untyped_row_fields.emplace(*untyped_index, field);
       append_field(row_type, {}, field->type);
     }
     return make_node(resolved::RowConstructor{}, make_record_type(std::move(row_type)),

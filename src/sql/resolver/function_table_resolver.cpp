@@ -1,6 +1,7 @@
 #include "sql/resolver/function_table_resolver.h"
 
 #include "common/scoped_assignment.h"
+#include "sql/functions/json_records.h"
 #include "sql/functions/routine_calls.h"
 #include "sql/parser/error_location.h"
 #include "sql/resolved/row_types.h"
@@ -52,8 +53,13 @@ ResolvedPtr define_columns(ResolverState& state, const ResolvedPtr& call,
   }
   if (!needs_columns) return call;
   RowType row_type;
+  // Only such a function converts its results to the columns, and so can enforce their domains.
+  const auto resolve_type =
+      call->has_node<resolved::Call>() && takes_result_fields(get_callee(*call))
+          ? resolve_type_or_domain
+          : resolve_type_name;
   for (const auto& [name, type] : node.column_definitions)
-    append_field(row_type, name, make_value_type(resolve_type_name(type, state.context.catalog)));
+    append_field(row_type, name, make_value_type(resolve_type(type, state.context.catalog)));
   return make_resolved(call->node, make_record_type(std::move(row_type)), call->arguments,
                        call->location);
 }
@@ -105,7 +111,9 @@ FromEntry resolve_function_table(NameScope& scope, const ast::FunctionTable& nod
       std::string name = find_output_name(*call, catalog);
       if (name.empty())
         name = table.calls.size() == 1 ? entry.name : call_names[table.expansions.size() - 1];
-      add_column(name, {.id = call->type.id, .collation = call->type.collation});
+      add_column(name, {.id = call->type.id,
+                        .collation = call->type.collation,
+                        .domain_id = call->type.domain_id});
       continue;
     }
     expansion.fields = list_row_fields(*call->type.row_type, catalog);

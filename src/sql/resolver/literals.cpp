@@ -12,6 +12,7 @@
 #include "sql/resolver/released_text_rules.h"
 #include "sql/types/comparison.h"
 #include "sql/types/interval.h"
+#include "sql/types/range.h"
 #include "sql/types/try_compute.h"
 #include "sql/types/type_info.h"
 #include "sql/types/type_modifier.h"
@@ -110,18 +111,21 @@ ResolvedPtr resolve_literal(const ast::Literal& literal, ast::Location location)
                        {type}, {}, location);
 }
 
-ResolvedPtr resolve_parameter(const ResolverState& state, int number, ast::Location location) {
+ResolvedPtr resolve_parameter(ResolverState& state, int number, ast::Location location) {
   const auto index = static_cast<std::uint32_t>(number - 1);
-  if (const auto [types, values] = state.context.constant_parameters; index < values.size()) {
-    return make_resolved(resolved::Constant{values[index]}, make_value_type({types[index]}), {},
-                         location);
-  }
+  const auto make_type = [&](TypeId declared_type) {
+    const ResolvedType type = resolve_declared_type(declared_type, state.context.catalog);
+    return make_value_type({.type_id = type.type_id, .domain_id = type.domain_id});
+  };
+  if (const auto [types, values] = state.context.constant_parameters; index < values.size())
+    return make_resolved(resolved::Constant{values[index]}, make_type(types[index]), {}, location);
   if (index >= state.parameter_types.size()) {
     throw_error_at(location, sqlstate::kUndefinedParameter,
                    fmt::format("there is no parameter ${}", number));
   }
-  return make_resolved(resolved::Parameter{index}, make_value_type({state.parameter_types[index]}),
-                       {}, location);
+  state.untyped_row_fields.erase(index);
+  return make_resolved(resolved::Parameter{index}, make_type(state.parameter_types[index]), {},
+                       location);
 }
 
 ResolvedPtr make_null_constant(ValueType type) {
@@ -135,12 +139,17 @@ bool is_null_constant(const ResolvedExpression& expression) {
 
 ResolvedPtr assign_type(ResolverState& state, const ResolvedExpression& expression,
                         ResolvedType target) {
+  const TypeId declared_type =
+      get_declared_type(target.type_id, std::exchange(target.domain_id, kNoObject));
   if (target.type_id != TypeId::kInterval || expression.has_node<resolved::Parameter>()) {
     target.type_modifier = kNoTypeModifier;
   }
   return call_with_location(expression.location, [&] {
     if (const auto* parameter = expression.find_node<resolved::Parameter>()) {
-      infer_parameter_type(state, *parameter, target.type_id);
+      // A declared range type is a domain, but a function of its values returns the base type.
+      infer_parameter_type(
+          state, *parameter,
+          is_anonymous_range_type(target.type_id) ? target.type_id : declared_type);
       return make_resolved(*parameter, make_value_type(target), {}, expression.location);
     }
     resolved::Constant constant = std::get<resolved::Constant>(expression.node);

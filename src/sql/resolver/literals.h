@@ -10,12 +10,13 @@
 namespace holdfast::sql {
 
 ResolvedPtr resolve_literal(const ast::Literal& literal, ast::Location location);
-ResolvedPtr resolve_parameter(const ResolverState& state, int number, ast::Location location);
+ResolvedPtr resolve_parameter(ResolverState& state, int number, ast::Location location);
 ResolvedPtr make_null_constant(ValueType type = {});
 bool is_null_constant(const ResolvedExpression& expression);
 
 // Gives `target.type_id` to an untyped constant or parameter. Only an interval constant also gets
 // the modifier, which selects the unit of a bare number, as in INTERVAL '1' DAY.
+// `target.domain_id` becomes the declared type of a parameter, but not the domain of the result.
 ResolvedPtr assign_type(ResolverState& state, const ResolvedExpression& expression,
                         ResolvedType target);
 

@@ -30,12 +30,33 @@ SqlError make_mismatch_error(std::span<const RecordField> left,
                           format_type_name(left[0].type_id), format_type_name(right[0].type_id))};
 }
 
-// ROW(...) makes an untyped literal text, before a cast of the row can give it a type.
-ResolvedPtr restore_untyped_literal(const ResolvedPtr& field) {
+// ROW(...) makes an untyped literal or parameter text, before a cast of the row can give it a type.
+ResolvedPtr restore_unknown_type(ResolverState& state, const ResolvedPtr& field) {
+  if (const auto* parameter = field->find_node<resolved::Parameter>()) {
+    const auto [first, last] = state.untyped_row_fields.equal_range(parameter->index);
+    if (std::none_of(first, last, [&](const auto& entry) { return entry.second == field; }))
+      return field;
+    TypeId& type = state.parameter_types[parameter->index];
+    if (type == TypeId::kText) type = TypeId::kUnknown;
+    return make_resolved(*parameter, {}, {}, field->location);
+  }
   const auto* constant = field->find_node<resolved::Constant>();
   const bool is_literal = constant != nullptr && field->type.id == TypeId::kText &&
                           (constant->is_literal || constant->value.is_null());
   return is_literal ? make_resolved(*constant, {}, {}, field->location) : field;
+}
+
+// Removes each modifier and domain that `other_fields` do not share. Returns whether there was one.
+bool generalize_fields(std::span<RecordField> fields, std::span<const RecordField> other_fields) {
+  bool has_changed = false;
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    RecordField& field = fields[index];
+    if (field.type_modifier != other_fields[index].type_modifier)
+      has_changed |= std::exchange(field.type_modifier, kNoTypeModifier) != kNoTypeModifier;
+    if (field.domain_id != other_fields[index].domain_id)
+      has_changed |= std::exchange(field.domain_id, kNoObject) != kNoObject;
+  }
+  return has_changed;
 }
 
 std::vector<RecordField> list_known_fields(const ResolverState& state, const ValueType& type) {
@@ -57,7 +78,7 @@ void append_field(RowType& row_type, std::string name, const ValueType& type) {
   check_output_count(row_type.fields.size() + 1);
   const auto number = static_cast<ColumnNumber>(row_type.fields.size() + 1);
   row_type.fields.push_back({name.empty() ? fmt::format("f{}", number) : std::move(name), number,
-                             type.id, type.modifier, type.collation.collation});
+                             type.id, type.modifier, type.collation.collation, type.domain_id});
 }
 
 ValueType make_record_type(RowType row_type) {
@@ -68,6 +89,7 @@ std::shared_ptr<const RowType> unify_row_types(ResolverState& state, ResolvedLis
   std::shared_ptr<const RowType> row_type;
   std::vector<RecordField> first_fields;
   bool are_all_known = true;
+  bool has_generalized_field = false;
   for (const ResolvedPtr& alternative : alternatives) {
     if (alternative->type.row_type == nullptr) {
       are_all_known &= is_null_constant(*alternative);
@@ -86,9 +108,12 @@ std::shared_ptr<const RowType> unify_row_types(ResolverState& state, ResolvedLis
     } else {
       // DDL can change the columns of one table without those of the other alternative.
       are_all_known &= row_type->table_id == alternative->type.row_type->table_id;
+      has_generalized_field |= generalize_fields(first_fields, fields);
     }
   }
   if (!are_all_known) return nullptr;
+  if (has_generalized_field)
+    row_type = std::make_shared<const RowType>(RowType{.fields = std::move(first_fields)});
   for (ResolvedPtr& alternative : alternatives) {
     if (alternative->type.row_type != nullptr) continue;
     alternative = make_null_constant({.id = TypeId::kRecord, .row_type = row_type});
@@ -121,9 +146,9 @@ ResolvedPtr cast_to_row_type(ResolverState& state, const ResolvedPtr& record, Ty
   }
   ResolvedList values;
   for (const RecordField& field : fields) {
-    const ResolvedPtr input = restore_untyped_literal(record->arguments[values.size()]);
+    const ResolvedPtr input = restore_unknown_type(state, record->arguments[values.size()]);
     values.push_back(
-        try_coerce(state, input, {field.type_id, field.type_modifier},
+        try_coerce(state, input, {field.type_id, field.type_modifier, field.domain_id},
                    cast.is_explicit ? CastContext::kExplicit : CastContext::kAssignment));
     if (values.back() != nullptr) continue;
     throw_cannot_cast(fmt::format("Cannot cast type {} to {} in column {}.",

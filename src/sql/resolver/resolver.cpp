@@ -9,6 +9,7 @@
 #include "sql/resolver/coercion.h"
 #include "sql/resolver/expression_resolver.h"
 #include "sql/resolver/query_resolver.h"
+#include "sql/resolver/variable_source.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -18,6 +19,8 @@ ResolvedStatement resolve_query(const ast::Query& query, std::vector<TypeId> par
   ResolverState state{.context = context, .parameter_types = std::move(parameter_types)};
   NameScope root_scope{.state = state};
   ResolvedQueryPtr result = resolve_nested_query(root_scope, query);
+  if (VariableSource* variables = context.execution.variables)
+    variables->set_outputs(result->outputs, context.catalog);
   const auto unknown = std::ranges::find(state.parameter_types, TypeId::kUnknown);
   if (unknown != state.parameter_types.end()) {
     throw_sql_error(sqlstate::kIndeterminateDatatype,
@@ -56,10 +59,24 @@ ResolvedType resolve_type_name(const ast::TypeName& name, CatalogReader& catalog
   while (type.domain_id != kNoObject) {
     const TablePtr domain = catalog.find_table(type.domain_id);
     if (!domain->checks.empty() || domain->columns[0].is_not_null)
-      throw_unsupported("a domain with constraints in PREPARE or a column definition list");
+      throw_unsupported(
+          "a domain with constraints as an aggregate's state or in a routine's column definition "
+          "list");
     type.domain_id = domain->columns[0].domain_id;
   }
   return type;
+}
+
+ResolvedType resolve_declared_type(TypeId declared_type, CatalogReader& catalog) {
+  if (!has_row_elements(declared_type)) return {declared_type};
+  const TablePtr domain = catalog.find_table(get_definition_id(declared_type));
+  if (!domain) {
+    throw_sql_error(sqlstate::kUndefinedObject,
+                    fmt::format("type with OID {} does not exist", to_integer(declared_type)));
+  }
+  if (domain->kind != RelationKind::kDomain) return {declared_type};
+  if (is_array_type(declared_type)) throw_unsupported("an array of a domain");
+  return {domain->columns[0].type_id, domain->columns[0].type_modifier, domain->id};
 }
 
 ResolvedType resolve_type_or_domain(const ast::TypeName& name, CatalogReader& catalog) {

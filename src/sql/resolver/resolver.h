@@ -13,7 +13,7 @@ namespace holdfast::sql {
 
 struct ResolvedStatement {
   ResolvedQueryPtr query;
-  std::vector<TypeId> parameter_types;
+  std::vector<TypeId> parameter_types;  // Declared types: a domain has its own OID.
   // The statement is valid only because some of its literals are equal.
   bool has_compared_literals = false;
 };

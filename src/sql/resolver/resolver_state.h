@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -14,7 +15,9 @@ namespace holdfast::sql {
 // What all name scopes of one statement share.
 struct ResolverState {
   const BindingContext& context;
-  std::vector<TypeId> parameter_types;  // kUnknown until inferred.
+  std::vector<TypeId> parameter_types;  // Declared types. kUnknown until inferred.
+  // The untyped parameters that ROW(...) has made text, until a cast of that row or another use.
+  std::multimap<std::uint32_t, ResolvedPtr> untyped_row_fields;
   StatementSize size{context.execution};
   std::size_t column_count = 0;  // Of all FROM items so far, except joins.
   SubqueryNames subquery_names;

@@ -141,12 +141,60 @@ ResolvedPtr make_variadic_call(ResolverState& state, std::string_view name, Reso
   return make_call(state, call, resolved::CallSyntax::kVariadic, std::move(arguments), location);
 }
 
+// Returns the domain that all typed arguments in the family of `type` have, or kNoObject.
+ObjectId deduce_domain(TypeId type, const Candidate& candidate, const ResolvedList& arguments) {
+  if (!can_stand_for_domain(type)) return kNoObject;
+  std::optional<ObjectId> domain_id;
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    const TypeId declared =
+        candidate.routine->parameters[candidate.parameter_indexes[index]].type_id;
+    const ValueType& actual = arguments[index]->type;
+    if (!are_in_one_family(declared, type) || actual.id == TypeId::kUnknown) continue;
+    if (!can_stand_for_domain(declared) || domain_id.value_or(actual.domain_id) != actual.domain_id)
+      return kNoObject;
+    domain_id = actual.domain_id;
+  }
+  return domain_id.value_or(kNoObject);
+}
+
+// See resolved::RoutineCall::input_domain_ids.
+std::vector<ObjectId> deduce_input_domains(const Candidate& candidate,
+                                           const ResolvedList& arguments) {
+  std::vector<ObjectId> domain_ids;
+  for (const TypeId type : candidate.routine->list_input_types())
+    domain_ids.push_back(deduce_domain(type, candidate, arguments));
+  if (std::ranges::count(domain_ids, kNoObject) == std::ssize(domain_ids)) domain_ids.clear();
+  return domain_ids;
+}
+
+// An untyped literal or parameter is read as a value of the domain, if there is one.
+ResolvedPtr coerce_to_parameter(ResolverState& state, const ResolvedPtr& argument, TypeId type,
+                                ObjectId domain_id) {
+  if (argument->type.id != TypeId::kUnknown || domain_id == kNoObject)
+    return coerce_implicitly(state, argument, type);
+  ResolvedType target = resolve_declared_type(make_row_type(domain_id), state.context.catalog);
+  // The cast to the domain applies any other modifier.
+  if (type != TypeId::kInterval) target.type_modifier = kNoTypeModifier;
+  return try_coerce(state, argument, target, CastContext::kImplicit);
+}
+
 ResolvedPtr make_routine_call(ResolverState& state, Candidate candidate, ResolvedList arguments,
                               ast::Location location) {
   const RoutineDefinition& routine = *candidate.routine;
   std::vector<std::uint32_t>& indexes = candidate.parameter_indexes;
-  for (std::size_t index = 0; index < arguments.size(); ++index)
-    arguments[index] = coerce_implicitly(state, arguments[index], candidate.parameter_types[index]);
+  const std::vector<ObjectId> domain_ids = deduce_input_domains(candidate, arguments);
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    const RoutineParameter& parameter = routine.parameters[indexes[index]];
+    const ObjectId domain_id = parameter.mode == ParameterMode::kVariadic
+                                   ? kNoObject
+                                   : get_parameter_domain(parameter, routine, domain_ids);
+    ResolvedPtr& argument = arguments[index];
+    argument = coerce_to_parameter(state, argument, candidate.parameter_types[index], domain_id);
+    // list_routine_inputs() adds the cast to a declared domain.
+    if (domain_id != parameter.domain_id && domain_id != kNoObject &&
+        domain_id != argument->type.domain_id)
+      argument = make_domain_cast(argument, domain_id, argument->location);
+  }
   if (candidate.packs_arguments) {
     const auto first = arguments.end() - std::ranges::count(indexes, indexes.back());
     *first = make_resolved(resolved::ArrayConstructor{},
@@ -158,13 +206,14 @@ ResolvedPtr make_routine_call(ResolverState& state, Candidate candidate, Resolve
   const resolved::RoutineCall node{routine.id, routine.returns_set, std::move(indexes),
                                    routine.kind == RoutineKind::kOperator
                                        ? resolved::CallSyntax::kOperator
-                                       : resolved::CallSyntax::kFunction};
+                                       : resolved::CallSyntax::kFunction,
+                                   domain_ids};
   const std::vector<TypeId> input_types = get_types(list_routine_inputs(routine, node, arguments));
   const ValueType type =
       routine.result_type == TypeId::kRecord && routine.has_output_parameter()
-          ? make_record_type({.fields = list_output_fields(routine, input_types)})
+          ? make_record_type({.fields = list_output_fields(routine, input_types, domain_ids)})
           : make_value_type({.type_id = instantiate_type(routine.result_type, routine, input_types),
-                             .domain_id = routine.result_domain_id});
+                             .domain_id = get_result_domain(routine, domain_ids)});
   return make_resolved(node, type, std::move(arguments), location);
 }
 

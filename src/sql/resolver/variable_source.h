@@ -1,7 +1,8 @@
 #pragma once
 
+#include "sql/catalog/catalog_reader.h"
 #include "sql/execution_context.h"
-#include "sql/resolved/resolved_expression.h"
+#include "sql/resolved/resolved_query.h"
 
 namespace holdfast::sql {
 
@@ -24,6 +25,9 @@ class VariableSource {
   // May append a parameter to `parameter_types`. Precondition: has_variable(names).
   virtual Reference resolve_variable(std::span<const std::string> names,
                                      std::vector<TypeId>& parameter_types) = 0;
+  // Receives the result columns of the resolved statement.
+  virtual void set_outputs(std::span<const resolved::OutputColumn> /*outputs*/,
+                           CatalogReader& /*catalog*/) {}
   // For CALL: the arguments of the output parameters. An omitted one is null.
   virtual void set_call_targets(std::span<const ast::ExpressionPtr> arguments) = 0;
 };

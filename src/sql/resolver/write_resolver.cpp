@@ -76,7 +76,8 @@ ResolvedPtr resolve_column_value(NameScope& scope, const ColumnDefinition& colum
   }
   return coerce_to_column(
       scope.state, item.value != nullptr ? item.value : resolve_expression(scope, *item.node),
-      {column.type_id, column.type_modifier}, column.name, get_start_location(*item.node));
+      {column.type_id, column.type_modifier, column.domain_id}, column.name,
+      get_start_location(*item.node));
 }
 
 [[noreturn]] void throw_generated_always(const ColumnDefinition& column, std::string message,
@@ -264,7 +265,8 @@ class InsertResolver {
     check_value_count(query->outputs.size(),
                       [&](std::size_t index) { return query->outputs[index].value->location; });
     const auto coerce_value = [&](ResolvedPtr& value, const ColumnDefinition& column) {
-      value = coerce_to_column(scope_.state, value, {column.type_id, column.type_modifier},
+      value = coerce_to_column(scope_.state, value,
+                               {column.type_id, column.type_modifier, column.domain_id},
                                column.name, value->location);
     };
     ResolvedList values;

@@ -1,0 +1,17 @@
+# Polymorphic parameters and the fields of a record variable lost their domain
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `negate(1::amount)` returned -1 although the domain forbids it, and a third of 10.00 had 16 decimals. An assignment to a field of a `record` variable neither rounded nor checked.
+
+**Cause.** A value has only its base type. A call passed no more than that to the compilation of its routine, and the layout of a query's result had no domains.
+
+**Fix.** The resolver deduces the domain of each polymorphic family, and stores it in the call, because a stored tree drops the domains of its expressions. The compilation gets its OID as the argument type.
+Aggregates pass it to their functions. A routine's statement takes the domains of its columns, and the fields of a single record column, from its resolved tree; variables have theirs in expressions.
+
+Checking each fetched row by those domains was wrong: the NULL of an outer join violates `NOT NULL`. As in PostgreSQL, a value that has the domain already is not checked again.
+Indexes that call a routine get a new revision. `json_to_record` and its relatives now accept a constrained domain in their column definition list.
+
+**Remaining.** A call in a view, a default, a constraint or an index that was defined before this fix keeps the base type. A record that a function returns without `OUT` parameters has only base types.
+
+**Test.** `tests/sql/scripts/polymorphic_domains.18.sql`.
