@@ -272,6 +272,27 @@ std::vector<RestorableInterval> list_restorable_intervals(const Timeline& timeli
   return intervals;
 }
 
+void check_target_meaning(const ArchivedPair& pair, const RestoreTarget& target) {
+  if (!target.other_meaning) return;
+  const Position position = *target.other_meaning;
+  const auto has_reached_lsn = [&](const Timeline& timeline) {
+    return read_last_commit(timeline).lsn >= target.lsn;
+  };
+  const auto may_have_position = [&](const Timeline& timeline) {
+    const std::optional<LogHeader> header = timeline.find_last_header(position.lsn);
+    return header && header->end_position.lsn >= position.lsn &&
+           header->start_position.epoch <= position.epoch &&
+           position.epoch <= header->end_position.epoch;
+  };
+  if (std::ranges::any_of(pair.timelines, has_reached_lsn) &&
+      std::ranges::none_of(pair.timelines, may_have_position))
+    return;
+  throw std::runtime_error(fmt::format(
+      "{0}/{1} is ambiguous; pass {1} if it is a position that holdfast has printed, or {2} if it "
+      "is a pg_lsn",
+      to_integer(position.epoch), to_integer(position.lsn), to_integer(*target.lsn)));
+}
+
 RestorePlan plan_restore(const ArchivedPair& pair, const RestoreTarget& target,
                          std::span<const ArchivedPair> peers) {
   if (target.timeline)

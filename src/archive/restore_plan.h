@@ -48,7 +48,12 @@ struct RestoreTarget {
   std::optional<Lsn> lsn;
   std::optional<std::string> name;  // Of a NamedPoint.
   std::optional<Epoch> timeline;    // TimelineId::forced_epoch. Absent: any.
+  // What the text of `lsn`, a pg_lsn, means as EPOCH/FRAME. Earlier releases printed such text.
+  std::optional<Position> other_meaning;
 };
+
+// Throws std::runtime_error if `target` has another meaning, unless `pair` has reached only `lsn`.
+void check_target_meaning(const ArchivedPair& pair, const RestoreTarget& target);
 
 struct RestorePlan {
   Timeline timeline;

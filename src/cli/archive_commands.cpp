@@ -66,21 +66,36 @@ WallTime parse_target_time(const std::string& text) try {
   throw std::invalid_argument(exception.get_error().message);
 }
 
-// `text` is a decimal number or a pg_lsn.
-Lsn parse_target_lsn(const std::string& text) try {
+std::uint64_t parse_positive_integer(const std::string& text) {
+  return parse_integer(text, 1, std::numeric_limits<std::uint64_t>::max());
+}
+
+// `text` is a decimal number or a pg_lsn. Sets `target.other_meaning`.
+Lsn parse_target_lsn(const std::string& text, archive::RestoreTarget& target) try {
+  target.other_meaning.reset();
   const std::size_t slash_index = text.find('/');
-  if (slash_index == std::string::npos)
-    return Lsn{parse_integer(text, 1, std::numeric_limits<std::uint64_t>::max())};
+  if (slash_index == std::string::npos) return Lsn{parse_positive_integer(text)};
   const LogPosition position = sql::parse_lsn(text);
   const Lsn lsn = get_last_complete_frame(position);
-  // pg_current_wal_lsn() and pg_create_restore_point() return the end of a frame.
-  if (position == get_frame_end_position(lsn) ||
-      text.find_first_not_of("0123456789/") != std::string::npos)
-    return lsn;
+  if (text.find_first_not_of("0123456789/") == std::string::npos) {
+    const std::string frame_text = text.substr(slash_index + 1);
+    // pg_current_wal_lsn() and pg_create_restore_point() return the end of a frame.
+    if (position != get_frame_end_position(lsn) || text != sql::format_lsn(position)) {
+      throw std::invalid_argument(fmt::format(
+          "{} is ambiguous; pass {} if it is a position that holdfast has printed, or {} if it is "
+          "a pg_lsn",
+          text, std::stoull(frame_text), to_integer(lsn)));
+    }
+    if (text.front() != '0' && frame_text != "0") {
+      target.other_meaning = {Epoch{parse_positive_integer(text.substr(0, slash_index))},
+                              Lsn{parse_positive_integer(frame_text)}};
+    }
+  }
+  if (position < get_commit_position(get_successor(lsn), 0)) return lsn;
   throw std::invalid_argument(
-      fmt::format("{} is ambiguous; pass {} if it is a position that holdfast has printed, or {} "
-                  "if it is a pg_lsn",
-                  text, text.substr(slash_index + 1), to_integer(lsn)));
+      fmt::format("{} lies among the commits of one frame, which a restore cannot divide; pass {} "
+                  "to omit them, or {} to include them",
+                  text, to_integer(lsn), to_integer(get_successor(lsn))));
 } catch (SqlException& exception) {
   throw std::invalid_argument(exception.get_error().message);
 }
@@ -221,8 +236,9 @@ OptionDefinition define_target_time(archive::RestoreTarget& target) {
 }
 
 OptionDefinition define_target_lsn(archive::RestoreTarget& target) {
-  return define_scalar("target_lsn", "LSN", "Restore the commits up to this LSN", target.lsn,
-                       parse_target_lsn);
+  return define_scalar(
+      "target_lsn", "LSN", "Restore the commits up to this LSN", target.lsn,
+      [&target](const std::string& text) { return parse_target_lsn(text, target); });
 }
 
 OptionDefinition define_target_name(archive::RestoreTarget& target) {
@@ -281,6 +297,7 @@ void restore_from_archive(const archive::ArchivedPair& pair, const archive::Rest
                           std::span<const archive::ArchivedPair> peers,
                           const fs::path& node_directory) {
   wait_for_recent_target(pair.timelines.back(), target);
+  archive::check_target_meaning(pair, target);
   restore_node_directory(*archive::open_planned_backup(archive::plan_restore(pair, target, peers)),
                          node_directory);
 }

@@ -51,7 +51,10 @@ Lsn EpochHistory::find_common_lsn(Lsn end_lsn, const EpochHistory& other) const 
 }
 
 std::string format_position(Position position) {
-  return fmt::format("{}/{}", to_integer(position.epoch), to_integer(position.lsn));
+  // The low half of a pg_lsn at the end of a frame is a multiple of 0x40000.
+  const std::uint64_t number = to_integer(position.lsn);
+  const bool resembles_pg_lsn = number > 0 && number % 10'000 == 0 && number / 10'000 % 10 % 4 == 0;
+  return fmt::format("{}/{}{}", to_integer(position.epoch), resembles_pg_lsn ? "0" : "", number);
 }
 
 }  // namespace holdfast

@@ -29,7 +29,8 @@ struct EpochHistory {
   std::vector<Position> epoch_starts;  // Ascending.
 };
 
-// Returns "epoch/LSN".
+// Returns "epoch/LSN". A leading zero, as in "2/040000", keeps it from being a possible result of
+// pg_current_wal_lsn().
 std::string format_position(Position position);
 
 }  // namespace holdfast

@@ -93,6 +93,11 @@ def test_printed_position_is_not_read_as_a_pg_lsn(archive):
     assert "pass 45526 if it is a position" in error and "32769 if it is a pg_lsn" in error
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="pg_current_wal_lsn() returns the same text")
-def test_printed_position_that_is_also_the_end_of_a_frame_is_refused(archive):
-    assert "is ambiguous" in archive.get_restore_error("--target-lsn=2/40000")
+def test_printed_position_that_is_also_the_end_of_a_frame_is_refused(cluster, archive):
+    archive.enable_for(cluster)
+    assert "pass 40000 if it is a position" in archive.get_restore_error("--target-lsn=2/040000")
+    assert "pass 40000 if it is a position" in archive.get_restore_error("--target-lsn=2/40000")
+
+
+def test_position_among_the_commits_of_a_frame_is_refused(archive):
+    assert "pass 40 to omit them, or 41 to" in archive.get_restore_error("--target-lsn=0/A20001")
