@@ -126,7 +126,7 @@ class RoleController {
   TimePoint site_role_time_;
   SiteLink site_link_ = SiteLink::kNone;  // Never kCurrent; see get_site_link().
   TimePoint next_relay_time_;
-  int slot_log_attempt_count_ = 0;  // Since the last data copy.
+  bool has_fetched_slot_log_ = false;  // Since the last data copy, or has found that impossible.
   SiteMonitor site_monitor_{context_, register_};
   FailureDetector detector_{context_, resources_, peers_, register_};
   CandidateSearch search_{context_, resources_};

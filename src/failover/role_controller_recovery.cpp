@@ -12,9 +12,6 @@
 namespace holdfast {
 namespace {
 
-// Commits may be waiting for this node, so it finally continues without the WAL of the slots.
-constexpr int kMaxSlotLogAttemptCount = 8;
-
 // Returns whether two other nodes have every commit of `log` on disk. Only then may data be removed
 // before its replacement is complete, because the source could be lost meanwhile.
 bool is_data_dispensable(const LogDescription& log, const auto& live_peers) {
@@ -162,7 +159,7 @@ void RoleController::execute_transition(const transition::CopyData& copy) {
     }
   }
   LocalData::install_copy(context_, *importer);
-  slot_log_attempt_count_ = 0;
+  has_fetched_slot_log_ = false;
   context_.logger.info("installed the data copy in {:.1f} ms", get_elapsed_milliseconds());
 }
 
@@ -170,7 +167,7 @@ void RoleController::execute_transition(const transition::CopyData& copy) {
 bool RoleController::fetch_missing_slot_log(const std::optional<Member>& preferred_source) {
   const LogDescription log = resources_.describe_log();
   if (log.condition != DataCondition::kIntact || !resources_.get_data()->may_lack_slot_log() ||
-      slot_log_attempt_count_ == kMaxSlotLogAttemptCount) {
+      has_fetched_slot_log_) {
     return false;
   }
   std::optional<Member> source;
@@ -185,11 +182,10 @@ bool RoleController::fetch_missing_slot_log(const std::optional<Member>& preferr
       {.activity = "copying the WAL of the replication slots from node " + source->node_name,
        .is_waiting = true});
   discard_state();
-  const bool has_finished = fetch_slot_log(context_, *source, log.end_position, [&] {
+  has_fetched_slot_log_ = fetch_slot_log(context_, *source, log.end_position, [&] {
     return std::ranges::count(peers_.get_live_statuses(), *source, &PeerStatus::member) > 0;
   });
-  slot_log_attempt_count_ = has_finished ? kMaxSlotLogAttemptCount : slot_log_attempt_count_ + 1;
-  if (!has_finished) context_.scheduler.sleep_for(context_.timeouts.failure);
+  if (!has_fetched_slot_log_) context_.scheduler.sleep_for(context_.timeouts.failure);
   return true;
 }
 

@@ -15,7 +15,7 @@ struct BufferedChange {
 };
 
 // Holds the changes of unfinished transactions, in log order. Beyond a limit, the oldest move to a
-// temporary file.
+// temporary file. Without space for that, they are discarded, and must be read from the WAL again.
 class ChangeBuffer {
  public:
   // Consecutive encoded BufferedChanges.
@@ -23,26 +23,33 @@ class ChangeBuffer {
     std::uint64_t chunk_number;
     std::uint32_t offset;
     std::uint32_t size;
+    Lsn first_lsn;  // Of the first fragment of the first change.
+    LogPosition first_position;
   };
   using Ranges = absl::InlinedVector<Range, 1>;
 
   explicit ChangeBuffer(MemoryBudget& budget) : charge_(budget) {}
 
-  void append_change(Ranges& ranges, const BufferedChange& change);
+  // `first_lsn` is that of the first fragment of `change`.
+  void append_change(Ranges& ranges, const BufferedChange& change, Lsn first_lsn);
   void release_range(const Range& range);
 
-  // These two may suspend, and throw as SpillFile does. The result is valid until the next call.
+  // These two may suspend, and throw as SpillFile does, except for lack of space. The result is
+  // valid until the next call, and absent if the range was discarded.
   void spill_excess(StatementTask& task);
-  [[nodiscard]] std::string_view read_range(const Range& range, StatementTask& task);
+  [[nodiscard]] std::optional<std::string_view> read_range(const Range& range, StatementTask& task);
 
   [[nodiscard]] std::uint64_t take_spilled_size() { return std::exchange(spilled_size_, 0); }
 
  private:
   struct Chunk {
     std::shared_ptr<std::string> bytes = std::make_shared<std::string>();  // Null once spilled.
-    sql::SpillExtent extent;
+    std::optional<sql::SpillExtent> extent;
     std::size_t range_count = 0;
   };
+
+  // Returns nothing if there is no space.
+  std::optional<sql::SpillExtent> try_spill_chunk(const Chunk& chunk, StatementTask& task);
 
   std::map<std::uint64_t, Chunk> chunks_;  // By number.
   std::uint64_t last_chunk_number_ = 0;

@@ -2,7 +2,6 @@
 
 #include "sql/types/pg_lsn.h"
 #include "sql/types/value_errors.h"
-#include "storage/storage_error.h"
 
 namespace holdfast::logical {
 namespace {
@@ -22,17 +21,14 @@ std::uint32_t choose_transaction_id(const CommittedTransaction& transaction) {
   return std::max(static_cast<std::uint32_t>(id), kFirstId);
 }
 
-CommittedLogCursor make_start_cursor(const ReplicationSlot& slot) {
-  return {slot.restart_lsn, slot.restart_lsn};
-}
-
 }  // namespace
 
 ChangeReader::ChangeReader(StatementTask& task, SlotManager& slots, std::string slot_name,
                            StreamPosition position)
     : slots_(slots),
       slot_name_(std::move(slot_name)),
-      log_(task.get_scheduler(), slots.get_wal(), make_start_cursor(slots.get_slot(slot_name_))),
+      scanner_(task.get_scheduler(), slots.get_wal(), slots.get_slot(slot_name_).restart_lsn,
+               slot_name_),
       position_(position),
       buffer_(task.get_memory_budget()) {}
 
@@ -44,14 +40,14 @@ void ChangeReader::extend_batch(ChangeBatch& batch, StatementTask& task) {
     task.check_interrupts();
     if (!committed_.empty()) {
       move_changes(batch, task);
-    } else if (const std::optional<SettledEntry> entry = read_entry()) {
+    } else if (const SettledEntry* entry = scanner_.read_entry()) {
       scanned_size += entry->entry.payload.size();
       scanned_lsn_ = entry->entry.position.lsn;
       store_annotations(*entry, batch);
       finish_transactions(*entry, task);
       buffer_.spill_excess(task);
     } else {
-      scanned_lsn_ = log_.get_settled_lsn();
+      scanned_lsn_ = scanner_.get_log().get_settled_lsn();
       batch.is_at_end = true;
     }
   }
@@ -62,31 +58,16 @@ void ChangeReader::extend_batch(ChangeBatch& batch, StatementTask& task) {
   if (scanned_size >= kMaxScannedSize || now >= next_restart_point_time_) add_restart_point(now);
 }
 
-std::optional<SettledEntry> ChangeReader::read_entry() try {
-  std::optional<SettledEntry> entry = log_.read_entry();
-  if (!entry && log_.is_overtaken()) SlotManager::throw_lost_slot(slot_name_);
-  return entry;
-} catch (const CorruptionError& error) {
-  sql::throw_formatted_error(sqlstate::kDataCorrupted, "cannot read the WAL of slot \"{}\": {}",
-                             slot_name_, error.what());
-}
-
 void ChangeReader::store_annotations(const SettledEntry& entry, ChangeBatch& batch) {
-  std::uint64_t change_count = 0;
-  for (auto [write_id, kind, bytes] : entry.annotations) {
-    const LogPosition position = get_change_position(scanned_lsn_, change_count++);
-    if (kind == AnnotationKind::kTableDescription) {
-      if (description_hashes_.insert(Decoder(bytes).read_value<std::uint64_t>()).second)
-        batch.descriptions.push_back(decode_value<LoggedDescription>(bytes));
-    } else if (!log_.has_seen_write_set(write_id)) {
-      continue;
-    } else if (kind == AnnotationKind::kChangeFragment) {
-      fragments_by_write_id_[write_id] += bytes;
-    } else if (kind == AnnotationKind::kChange) {
-      auto fragments = fragments_by_write_id_.extract(write_id);
-      if (fragments) bytes = fragments.mapped() += bytes;
-      buffer_.append_change(ranges_by_write_id_[write_id], {position, bytes});
-    }
+  for (const auto& [write_id, kind, bytes] : entry.annotations) {
+    if (kind == AnnotationKind::kTableDescription &&
+        description_hashes_.insert(Decoder(bytes).read_value<std::uint64_t>()).second)
+      batch.descriptions.push_back(decode_value<LoggedDescription>(bytes));
+  }
+  while (const std::optional<ChangeScanner::Change> change = scanner_.take_change()) {
+    if (!scanner_.get_log().has_seen_write_set(change->write_id)) continue;
+    buffer_.append_change(ranges_by_write_id_[change->write_id], change->content,
+                          change->first_lsn);
   }
 }
 
@@ -113,7 +94,6 @@ ChangeBuffer::Ranges ChangeReader::take_ranges(std::span<const WriteId> write_id
                                                StatementTask& task) {
   ChangeBuffer::Ranges ranges;
   for (const WriteId write_id : write_ids) {
-    fragments_by_write_id_.erase(write_id);
     if (const auto entry = ranges_by_write_id_.extract(write_id))
       ranges.insert(ranges.end(), entry.mapped().begin(), entry.mapped().end());
     task.check_interrupts();
@@ -131,7 +111,7 @@ void ChangeReader::move_changes(ChangeBatch& batch, StatementTask& task) {
          batch.changes.size() < kMaxBatchSize) {
     const ChangeBuffer::Range range = changes.ranges[changes.consumed_range_count++];
     if (changes.consumed_size + range.size > skipped_size) {
-      batch.changes += buffer_.read_range(range, task)
+      batch.changes += read_range(range, task)
                            .substr(skipped_size - std::min(skipped_size, changes.consumed_size));
     }
     changes.consumed_size += range.size;
@@ -145,9 +125,24 @@ void ChangeReader::move_changes(ChangeBatch& batch, StatementTask& task) {
   if (is_last) committed_.pop_front();
 }
 
+std::string_view ChangeReader::read_range(const ChangeBuffer::Range& range, StatementTask& task) {
+  if (const std::optional<std::string_view> bytes = buffer_.read_range(range, task)) return *bytes;
+  // A new scanner reads its first segment from the start, so one in that segment continues.
+  WriteAheadLog& wal = slots_.get_wal();
+  const Lsn start_lsn = get_predecessor(range.first_lsn);
+  if (!second_scanner_ || !second_scanner_->is_before(range) ||
+      second_scanner_->get_log().is_overtaken() ||
+      wal.get_size_after(second_scanner_->get_lsn()) > wal.get_size_after(start_lsn)) {
+    second_scanner_.emplace(task.get_scheduler(), wal, start_lsn, slot_name_);
+  }
+  scanned_range_.clear();
+  second_scanner_->append_range(scanned_range_, range, task);
+  return scanned_range_;
+}
+
 void ChangeReader::add_restart_point(TimePoint now) {
   next_restart_point_time_ = now + kRestartPointInterval;
-  CommittedLogCursor point = log_.get_cursor();
+  CommittedLogCursor point = scanner_.get_log().get_cursor();
   point.restart_lsn = ChangeLogger::get_period_start(point.restart_lsn);
   if (restart_points_.empty() || restart_points_.back().restart_lsn < point.restart_lsn)
     restart_points_.push_back(point);

@@ -4,9 +4,8 @@
 
 #include <deque>
 
-#include "logical/change_buffer.h"
+#include "logical/change_scanner.h"
 #include "logical/sender_state.h"
-#include "txn/committed_log_reader.h"
 #include "txn/slot_manager.h"
 
 namespace holdfast::logical {
@@ -59,23 +58,24 @@ class ChangeReader final : public SlotReader {
     std::uint64_t consumed_size = 0;
   };
 
-  [[nodiscard]] std::optional<SettledEntry> read_entry();
   void store_annotations(const SettledEntry& entry, ChangeBatch& batch);
   void finish_transactions(const SettledEntry& entry, StatementTask& task);
   [[nodiscard]] ChangeBuffer::Ranges take_ranges(std::span<const WriteId> write_ids,
                                                  StatementTask& task);
   void move_changes(ChangeBatch& batch, StatementTask& task);
+  [[nodiscard]] std::string_view read_range(const ChangeBuffer::Range& range, StatementTask& task);
   void add_restart_point(TimePoint now);
 
   SlotManager& slots_;
   std::string slot_name_;
-  CommittedLogReader log_;
+  ChangeScanner scanner_;
+  std::optional<ChangeScanner> second_scanner_;  // For the ranges that `buffer_` has discarded.
+  std::string scanned_range_;
   StreamPosition position_;
   Lsn scanned_lsn_{};
   absl::flat_hash_set<std::uint64_t> description_hashes_;
   ChangeBuffer buffer_;
   absl::flat_hash_map<WriteId, ChangeBuffer::Ranges> ranges_by_write_id_;
-  absl::flat_hash_map<WriteId, std::string> fragments_by_write_id_;
   std::deque<CommittedChanges> committed_;
   std::deque<CommittedLogCursor> restart_points_;  // Not yet confirmed.
   TimePoint next_restart_point_time_ = TimePoint::min();

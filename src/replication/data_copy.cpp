@@ -144,7 +144,7 @@ CopySender::CopySender(NodeContext& context, LocalData& data, const CopyRequest&
     progress_made_.notify_all();
   }});
   if (request.slot_log_end) {
-    log_exporter_.emplace(context, data, *request.slot_log_end);
+    log_exporter_.emplace(context, data, *request.slot_log_end, request.received_lsn);
   } else {
     exporter_.emplace(data.get_store());
   }

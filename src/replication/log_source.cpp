@@ -15,8 +15,8 @@ constexpr std::size_t kMaxPieceSize = std::size_t{4} << 20;
 
 }  // namespace
 
-std::optional<LogPiece> LogSource::take_piece(const LogRequest& request) {
-  check_request(request);
+std::optional<LogPiece> LogSource::take_piece(const LogRequest& request, Lsn published_lsn) {
+  check_request(request, published_lsn);
   const Lsn start_lsn = context_.archived_lsn = request.archived_position.lsn;
   if (!request.needs_entries) return LogPiece{};
   if (task_.is_active()) return std::nullopt;
@@ -34,13 +34,19 @@ std::optional<LogPiece> LogSource::take_piece(const LogRequest& request) {
   return std::nullopt;
 }
 
-void LogSource::check_request(const LogRequest& request) const {
-  const LogDescription& log = data_.get_log().get_description();
+LogPiece LogSource::wait_for_piece(const LogRequest& request, Lsn published_lsn) {
+  check_request(request, published_lsn);
+  return read_piece(request.archived_position.lsn, request.max_lsn,
+                    std::min(published_lsn, log_.get_end_lsn()));
+}
+
+void LogSource::check_request(const LogRequest& request, Lsn published_lsn) const {
+  const LogDescription& log = log_.get_description();
   if (log.data_id != request.data_id || log.end_position.epoch < request.forced_epoch) {
     throw std::runtime_error("the node does not have the pair's current data yet");
   }
   const Position position = request.archived_position;
-  if (position.lsn <= data_.get_state()->get_published_lsn() && log.lacks_position(position)) {
+  if (position.lsn <= published_lsn && log.lacks_position(position)) {
     throw std::runtime_error(
         fmt::format("the archive ends at {}, which is not in the node's log; archive to a new URL",
                     format_position(position)));
@@ -48,12 +54,12 @@ void LogSource::check_request(const LogRequest& request) const {
 }
 
 Position LogSource::get_position(Lsn lsn) const {
-  return data_.get_log().get_description().history.get_position(lsn);
+  return log_.get_description().history.get_position(lsn);
 }
 
-LogPiece LogSource::read_piece(Lsn start_lsn, std::optional<Lsn> max_lsn) {
+LogPiece LogSource::read_piece(Lsn start_lsn, std::optional<Lsn> max_lsn, Lsn published_lsn) {
   // A new reader scans its first segment from the start, so one that is little behind continues.
-  WriteAheadLog& wal = data_.get_log().get_wal();
+  WriteAheadLog& wal = log_.get_wal();
   const Lsn reader_lsn = reader_ ? reader_->get_cursor().returned_lsn : Lsn{};
   if (!reader_ || reader_lsn > start_lsn || reader_->is_overtaken() ||
       wal.get_size_after(reader_lsn) != wal.get_size_after(start_lsn)) {
@@ -66,6 +72,10 @@ LogPiece LogSource::read_piece(Lsn start_lsn, std::optional<Lsn> max_lsn) {
     if (!settled) {
       if (reader_->is_overtaken()) return {.lacks_entries = true};
       const Lsn settled_lsn = reader_->get_settled_lsn();
+      if (settled_lsn < published_lsn) {
+        reader_->settle_entries(published_lsn);
+        continue;
+      }
       end_lsn = std::max(end_lsn, std::min(settled_lsn, max_lsn.value_or(settled_lsn)));
       break;
     }

@@ -36,6 +36,7 @@ struct CopyRequest {
   std::string node_name;
   Incarnation source_incarnation{};
   std::optional<Position> slot_log_end;  // If set, asks for the WAL of slot_log_copy.h instead.
+  Lsn received_lsn{};  // An interrupted transfer of that WAL continues after this.
 };
 
 // Opens a connection to a voter (failover/voter_messages.h).

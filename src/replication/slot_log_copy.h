@@ -12,7 +12,7 @@ namespace holdfast {
 // Reads that WAL from a running node.
 class SlotLogExporter {
  public:
-  SlotLogExporter(NodeContext& context, LocalData& data, Position end_position);
+  SlotLogExporter(NodeContext& context, LocalData& data, Position end_position, Lsn received_lsn);
 
   // Returns an empty string at the end, or if the WAL is recycled or damaged. Suspends.
   std::string read_chunk();
@@ -25,7 +25,8 @@ class SlotLogExporter {
   WalRetentionSlot retention_;  // The slots may advance meanwhile.
 };
 
-// Returns false if the transfer was interrupted. LocalLog discards a partial WAL. Suspends.
+// Continues an interrupted transfer. Returns false if the source is lost or sends nothing more;
+// LocalLog then discards the partial WAL. Suspends.
 // Precondition: the WAL has no entry after `checkpoint_position`, and no LocalData is open.
 [[nodiscard]] bool fetch_slot_log(NodeContext& context, const Member& source,
                                   Position checkpoint_position,

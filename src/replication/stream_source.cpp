@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "txn/version_store.h"
+
 namespace holdfast {
 namespace {
 
@@ -57,8 +59,8 @@ BackupPiece StreamSource::take_backup_piece(const BackupRequest& request) {
 
 std::optional<LogPiece> StreamSource::take_log_piece(const LogRequest& request) {
   if (data_.get_state() == nullptr) throw std::runtime_error("it has not replayed its WAL yet");
-  if (!log_source_) log_source_.emplace(context_, data_);
-  return log_source_->take_piece(request);
+  if (!log_source_) log_source_.emplace(context_, data_.get_log());
+  return log_source_->take_piece(request, data_.get_state()->get_published_lsn());
 }
 
 void StreamSource::send_frames() {
@@ -132,8 +134,17 @@ void StreamSource::trim_log(Lsn needed_lsn) {
   // transaction is refused before it costs them their WAL.
   const bool is_short_of_space =
       space.is_low_without_undo() || space.get_level() >= SpaceLevel::kExhausted;
-  data_.get_log().trim_entries(is_short_of_space ? low_space_size
-                                                 : std::numeric_limits<std::uint64_t>::max());
+  if (ReplicatedState* state = data_.get_state()) {
+    bulk_allowance_.add_sample(state->get_versions().get_table().get_written_size(),
+                               context_.loop.get_time());
+  }
+  // Writes stop well above this, except on a spare, which refuses none.
+  const bool is_critical = space.get_available_size() < space.get_reserve_size() / 8;
+  const std::uint64_t current_consumer_size =
+      std::max(low_space_size, space.get_reserve_size() / 4) + bulk_allowance_.get_size();
+  data_.get_log().trim_entries(!is_short_of_space ? std::numeric_limits<std::uint64_t>::max()
+                               : is_critical      ? low_space_size
+                                                  : current_consumer_size);
 }
 
 void StreamSource::handle_tick() {

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "replication/backup_source.h"
+#include "replication/bulk_log_allowance.h"
 #include "replication/data_copy.h"
 #include "replication/follower_feed.h"
 #include "replication/log_source.h"
@@ -75,6 +76,7 @@ class StreamSource {
   TimePoint mirror_receive_time_;
   bool is_mirror_frozen_ = false;
   std::optional<TimePoint> last_transfer_time_;
+  BulkLogAllowance bulk_allowance_;
   std::function<void(FollowerFeed&)> observer_;
   Timer spare_timer_;
   Feeds feeds_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <optional>
@@ -48,6 +49,10 @@ class CommittedLogReader {
   // Returns the next entry, whose payload is valid until the next call, or nothing if that entry is
   // not settled yet or is_overtaken(). Suspends. Throws CorruptionError or DecodeError.
   std::optional<SettledEntry> read_entry();
+
+  // For a log that ends before the record of a publication. Precondition: `published_lsn` is
+  // published, and read_entry() has just returned nothing.
+  void settle_entries(Lsn published_lsn) { settled_lsn_ = std::max(settled_lsn_, published_lsn); }
 
   [[nodiscard]] CommittedLogCursor get_cursor() const;
   // Once read_entry() has returned nothing, it has returned every entry up to this LSN, unless

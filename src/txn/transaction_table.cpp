@@ -153,6 +153,7 @@ void TransactionTable::erase_transaction(SessionId session_id) {
        mask &= mask - 1) {
     --key_changer_counts_[std::countr_zero(mask)];
   }
+  written_size_ -= get_transaction(session_id).written_size;
   transactions_.erase_value(session_id);
 }
 
@@ -258,6 +259,12 @@ void TransactionTable::remember_write(WriteSet& write_set, const UndoRecord& rec
   (write_set.state == WriteState::kPublished ? retained_size_
                                              : get_transaction(write_set.session_id).memory_size) +=
       added_size;
+}
+
+void TransactionTable::count_written_bytes(const WriteSet& write_set, std::size_t size) {
+  if (write_set.state != WriteState::kOpen) return;
+  get_transaction(write_set.session_id).written_size += size;
+  written_size_ += size;
 }
 
 void TransactionTable::discard_overwritten_undo(WriteId write_id, TreeId tree_id,

@@ -48,6 +48,7 @@ struct Transaction {
   std::uint64_t key_change_mask = 0;
   WriteId last_write_id{};  // That of the last element of `write_sets`.
   std::size_t memory_size = 0;
+  std::uint64_t written_size = 0;  // See TransactionTable::count_written_bytes().
   absl::InlinedVector<std::shared_ptr<WriteSet>, 5> write_sets;  // Ascending, and never empty.
   mutable std::shared_ptr<IndexCatchUpLog> index_catch_ups;      // Null before the first one.
 
@@ -167,6 +168,10 @@ class TransactionTable {
 
   // Calls WriteSet::remember_write() and accounts for the memory.
   void remember_write(WriteSet& write_set, const UndoRecord& record, bool is_tombstone = false);
+  // `size` is that of the keys and the old and new entries that `write_set` has just written.
+  void count_written_bytes(const WriteSet& write_set, std::size_t size);
+  // The sum of those sizes for the unpublished transactions, since the checkpoint was loaded.
+  [[nodiscard]] std::uint64_t get_written_size() const { return written_size_; }
   // Until the matching stop, even a bulk insert into `tree_id` gets an undo record for each key on
   // this node, while its transaction uses less memory than `max_transaction_size`.
   void start_recording_inserts(TreeId tree_id, std::size_t max_transaction_size) {
@@ -327,6 +332,7 @@ class TransactionTable {
   std::weak_ptr<WriteSetCapture> capture_;
   std::uint32_t capture_number_ = 0;
   std::size_t memory_size_ = 0;
+  std::uint64_t written_size_ = 0;
   // These two follow a deferred change as each write set gets it.
   mutable std::size_t retained_size_ = 0;
   mutable std::size_t checkpoint_size_ = 0;

@@ -147,6 +147,8 @@ void VersionStore::replace_entry(TreeSlot& slot, const WriteRecord& record,
       !stored_entry.empty() && previous_entry.data() != stored_entry.data();
   const WriteId undone_id = has_undone_version ? decode_version(stored_entry).write_id : WriteId{};
   remember_write(record, previous_entry);
+  table_.count_written_bytes(edit_write_set(record.write_id),
+                             record.key.size() + previous_entry.size() + entry.size());
   mark_tree_written(record.tree_id, record.write_id);
   slot.put_value(entry);
   // Until the leaf has changed, a worker may follow its entry into the undo.
@@ -210,6 +212,10 @@ std::size_t VersionStore::append_to_leaf(TreeSlot& slot, WriteId write_id, TreeI
   include_key(write_set.inserted_ranges, tree_id, entries.front().key);
   include_key(write_set.inserted_ranges, tree_id, entries[count - 1].key);
   table_.mark_key_change(write_set, tree_id);
+  std::size_t size = 0;
+  for (const KeyValue& entry : entries.first(count))
+    size += entry.key.size() + tag_size + entry.value.size();
+  table_.count_written_bytes(write_set, size);
   return count;
 }
 

@@ -39,13 +39,8 @@ def try_statement(connection, statement):
     "statement",
     [
         "UPDATE archive SET note = upper(note)",
-        pytest.param(
-            "INSERT INTO archive SELECT repeat('x', 1000) FROM generate_series(1, 400000)",
-            marks=pytest.mark.xfail(
-                raises=psycopg2.errors.ObjectNotInPrerequisiteState,
-                reason="a low disk drops the WAL of an open transaction before it refuses rows",
-            ),
-        ),
+        "INSERT INTO archive SELECT repeat('x', 1000) FROM generate_series(1, 400000)",
+        "INSERT INTO sales SELECT generate_series(2, 400000), repeat('x', 1000)",
     ],
 )
 def test_large_statement_keeps_the_slot(create_cluster, monkeypatch, statement):
@@ -61,6 +56,36 @@ def test_large_statement_keeps_the_slot(create_cluster, monkeypatch, statement):
     wait_until(lambda: try_statement(connection, "INSERT INTO sales VALUES (1)"))
     with ChangeStream(cluster.uri) as stream:
         assert stream.read_new_rows() == [("1", None)]
+
+
+def test_transaction_is_sent_without_temporary_space(create_cluster):
+    cluster = create_cluster(spares=0)
+    cluster.restart_with_node_options(temporary_file_limit="1MB")
+    connections = [cluster.open_connection() for _ in range(2)]
+    create_slot(connections[0])
+    expected_rows = [[], []]
+    for connection in connections:
+        connection.execute("BEGIN")
+    # The transactions interleave. Their large rows have fragments, and a third are rolled back.
+    for round_number in range(12):
+        for index, connection in enumerate(connections):
+            first_id = (2 * round_number + index) * 1000
+            rows = [
+                (str(first_id + offset), chr(97 + offset % 26) * (1000 if offset % 400 else 700000))
+                for offset in range(1000)
+            ]
+            connection.execute("SAVEPOINT batch")
+            with connection.cursor().copy("COPY sales FROM STDIN") as copy:
+                for row in rows:
+                    copy.write_row(row)
+            if round_number % 3 == 1:
+                connection.execute("ROLLBACK TO batch")
+            else:
+                expected_rows[index] += rows
+    for connection in reversed(connections):
+        connection.execute("COMMIT")
+    with ChangeStream(cluster.uri) as stream:
+        assert [stream.read_new_rows() == rows for rows in reversed(expected_rows)] == [True] * 2
 
 
 def test_damaged_wal_of_the_primary_is_replaced(cluster):
