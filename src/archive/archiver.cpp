@@ -44,15 +44,6 @@ Reply expect_reply(AdminReply reply) {
   return std::get<Reply>(std::move(reply));
 }
 
-LogHeader make_next_header(LogHeader header, const LogPiece& piece, const std::string& pair_name) {
-  header.pair_name = pair_name;
-  header.start_position = std::exchange(header.end_position, piece.end_position);
-  header.previous_commit =
-      std::exchange(header.last_commit, piece.last_commit.value_or(header.last_commit));
-  header.chain_size += piece.entries.size();
-  return header;
-}
-
 bool is_base_recent(const std::optional<BaseHeader>& base, const LogHeader& head,
                     Duration retention) {
   return base &&
@@ -62,6 +53,15 @@ bool is_base_recent(const std::optional<BaseHeader>& base, const LogHeader& head
 }
 
 }  // namespace
+
+LogHeader make_next_header(LogHeader header, const LogPiece& piece, const std::string& pair_name) {
+  header.pair_name = pair_name;
+  header.start_position = std::exchange(header.end_position, piece.end_position);
+  header.previous_commit =
+      std::exchange(header.last_commit, piece.last_commit.value_or(header.last_commit));
+  header.chain_size += piece.entries.size();
+  return header;
+}
 
 void Archiver::set_input(std::optional<ArchiverInput> input) {
   const std::scoped_lock lock(mutex_);

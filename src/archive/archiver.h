@@ -32,6 +32,9 @@ struct ArchiverStatus {
 // Sends a request to the archiver's own node, and blocks for the reply.
 using RequestSender = std::function<AdminReply(PairId, const AdminRequest&)>;
 
+// Returns the header of the object that continues `header` with `piece`.
+LogHeader make_next_header(LogHeader header, const LogPiece& piece, const std::string& pair_name);
+
 // Copies the settled log of a data node, and base backups, to the archive that its pair's record
 // names. It has a thread for each, so a slow archive delays nothing else.
 //

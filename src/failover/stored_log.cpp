@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "replication/local_log.h"
 #include "storage/page_file.h"
 
 namespace holdfast {
@@ -30,6 +29,12 @@ StoredLog read_stored_log(Scheduler& scheduler, Network& network, Disk& disk, Ra
 } catch (const std::runtime_error& error) {
   options.logger->warn("cannot read the data directory: {}", error.what());
   return {.log = {.condition = DataCondition::kCorrupt}};
+}
+
+std::unique_ptr<LocalLog> open_stored_log(NodeContext& context) {
+  const std::string metadata = read_metadata(context.scheduler, context.disk);
+  if (metadata.empty()) return nullptr;
+  return std::make_unique<LocalLog>(context, decode_checkpoint_metadata(metadata));
 }
 
 }  // namespace holdfast

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <optional>
+#include <memory>
 #include <string>
 
-#include "replication/log_description.h"
+#include "replication/local_log.h"
 #include "replication/node_context.h"
 
 namespace holdfast {
@@ -17,5 +17,9 @@ struct StoredLog {
 // Suspends. Data that cannot be read for any reason counts as corrupt. No replica may use `disk`.
 StoredLog read_stored_log(Scheduler& scheduler, Network& network, Disk& disk, Random& random,
                           const ReplicaOptions& options);
+
+// Returns null if there is no data. Suspends. Throws std::runtime_error. No replica may use the
+// disk of `context`.
+std::unique_ptr<LocalLog> open_stored_log(NodeContext& context);
 
 }  // namespace holdfast

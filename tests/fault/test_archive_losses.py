@@ -1,10 +1,12 @@
 """An archive that has lost objects says so, and becomes restorable again."""
 
 import shutil
+import signal
 
 import pytest
 from archive_tools import Archive
 from holdfast_tools.cluster import wait_until
+from node_tools import fetch_role
 from recovery_tools import commit_sale, find_nodes, run_command
 
 
@@ -53,6 +55,17 @@ def test_orderly_stop_archives_the_last_commit(cluster, archive):
     commit_sale(cluster, 3)
     cluster.stop_processes()
     assert archive.restore_sales() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGINT])
+def test_nodes_that_stop_at_once_archive_the_last_commit(cluster, archive, signal_number):
+    nodes = find_nodes(cluster)
+    commit_sale(cluster, 3)
+    commit_sale(cluster, 4)
+    for node in nodes:
+        node.send_signal(signal_number)
+    wait_until(lambda: all(fetch_role(cluster, node) == "down" for node in nodes))
+    assert archive.restore_sales() == [0, 1, 2, 3, 4]
 
 
 def test_lag_grows_while_no_base_can_be_written(cluster, archive):

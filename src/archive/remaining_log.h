@@ -1,0 +1,13 @@
+#pragma once
+
+#include "archive/archiver.h"
+#include "replication/node_context.h"
+
+namespace holdfast::archive {
+
+// For a node that exits: continues the archive's log with the commits in its data directory, which
+// no replica may use. The node may be the last one that has them. Suspends, and blocks the thread
+// for the archive's operations. It only logs a failure. `lag` is the archiver's last one.
+void archive_remaining_log(NodeContext& context, const ArchiverInput& input, Duration lag);
+
+}  // namespace holdfast::archive
