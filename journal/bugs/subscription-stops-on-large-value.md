@@ -6,6 +6,9 @@
 
 **Cause.** A change is one Bind message of at most 64 MiB. The hex format doubles a value, and so does an old row beside the new one.
 
-**Fix.** A large `bytea` is sent in binary, and a large string that only finds the row is sent as its SHA-256. A new row whose other text exceeds 64 MiB, such as a large array of `bytea`, still needs the option `binary`.
+**Fix.** A large `bytea` is sent in binary, and a large string that only finds the row is sent as its SHA-256.
 
-**Test.** `test_values_above_half_of_a_request_are_applied`.
+**Second fix.** Any other text over 64 MiB, such as a large array of `bytea`, still failed. Only COPY takes input that spans requests, so the largest values are copied into temporary tables, which the statement reads.
+Switching to `binary` after the error was rejected, because that needs equal types on both sides.
+
+**Test.** `test_values_above_half_of_a_request_are_applied`, `test_row_whose_text_exceeds_a_request_is_applied`.

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "sql/types/pg_lsn.h"
+#include "subscriber/value_staging.h"
 
 namespace holdfast::subscriber {
 namespace {
@@ -15,9 +16,10 @@ constexpr std::size_t kMinBatchedChangeCount = 1024;
 constexpr std::size_t kMaxBatchParameterCount = 1024;
 constexpr std::size_t kMaxBatchedRowSize = std::size_t{64} << 10;
 
-std::size_t get_tuple_size(const pgoutput::Tuple& tuple) {
+std::size_t get_tuple_size(const std::optional<pgoutput::Tuple>& tuple) {
+  if (!tuple) return 0;
   std::size_t size = 0;
-  for (const pgoutput::Field& field : tuple) size += field.bytes.size();
+  for (const pgoutput::Field& field : *tuple) size += field.bytes.size();
   return size;
 }
 
@@ -84,21 +86,41 @@ void ChangeApplier::apply_content(const pgoutput::RowChange& change) {
     auto [text, parameters] = target->translator->make_statement(change);
     statement = {prepare_statement(text, target->table->hash), std::move(parameters)};
   }
-  // A routine would see other rows of its batch than it does after single inserts.
-  if (++change_count_ > kMinBatchedChangeCount &&
-      change.kind == pgoutput::RowChange::Kind::kInsert && !target->table->calls_routines &&
-      !statement.parameters.empty() && get_tuple_size(*change.new_tuple) <= kMaxBatchedRowSize)
+  if (++change_count_ > kMinBatchedChangeCount && !statement.parameters.empty() &&
+      can_batch(*target, change))
     return add_to_batch(*target, statement, change);
-  append_change(statement, change);
+  append_change(*target, statement, change);
 }
 
-void ChangeApplier::append_change(const PreparedChange& statement,
+bool ChangeApplier::can_batch(const Target& target, const pgoutput::RowChange& change) const {
+  return (change.kind == pgoutput::RowChange::Kind::kInsert ||
+          commit_position_ >= options_.ordered_end) &&
+         get_tuple_size(change.old_tuple) + get_tuple_size(change.new_tuple) <=
+             kMaxBatchedRowSize &&
+         target.translator->can_batch(change);
+}
+
+void ChangeApplier::append_change(const Target& target, const PreparedChange& statement,
                                   const pgoutput::RowChange& change) {
   flush_batch();
   std::vector<std::string> buffers(statement.parameters.size());
+  std::vector<pgoutput::Field> fields(buffers.size());
   for (std::size_t index = 0; index < buffers.size(); ++index)
-    add_parameter(encode_parameter(statement.parameters[index], change, buffers[index]));
-  append_execution(statement.statement_name);
+    fields[index] = encode_parameter(statement.parameters[index], change, buffers[index]);
+  const StatementForm form{.staged_indexes = select_staged_indexes(fields)};
+  for (const std::size_t index : form.staged_indexes) {
+    if (!request_.empty()) end_request();
+    append_staging_requests(
+        earlier_requests_, index,
+        target.translator->get_column(statement.parameters[index].index).type_name, fields[index]);
+    earlier_size_ += std::exchange(fields[index], {pgoutput::Field::Kind::kNull, {}}).bytes.size();
+  }
+  for (const pgoutput::Field& field : fields) add_parameter(field);
+  if (form.staged_indexes.empty()) return append_execution(statement.statement_name);
+  postgres::append_parse(request_, {"", target.translator->make_statement(change, form).text});
+  append_execution("");
+  for (const std::size_t index : form.staged_indexes)
+    append_statement("DROP TABLE " + format_staging_table(index));
 }
 
 void ChangeApplier::add_to_batch(const Target& target, PreparedChange& statement,
@@ -108,14 +130,22 @@ void ChangeApplier::add_to_batch(const Target& target, PreparedChange& statement
     names.push_back(statement.statement_name);
     for (std::size_t count = 2; count * statement.parameters.size() <= kMaxBatchParameterCount;
          count *= 2) {
-      names.push_back(prepare_statement(target.translator->make_statement(change, count).text,
+      names.push_back(prepare_statement(target.translator->make_statement(change, {count}).text,
                                         target.table->hash));
     }
   }
   if (batch_.row_count > 0 && batch_.statement_names.front() != names.front()) flush_batch();
+  if (change.kind != pgoutput::RowChange::Kind::kInsert) {
+    const std::vector<std::string> keys = target.translator->list_keys(change);
+    if (std::ranges::any_of(keys, [&](const auto& key) { return batch_.keys.contains(key); }))
+      flush_batch();
+    batch_.keys.insert(keys.begin(), keys.end());
+    if (batch_.row_count > 0) reordered_position_ = *commit_position_;
+  }
   if (batch_.row_count++ == 0) batch_.statement_names = names;
   for (const ChangeStatement::Parameter& parameter : statement.parameters) {
-    const auto [kind, bytes] = (*change.new_tuple)[parameter.index];
+    const auto [kind, bytes] =
+        (parameter.is_old ? *change.old_tuple : *change.new_tuple)[parameter.index];
     batch_.kinds_and_sizes.emplace_back(kind, bytes.size());
     batch_.bytes += bytes;
   }
@@ -124,7 +154,7 @@ void ChangeApplier::add_to_batch(const Target& target, PreparedChange& statement
 
 void ChangeApplier::flush_batch() {
   if (batch_.row_count == 0) return;
-  const InsertBatch batch = std::exchange(batch_, {});
+  const ChangeBatch batch = std::exchange(batch_, {});
   const std::size_t column_count = batch.kinds_and_sizes.size() / batch.row_count;
   auto field = batch.kinds_and_sizes.begin();
   std::string_view bytes = batch.bytes;
@@ -175,10 +205,16 @@ void ChangeApplier::append_commit() {
   has_deferred_triggers_ = false;
 }
 
-std::string ChangeApplier::take_request() {
-  flush_batch();
+void ChangeApplier::end_request() {
   postgres::append_message(request_, postgres::FrontendType::kSync);
-  return std::exchange(request_, {});
+  earlier_requests_.push_back(std::exchange(request_, {}));
+}
+
+std::vector<std::string> ChangeApplier::take_requests() {
+  flush_batch();
+  end_request();
+  earlier_size_ = 0;
+  return std::exchange(earlier_requests_, {});
 }
 
 std::string ChangeApplier::prepare_statement(const std::string& text, std::int64_t table_hash) {

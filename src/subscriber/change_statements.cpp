@@ -4,9 +4,11 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include "common/encoding.h"
 #include "protocol/digest.h"
 #include "sql/types/value_errors.h"
 #include "subscriber/quoting.h"
+#include "subscriber/value_staging.h"
 
 namespace holdfast::subscriber {
 namespace {
@@ -33,27 +35,28 @@ bool keeps_value(const pgoutput::Relation& relation, const RowChange& change, st
 // Makes one statement.
 class ChangeTranslator::Builder {
  public:
-  Builder(const ChangeTranslator& translator, const RowChange& change)
-      : translator_(translator), change_(change) {}
+  Builder(const ChangeTranslator& translator, const RowChange& change, const StatementForm& form)
+      : translator_(translator), change_(change), form_(form) {}
 
-  ChangeStatement make_insert(std::size_t row_count) {
+  ChangeStatement make_insert() {
     std::vector<std::string> names;
+    std::vector<std::string> values;
     for (std::size_t index = 0; index < change_.new_tuple->size(); ++index) {
       if ((*change_.new_tuple)[index].kind == kUnchanged) continue;
       names.push_back(quote_identifier(get_column(index).name));
-      add_parameter(/*is_old=*/false, index);
+      values.push_back(add_parameter(/*is_old=*/false, index));
     }
     const std::string name = quote_name(translator_.table_.name);
     if (names.empty()) return finish_statement(fmt::format("INSERT INTO {} DEFAULT VALUES", name));
-    std::string rows = "($1";
-    for (std::size_t index = 1; index < row_count * names.size(); ++index)
-      rows += fmt::format("{}${}", index % names.size() == 0 ? "), (" : ", ", index + 1);
-    return finish_statement(fmt::format("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE VALUES {})",
-                                        name, fmt::join(names, ", "), rows));
+    return finish_statement(fmt::format(
+        "INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE VALUES {}", name, fmt::join(names, ", "),
+        form_.row_count > 1 ? format_rows() : fmt::format("({})", fmt::join(values, ", "))));
   }
 
   ChangeStatement make_delete() {
-    return finish_statement(fmt::format("DELETE FROM {} WHERE {}", target_, format_search()));
+    const std::string condition = format_search();
+    return finish_statement(
+        fmt::format("DELETE FROM {}{} WHERE {}", target_, format_join("USING"), condition));
   }
 
   ChangeStatement make_update() {
@@ -65,19 +68,45 @@ class ChangeTranslator::Builder {
     }
     // An update that keeps every value still fires triggers.
     if (assignments.empty())
-      assignments.push_back(fmt::format("{0} = {0}", quote_identifier(get_column(0).name)));
-    return finish_statement(fmt::format("UPDATE {} SET {} WHERE {}", target_,
-                                        fmt::join(assignments, ", "), format_search()));
+      assignments.push_back(quote_identifier(get_column(0).name) + " = " + format_reference(0));
+    const std::string condition = format_search();
+    return finish_statement(fmt::format("UPDATE {} SET {}{} WHERE {}", target_,
+                                        fmt::join(assignments, ", "), format_join("FROM"),
+                                        condition));
   }
 
  private:
   [[nodiscard]] const LocalColumn& get_column(std::size_t index) const {
-    return translator_.table_.columns[translator_.local_indexes_[index]];
+    return translator_.get_column(index);
+  }
+
+  [[nodiscard]] std::string format_reference(std::size_t index) const {
+    return (is_join_ ? "t." : "") + quote_identifier(get_column(index).name);
   }
 
   std::string add_parameter(bool is_old, std::size_t index, bool is_digest = false) {
+    const std::size_t parameter_index = parameters_.size();
     parameters_.push_back({is_old, index, is_digest, get_column(index).type_name == "bytea"});
-    return fmt::format("${}", parameters_.size());
+    if (form_.staged_indexes.contains(parameter_index)) {
+      return fmt::format("(SELECT value FROM {} WHERE ${}::bool IS NULL)",
+                         format_staging_table(parameter_index), parameters_.size());
+    }
+    return fmt::format("{}{}", is_join_ ? "v.column" : "$", parameters_.size());
+  }
+
+  // Precondition of these two: all parameters have been added.
+  [[nodiscard]] std::string format_rows() const {
+    std::string rows;
+    for (std::size_t count = 0; count < form_.row_count * parameters_.size(); ++count) {
+      const std::size_t index = count % parameters_.size();
+      rows += fmt::format("{}${}", count == 0 ? "(" : index == 0 ? "), (" : ", ", count + 1);
+      if (is_join_) rows += "::" + get_column(parameters_[index].index).plain_type_name;
+    }
+    return rows + ")";
+  }
+
+  [[nodiscard]] std::string format_join(std::string_view keyword) const {
+    return is_join_ ? fmt::format(" {} (VALUES {}) v", keyword, format_rows()) : "";
   }
 
   ChangeStatement finish_statement(std::string text) {
@@ -88,7 +117,7 @@ class ChangeTranslator::Builder {
   std::string format_comparison(std::size_t index) {
     const bool is_old = change_.old_tuple.has_value();
     const LocalColumn& column = get_column(index);
-    const std::string name = quote_identifier(column.name);
+    const std::string name = format_reference(index);
     if (get_search_tuple(change_)[index].kind == kNull) return name + " IS NOT DISTINCT FROM NULL";
     if (translator_.is_searched_by_digest(change_, index)) {
       return fmt::format(
@@ -134,16 +163,22 @@ class ChangeTranslator::Builder {
     for (const std::size_t index : translator_.search_indexes_) {
       const LocalColumn& column = get_column(index);
       if (!column.has_equal_spellings || get_search_tuple(change_)[index].kind == kNull) continue;
-      terms.push_back(fmt::format("{}::text <> {}::{}::text", quote_identifier(column.name),
-                                  add_parameter(change_.old_tuple.has_value(), index),
-                                  column.type_name));
+      // The text of a staged parameter may exceed the size of a value.
+      const bool is_staged = form_.staged_indexes.contains(parameters_.size());
+      const std::string parameter = add_parameter(change_.old_tuple.has_value(), index);
+      terms.push_back(is_staged ? parameter + " IS NULL"
+                                : fmt::format("{}::text <> {}::{}::text", format_reference(index),
+                                              parameter, column.type_name));
     }
     return terms.empty() ? "" : fmt::format(" ORDER BY {}", fmt::join(terms, " OR "));
   }
 
   const ChangeTranslator& translator_;
   const RowChange& change_;
-  std::string target_ = format_target(translator_.table_);
+  const StatementForm& form_;
+  // The table, as `t`, is joined with the parameters, as `v`.
+  bool is_join_ = form_.row_count > 1 && change_.kind != RowChange::Kind::kInsert;
+  std::string target_ = format_target(translator_.table_) + (is_join_ ? " t" : "");
   std::vector<ChangeStatement::Parameter> parameters_;
 };
 
@@ -207,10 +242,32 @@ bool ChangeTranslator::is_searched_by_digest(const RowChange& change, std::size_
   return type == "bytea" || type == "character varying" || type == "json" || type == "text";
 }
 
+// A routine would see other rows of its batch than it does after single changes.
+bool ChangeTranslator::can_batch(const RowChange& change) const {
+  if (table_.calls_routines) return false;
+  return change.kind == RowChange::Kind::kInsert ||
+         (has_unique_search_ && std::ranges::none_of(local_indexes_, [&](std::size_t index) {
+            return table_.columns[index].plain_type_name.empty();
+          }));
+}
+
+std::vector<std::string> ChangeTranslator::list_keys(const RowChange& change) const {
+  std::string old_key;
+  std::string new_key;
+  for (const std::size_t index : search_indexes_) {
+    const std::string_view old_bytes = get_search_tuple(change)[index].bytes;
+    const bool is_sent = change.new_tuple && (*change.new_tuple)[index].kind != kUnchanged;
+    append_encoded(old_key, old_bytes);
+    append_encoded(new_key, is_sent ? (*change.new_tuple)[index].bytes : old_bytes);
+  }
+  if (old_key == new_key) return {std::move(old_key)};
+  return {std::move(old_key), std::move(new_key)};
+}
+
 ChangeStatement ChangeTranslator::make_statement(const RowChange& change,
-                                                 std::size_t row_count) const {
-  Builder builder(*this, change);
-  if (change.kind == RowChange::Kind::kInsert) return builder.make_insert(row_count);
+                                                 const StatementForm& form) const {
+  Builder builder(*this, change, form);
+  if (change.kind == RowChange::Kind::kInsert) return builder.make_insert();
   return change.kind == RowChange::Kind::kDelete ? builder.make_delete() : builder.make_update();
 }
 

@@ -20,6 +20,13 @@ struct ChangeStatement {
   std::vector<Parameter> parameters;
 };
 
+struct StatementForm {
+  // The statement takes this many changes of one shape, and lists the parameters of one.
+  std::size_t row_count = 1;
+  // These parameters, by index, get NULL. Their values are in the tables of value_staging.h.
+  std::set<std::size_t> staged_indexes;
+};
+
 // Makes the SQL statements that apply the changes of a remote relation to a local table.
 class ChangeTranslator {
  public:
@@ -29,11 +36,18 @@ class ChangeTranslator {
   // Changes with equal shapes have equal statements. Throws 08P01 if `change` does not fit the
   // relation.
   [[nodiscard]] std::string compute_shape(const pgoutput::RowChange& change) const;
-  // Precondition: compute_shape() has accepted `change`.
-  // The statement for an insert takes `row_count` rows of that shape, and lists the parameters of
-  // one.
+  // Precondition of the following: compute_shape() has accepted `change`.
+
+  // Returns whether one statement can apply several changes of this shape.
+  [[nodiscard]] bool can_batch(const pgoutput::RowChange& change) const;
+  // Returns the key of the row before and after an update or a delete, once if they are equal. Such
+  // a statement changes its rows in any order, so they must not share a key.
+  [[nodiscard]] std::vector<std::string> list_keys(const pgoutput::RowChange& change) const;
   [[nodiscard]] ChangeStatement make_statement(const pgoutput::RowChange& change,
-                                               std::size_t row_count = 1) const;
+                                               const StatementForm& form = {}) const;
+  [[nodiscard]] const LocalColumn& get_column(std::size_t index) const {
+    return table_.columns[local_indexes_[index]];
+  }
 
  private:
   class Builder;

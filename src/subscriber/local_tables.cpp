@@ -61,15 +61,19 @@ LocalTables read_local_tables(LocalSession& session, sql::ObjectId subscription_
            "attgenerated, "
            "e.typcategory IN ('B', 'D', 'E', 'I', 'N', 'R', 'S', 'T', 'V') OR "
            "e.typname IN ('bytea', 'jsonb', 'uuid'), "
-           "t.typcategory IN ('A', 'R', 'T') OR t.typname = 'jsonb' "
+           "t.typcategory IN ('A', 'R', 'T') OR t.typname = 'jsonb', "
+           "CASE WHEN b.typtype <> 'd' AND d.typtype IS DISTINCT FROM 'd' THEN "
+           "format_type(b.oid, -1) END "
            "FROM pg_attribute LEFT JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_type e "
            "ON e.oid = CASE t.typcategory WHEN 'A' THEN t.typelem ELSE t.oid END "
+           "LEFT JOIN pg_type b ON b.oid = CASE t.typtype WHEN 'd' THEN t.typbasetype ELSE t.oid "
+           "END LEFT JOIN pg_type d ON d.oid = b.typelem "
            "WHERE attnum > 0 AND NOT attisdropped ORDER BY attnum")) {
     const auto table = tables_by_oid.find(row[0]);
     if (table == tables_by_oid.end()) continue;
     table->second->columns.push_back({row[2], row[3], row[4], !row[5].empty(),
                                       std::ranges::count(key_numbers_by_oid[row[0]], row[1]) > 0,
-                                      row[6] == "t", row[6] == "t" && row[7] == "t"});
+                                      row[6] == "t", row[6] == "t" && row[7] == "t", row[8]});
   }
   return tables;
 }

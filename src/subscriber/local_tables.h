@@ -15,6 +15,9 @@ struct LocalColumn {
   bool is_key = false;  // Of the replica identity index, or else of the primary key.
   bool has_equality = true;
   bool has_equal_spellings = false;  // Such as '1 day' and '24 hours'.
+  // The base type without a modifier, so that a cast to it changes no value. Empty for a domain
+  // over a domain, and for an array of a domain.
+  std::string plain_type_name;
 };
 
 struct LocalTable {

@@ -25,6 +25,12 @@ bool is_transient(const SqlError& error) {
   return code.starts_with("08") || code.starts_with("40") || code.starts_with("57");
 }
 
+// Besides its order, a statement for several changes needs the privilege to name their types.
+bool may_result_from_batch(const SqlError& error) {
+  const std::string_view code = error.sqlstate.code;
+  return !is_transient(error) && !is_table_change(error) && !code.starts_with("53");
+}
+
 WallTime get_wall_time() {
   return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
 }
@@ -32,15 +38,14 @@ WallTime get_wall_time() {
 }  // namespace
 
 StreamFollower::StreamFollower(const WorkerContext& context, PublisherConnection& connection,
-                               LocalSession& session, LogPosition position,
-                               LogPosition isolation_end)
+                               LocalSession& session, LogPosition position, RetryPositions retry)
     : context_(context),
       connection_(connection),
       session_(session),
       applier_({position, context.subscription.skipped_position,
                 context.format_advance(context.subscription.id, "$1", "$2"),
-                std::bind_front(&StreamFollower::read_table, this)}),
-      isolation_end_(isolation_end),
+                std::bind_front(&StreamFollower::read_table, this), retry.ordered_end}),
+      retry_(retry),
       requested_position_(position),
       committed_position_(position) {}
 
@@ -72,9 +77,16 @@ void StreamFollower::follow_stream(Clock::time_point end_time) try {
   }
   finish_request();
 } catch (SqlException& exception) {
+  if (const LogPosition position = applier_.get_reordered_position();
+      !is_calling_publisher_ && position != LogPosition{} && committed_position_ <= position &&
+      may_result_from_batch(exception.get_error())) {
+    retry_.ordered_end = get_successor(position);
+    throw;
+  }
   // The position invites a SKIP, which discards the transaction.
   if (!is_calling_publisher_ && !is_transient(exception.get_error()) &&
-      committed_position_ <= last_commit_position_ && last_commit_position_ < isolation_end_) {
+      committed_position_ <= last_commit_position_ &&
+      last_commit_position_ < retry_.isolation_end) {
     exception.get_error().context =
         "applying the transaction that finished at " + sql::format_lsn(last_commit_position_);
   }
@@ -100,7 +112,7 @@ bool StreamFollower::is_commit_due(bool is_idle, Clock::time_point now) const {
     return applier_.get_end_position() > requested_position_ &&
            now - commit_time_ >= kEmptyCommitInterval;
   return is_idle || has_sent_changes_ || applier_.has_deferred_triggers() ||
-         applier_.get_request_size() >= kBatchSize || last_commit_position_ < isolation_end_;
+         applier_.get_request_size() >= kBatchSize || last_commit_position_ < retry_.isolation_end;
 }
 
 void StreamFollower::commit_changes() {
@@ -109,12 +121,14 @@ void StreamFollower::commit_changes() {
   has_sent_changes_ = false;
   requested_position_ = applier_.get_end_position();
   commit_time_ = Clock::now();
-  if (last_commit_position_ < isolation_end_) finish_request();
+  if (last_commit_position_ < retry_.isolation_end) finish_request();
 }
 
 void StreamFollower::send_request() {
-  finish_request();
-  session_.send_request(applier_.take_request());
+  for (std::string& request : applier_.take_requests()) {
+    finish_request();
+    session_.send_request(std::move(request));
+  }
   has_sent_changes_ = true;
 }
 

@@ -5,22 +5,28 @@
 
 namespace holdfast::subscriber {
 
+// What the failed attempts have shown about the remote transactions before each position.
+struct RetryPositions {
+  LogPosition isolation_end{};  // Each gets a local transaction of its own.
+  LogPosition ordered_end{};    // Their changes keep their order.
+};
+
 // Applies a publisher's stream through a local session, and confirms what has committed there. It
 // prepares each request while the previous one runs.
 class StreamFollower {
  public:
   using Clock = std::chrono::steady_clock;
 
-  // `position` is the stored progress, from which `connection` is streaming. Each remote
-  // transaction that commits before `isolation_end` gets a local one of its own.
+  // `position` is the stored progress, from which `connection` is streaming.
   StreamFollower(const WorkerContext& context, PublisherConnection& connection,
-                 LocalSession& session, LogPosition position, LogPosition isolation_end);
+                 LocalSession& session, LogPosition position, RetryPositions retry);
 
   // Returns at the first commit after `end_time`. Throws SqlException.
   void follow_stream(Clock::time_point end_time);
-  // After an exception: the `isolation_end` that lets the transactions before the cause commit.
-  [[nodiscard]] LogPosition get_next_isolation_end() const {
-    return std::max(isolation_end_, get_successor(last_commit_position_));
+  // After an exception: the positions that let the transactions before the cause commit.
+  [[nodiscard]] RetryPositions get_next_retry() const {
+    return {std::max(retry_.isolation_end, get_successor(last_commit_position_)),
+            retry_.ordered_end};
   }
 
  private:
@@ -36,7 +42,7 @@ class StreamFollower {
   PublisherConnection& connection_;
   LocalSession& session_;
   ChangeApplier applier_;
-  LogPosition isolation_end_;
+  RetryPositions retry_;
   LogPosition last_commit_position_{};  // Of the last remote transaction that has begun.
   LogPosition requested_position_;      // The progress once the last request has succeeded.
   LogPosition committed_position_;

@@ -75,7 +75,7 @@ LogPosition find_start_position(const WorkerContext& context, RemotePublisher& p
 }
 
 // Returns only if a table is to be copied again.
-void replicate_changes(const WorkerContext& context, LogPosition& isolation_end) {
+void replicate_changes(const WorkerContext& context, RetryPositions& retry) {
   LocalSession session(context.login, context.is_cancelled);
   const SessionId session_id = replace_earlier_sessions(session);
   std::optional<RemotePublisher> publisher;
@@ -92,21 +92,22 @@ void replicate_changes(const WorkerContext& context, LogPosition& isolation_end)
   if (!is_copied && context.subscription.is_disabled_on_error) return;
   connect_to_publisher().terminate_sender();
   publisher->start_stream(position);
-  StreamFollower follower(context, publisher->get_connection(), session, position, isolation_end);
-  const absl::Cleanup note_end = [&] { isolation_end = follower.get_next_isolation_end(); };
+  StreamFollower follower(context, publisher->get_connection(), session, position, retry);
+  const absl::Cleanup note_end = [&] { retry = follower.get_next_retry(); };
   follower.follow_stream(is_copied ? Clock::time_point::max() : Clock::now() + kCopyRetryDelay);
 }
 
 // Returns false if the node refuses the worker's requests, because one has crashed a former
 // primary.
-bool replicate_unless_refused(const WorkerContext& context, LogPosition& isolation_end) {
+bool replicate_unless_refused(const WorkerContext& context, RetryPositions& retry) {
   for (;; sleep_unless_cancelled(kTableChangeDelay, context.is_cancelled)) {
+    const LogPosition old_ordered_end = retry.ordered_end;
     try {
-      replicate_changes(context, isolation_end);
+      replicate_changes(context, retry);
       return true;
     } catch (const SqlException& exception) {
       if (exception.get_error().message == kCrashMessage) return false;
-      if (!is_table_change(exception.get_error())) throw;
+      if (!is_table_change(exception.get_error()) && retry.ordered_end == old_ordered_end) throw;
     }
   }
 }
@@ -132,14 +133,14 @@ bool run_reporting_errors(const WorkerContext& context, absl::FunctionRef<void()
 
 void run_worker(const WorkerContext& context, const LocalLogin& administrator_login) {
   const ThreadLabel label(context.format_label());
-  LogPosition isolation_end{};
+  RetryPositions retry;
   for (Duration delay{}; !context.is_cancelled;
        delay = std::clamp(2 * delay, kMinRetryDelay, kMaxRetryDelay)) {
     const Clock::time_point start_time = Clock::now();
-    const LogPosition old_isolation_end = isolation_end;
+    const LogPosition old_isolation_end = retry.isolation_end;
     bool is_refused = false;
-    run_reporting_errors(context,
-                         [&] { is_refused = !replicate_unless_refused(context, isolation_end); });
+    run_reporting_errors(context, [&] { is_refused = !replicate_unless_refused(context, retry); });
+    retry.ordered_end = {};  // Single statements need more memory, and have not helped.
     // A node that restarts forgets the crash, so the catalog must keep it from the subscription.
     if (is_refused) {
       context.report_error(
@@ -149,7 +150,8 @@ void run_worker(const WorkerContext& context, const LocalLogin& administrator_lo
           &sql::SubscriptionStatus::apply_error_count);
       return alter_subscription(context, administrator_login, "DISABLE");
     }
-    if (Clock::now() - start_time > kMaxRetryDelay && isolation_end > old_isolation_end) delay = {};
+    if (Clock::now() - start_time > kMaxRetryDelay && retry.isolation_end > old_isolation_end)
+      delay = {};
     // Only the second attempt names the transaction that fails.
     if (context.subscription.is_disabled_on_error && delay > Duration::zero())
       return alter_subscription(context, administrator_login, "DISABLE");

@@ -35,7 +35,7 @@ void run_pgoutput(std::string_view input) {
       if (!applier.find_remote_transaction()) applier.append_commit();
     }
   });
-  const std::string request = applier.take_request();
+  const std::string request = applier.take_requests().back();
   for (std::string_view messages = request; !messages.empty();) {
     const auto [type, body] = postgres::take_frontend_message(messages);
     if (type != postgres::FrontendType::kParse) continue;

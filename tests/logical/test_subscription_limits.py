@@ -1,8 +1,8 @@
-"""Changes that a publisher can commit, and that still stop a subscription."""
+"""Changes that a publisher can commit, and that exceed the limits of a statement for each row."""
 
 import pytest
 from holdfast_tools.cluster import wait_until
-from postgres_tools import query_value
+from postgres_tools import query_column, query_value
 from subscription_link import LAST_ERROR, Link
 
 
@@ -14,26 +14,69 @@ def check_applied(link, condition):
     assert query_value(subscriber, LAST_ERROR) == ""
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="each updated row is a statement, which keeps memory"
-)
-def test_bulk_update_fits_the_transaction_memory(create_cluster, postgres_uri):
+@pytest.fixture
+def small_link(create_cluster, postgres_uri):
     cluster = create_cluster(spares=0)
-    cluster.restart_with_node_options(transaction_memory_limit="16MB")
-    link = Link(postgres_uri, cluster)
-    link.execute_on_both(
+    cluster.restart_with_node_options(transaction_memory_limit="16MB", total_memory_limit="64MB")
+    return Link(postgres_uri, cluster)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["UPDATE items SET state = 1", "UPDATE items SET id = -id", "DELETE FROM items WHERE id > 9"],
+)
+def test_bulk_write_fits_the_transaction_memory(small_link, statement):
+    small_link.execute_on_both(
         """CREATE TABLE items (id int PRIMARY KEY, state int);
            INSERT INTO items SELECT generate_series(1, 60000), 0"""
     )
-    link.subscribe_to_all("WITH (copy_data = false)")
-    link.execute_on_both("UPDATE items SET state = 1")
-    link.publisher.execute("INSERT INTO items VALUES (0)")
-    check_applied(link, "id = 0")
+    small_link.subscribe_to_all("WITH (copy_data = false)")
+    small_link.publisher.execute(statement)
+    small_link.publisher.execute("INSERT INTO items VALUES (0)")
+    check_applied(small_link, "id = 0")
+    small_link.check_tables("items")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the text of the array exceeds a request")
-def test_large_array_of_bytea_is_applied(link):
-    link.execute_on_both("CREATE TABLE items (images bytea[])")
+@pytest.mark.parametrize("options", ["disable_on_error", "binary"])
+def test_bulk_writes_have_the_result_of_their_order(link, options):
+    link.execute_on_both(
+        """CREATE DOMAIN code AS varchar(4) NOT NULL;
+           CREATE TYPE class AS ENUM ('first', 'second');
+           CREATE TABLE items (
+             id int, column1 char(3), code code, class class, bits bit(3), fares numeric(5, 2)[],
+             plan json, rank int UNIQUE, PRIMARY KEY (column1, id));
+           INSERT INTO items
+           SELECT id, 'a', 'b ', 'first', '101', '{1.5}', '{}', id FROM generate_series(1, 3000) id"""
+    )
+    link.subscribe_to_all(f"WITH (copy_data = false, {options})")
+    for statement in [
+        "UPDATE items SET code = 'c  ', class = 'second', bits = '011', fares = NULL, plan = '[ ]'",
+        """DO $$BEGIN FOR n IN 1..3000 LOOP
+             UPDATE items SET code = n WHERE id = n % 7; END LOOP; END$$""",
+        """DO $$BEGIN FOR n IN 1..3000 LOOP
+             UPDATE items SET id = n - 1 WHERE id = n; END LOOP; END$$""",
+        """DO $$BEGIN FOR n IN REVERSE 3000..1 LOOP
+             UPDATE items SET rank = n + 1 WHERE rank = n; END LOOP; END$$""",
+        "DELETE FROM items WHERE id % 3 > 0",
+        "INSERT INTO items VALUES (-1, 'a', 'd')",
+    ]:
+        link.publisher.execute(statement)
+    check_applied(link, "id = -1")
+    query = "SELECT items::text FROM items ORDER BY id"
+    assert query_column(link.subscriber, query) == query_column(link.publisher, query)
+
+
+def test_row_whose_text_exceeds_a_request_is_applied(link):
+    link.execute_on_both("CREATE TABLE items (id int, images bytea[], notes text[])")
+    link.execute_on_both("ALTER TABLE items REPLICA IDENTITY FULL")
     link.subscribe_to_all()
-    link.publisher.execute("INSERT INTO items SELECT ARRAY[repeat('x', 34000000)::bytea]")
-    check_applied(link, "true")
+    query = "SELECT concat(id, md5(images[1]), notes) FROM items"
+    for row_id, statement in enumerate(
+        [
+            "INSERT INTO items SELECT 0, ARRAY[repeat('x', 34000000)::bytea], ARRAY[E'\\t\\n']",
+            "UPDATE items SET id = 1, images = ARRAY[repeat('y', 34000000)::bytea]",
+        ]
+    ):
+        link.publisher.execute(statement)
+        check_applied(link, f"id = {row_id}")
+        assert query_column(link.subscriber, query) == query_column(link.publisher, query)
