@@ -19,6 +19,7 @@ A comparison of all of PostgreSQL's abbreviations, from 1890 to 2040 and around 
 
 **Cost.** An index that converts with such an abbreviation, or with a computed zone, is rebuilt once. If two rows of a unique index then have one key, as 01:30 and 02:30
 of that day do, writes to the table fail with 23505 until the index is dropped. Stored values, including those of generated columns, do not change.
-A tester of the fix (a model) showed that a stored row of that hour can now violate a CHECK with this conversion, which fails its updates and its table's restore from a dump. That has no test.
+A tester of the fix (a model) showed that a stored row of that hour can now violate a CHECK with this conversion, which fails its updates and its table's restore from a dump.
+Since the catalog's migration, a CHECK with the constant is refused and listed by `check-upgrade`. One that reads the zone from the row was only validated at the table's next write, so an earlier dump did not load. The command lists it too.
 
-**Tests.** `time_input.sql` and `zone_abbreviations.sql` in `tests/sql/scripts`, and `test_index_on_a_skipped_hour_is_rebuilt` on the indexes of both releases.
+**Tests.** `ReleasedCheckTest`, `time_input.sql` and `zone_abbreviations.sql` in `tests/sql/scripts`, and `test_index_on_a_skipped_hour_is_rebuilt` on the indexes of both releases.

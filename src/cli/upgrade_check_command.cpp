@@ -55,6 +55,7 @@ std::vector<sql::RefusedDefinition> read_refused_definitions(Scheduler& schedule
   sql::CatalogReader catalog(access, ReadMode::kLatest);
   std::vector<sql::RefusedDefinition> definitions = sql::list_refused_definitions(catalog);
   std::ranges::move(sql::list_reserved_names(catalog), std::back_inserter(definitions));
+  std::ranges::move(sql::list_changed_zone_checks(catalog), std::back_inserter(definitions));
   return definitions;
 }
 
@@ -94,9 +95,9 @@ void check_upgrade(const fs::path& backup_path) {
                absl::StrReplaceAll(absl::Utf8SafeCEscape(line), {{"\\\"", "\""}, {"\\'", "'"}}));
   }
   if (!definitions.empty()) {
-    throw std::runtime_error(fmt::format(
-        "{} definitions are refused by this release until they are recreated or renamed",
-        definitions.size()));
+    throw std::runtime_error(
+        fmt::format("{} definitions must be recreated, renamed or validated again for this release",
+                    definitions.size()));
   }
   fmt::print("no definition needs to be recreated\n");
 }

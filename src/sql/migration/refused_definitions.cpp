@@ -3,6 +3,8 @@
 #include <optional>
 
 #include "sql/catalog/virtual_tables.h"
+#include "sql/migration/text_upgrader.h"
+#include "sql/resolved/tree_encoding.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -13,6 +15,24 @@ std::optional<Refusal> find_refusal(const IndexDefinition& index) {
     if (key.expression.refusal) return key.expression.refusal;
   }
   return index.predicate.refusal;
+}
+
+// A constant has been given its former meaning, or a refusal.
+bool reads_zone_from_row(const StoredExpression& expression) {
+  bool is_found = false;
+  const auto visit_node = [&](const ResolvedExpression& node, EnclosingQueries) {
+    std::optional<std::size_t> index;
+    if (node.has_node<resolved::Call>())
+      index = find_zone_argument_index(get_callee(node).name, node.arguments.size());
+    if (node.has_node<resolved::Cast>() && node.type.id == TypeId::kTimestampTz) index = 0;
+    if (!index || get_type_info(node.arguments[*index]->type.id).category != TypeCategory::kString)
+      return;
+    visit_nodes(*node.arguments[*index], {[&](const ResolvedExpression& part, EnclosingQueries) {
+      is_found |= part.has_node<resolved::Column>();
+    }});
+  };
+  visit_nodes(*decode_expression(expression), {visit_node});
+  return is_found;
 }
 
 }  // namespace
@@ -57,6 +77,27 @@ std::vector<RefusedDefinition> list_reserved_names(CatalogReader& catalog) {
   for (const EnumDefinition& type : catalog.list_enums()) {
     if (find_type_by_name(type.name))
       add_name(type, "type", type.name, "A built-in type has this name; rename it.");
+  }
+  return definitions;
+}
+
+std::vector<RefusedDefinition> list_changed_zone_checks(CatalogReader& catalog) {
+  std::vector<RefusedDefinition> definitions;
+  for (const TablePtr& table : catalog.list_tables()) {
+    for (const CheckDefinition& check : table->checks) {
+      if (!check.is_validated || !check.needs_revalidation ||
+          !reads_zone_from_row(check.expression))
+        continue;
+      definitions.push_back(
+          {table->schema,
+           table->name,
+           "check constraint",
+           check.name,
+           {.detail =
+                "It reads a time zone from the row, and an abbreviation such as MSK can give "
+                "another time now. Run DELETE ... WHERE false on the table after the upgrade, "
+                "which validates it again."}});
+    }
   }
   return definitions;
 }

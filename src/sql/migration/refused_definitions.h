@@ -21,5 +21,8 @@ std::vector<RefusedDefinition> list_refused_definitions(CatalogReader& catalog);
 // Returns the objects that must be renamed, because this release reserves their names. The
 // `relation_name` of a type is its own name, and only the detail of each refusal is set.
 std::vector<RefusedDefinition> list_reserved_names(CatalogReader& catalog);
+// Returns the CHECK constraints that stored rows may violate, because they read a zone or a time
+// from the row. Only the detail of each refusal is set.
+std::vector<RefusedDefinition> list_changed_zone_checks(CatalogReader& catalog);
 
 }  // namespace holdfast::sql

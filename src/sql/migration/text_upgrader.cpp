@@ -37,14 +37,6 @@ bool has_ignore_case_flag(const ast::FunctionCall& call) {
   return literal != nullptr && literal->text.find('i') != std::string::npos;
 }
 
-std::optional<std::size_t> find_zone_argument_index(std::string_view function_name,
-                                                    std::size_t argument_count) {
-  if (function_name == "timezone" && argument_count == 2) return 0;
-  if (function_name == "date_trunc" && argument_count == 3) return 2;
-  if (function_name == "make_timestamptz" && argument_count == 7) return 6;
-  return std::nullopt;
-}
-
 // Returns whether the releases knew `name` as an abbreviation that now follows the session's zone.
 bool is_changed_abbreviation(std::string_view name) {
   return is_default_abbreviation(name) && is_local_abbreviation(name);
@@ -111,6 +103,14 @@ bool has_changed_evaluation(const ResolvedExpression& expression) {
 }
 
 }  // namespace
+
+std::optional<std::size_t> find_zone_argument_index(std::string_view function_name,
+                                                    std::size_t argument_count) {
+  if (function_name == "timezone" && argument_count == 2) return 0;
+  if (function_name == "date_trunc" && argument_count == 3) return 2;
+  if (function_name == "make_timestamptz" && argument_count == 7) return 6;
+  return std::nullopt;
+}
 
 bool is_invalid_text(SqlState sqlstate) {
   constexpr auto kClasses = std::to_array<std::string_view>({"0A", "22", "3F", "42", "54"});

@@ -13,6 +13,10 @@
 
 namespace holdfast::sql {
 
+// Returns nothing unless the function takes the name of a time zone.
+std::optional<std::size_t> find_zone_argument_index(std::string_view function_name,
+                                                    std::size_t argument_count);
+
 // Returns whether an error shows that a text is invalid, as opposed to a cancellation or a timeout.
 bool is_invalid_text(SqlState sqlstate);
 
