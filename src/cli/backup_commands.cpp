@@ -238,6 +238,27 @@ void check_same_pairs(const ShardMap& first_map, const ShardMap& last_map) {
     throw ChangedPairsError();
 }
 
+// Replaces the directory of an interrupted backup. The result locks the new one.
+FileDescriptor create_partial_directory(const fs::path& path) {
+  const auto lock_directory = [&] {
+    FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+    if (!directory.is_valid()) throw_system_error("cannot open " + path.string());
+    if (flock(directory.get_value(), LOCK_EX | LOCK_NB) != 0)
+      throw std::runtime_error("another backup is writing " + path.string());
+    return directory;
+  };
+  if (fs::exists(path)) {
+    const FileDescriptor lock = lock_directory();
+    for (const fs::path& file : fs::directory_iterator(path)) {
+      if (file.extension() != ".backup" && file.stem().extension() != ".backup")
+        throw std::runtime_error(path.string() + " exists already, and holds other files");
+    }
+    fs::remove_all(path);
+  }
+  create_private_directory(path);
+  return lock_directory();
+}
+
 // Writes PAIR.backup for each pair into a new directory.
 void write_database_backup(const AdminOptions& options, const BackupCommand& command) {
   FleetClient fleet = create_fleet_client(options);
@@ -262,10 +283,9 @@ void write_database_backup(const AdminOptions& options, const BackupCommand& com
 
   const fs::path output_directory = fs::absolute(command.output_path / "").parent_path();
   const fs::path partial_directory = output_directory.string() + kPartialSuffix;
-  for (const fs::path& path : {output_directory, partial_directory}) {
-    if (fs::exists(path)) throw std::runtime_error(path.string() + " exists already");
-  }
-  create_private_directory(partial_directory);
+  if (fs::exists(output_directory))
+    throw std::runtime_error(output_directory.string() + " exists already");
+  const FileDescriptor lock = create_partial_directory(partial_directory);
   const auto remove_partial_directory = absl::MakeCleanup([&] {
     std::error_code ignored;
     fs::remove_all(partial_directory, ignored);
