@@ -46,7 +46,8 @@ def test_bulk_writes_have_the_result_of_their_order(link, options):
              id int, column1 char(3), code code, class class, bits bit(3), fares numeric(5, 2)[],
              plan json, rank int UNIQUE, PRIMARY KEY (column1, id));
            INSERT INTO items
-           SELECT id, 'a', 'b ', 'first', '101', '{1.5}', '{}', id FROM generate_series(1, 3000) id"""
+           SELECT id, 'a', 'b ', 'first', '101', '{1.5}', '{}', id
+           FROM generate_series(1, 3000) id"""
     )
     link.subscribe_to_all(f"WITH (copy_data = false, {options})")
     for statement in [
