@@ -9,5 +9,6 @@ started on the first pair.
 
 **Fix.** A row id has its pair's index in the high bits. A `COPY` into a copied table starts on the first pair, and its triggers number their rows where they run.
 Setting the counters in `create_distributed_table` was the first plan, but separate ranges make that unnecessary, and also heal tables that were distributed earlier. Their old rows keep their ids until a rewrite.
+So the `ctid` of such a table also has the row's shard, which differs between pairs. Renumbering at the upgrade would have rewritten every such table.
 
 **Test.** `tests/distributed/test_unique_values.py`.

@@ -13,7 +13,7 @@ of these needs all pairs, so they stand still meanwhile, and the comparison need
 **Rejected.** Comparing within the first statement that reaches the pair needs locks in an application's transaction, and cannot work for a snapshot. The repair is not automatic, because it may
 accept the loss of moved rows or meet orphans. Copying the catalog is not safe: a lost rewrite and a lost `TRUNCATE` look alike.
 
-**Still open.** A transaction of which the pair has lost only distributed rows stays half committed, and the pair's sequences may be behind. No pair keeps what would prove that.
+[Distributed rows](promotion-splits-a-transaction.md) and [sequences](lost-commits-repeat-sequence-values.md) were fixed later.
 
 **Cost.** After a promotion the pair waits for a scan of the copied tables, and for one other pair. Promotions under an earlier release are not checked: a first version did, and then
 refused to serve after an upgrade because of copies that other bugs had left different.

@@ -95,7 +95,7 @@ std::string AdminSession::wait_for_result() {
       const postgres::ErrorFields error = postgres::decode_error(body);
       throw AdminSqlError(
           fmt::format("{} \"{}\": {}", database_ ? "database" : "pair", name_, error.message),
-          error.sqlstate);
+          error);
     }
     if (type == postgres::BackendType::kDataRow && fields.empty())
       postgres::decode_data_row(body, fields);

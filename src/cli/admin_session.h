@@ -16,10 +16,15 @@ namespace holdfast::cli {
 // A pair has answered with an error.
 class AdminSqlError : public std::runtime_error {
  public:
-  AdminSqlError(const std::string& message, std::string_view code)
-      : std::runtime_error(message), sqlstate(code) {}
+  AdminSqlError(const std::string& message, const postgres::ErrorFields& fields)
+      : std::runtime_error(message),
+        sqlstate(fields.sqlstate),
+        detail(fields.detail),
+        hint(fields.hint) {}
 
   std::string sqlstate;
+  std::string detail;
+  std::string hint;
 };
 
 // A command's SQL session on one pair or in a distributed database, without a gateway. Its

@@ -17,9 +17,12 @@
 #include "distributed/shard_map.h"
 #include "fleet/placement.h"
 #include "fleet/registration.h"
+#include "sql/distribution/pair_fence.h"
 
 namespace holdfast::cli {
 namespace {
+
+constexpr int kMaxCheckCount = 30;  // Each waits for 10 s.
 
 std::vector<PairId> resolve_pairs(const FleetDirectory& directory,
                                   const DatabaseCreation& creation) {
@@ -84,6 +87,28 @@ void remove_absent_joining_pair(const AdminOptions& options, FleetClient& fleet,
   const auto next_entry = DirectoryDatabase::from_map(entry.pair_ids, fetch_shard_map(session));
   fleet.update_directory(
       [&](FleetDirectory& directory) { publish_database(directory, creation.name, next_entry); });
+  std::this_thread::sleep_for(2 * kDirectoryPollInterval);
+}
+
+// The pairs compare their commits once they have joined, and refuse statements if those differ.
+void check_restored_pairs(const AdminOptions& options, FleetClient& fleet,
+                          const DatabaseCreation& creation) {
+  AdminSession session(options, fleet.fetch_directory(), creation.name);
+  log_in_to_database(session, creation.user, creation.password);
+  for (int attempt_count = 1;; ++attempt_count) {
+    try {
+      session.run_query(
+          "BEGIN; SELECT holdfast_create_restore_time(); ROLLBACK");  // On every pair.
+      return;
+    } catch (const AdminSqlError& error) {
+      if (error.sqlstate != sqlstate::kObjectNotInPrerequisiteState.code) throw;
+      if (error.detail != sql::kUnfinishedComparisonDetail || attempt_count == kMaxCheckCount) {
+        throw std::runtime_error(fmt::format("{}, and refuses statements. {} {}", error.what(),
+                                             error.detail, error.hint));
+      }
+      session.run_query("ROLLBACK");
+    }
+  }
 }
 
 bool is_listed(const FleetDirectory& directory, const std::string& name,
@@ -184,8 +209,9 @@ void create_database(const AdminOptions& options, const DatabaseCreation& creati
                      creation.is_restored ? DirectoryDatabase::from_map(pair_ids, map)
                                           : DirectoryDatabase{pair_ids});
   });
-  remove_absent_joining_pair(options, fleet, creation);
   std::this_thread::sleep_for(2 * kDirectoryPollInterval);
+  if (creation.is_restored) check_restored_pairs(options, fleet, creation);
+  remove_absent_joining_pair(options, fleet, creation);
 }
 
 void add_database_commands(CLI::App& parent) {

@@ -167,9 +167,11 @@ void print_database_warning(const FleetDirectory& directory, PairId pair_id) {
     if (std::ranges::count(database.pair_ids, pair_id) == 0) continue;
     fmt::print(
         "The pair is part of distributed database {}, whose other pairs keep their parts of any "
-        "lost commit. It will refuse statements while its definitions, shard map or copied tables "
-        "differ from theirs. Rows that a lost move had brought to it are gone, and its sequences "
-        "may repeat values.\n",
+        "lost commit. It serves only once every other pair has answered. It will refuse statements "
+        "with SQLSTATE 55000 if it has lost its rows of a transaction across pairs, and while its "
+        "definitions, shard map or copied tables differ from theirs; that error names the objects "
+        "and their repair. Rows that a lost move had brought to it are gone. It takes half of "
+        "another pair's share of each sequence's values, and its own share stays unused.\n",
         name);
   }
 }

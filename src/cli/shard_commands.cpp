@@ -16,6 +16,7 @@
 #include "cli/option_values.h"
 #include "distributed/message_signer.h"
 #include "fleet/registration.h"
+#include "sql/distribution/pair_fence.h"
 
 namespace holdfast::cli {
 namespace {
@@ -99,10 +100,19 @@ class ShardAdministrator {
     const ShardMap map = fetch_map();
     if (map.list_active_pairs() == std::vector{pair})
       throw std::runtime_error("cannot drain the only pair of a database");
+    const bool is_absent =
+        pair != kFirstPair && map.has_state(pair, PairState::kActive) && has_lost_addition(pair);
+    if (const std::size_t count = map.count_shards(pair); is_absent && count > 0) {
+      throw std::runtime_error(
+          fmt::format("{} has lost its addition to the database, and with it the rows of {} "
+                      "shards; restore the database",
+                      options_.pair_name, count));
+    }
     for (const ShardAssignment& move : plan_moves(map, pair)) move_shards(move);
     if (pair == kFirstPair)
       return fmt::print("{} has no shards, but stays as the first pair\n", options_.pair_name);
-    run_query(fmt::format("SELECT holdfast_remove_pair({})", to_integer(pair) + 1));
+    run_query(fmt::format("SET {} = {}; SELECT holdfast_remove_pair({})", sql::kComparisonSetting,
+                          is_absent ? "off" : "on", to_integer(pair) + 1));
     publish_pairs(get_entry().pair_ids);
     wait_for_branches_of(pair);
     std::this_thread::sleep_for(2 * DatabaseClient::kMaintenanceInterval);
@@ -129,6 +139,21 @@ class ShardAdministrator {
     if (entry != ids.end()) return static_cast<PairIndex>(entry - ids.begin());
     throw std::runtime_error(fmt::format(R"(pair "{}" is no part of database "{}")",
                                          options_.pair_name, options_.database_name));
+  }
+
+  // For a pair that the others consider active. After a forced promotion, it may have no catalog.
+  bool has_lost_addition(PairIndex pair) {
+    AdminSession session(admin_options_, fleet_.get_directory(),
+                         get_entry().pair_ids.at(to_integer(pair)));
+    log_in(session);
+    try {
+      // Its activation may still be prepared.
+      return session.run_query("SELECT gid FROM pg_prepared_xacts").empty() &&
+             fetch_shard_map(session).pairs.empty();
+    } catch (const AdminSqlError& error) {
+      if (error.sqlstate != sqlstate::kObjectNotInPrerequisiteState.code) throw;
+      return true;  // It is no part of a distributed database.
+    }
   }
 
   // A restore to a time needs every pair of that time.

@@ -17,6 +17,16 @@ using ReplyUse = BranchSession::ReplyUse;
 // A driver may send BEGIN and a SET in the request of the first statement.
 constexpr int kMaxInspectedMessageCount = 12;
 
+// Returns whether `output` tells the application anything that a statement has read.
+bool has_statement_result(std::string_view output) {
+  using enum postgres::BackendType;
+  while (!output.empty()) {
+    const postgres::BackendType type = postgres::take_backend_message(output).type;
+    if (type == kDataRow || type == kCopyData || type == kCommandComplete) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 RoutedSession::RoutedSession(DatabaseClient& database, SessionObserver& observer,
@@ -212,7 +222,12 @@ void RoutedSession::handle_active_reply(ReplyStatus status, std::string_view pay
   std::string buffer;
   const std::string_view output = split_directives(payload, directives, buffer);
   if (is_cancelled_ && ends_cancel(output)) is_cancelled_ = false;
-  for (Directive& directive : directives) apply_directive(directive);
+  for (Directive& directive : directives) {
+    const auto* call = std::get_if<BranchCall>(&directive);
+    if (call == nullptr || call->mode != CallMode::kCheckBeforeReply ||
+        (!call_ && has_statement_result(output)))
+      apply_directive(directive);
+  }
   if (redirect_) status = ReplyStatus::kPartial;
   if (call_ && call_->holds_reply()) {
     call_->held_status = status;
@@ -281,6 +296,8 @@ void RoutedSession::start_call(const BranchCall& call) {
 
 void RoutedSession::handle_call_reply(BranchSession& branch, ReplyStatus status,
                                       std::string_view payload) {
+  if (call_->mode == CallMode::kCheckBeforeReply && status == ReplyStatus::kSessionEnded)
+    return report_end(make_unsent_request_payload(payload));
   const PairIndex pair = branch.get_pair();
   const auto output = call_->outputs.find(pair);
   if (output != call_->outputs.end()) {

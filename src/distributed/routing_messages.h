@@ -106,6 +106,9 @@ enum class CallMode : std::uint8_t {
   kNotificationBeforeReply,  // The application gets the reply only after the pairs have answered.
   kDecisionBeforeReply,      // Likewise, except for a pair that has no primary for kVoteTimeout.
   kReleaseBeforeReply,       // Likewise, but at the latest after kReleaseTimeout.
+  // The application gets the results in the reply only if the session that has its advisory locks
+  // still exists afterwards. It has no effect in a reply with another call that the gateway awaits.
+  kCheckBeforeReply,
 };
 
 inline constexpr Duration kVoteTimeout = std::chrono::seconds(5);

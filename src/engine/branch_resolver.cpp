@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/distribution/shard_map_store.h"
+
 namespace holdfast {
 namespace {
 
@@ -15,20 +17,47 @@ constexpr Duration kErasureInterval = std::chrono::seconds(20);
 constexpr Duration kErasureDelay = std::chrono::seconds(2);
 constexpr Duration kWarningInterval = std::chrono::minutes(1);
 constexpr Duration kAnswerTimeout = std::chrono::seconds(1);
+constexpr Duration kRelayTimeout = std::chrono::milliseconds(700);
 constexpr std::size_t kMaxErasureCount = 65536;
 
 }  // namespace
 
-BranchResolver::BranchResolver(TransactionManager& transactions, const EngineOptions& options,
-                               const sql::Membership& membership)
+BranchResolver::BranchResolver(TransactionManager& transactions, BranchServices& services,
+                               const EngineOptions& options, const sql::Membership& membership)
     : transactions_(transactions),
+      services_(services),
       options_(options),
+      membership_(membership),
       own_pair_(membership.member.own_pair),
       resolution_peers_(transactions.scheduler, options, membership),
       erasure_peers_(transactions.scheduler, options, membership),
+      gate_task_(transactions.scheduler.start_task([this] { count_gate_ticks(); })),
       resolution_task_(transactions.scheduler.start_task([this] { resolve_old_branches(); })),
       erasure_task_(transactions.scheduler.start_task([this] { erase_finished_decisions(); })),
-      verifier_(transactions, options, membership) {}
+      compactor_(transactions, options, membership),
+      verifier_(transactions, options, membership) {
+  services.has_resolver = true;
+  services.relay_outcome_query = [&scheduler = transactions.scheduler, &options,
+                                  &membership](std::string_view bytes) {
+    const auto query = decode_value<OutcomeQuery>(bytes);
+    const PairIndex coordinator = query.references.at(0).coordinator;
+    return PeerSessions(scheduler, options, membership)
+        .send_work({{coordinator, query}}, kRelayTimeout)[coordinator];
+  };
+}
+
+BranchResolver::~BranchResolver() {
+  services_.has_resolver = false;
+  services_.relay_outcome_query = nullptr;
+}
+
+void BranchResolver::count_gate_ticks() {
+  for (services_.gate.reset_ticks();;
+       transactions_.scheduler.sleep_for(BranchGate::kTickInterval)) {
+    services_.gate.count_tick(transactions_.versions.get_prepared_transactions(),
+                              transactions_.scheduler.get_loop());
+  }
+}
 
 void BranchResolver::resolve_old_branches() {
   for (std::set<GlobalTransactionId> earlier_ids;;) {
@@ -50,9 +79,10 @@ void BranchResolver::resolve_branches(const std::vector<CommitReference>& refere
     std::get<OutcomeQuery>(queries.try_emplace(reference.coordinator, OutcomeQuery{}).first->second)
         .references.push_back(reference);
   }
-  for (const auto& [pair, answer] : resolution_peers_.send_work(queries, kAnswerTimeout)) {
-    const auto [statuses, timestamp] =
+  for (const auto& [pair, answer] : ask_coordinators(queries)) {
+    auto [statuses, timestamp] =
         decode_value<std::pair<std::vector<TransactionStatus>, WallTime>>(answer);
+    ask_participants(std::get<OutcomeQuery>(queries[pair]).references, statuses);
     for (std::size_t index = 0; index < statuses.size(); ++index) {
       const std::string name =
           std::get<OutcomeQuery>(queries[pair]).references[index].format_name();
@@ -71,6 +101,73 @@ void BranchResolver::resolve_branches(const std::vector<CommitReference>& refere
                             timestamp};
       // Without a standby, this pair can finish none of them.
       if (resolution_peers_.send_work({{own_pair_, work}}, kVoteTimeout).empty()) return;
+    }
+  }
+}
+
+std::map<PairIndex, std::string> BranchResolver::ask_coordinators(
+    const std::map<PairIndex, BranchWork>& queries) {
+  std::map<PairIndex, BranchWork> all_queries = queries;
+  std::map<PairIndex, PairIndex> relays_by_coordinator;
+  for (const PairIndex coordinator : std::exchange(silent_coordinators_, {})) {
+    if (!queries.contains(coordinator)) continue;
+    std::vector<PairIndex> pairs =
+        sql::read_latest_map(transactions_, membership_.member).list_active_pairs();
+    std::erase_if(pairs,
+                  [&](PairIndex pair) { return pair == own_pair_ || all_queries.contains(pair); });
+    if (pairs.empty()) break;
+    const PairIndex relay = pairs[relay_count_++ % pairs.size()];
+    relays_by_coordinator[coordinator] = relay;
+    all_queries[relay] = RelayedQuery{std::get<OutcomeQuery>(queries.at(coordinator))};
+  }
+  std::map<PairIndex, std::string> answers =
+      resolution_peers_.send_work(all_queries, kAnswerTimeout);
+  for (const auto& [coordinator, query] : queries) {
+    if (!answers.contains(coordinator)) silent_coordinators_.insert(coordinator);
+  }
+  for (const auto& [coordinator, relay] : relays_by_coordinator) {
+    const auto entry = answers.extract(relay);
+    if (auto answer = entry ? decode_value<std::string>(entry.mapped()) : ""; !answer.empty())
+      answers.try_emplace(coordinator, std::move(answer));
+  }
+  return answers;
+}
+
+// The coordinator has lost its decision, and with it its own writes. So the transaction is whole
+// only if no participant commits it. The coordinator's PairVerifier reports one that has.
+void BranchResolver::ask_participants(const std::vector<CommitReference>& references,
+                                      std::vector<TransactionStatus>& statuses) {
+  EntryQuery query;
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    if (statuses[index] != TransactionStatus::kUnknown) continue;
+    const PreparedTransaction* branch =
+        transactions_.versions.get_prepared_transactions().find_by_global_id(
+            references[index].format_name());
+    if (branch != nullptr &&
+        transactions_.versions.get_table().find_transaction(branch->holder_id) == nullptr) {
+      statuses[index] = TransactionStatus::kAborted;  // It has only locks.
+    } else if (find_ledger_entry(transactions_, references[index], own_pair_) ==
+               LedgerEntryState::kPrepared) {
+      query.references.push_back(references[index]);
+      indexes.push_back(index);
+    }
+  }
+  if (indexes.empty()) return;
+  std::map<PairIndex, BranchWork> queries;
+  for (const PairIndex pair :
+       sql::read_latest_map(transactions_, membership_.member).list_active_pairs()) {
+    if (pair != own_pair_ && pair != references.front().coordinator) queries[pair] = query;
+  }
+  const std::map<PairIndex, std::string> answers =
+      resolution_peers_.send_work(queries, kAnswerTimeout);
+  if (answers.size() == queries.size()) {
+    for (const std::size_t index : indexes) statuses[index] = TransactionStatus::kAborted;
+  }
+  for (const auto& [pair, answer] : answers) {
+    const auto results = decode_value<std::vector<bool>>(answer);
+    for (std::size_t index = 0; index < results.size(); ++index) {
+      if (results[index]) statuses[indexes[index]] = TransactionStatus::kCommitted;
     }
   }
 }

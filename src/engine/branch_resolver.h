@@ -1,7 +1,11 @@
 #pragma once
 
+#include <set>
+
+#include "engine/ledger_compactor.h"
 #include "engine/pair_verifier.h"
 #include "engine/peer_sessions.h"
+#include "request/branch_services.h"
 
 namespace holdfast {
 
@@ -11,22 +15,36 @@ namespace holdfast {
 class BranchResolver {
  public:
   // The arguments must outlive the object.
-  BranchResolver(TransactionManager& transactions, const EngineOptions& options,
-                 const sql::Membership& membership);
+  BranchResolver(TransactionManager& transactions, BranchServices& services,
+                 const EngineOptions& options, const sql::Membership& membership);
+  ~BranchResolver();
 
  private:
+  void count_gate_ticks();
   void resolve_old_branches();
   void resolve_branches(const std::vector<CommitReference>& references);
+  // Returns the answers by coordinator. One that was silent the last time is also asked through a
+  // third pair.
+  std::map<PairIndex, std::string> ask_coordinators(const std::map<PairIndex, BranchWork>& queries);
+  // Replaces the kUnknown of each branch whose outcome the other participants prove.
+  void ask_participants(const std::vector<CommitReference>& references,
+                        std::vector<TransactionStatus>& statuses);
   void erase_finished_decisions();
 
   TransactionManager& transactions_;
+  BranchServices& services_;
   const EngineOptions& options_;
+  const sql::Membership& membership_;
   PairIndex own_pair_;
   PeerSessions resolution_peers_;
   PeerSessions erasure_peers_;
   TimePoint next_warning_time_;
+  std::set<PairIndex> silent_coordinators_;
+  std::size_t relay_count_ = 0;  // It selects the next third pair.
+  Task gate_task_;
   Task resolution_task_;
   Task erasure_task_;
+  LedgerCompactor compactor_;
   PairVerifier verifier_;  // For the commits of which a forced promotion has lost this pair's part.
 };
 

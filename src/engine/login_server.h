@@ -18,8 +18,8 @@ namespace holdfast {
 class LoginServer {
  public:
   LoginServer(PrimaryHost& host, const EngineOptions& options, TransactionManager& transactions,
-              PreparedLockRestorer& lock_restorer, Random& random, SessionTable& sessions,
-              EndedSessions& ended_sessions, WorkerPool& workers,
+              BranchServices& branch_services, PreparedLockRestorer& lock_restorer, Random& random,
+              SessionTable& sessions, EndedSessions& ended_sessions, WorkerPool& workers,
               const ClientIdSet& connected_client_ids);
 
   void queue_call(ClientId client_id, std::variant<SaltRequest, OpenRequest> request);
@@ -47,6 +47,7 @@ class LoginServer {
   PrimaryHost& host_;
   const EngineOptions& options_;
   TransactionManager& transactions_;
+  BranchServices& branch_services_;
   Random& random_;
   SessionTable& sessions_;
   EndedSessions& ended_sessions_;

@@ -4,14 +4,17 @@
 #include <spdlog/logger.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "sql/distribution/pair_fence.h"
+#include "sql/distribution/sequence_shares.h"
 #include "sql/distribution/shard_map_store.h"
 
 namespace holdfast {
 namespace {
 
 constexpr Duration kAnswerTimeout = std::chrono::seconds(1);
+constexpr Duration kLedgerTimeout = std::chrono::seconds(30);
 constexpr Duration kHashTimeout = std::chrono::minutes(10);
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(200);
 constexpr Duration kMaxRetryDelay = std::chrono::minutes(1);
@@ -65,6 +68,34 @@ std::optional<DifferenceReport> compare_states(PairIndex pair, const StateAnswer
   return report;
 }
 
+// A restore must not differ in any commit. The empty name stands for those without such tables.
+std::set<std::string> list_losses(const LedgerDifferences& differences, bool is_restored) {
+  std::set<std::string> names = differences.table_names;
+  if (is_restored && !differences.pairs.empty()) names.emplace();
+  return names;
+}
+
+void add_losses(DifferenceReport& report, const LedgerDifferences& differences, bool is_restored) {
+  const std::set<std::string> names = list_losses(differences, is_restored);
+  report.loss_names = {names.begin(), names.end()};
+  const auto numbers = differences.pairs |
+                       std::views::transform([](PairIndex pair) { return to_integer(pair) + 1; });
+  std::string detail = fmt::format(
+      is_restored ? fmt::runtime("Pairs {} were restored to different times.")
+                  : fmt::runtime("After a forced promotion, pairs {} have different commits."),
+      fmt::join(numbers, ", "));
+  if (!differences.table_names.empty()) {
+    detail += fmt::format(" Transactions across pairs may be partly committed in: {}.",
+                          fmt::join(differences.table_names, ", "));
+  }
+  report.detail = report.detail.empty() ? detail : fmt::format("{} {}", detail, report.detail);
+  const std::string hint = fmt::format(
+      "Restore all pairs to one time. Or, as an administrator, SET {} = off, complete or undo the "
+      "partly committed transactions{}, and SELECT holdfast_accept_lost_rows().",
+      sql::kComparisonSetting, is_restored ? ", advance each sequence with setval" : "");
+  report.hint = report.hint.empty() ? hint : fmt::format("{} {}", hint, report.hint);
+}
+
 }  // namespace
 
 PairVerifier::PairVerifier(TransactionManager& transactions, const EngineOptions& options,
@@ -76,73 +107,162 @@ PairVerifier::PairVerifier(TransactionManager& transactions, const EngineOptions
       task_(transactions.scheduler.start_task([this] { verify_until_equal(); })) {}
 
 void PairVerifier::verify_until_equal() {
-  EventLoop& loop = transactions_.scheduler.get_loop();
   while (!skip_comparison()) {
-    Duration delay = kMinRetryDelay;
-    if (const std::optional<std::vector<PairIndex>> sources = choose_sources()) {
-      const TimePoint start_time = loop.get_time();
-      compare_pairs(*sources);
-      delay = std::clamp((loop.get_time() - start_time) * kComparisonTimeDivisor, kMinRetryDelay,
-                         kMaxRetryDelay);
-    }
-    transactions_.scheduler.sleep_for(delay);
+    hash_time_ = {};
+    if (const std::optional<PeerStates> peers = query_peers()) compare_pairs(*peers);
+    transactions_.scheduler.sleep_for(
+        std::clamp(hash_time_ * kComparisonTimeDivisor, kMinRetryDelay, kMaxRetryDelay));
   }
 }
 
 bool PairVerifier::skip_comparison() {
   Interrupts interrupts(transactions_.scheduler);
   DataAccess access(transactions_, SessionId{}, interrupts);
-  // A restore of all pairs ends at one time, and a joining pair copies everything.
+  // A joining pair copies everything.
   if (!sql::is_pair_verified(access) &&
-      transactions_.versions.get_transaction_ids().get_state().history_id !=
-          membership_.restored_history_id &&
-      sql::ShardMapReader(membership_.member)
-          .read_map(access, ReadMode::kLatest)
-          ->has_state(membership_.member.own_pair, PairState::kActive))
+      sql::read_latest_map(transactions_, membership_.member)
+          .has_state(membership_.member.own_pair, PairState::kActive))
     return false;
   sql::mark_pair_verified(access);
   return true;
 }
 
-std::optional<std::vector<PairIndex>> PairVerifier::choose_sources() {
-  const PairIndex own_pair = membership_.member.own_pair;
-  std::map<PairIndex, BranchWork> queries;
-  for (std::size_t index = 0; index < membership_.pair_ids.size(); ++index)
-    queries[static_cast<PairIndex>(index)] = StateQuery{};
-  const std::map<PairIndex, std::string> answers = peers_.send_work(queries, kAnswerTimeout);
-  std::optional<ShardMap> latest_map;
-  for (const auto& [pair, bytes] : answers) {
-    auto answer = decode_value<StateAnswer>(bytes);
-    if (answer.is_verified && answer.map.has_state(pair, PairState::kActive)) return {{pair}};
-    if (!answer.map.pairs.empty() && (!latest_map || answer.map.version > latest_map->version))
-      latest_map = std::move(answer.map);
-  }
-  if (!latest_map) return std::nullopt;
-  std::vector<PairIndex> sources = latest_map->list_active_pairs();
-  std::erase(sources, own_pair);
-  if (!std::ranges::all_of(sources, [&](PairIndex pair) { return answers.contains(pair); }))
-    return std::nullopt;
-  return sources;
+bool PairVerifier::is_restored() const {
+  return transactions_.versions.get_transaction_ids().get_state().history_id ==
+         membership_.restored_history_id;
 }
 
-void PairVerifier::compare_pairs(const std::vector<PairIndex>& sources) {
+std::optional<PairVerifier::PeerStates> PairVerifier::query_peers() {
+  ShardMap map = sql::read_latest_map(transactions_, membership_.member);
+  std::map<PairIndex, BranchWork> queries;
+  for (std::size_t index = 0; index < membership_.pair_ids.size(); ++index) {
+    const auto pair = static_cast<PairIndex>(index);
+    if (membership_.pair_ids[index] != PairId{} && !map.has_state(pair, PairState::kRemoved))
+      queries[pair] = StateQuery{};
+  }
+  const std::map<PairIndex, std::string> answers = peers_.send_work(queries, kAnswerTimeout);
+  if (answers.empty()) return std::nullopt;
+  std::set<PairIndex> verified_pairs;
+  for (const auto& [pair, bytes] : answers) {
+    auto answer = decode_value<StateAnswer>(bytes);
+    if (answer.is_verified && answer.map.has_state(pair, PairState::kActive))
+      verified_pairs.insert(pair);
+    if (!answer.map.pairs.empty() && answer.map.version > map.version) map = std::move(answer.map);
+  }
+  PeerStates peers;
+  for (const PairIndex pair : map.list_active_pairs()) {
+    if (pair == membership_.member.own_pair) continue;
+    (verified_pairs.contains(pair) ? peers.verified_pairs
+     : answers.contains(pair)      ? peers.unverified_pairs
+                                   : peers.silent_pairs)
+        .push_back(pair);
+  }
+  return peers;
+}
+
+void PairVerifier::compare_pairs(const PeerStates& peers) {
+  const PairIndex own_pair = membership_.member.own_pair;
+  const bool has_skipped_values = is_restored() || skip_lost_values(peers);
+  const std::optional<LedgerDifferences> commits = compare_commits(peers);
+  // A pair that has lost the addition of another knows that one only after its map is repaired.
+  if (!commits && (is_restored() || peers.silent_pairs.empty())) return;
+  std::optional<DifferenceReport> report =
+      is_restored() && commits->pairs.empty() ? DifferenceReport{} : compare_shared_state(peers);
+  if (!report) return;
+
+  Interrupts interrupts(transactions_.scheduler);
+  DataAccess access(transactions_, SessionId{}, interrupts);
+  if (commits && !sql::are_losses_accepted(list_losses(*commits, is_restored()), access))
+    add_losses(*report, *commits, is_restored());
+  if (!report->detail.empty()) return report_differences(*report);
+  if (!commits || !has_skipped_values) return;
+  if (!commits->corrections.empty() &&
+      peers_.send_work({{own_pair, LedgerAdoption{commits->corrections}}}, 2 * kVoteTimeout)
+          .empty())
+    return;
+  sql::mark_pair_verified(access);
+  if (options_.logger) options_.logger->info("the pair is equal to the others of its database");
+}
+
+bool PairVerifier::skip_lost_values(const PeerStates& peers) {
+  Interrupts interrupts(transactions_.scheduler);
+  DataAccess access(transactions_, SessionId{}, interrupts);
+  if (sql::has_skipped_lost_values(access)) return true;
+  std::optional<sql::SequenceDonation> donation;
+  // Successive promotions start with different donors.
+  const auto offset =
+      to_integer(transactions_.versions.get_transaction_ids().get_state().history_id);
+  for (std::size_t index = 0; index < peers.verified_pairs.size() && !donation; ++index) {
+    const PairIndex donor = peers.verified_pairs[(offset + index) % peers.verified_pairs.size()];
+    for (const auto& [pair, answer] : peers_.send_work({{donor, ShareRequest{}}}, 2 * kVoteTimeout))
+      donation = decode_value<sql::SequenceDonation>(answer);
+  }
+  if (donation) {
+    sql::adopt_sequence_share(*donation, access);
+  } else if (!peers.verified_pairs.empty() || !peers.silent_pairs.empty()) {
+    return false;
+  }
+  sql::mark_lost_values_skipped(access);
+  return true;
+}
+
+std::optional<LedgerDifferences> PairVerifier::compare_commits(const PeerStates& peers) {
+  if (!peers.silent_pairs.empty()) return std::nullopt;
+  const PairIndex own_pair = membership_.member.own_pair;
+  std::set<PairIndex> unverified_pairs(peers.unverified_pairs.begin(),
+                                       peers.unverified_pairs.end());
+  unverified_pairs.insert(own_pair);
+  if (!std::ranges::includes(barrier_pairs_, unverified_pairs)) barrier_ids_.clear();
+  barrier_pairs_ = unverified_pairs;
+  // After a restore, both pairs of a link refuse statements if it differs.
+  const LedgerQuery query{is_restored()
+                              ? std::vector{own_pair}
+                              : std::vector(unverified_pairs.begin(), unverified_pairs.end())};
+  std::map<PairIndex, BranchWork> peer_queries;
+  for (const PairIndex pair : peers.verified_pairs) peer_queries[pair] = query;
+  for (const PairIndex pair : peers.unverified_pairs) peer_queries[pair] = query;
+
+  // An administrator's commit between the answers changes the own pair's second one.
+  std::map<PairIndex, LedgerAnswer> answers;
+  bool is_final = true;
+  const auto collect_answers = [&](const std::map<PairIndex, BranchWork>& queries) {
+    const std::map<PairIndex, std::string> results = peers_.send_work(queries, kLedgerTimeout);
+    is_final &= results.size() == queries.size();
+    for (const auto& [pair, bytes] : results) {
+      auto answer = decode_value<LedgerAnswer>(bytes);
+      const TransactionId barrier_id = barrier_ids_.try_emplace(pair, answer.next_id).first->second;
+      is_final &= !answer.has_prepared_entry && answer.oldest_open_id >= barrier_id &&
+                  (!answers.contains(pair) || answers[pair].ledger == answer.ledger);
+      answers[pair] = std::move(answer);
+    }
+  };
+  collect_answers({{own_pair, query}});
+  collect_answers(peer_queries);
+  collect_answers({{own_pair, query}});
+  if (!is_final) return std::nullopt;
+  return compare_ledgers(own_pair, unverified_pairs, answers);
+}
+
+std::optional<DifferenceReport> PairVerifier::compare_shared_state(const PeerStates& peers) {
+  if (peers.verified_pairs.empty() && !peers.silent_pairs.empty()) return std::nullopt;
+  const std::vector<PairIndex> sources = peers.verified_pairs.empty()
+                                             ? peers.unverified_pairs
+                                             : std::vector{peers.verified_pairs.front()};
   const PairIndex own_pair = membership_.member.own_pair;
   std::map<PairIndex, BranchWork> queries{{own_pair, StateQuery{.needs_hashes = true}}};
   for (const PairIndex pair : sources) queries[pair] = StateQuery{.needs_hashes = true};
+  const TimePoint start_time = transactions_.scheduler.get_loop().get_time();
   const std::map<PairIndex, std::string> answers = peers_.send_work(queries, kHashTimeout);
-  if (answers.size() < queries.size()) return;
+  hash_time_ = transactions_.scheduler.get_loop().get_time() - start_time;
+  if (answers.size() < queries.size()) return std::nullopt;
   const auto own_state = decode_value<StateAnswer>(answers.at(own_pair));
   for (const PairIndex pair : sources) {
     const auto state = decode_value<StateAnswer>(answers.at(pair));
     // Its outcome decides whether they are equal.
-    if (own_state.has_prepared_change || state.has_prepared_change) return;
-    if (const auto report = compare_states(own_pair, own_state, pair, state))
-      return report_differences(*report);
+    if (own_state.has_prepared_change || state.has_prepared_change) return std::nullopt;
+    if (auto report = compare_states(own_pair, own_state, pair, state)) return report;
   }
-  Interrupts interrupts(transactions_.scheduler);
-  DataAccess access(transactions_, SessionId{}, interrupts);
-  sql::mark_pair_verified(access);
-  if (options_.logger) options_.logger->info("the pair is equal to the others of its database");
+  return DifferenceReport{};
 }
 
 void PairVerifier::report_differences(const DifferenceReport& report) {

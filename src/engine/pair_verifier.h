@@ -1,14 +1,16 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
+#include "engine/ledger_comparison.h"
 #include "engine/peer_sessions.h"
 
 namespace holdfast {
 
 // Compares an unverified pair (sql/distribution/pair_fence.h) with the others, in a task of its
-// primary, until they are equal. One verified pair stands for all. Without one, every pair must
-// answer. A takeover need keep nothing.
+// primary, until they are equal. For the state that all pairs share, one verified pair stands for
+// all. The commit ledgers need every active pair. A takeover need keep nothing.
 class PairVerifier {
  public:
   // The arguments must outlive the object.
@@ -16,12 +18,30 @@ class PairVerifier {
                const sql::Membership& membership);
 
  private:
+  // The other pairs that are active in the latest shard map.
+  struct PeerStates {
+    std::vector<PairIndex> verified_pairs;
+    std::vector<PairIndex> unverified_pairs;
+    std::vector<PairIndex> silent_pairs;
+  };
+
   void verify_until_equal();
   // Returns whether the pair is verified, or needs no comparison and has been marked so.
   bool skip_comparison();
-  // Returns the pairs to compare with, or nothing if too few have answered.
-  std::optional<std::vector<PairIndex>> choose_sources();
-  void compare_pairs(const std::vector<PairIndex>& sources);
+  // Returns whether the pair's history began with a restore of all pairs.
+  [[nodiscard]] bool is_restored() const;
+  // Returns nothing if no pair has answered.
+  std::optional<PeerStates> query_peers();
+  // Marks the pair as verified, or reports why it is not, or has no effect.
+  void compare_pairs(const PeerStates& peers);
+  // Makes the pair's next sequence values differ from the lost ones, once for each
+  // promotion. Returns whether that is done.
+  bool skip_lost_values(const PeerStates& peers);
+  // Returns nothing unless every pair has answered, and no commit in progress can change the
+  // result.
+  std::optional<LedgerDifferences> compare_commits(const PeerStates& peers);
+  // Returns nothing if the result is not known yet, and an empty report if the pairs are equal.
+  std::optional<DifferenceReport> compare_shared_state(const PeerStates& peers);
   void report_differences(const DifferenceReport& report);
 
   TransactionManager& transactions_;
@@ -29,6 +49,10 @@ class PairVerifier {
   const sql::Membership& membership_;
   PeerSessions peers_;
   std::string reported_detail_;
+  Duration hash_time_{};  // Of the latest comparison.
+  // By pair: a transaction with a lower id may have a vote that one of `barrier_pairs_` has lost.
+  std::map<PairIndex, TransactionId> barrier_ids_;
+  std::set<PairIndex> barrier_pairs_;
   Task task_;
 };
 

@@ -194,6 +194,7 @@ void BranchCoordinator::redirect_request(const sql::DistributionContext::Destina
                                                          messages, destination.shards});
 
   session_.routing.edit().branches.clear();
+  session_.routing.edit().has_only_map_change = false;
   if (!own_branch.is_in_transaction) {
     TransactionBlock(environment_, session_).roll_back(/*is_chained=*/false);
   }
@@ -278,6 +279,7 @@ void BranchCoordinator::request_votes() {
       VersionStore& versions = manager.versions;
       reference.transaction_id = versions.assign_transaction_id(session_.id);
       reference.history_id = versions.get_transaction_ids().get_state().history_id;
+      work.ledger_plan = make_ledger_plan(manager, session_);
     });
     assign_transaction_id();
     reference.global_id = session_.routing->transaction_id;
@@ -330,6 +332,13 @@ std::vector<std::string_view> BranchCoordinator::read_answers() {
   if (first_error)
     throw_branch_error(first_error->first, postgres::decode_error(first_error->second));
   return answers;
+}
+
+void BranchCoordinator::request_lock_check() {
+  if (session_.routing->lock_owner_id == GlobalTransactionId{} || session_.routing->is_called ||
+      session_.distribution->get_own_pair() == kFirstPair)
+    return;
+  append_call({.mode = CallMode::kCheckBeforeReply, .targets = {{kFirstPair}}}, SessionCheck{});
 }
 
 void BranchCoordinator::roll_back_to_savepoint(std::uint64_t serial) {

@@ -24,6 +24,9 @@ class BranchCoordinator {
   // Returns whether a commit needs request_votes().
   [[nodiscard]] bool needs_votes() const;
 
+  // Returns whether any branch may have writes.
+  [[nodiscard]] bool is_any_prepare_needed() const;
+
   // Continues the request at `destination`, from the start of the unfinished step, whose writes the
   // caller has undone. This session stays a branch if `has_run_statement` in the transaction left
   // it locks.
@@ -38,12 +41,15 @@ class BranchCoordinator {
   // SessionState::call_results.
   [[nodiscard]] std::vector<std::string_view> read_answers();
 
+  // For the end of a reply. Makes the gateway hold it until the connection's advisory locks, if
+  // another pair has any, are found to exist.
+  void request_lock_check();
+
   void roll_back_to_savepoint(std::uint64_t serial);
   // Ends the transaction on the other pairs.
   void finish_branches(Decision decision);
 
  private:
-  [[nodiscard]] bool is_any_prepare_needed() const;
   // The commit must then prove that the connection still has its advisory locks.
   [[nodiscard]] bool has_writes_under_remote_locks() const;
   void assign_transaction_id();

@@ -13,6 +13,7 @@
 #include "distributed/routing_messages.h"
 #include "distributed/wait_graph.h"
 #include "request/global_snapshot.h"
+#include "request/ledger_work.h"
 #include "session/session.h"
 #include "sql/distribution/remote_operation.h"
 #include "sql/distribution/shared_state.h"
@@ -44,8 +45,15 @@ struct OperationWork {
 // while `may_wait_elsewhere`.
 struct VoteWork {
   std::optional<CommitReference> reference;
+  LedgerPlan ledger_plan;
   bool may_wait_elsewhere = false;
 };
+
+// A vote has its ledger entry, if it has stored one, before its timestamp.
+using VoteAnswer = std::variant<std::optional<WallTime>, LedgerEntry>;
+
+// Has no effect. Its reply proves that the session still exists.
+struct SessionCheck {};
 
 // Ends the branch, whether it is open, prepared or gone.
 struct FinishWork {
@@ -60,6 +68,11 @@ struct FinishWork {
 // To the coordinator. The answer is a vector of TransactionStatus.
 struct OutcomeQuery {
   std::vector<CommitReference> references;
+};
+
+// To a third pair. The answer is the coordinator's as a string, which is empty if that is silent.
+struct RelayedQuery {
+  OutcomeQuery query;
 };
 
 // The answer is the result of list_prepared_branches().
@@ -93,12 +106,13 @@ struct StateAnswer {
 struct DifferenceReport {
   std::string detail;
   std::string hint;
+  std::vector<std::string> loss_names;  // See sql/distribution/pair_fence.h.
 };
 
 // The answer to a WaitReport is a WaitVerdict, and that to a SnapshotWork a SnapshotAnswer.
-using BranchWork =
-    std::variant<ContinueWork, OperationWork, VoteWork, FinishWork, OutcomeQuery, PreparedQuery,
-                 WaitReport, SnapshotWork, SponsorQuery, StateQuery, DifferenceReport>;
+using BranchWork = std::variant<ContinueWork, OperationWork, VoteWork, FinishWork, OutcomeQuery,
+                                PreparedQuery, WaitReport, SnapshotWork, SponsorQuery, StateQuery,
+                                DifferenceReport, LedgerWork, SessionCheck, RelayedQuery>;
 
 // Precondition: the session belongs to a distributed database.
 inline MessageSigner make_signer(const SessionState& session) {

@@ -55,7 +55,7 @@ class WorkVisitor {
     };
     if (work.may_wait_elsewhere && session_.distribution->get_own_pair() == kFirstPair &&
         session_.handle->get_summary().has_deferred_checks && call_write_thread(may_notify))
-      return send_answer(std::optional<WallTime>());
+      return send_answer(VoteAnswer());
     session_.routing.edit().is_voting = true;
     // After a takeover, the summary claims writes until the write thread has been asked.
     const auto has_writes = [&](TransactionManager& manager) {
@@ -70,10 +70,12 @@ class WorkVisitor {
     const PreparedDescription description{work.reference->format_name(), session_.identity->role_id,
                                           environment_.scheduler.get_loop().get_wall_time(),
                                           encode_value(*work.reference)};
-    return call_write_thread([&](TransactionManager& manager) {
+    const std::optional<LedgerEntry> entry = call_write_thread([&](TransactionManager& manager) {
       start_prepare(manager, session_.id, description);
-      return WorkOutcome::kNeedsCommit;
+      return store_participant_entry(manager, session_, *work.reference, work.ledger_plan);
     });
+    if (entry) send_answer(VoteAnswer(*entry));
+    return WorkOutcome::kNeedsCommit;
   }
 
   WorkOutcome operator()(const FinishWork& work) {
@@ -159,9 +161,24 @@ class WorkVisitor {
     block_.start_if_idle();
     session_.handle->call_write_thread([&](Interrupts& interrupts) {
       DataAccess access(session_.handle->get_link().get_manager(), session_.id, interrupts);
-      sql::store_pair_differences(report.detail, report.hint, access);
+      sql::store_pair_differences(report.detail, report.hint, report.loss_names, access);
     });
     return WorkOutcome::kNeedsCommit;
+  }
+
+  WorkOutcome operator()(const LedgerWork& work) {
+    if (needs_transaction(work)) block_.start_if_idle();
+    run_ledger_work(session_, work);
+    return needs_transaction(work) ? WorkOutcome::kNeedsCommit : WorkOutcome::kFinished;
+  }
+
+  WorkOutcome operator()(const SessionCheck& /*check*/) { return WorkOutcome::kFinished; }
+
+  WorkOutcome operator()(const RelayedQuery& work) {
+    return send_answer(call_write_thread([&](TransactionManager&) {
+      const auto relay_query = commits_.branch_services.relay_outcome_query;
+      return relay_query ? relay_query(encode_value(work.query)) : std::string();
+    }));
   }
 
  private:

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "request/branch_services.h"
 #include "txn/transaction_manager.h"
 #include "txn/write_list_applier.h"
 
@@ -52,6 +53,8 @@ class CommitCoordinator final : public ListCommitter {
   [[nodiscard]] bool can_commit_list(SessionId session_id) const override;
   void commit_list(SessionId session_id, Completion completion) override;
   void cancel_list_commits() override { list_commits_.clear(); }
+
+  BranchServices branch_services;
 
  private:
   struct ListCommit {

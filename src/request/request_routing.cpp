@@ -46,6 +46,28 @@ std::uint64_t run_follow_up_operations(SessionEnvironment& environment, Session&
   return row_count;
 }
 
+// Stores the coordinator's copies of the votes' ledger entries, and returns their timestamps.
+// Suspends.
+std::vector<std::optional<WallTime>> record_votes(Session& session,
+                                                  std::span<const std::string_view> answers) {
+  std::vector<std::optional<WallTime>> timestamps;
+  std::vector<LedgerEntry> entries;
+  for (const std::string_view bytes : answers) {
+    auto answer = decode_value<VoteAnswer>(bytes);
+    if (auto* entry = std::get_if<LedgerEntry>(&answer)) {
+      entries.push_back(std::move(*entry));
+    } else {
+      timestamps.push_back(std::get<std::optional<WallTime>>(answer));
+    }
+  }
+  if (entries.empty()) return timestamps;
+  session.handle->call_write_thread([&](Interrupts& interrupts) {
+    DataAccess access(session.handle->get_link().get_manager(), session.id, interrupts);
+    for (const LedgerEntry& entry : entries) store_ledger_entry(access, entry);
+  });
+  return timestamps;
+}
+
 // Returns whether the snapshot shows a pair that was added too late to take part. Suspends.
 bool has_pair_without_snapshot(SessionEnvironment& environment, Session& session) {
   StatementScope scope(environment, session, StatementScope::Purpose::kQuery);
@@ -89,13 +111,35 @@ void RequestRunner::run_routed_step() {
       session_.progress->phase == Phase::kNextCommand && starts_with_sync(*session_.request) &&
       !session_.progress->is_ready_for_query_due)
     distribution.require_pair(kFirstPair);
+  // The decision of an old branch is a routing input, too.
+  if (progress.phase == Phase::kNextCommand && !routing.is_called &&
+      (progress.query || !get_unread_input().starts_with(static_cast<char>(kRoutingInputType))))
+    wait_for_old_branches();
+  const bool had_writes = BranchCoordinator(environment_, session_).is_any_prepare_needed();
   run_step();
+  if (const bool has_only_map_change = distribution.is_changing_map && !had_writes;
+      !distribution.may_change_map && routing.has_only_map_change != has_only_map_change)
+    session_.routing.edit().has_only_map_change = has_only_map_change;
   if (distribution.next_copy_pair) session_.routing.edit().copy_pair = distribution.next_copy_pair;
   if (command_type_ == kRoutingInputType || routing.awaited_calls == AwaitedCalls::kVotes) return;
   forget_step_route();
   if (distribution.has_operations()) {
     BranchCoordinator(environment_, session_).send_operations(distribution.take_operations());
   }
+}
+
+void RequestRunner::wait_for_old_branches() {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(2);
+  const BranchServices& services = commits_.branch_services;
+  if (!session_.identity->is_routed || services.gate.is_known_open(loop_.get_time())) return;
+  session_.handle->call_write_thread([&](Interrupts& interrupts) {
+    TransactionManager& manager = session_.handle->get_link().get_manager();
+    while (services.has_resolver && interrupts.find_error() == nullptr &&
+           !services.gate.is_open(manager.versions.get_prepared_transactions(),
+                                  manager.scheduler.get_loop().get_wall_time())) {
+      manager.scheduler.sleep_for(kPollInterval);
+    }
+  });
 }
 
 void RequestRunner::forget_step_route() {
@@ -130,7 +174,10 @@ void RequestRunner::run_routing_input(std::string_view body) {
   if (!is_active_session_ && !session_.routing->branches.empty()) {
     session_.routing.edit().branches.clear();
   }
-  if (std::holds_alternative<OperationWork>(work)) admit_work();
+  if (std::holds_alternative<OperationWork>(work)) {
+    wait_for_old_branches();
+    admit_work();
+  }
   if (run_branch_work(environment_, commits_, session_, work,
                       progress.message_offset + command_size_) == WorkOutcome::kNeedsCommit) {
     start_commit({.is_implicit = true});
@@ -160,11 +207,11 @@ void RequestRunner::finish_calls() {
   const bool are_votes = session_.routing->awaited_calls == AwaitedCalls::kVotes;
   const std::uint64_t row_count =
       are_votes ? 0 : run_follow_up_operations(environment_, session_, answers);
+  std::vector<std::optional<WallTime>> timestamps;
+  if (are_votes) timestamps = record_votes(session_, answers);
   RoutingState& routing = session_.routing.edit();
   routing.votes = are_votes ? VoteState::kComplete : VoteState::kNone;
-  for (const std::string_view answer : answers) {
-    if (!are_votes) break;
-    const auto timestamp = decode_value<std::optional<WallTime>>(answer);
+  for (const std::optional<WallTime> timestamp : timestamps) {
     if (!timestamp) routing.votes = VoteState::kPostponed;
     routing.timestamp_floor = std::max(routing.timestamp_floor, timestamp.value_or(WallTime{}));
   }
@@ -228,6 +275,7 @@ bool RequestRunner::request_missing_votes() {
 }
 
 void RequestRunner::handle_routed_error(SqlError error) {
+  if (session_.routing->has_only_map_change) session_.routing.edit().has_only_map_change = false;
   const bool is_redirect =
       session_.distribution->is_signal(error.sqlstate) && error.sqlstate == sqlstate::kWrongPair;
   // The earlier redirects have followed an outdated map.
@@ -311,21 +359,21 @@ bool RequestRunner::needs_gateway() const {
 void RequestRunner::finish_routed_reply(ReplyStatus status) {
   session_.has_unsent_notification = false;
   // The application may commit the value on another pair, while this transaction stays open or
-  // rolls back. A timestamp makes the counter durable, and part of each restore to a later time.
+  // rolls back.
   if (session_.routing->awaited_calls == AwaitedCalls::kNone &&
-      std::exchange(session_.distribution->has_drawn_value, false) && !has_run_final_commit_) {
-    session_.handle->post_effect([&commits = commits_](TransactionManager& manager, SessionId) {
-      if (commits.are_commits_enabled()) manager.versions.append_timestamp();
-    });
-    session_.handle->get_link().end_effects();  // No session record accounts for it.
+      std::exchange(session_.distribution->has_drawn_value, false) &&
+      !is_reply_implied_by_commit_) {
+    session_.handle->call_write_thread(
+        [&](Interrupts&) { commits_.branch_services.sync_counters(); });
   }
+  BranchCoordinator(environment_, session_).request_lock_check();
   if (status == ReplyStatus::kComplete && session_.routing->is_called) {
     session_.routing.edit().is_called = false;
     is_active_session_ = false;
   }
   if (status == ReplyStatus::kComplete && session_.routing->is_voting) {
     session_.routing.edit().is_voting = false;
-    append_work_answer(session_, std::optional(get_versions(session_).get_last_timestamp()));
+    append_work_answer(session_, VoteAnswer(get_versions(session_).get_last_timestamp()));
   }
   if (status == ReplyStatus::kComplete && is_active_session_ && session_.identity->is_routed) {
     report_if_movable(session_);

@@ -134,6 +134,7 @@ class RequestRunner {
   void handle_routed_error(SqlError error);
   // Lets the unfinished step start again, on this pair or another.
   void undo_step();
+  void wait_for_old_branches();  // See BranchGate.
   void forget_step_route();
   // Returns whether the request can continue only after the gateway has had the reply so far.
   [[nodiscard]] bool needs_gateway() const;

@@ -84,6 +84,8 @@ struct RoutingState {
   WallTime timestamp_floor;  // The commit gets a later timestamp.
   bool is_called = false;    // The request is a BranchCall, whose output no application gets.
   bool is_voting = false;    // The reply ends with the timestamp of the commit.
+  // The transaction has written nothing but a change of the shard map, or a repair.
+  bool has_only_map_change = false;
   bool is_profile_changed = false;  // The gateway has an older SessionProfile.
 };
 

@@ -38,6 +38,13 @@ void store_commit_decision(DataAccess& access, CommitDecision decision) {
                                 encode_value(decision));
 }
 
+bool has_commit_decision(DataAccess& access, const CommitReference& reference) {
+  const std::string key = make_decision_key(reference.transaction_id);
+  const std::optional<Entry> entry =
+      access.get_reader().read_entry(kDecisionTree, key, ReadMode::kLatest);
+  return entry && decode_value<CommitDecision>(entry->value).global_id == reference.global_id;
+}
+
 TransactionStatus find_commit_status(TransactionManager& transactions,
                                      const CommitReference& reference,
                                      HistoryId restored_history_id) {
@@ -50,12 +57,7 @@ TransactionStatus find_commit_status(TransactionManager& transactions,
   }
   Interrupts interrupts(transactions.scheduler);
   DataAccess access(transactions, SessionId{}, interrupts);
-  const std::string key = make_decision_key(reference.transaction_id);
-  const std::optional<Entry> entry =
-      access.get_reader().read_entry(kDecisionTree, key, ReadMode::kLatest);
-  if (entry && decode_value<CommitDecision>(entry->value).global_id == reference.global_id) {
-    return TransactionStatus::kCommitted;
-  }
+  if (has_commit_decision(access, reference)) return TransactionStatus::kCommitted;
   return has_every_commit || ids.get_state().history_id == restored_history_id
              ? TransactionStatus::kAborted
              : TransactionStatus::kUnknown;
@@ -65,7 +67,8 @@ std::vector<CommitDecision> list_commit_decisions(TransactionManager& transactio
                                                   TransactionId first_id, std::size_t max_count) {
   Interrupts interrupts(transactions.scheduler);
   DataAccess access(transactions, SessionId{}, interrupts);
-  Scanner scanner(access.get_reader(), kDecisionTree, KeyRange{make_decision_key(first_id)},
+  // Ids fit a bigint. The keys of the commit ledger follow them.
+  Scanner scanner(access.get_reader(), kDecisionTree, KeyRange{make_decision_key(first_id), "\xFF"},
                   ScanDirection::kForward, ReadMode::kLatest);
   std::vector<CommitDecision> decisions;
   while (const Entry* entry = decisions.size() < max_count ? scanner.read_next() : nullptr) {

@@ -42,6 +42,7 @@ std::vector<CommitReference> list_prepared_branches(const TransactionManager& tr
 
 // Sets the `transaction_id`. Precondition: the transaction of `access` has one.
 void store_commit_decision(DataAccess& access, CommitDecision decision);
+[[nodiscard]] bool has_commit_decision(DataAccess& access, const CommitReference& reference);
 // kUnknown means that a forced promotion or a restore may have lost the decision. That excludes the
 // restore that has started `restored_history_id`.
 TransactionStatus find_commit_status(TransactionManager& transactions,

@@ -15,4 +15,10 @@ inline constexpr TreeId kIdEndCounter{98};    // All ids that it has got are bel
 // The value of kAbandonedHistoryCounter with which the pair was last found equal to the others.
 inline constexpr TreeId kVerifiedHistoryCounter{99};
 
+// See sql/distribution/sequence_shares.h. The period is in the high 32 bits, and the turn in the
+// low ones.
+inline constexpr TreeId kSequenceShareCounter{100};
+// The value of kAbandonedHistoryCounter with which the pair last skipped its lost sequence values.
+inline constexpr TreeId kSkippedHistoryCounter{101};
+
 }  // namespace holdfast

@@ -136,3 +136,70 @@ def test_connection_commits_nothing_after_it_has_lost_its_advisory_lock(create_d
             with pytest.raises(OperationalError):
                 sell_seat(holder, key, "Bob")
             assert fetch_owners(rival, [key]) == ["Ada"]
+
+
+@pytest.mark.parametrize("form", ["query", "transaction", "cursor"])
+def test_read_fails_after_the_connection_has_lost_its_advisory_lock(create_database, form):
+    database = create_database(2, spares=0)
+    statement = f"SELECT seat FROM seats WHERE service_id = {database.keys[1]} ORDER BY seat"
+    with database.open_connection() as holder:
+        holder.execute("SELECT pg_advisory_lock(7)")
+        if form != "query":
+            holder.execute("BEGIN")
+        if form == "cursor":
+            holder.execute(f"DECLARE seat_map CURSOR FOR {statement}")
+            statement = "FETCH seat_map"
+        assert query_column(holder, statement)[0] == 1
+        database.cluster.kill_node("primary", 0)
+        assert query_column(holder, statement)
+        kill_nodes(
+            database.cluster, [node for node in database.cluster.fetch_pair(0).nodes if node.pid]
+        )
+        database.cluster.start_processes()
+        with database.open_connection() as rival:
+            assert query_value(rival, "SELECT pg_try_advisory_lock(7)")
+            with pytest.raises(OperationalError):
+                holder.execute(statement)
+            with pytest.raises(OperationalError):
+                holder.execute("ROLLBACK")
+                fetch_owners(holder, database.keys[1:])
+        holder.close()
+
+
+@pytest.mark.parametrize("policy", ["SKIP LOCKED", "NOWAIT"])
+def test_commit_is_finished_on_a_participant_that_returns(create_database, policy):
+    database = create_database(2, spares=0)
+    cluster, key = database.cluster, database.keys[0]
+    participants = cluster.fetch_pair(0).nodes
+    query = f"SELECT owner FROM seats WHERE service_id = {key} AND seat = 1 FOR UPDATE {policy}"
+    observer = database.open_connection()
+    with database.open_connection() as connection, database.open_connection() as blocker:
+        connection.execute(
+            """CREATE TABLE scans (service_id int NOT NULL, seat int);
+            SELECT create_distributed_table('scans', 'service_id');
+            ALTER TABLE scans ADD FOREIGN KEY (service_id, seat) REFERENCES seats
+                INITIALLY DEFERRED"""
+        )
+        assert query_column(observer, query) == [None]
+        # The coordinator runs its deferred check after the votes.
+        blocker.execute(
+            f"BEGIN; SELECT FROM seats WHERE service_id = {database.keys[1]} FOR UPDATE"
+        )
+        connection.execute("BEGIN")
+        sell_seat(connection, key, "Ada")
+        connection.execute(f"INSERT INTO scans VALUES ({database.keys[1]}, 1)")
+        commit = start_call(connection.execute, "COMMIT")
+        database.wait_for_waiters(1, 1)
+        observer.execute("BEGIN")
+        fetch_owners(observer, [key], seat=2)
+        try:
+            for node in participants:
+                node.send_signal(signal.SIGSTOP)
+            blocker.execute("COMMIT")
+            commit.result(timeout=30)
+            rows = start_call(query_column, observer, query)
+            time.sleep(0.1)
+        finally:
+            for node in participants:
+                node.send_signal(signal.SIGCONT)
+        assert rows.result(timeout=30) == ["Ada"]

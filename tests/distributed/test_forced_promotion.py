@@ -1,18 +1,18 @@
 """After a forced promotion, a pair serves only once it is equal to the others."""
 
 import pytest
-from distributed_database import SEAT_COUNT, fetch_owners, sell_seat
-from forced_promotion import SEAT_QUERY, lose_commits, repair_database
+from distributed_database import SCHEMA, SEAT_COUNT, fetch_owners, sell_seat
+from forced_promotion import (
+    SEAT_QUERY,
+    lose_commits,
+    lose_pair_commits,
+    read_refusal,
+    repair_database,
+)
 from node_tools import kill_nodes
 from postgres_tools import query_column, query_value
 from psycopg import errors
-
-
-def read_refusal(database):
-    with database.open_connection() as connection:
-        with pytest.raises(errors.ObjectNotInPrerequisiteState) as failure:
-            connection.execute(SEAT_QUERY)
-    return failure.value.diag.message_detail
+from recovery_tools import run_command
 
 
 def test_pair_that_has_lost_only_its_own_rows_serves_at_once(create_database):
@@ -75,7 +75,13 @@ def test_repair_leaves_no_orphan(create_database):
         connection.execute("DELETE FROM stations")
     with pytest.raises(errors.ForeignKeyViolation):
         repair_database(database, "SELECT holdfast_repair_pair(2, 1)")
-    repair_database(database, "UPDATE seats SET owner = NULL", "SELECT holdfast_repair_pair(2, 1)")
+    assert "partly committed in: public.seats." in read_refusal(database)
+    repair_database(
+        database,
+        "UPDATE seats SET owner = NULL",
+        "SELECT holdfast_repair_pair(2, 1)",
+        "SELECT holdfast_accept_lost_rows()",
+    )
 
 
 def test_lost_definitions_are_named_and_their_ids_are_not_used_again(create_database):
@@ -94,3 +100,26 @@ def test_lost_definitions_are_named_and_their_ids_are_not_used_again(create_data
         "DROP ROLE IF EXISTS clerk",
     )
     assert database.query_pair(1, "SELECT 'bookings'::regclass::oid") > lost_id
+
+
+@pytest.mark.parametrize("pair_index", [0, 1])
+def test_lost_default_privileges_can_be_repeated(create_database, pair_index):
+    database = create_database(2)
+    statement = "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO clerk"
+    with database.open_connection() as connection:
+        connection.execute("CREATE ROLE clerk")
+    with lose_commits(database, pair_index) as connection:
+        connection.execute(statement)
+    repair_database(database, statement)
+
+
+def test_pair_that_has_lost_its_addition_can_be_drained(create_cluster):
+    cluster = create_cluster(pairs=2, buffer_pool="64MB")
+    password_option = f"--password-file={cluster.directory / 'secrets/password'}"
+    run_command(cluster, "database", "create", "rail", "--pairs=pair1", password_option)
+    cluster.open_connection(dbname="rail").execute(SCHEMA)
+    options = ["rail", "--pair=pair2", password_option]
+    with lose_pair_commits(cluster, 1):
+        run_command(cluster, "database", "add-pair", *options)
+    run_command(cluster, "database", "drain-pair", *options)
+    assert query_value(cluster.open_connection(dbname="rail"), SEAT_QUERY) == SEAT_COUNT

@@ -6,9 +6,10 @@ import tomllib
 
 import pytest
 from archive_tools import Archive
-from distributed_database import SCHEMA, SEAT_COUNT, make_cluster_options
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, wait_until
+from distributed_database import SCHEMA, SEAT_COUNT, fetch_owners, make_cluster_options
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, run_holdfast, wait_until
 from postgres_tools import query_value
+from psycopg import errors
 from recovery_tools import run_command
 
 
@@ -173,13 +174,32 @@ def test_command_that_created_a_database_starts_it_after_a_drain(create_database
     run_command(cluster, "pair", "delete", "pair3", expected_error='is part of database "rail"')
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="restored pairs do not compare their times")
-def test_pairs_of_different_backups_cannot_join(create_database, create_cluster, tmp_path):
+@pytest.mark.parametrize("has_update", [True, False], ids=["updated", "unchanged"])
+def test_pairs_of_different_backups_are_refused(
+    create_database, create_cluster, tmp_path, has_update
+):
     database = create_database(2, spares=0)
     first_paths = back_up_database(database.cluster, tmp_path / "first")
-    database.open_connection().execute("UPDATE seats SET owner = 'later'")
+    if has_update:
+        database.open_connection().execute("UPDATE seats SET owner = 'later'")
     second_paths = back_up_database(database.cluster, tmp_path / "second")
     database.cluster.stop_processes()
     paths = [first_paths[0], second_paths[1]]
     fleet = create_cluster(pairs=2, spares=0, buffer_pool="64MB", backups=paths)
-    change_database(fleet, "create", "--restored", "--pairs", "pair1", "pair2", expected_error="")
+    create = ["create", "--restored", "--pairs", "pair1", "pair2"]
+    message = "Pairs 1, 2 were restored to different times."
+    change_database(fleet, *create, expected_error=message)
+    connection = fleet.open_connection(dbname="rail")
+    for key in database.keys:
+        with pytest.raises(errors.ObjectNotInPrerequisiteState, match=message) as failure:
+            fetch_owners(connection, [key])
+        assert ("public.seats" in failure.value.diag.message_detail) == has_update
+
+    connection.execute("SET holdfast.compare_catalogs = off")
+    connection.execute("UPDATE seats SET owner = NULL")
+    connection.execute("SELECT holdfast_accept_lost_rows()")
+    options = ["--data-dir", fleet.directory, *list_login_options(fleet)]
+    wait_until(
+        lambda: run_holdfast("database", "create", "rail", *options, *create[1:]).returncode == 0
+    )
+    check_seats(fleet)

@@ -1,10 +1,19 @@
 """Sequence values and row ids are unique among all pairs."""
 
+import shutil
+from contextlib import ExitStack
+
 import pytest
+from disk_faults import Operation, delay_disk_operations, preload_injector
+from distributed_database import SCHEMA as SEAT_SCHEMA
 from distributed_database import fetch_owners, make_cluster_options, sell_seat
+from forced_promotion import lose_commits, lose_pair_commits
+from holdfast_tools.cluster import wait_until
+from node_tools import kill_nodes
 from postgres_tools import query_column, query_value
 from psycopg import errors
 from recovery_tools import run_command
+from released_data import COMPATIBILITY_DIRECTORY
 
 SCHEMA = """
     DROP TABLE IF EXISTS tickets, notes;
@@ -104,3 +113,73 @@ def test_copy_on_any_pair_fills_a_copied_table_without_a_primary_key(
             copy.write_row([key])
     assert query_column(connection, "SELECT service_id FROM notes") == database.keys
     assert connection.execute("DELETE FROM notes").rowcount == 3
+
+
+def test_rows_of_an_earlier_release_have_unique_ctids(create_cluster, tmp_path):
+    shutil.unpack_archive(COMPATIBILITY_DIRECTORY / "databases/38efb546/backups.tar.xz", tmp_path)
+    backups = sorted(tmp_path.glob("*.backup"))
+    cluster = create_cluster(**make_cluster_options(2, spares=0, backups=backups))
+    statement = "SELECT count(*) - count(DISTINCT ctid) FROM visits"
+    assert query_value(cluster.open_connection(), statement) == 0
+
+
+def draw_values(connection, keys, count=20):
+    statement = """SELECT nextval('numbers') FROM seats, generate_series(1, %s)
+                   WHERE service_id = %s AND seat = 1"""
+    return [value for key in keys for (value,) in connection.execute(statement, [count, key])]
+
+
+@pytest.mark.parametrize("pair_index", [0, 1])
+def test_forced_promotion_repeats_no_sequence_value(create_database, pair_index):
+    database = create_database(2)
+    with database.open_connection() as connection:
+        connection.execute("CREATE SEQUENCE numbers")
+    values = []
+    for _ in range(2):
+        with lose_commits(database, pair_index) as connection:
+            values += draw_values(connection, [database.keys[1 - pair_index]], 5)
+            values += draw_values(connection, [database.keys[pair_index]], 100)
+        with database.open_connection() as connection:
+            values += draw_values(connection, database.keys, 200)
+    assert len(set(values)) == len(values) == 1010
+
+
+def test_pair_that_is_added_after_a_forced_promotion_has_its_own_values(create_cluster):
+    cluster = create_cluster(pairs=3, buffer_pool="64MB")
+    password_option = f"--password-file={cluster.directory / 'secrets/password'}"
+    run_command(cluster, "database", "create", "rail", password_option, "--pairs", "pair1", "pair2")
+    cluster.open_connection(dbname="rail").execute(f"{SEAT_SCHEMA}; CREATE SEQUENCE numbers")
+    with lose_pair_commits(cluster, 1):
+        values = draw_values(cluster.open_connection(dbname="rail"), range(1, 61))
+    values += draw_values(cluster.open_connection(dbname="rail"), range(1, 61))
+    run_command(cluster, "database", "add-pair", "rail", "--pair=pair3", password_option)
+    run_command(cluster, "shard", "move", "rail", "--shards=0-3999", "--to=pair3", password_option)
+    values += draw_values(cluster.open_connection(dbname="rail"), range(1, 61))
+    assert len(set(values)) == len(values) == 3600
+
+
+@pytest.mark.parametrize("has_standby", [True, False], ids=["standby", "no_standby"])
+def test_power_loss_repeats_no_value_of_an_open_transaction(
+    create_database, monkeypatch, has_standby
+):
+    preload_injector(monkeypatch)
+    database = create_database(2, spares=0)
+    cluster, keys = database.cluster, database.keys[1:]
+    with database.open_connection() as connection:
+        connection.execute("CREATE SEQUENCE numbers")
+        draw_values(connection, keys)
+        if not has_standby:
+            cluster.kill_node("standby", 1)
+            wait_until(lambda: not cluster.fetch_pair(1).in_sync)
+        connection.execute("BEGIN")
+        draw_values(connection, keys)
+        nodes = [node for node in cluster.fetch_pair(1).nodes if node.role != "down"]
+        with ExitStack() as stack:
+            for node in nodes:
+                stack.enter_context(delay_disk_operations(node, Operation.WRITE, 400))
+            values = draw_values(connection, keys)
+            kill_nodes(cluster, nodes)
+        connection.close()
+    cluster.start_processes()
+    with database.open_connection() as connection:
+        assert min(draw_values(connection, keys)) > max(values)

@@ -3,6 +3,7 @@
 import shutil
 from contextlib import contextmanager, suppress
 
+import pytest
 from holdfast_tools.cluster import wait_until
 from node_tools import kill_nodes, start_without_waiting
 from psycopg import errors
@@ -12,28 +13,42 @@ SEAT_QUERY = "SELECT count(*) FROM seats"
 
 
 @contextmanager
-def lose_pair_commits(cluster, pair_index):
-    """After the block, the pair loses both members, and with them the block's commits."""
-    spare = cluster.find_node("spare", pair_index)
-    members = [cluster.find_node(role, pair_index) for role in ("primary", "standby")]
-    end_lsn = members[0].fetch_status()["stream"]["end_lsn"]
-    wait_until(lambda: spare.fetch_status()["stream"]["durable_lsn"] >= end_lsn)
-    kill_nodes(cluster, [spare])
+def lose_pair_commits(cluster, *pair_indexes):
+    """After the block, each of the pairs loses both members, and with them the block's commits."""
+    members = []
+    for pair_index in pair_indexes:
+        spare = cluster.find_node("spare", pair_index)
+        members += [cluster.find_node(role, pair_index) for role in ("standby", "primary")]
+        end_lsn = members[-1].fetch_status()["stream"]["end_lsn"]
+        wait_until(lambda: spare.fetch_status()["stream"]["durable_lsn"] >= end_lsn)
+        kill_nodes(cluster, [spare])
     yield
     kill_nodes(cluster, members)
     for node in members:
         shutil.rmtree(node.data_directory)
     with start_without_waiting(cluster) as command:
-        result = wait_for_promotion(cluster, f"--pair=pair{pair_index + 1}", "--in-doubt=keep")
-        assert "part of distributed database rail" in result.stdout
+        for pair_index in pair_indexes:
+            result = wait_for_promotion(cluster, f"--pair=pair{pair_index + 1}", "--in-doubt=keep")
+            assert "part of distributed database rail" in result.stdout
+            assert "lost its rows of a transaction across pairs" in result.stdout
         assert command.wait(60) == 0
 
 
 @contextmanager
-def lose_commits(database, pair_index):
+def lose_commits(database, *pair_indexes):
     """Like `lose_pair_commits`, and yield a connection."""
-    with lose_pair_commits(database.cluster, pair_index), database.open_connection() as connection:
+    with lose_pair_commits(
+        database.cluster, *pair_indexes
+    ), database.open_connection() as connection:
         yield connection
+
+
+def read_refusal(database):
+    """Return the detail of the error with which a query of all pairs must fail."""
+    with database.open_connection() as connection:
+        with pytest.raises(errors.ObjectNotInPrerequisiteState) as failure:
+            connection.execute(SEAT_QUERY)
+    return failure.value.diag.message_detail
 
 
 def repair_database(database, *statements):

@@ -6,6 +6,7 @@
 #include "sql/binder/scope.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/catalog/partitions.h"
+#include "sql/distribution/distribution_context.h"
 #include "sql/functions/function_builder.h"
 #include "sql/resolved/row_types.h"
 #include "sql/types/key_encoding.h"
@@ -72,6 +73,13 @@ std::string concatenate_keys(std::string_view prefix, std::string_view key) {
   return std::string(prefix).append(key);
 }
 
+// The arguments are the row's key and its shard key.
+Value make_distributed_row_id(Arguments arguments, const CallContext& /*context*/) {
+  std::string id(arguments[0].get_string());
+  append_key_value(id, kInt4, Value::from_integer(to_integer(hash_shard_key(arguments[1]))));
+  return Value::from_string(std::move(id));
+}
+
 // An `oid` of 0 stands for that in the member prefix of `key`.
 std::int64_t get_table_oid(std::string_view key, std::int64_t oid) {
   return oid != 0 ? oid : static_cast<std::int64_t>(to_integer(consume_member_prefix(key)));
@@ -86,6 +94,9 @@ struct HierarchyFunctions {
       {"partition_has_hash", {kAny, kBool, kInt4, kInt4}, kBool, test_partition_hash});
   Function table_oid = make_internal_function(
       "table OID", {"tableoid", {kBytea, kInt4}, kOid, call_adapted<get_table_oid>});
+  Function distributed_row_id = make_internal_function(
+      "ctid of a distributed row",
+      {"distributed_row_id", {kBytea, kAny}, kRowId, make_distributed_row_id});
   Function member_key = make_internal_function(
       "member key", {"member_key", {kBytea, kBytea}, kBytea, call_adapted<concatenate_keys>});
 };
@@ -197,7 +208,17 @@ ExpressionPtr make_member_key(const TableRelation& member) {
 }
 
 ExpressionPtr make_system_column(const TableRelation& relation, ColumnNumber number) {
-  if (number == resolved::kRowIdColumn) return make_slot(relation.get_key_slot(), kRowId);
+  if (number == resolved::kRowIdColumn) {
+    const TableDefinition& table = *relation.table;
+    if (table.shard_column == 0 || table.find_primary_key() != nullptr)
+      return make_slot(relation.get_key_slot(), kRowId);
+    // Release 0.3.0 gave equal keys to rows of different pairs, and so of different shards.
+    const auto key_index = static_cast<Slot>(table.shard_column - 1);
+    return make_call(
+        get_functions().distributed_row_id,
+        {make_slot(relation.get_key_slot(), kBytea),
+         make_slot(relation.first_slot + key_index, table.get_column(table.shard_column).type_id)});
+  }
   const ObjectId id = relation.members.empty() ? relation.table->id : kNoObject;
   return make_call(get_functions().table_oid,
                    {make_slot(relation.get_key_slot(), kBytea),
@@ -206,7 +227,7 @@ ExpressionPtr make_system_column(const TableRelation& relation, ColumnNumber num
 
 std::vector<const Function*> list_hierarchy_functions() {
   return {&get_functions().range_test, &get_functions().hash_test, &get_functions().member_key,
-          &get_functions().table_oid};
+          &get_functions().table_oid, &get_functions().distributed_row_id};
 }
 
 }  // namespace holdfast::sql

@@ -12,6 +12,9 @@ namespace holdfast::sql {
 SequenceDefinition read_sequence(ObjectId id, DataAccess& access);
 
 SequencePosition get_sequence_position(const SequenceDefinition& sequence, DataAccess& access);
+// Returns whether `position` has consumed every value that `current_position` has.
+bool is_position_ahead(const SequenceDefinition& sequence, SequencePosition position,
+                       SequencePosition current_position);
 // For a query that has the sequence in FROM. A snapshot reader takes no lock.
 SequencePosition read_sequence_position(ObjectId id, ExecutionContext& context);
 

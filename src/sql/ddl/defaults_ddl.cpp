@@ -5,6 +5,7 @@
 #include "sql/catalog/authorizer.h"
 #include "sql/ddl/privilege_ddl.h"
 #include "sql/ddl/role_ddl.h"
+#include "sql/distribution/distribution_context.h"
 
 namespace holdfast::sql {
 namespace {
@@ -81,6 +82,20 @@ std::optional<RoleId> find_hidden_role_id(CatalogEditor& editor, RoleId role_id)
   return editor.get_context().authorizer.find_hidden_role_id(editor.open_reader());
 }
 
+// After a forced promotion, only some pairs of a distributed database may have the entry. All take
+// the first pair's id.
+void assign_defaults_id(CatalogEditor& editor, DefaultPrivileges& defaults) {
+  const bool is_stored = !defaults.privileges_by_grantee.empty();
+  std::optional<ObjectId> id;  // Absent: a new one.
+  if (defaults.id != kNoObject || !is_stored) id = defaults.id;
+  if (DistributionContext* distribution = editor.get_context().distribution) {
+    const Value value =
+        distribution->choose_value(id ? Value::from_integer(to_integer(*id)) : Value());
+    id = value.is_null() ? std::nullopt : std::optional(static_cast<ObjectId>(value.get_integer()));
+  }
+  if (id != kNoObject) defaults.id = id ? *id : editor.get_access().get_writer().allocate_id();
+}
+
 void change_default_privileges(CatalogEditor& editor, const DefaultPrivileges& identity,
                                const ast::Grant& action, PrivilegeSet changed_privileges) {
   DefaultPrivileges defaults = read_defaults(editor.get_access(), identity);
@@ -94,9 +109,7 @@ void change_default_privileges(CatalogEditor& editor, const DefaultPrivileges& i
         action.is_revoke ? privileges & ~changed_privileges : privileges | changed_privileges;
     if (privileges == 0) defaults.privileges_by_grantee.erase(grantee.name);
   }
-  if (defaults.id == kNoObject && !defaults.privileges_by_grantee.empty()) {
-    defaults.id = editor.get_access().get_writer().allocate_id();
-  }
+  assign_defaults_id(editor, defaults);
   store_defaults(editor, defaults);
 }
 

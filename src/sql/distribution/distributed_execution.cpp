@@ -13,6 +13,7 @@
 #include "sql/distribution/map_changes.h"
 #include "sql/distribution/object_ids.h"
 #include "sql/distribution/pair_changes.h"
+#include "sql/distribution/pair_fence.h"
 #include "sql/distribution/pair_repair.h"
 #include "sql/distribution/restore_points.h"
 #include "sql/distribution/row_forwarding.h"

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/authorizer.h"
 #include "sql/distribution/pair_changes.h"
+#include "sql/distribution/pair_fence.h"
 #include "sql/distribution/pair_repair.h"
 #include "sql/distribution/shard_move.h"
 #include "txn/shard_lock.h"
@@ -90,6 +91,14 @@ Value repair_pair(std::int64_t pair_number, std::int64_t source_number, const Ca
   });
 }
 
+Value accept_lost_rows(Arguments /*arguments*/, const CallContext& call) {
+  return run_map_change("holdfast_accept_lost_rows", call, [&](ExecutionContext& context) {
+    context.distribution->add_operation(LossAcceptance{}, context);
+    run_operation(LossAcceptance{}, context);
+    return Value::from_string("");
+  });
+}
+
 const ShardMap& get_map(const CallContext& call) {
   return get_distribution(*call.execution).get_step_map(*call.execution);
 }
@@ -157,6 +166,7 @@ void add_shard_map_functions(FunctionBuilder& builder) {
                        kVolatile);
   builder.add_function("holdfast_repair_pair", {kInt4, kInt4}, kVoid, call_adapted<repair_pair>,
                        kVolatile);
+  builder.add_function("holdfast_accept_lost_rows", {}, kVoid, accept_lost_rows, kVolatile);
 }
 
 }  // namespace holdfast::sql

@@ -9,7 +9,9 @@
 #include "sql/distribution/map_changes.h"
 #include "sql/distribution/object_ids.h"
 #include "sql/distribution/pair_fence.h"
+#include "sql/distribution/sequence_shares.h"
 #include "sql/distribution/shared_state.h"
+#include "txn/distribution_counters.h"
 #include "txn/shard_lock.h"
 
 namespace holdfast::sql {
@@ -52,6 +54,7 @@ std::vector<TreeId> list_copied_trees(CatalogReader& catalog) {
 }
 
 void add_counters(CopiedEntries& copied, CatalogReader& catalog, DataAccess& access) {
+  copied.counters[kSequenceShareCounter] = split_replaced_share(access);
   for (const SequencePtr& sequence : catalog.list_sequences()) {
     for (const TreeId id : {sequence->counter_id, sequence->pending_counter_id})
       copied.counters[id] = access.get_reader().get_counter(id);

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/distribution/distribution_context.h"
@@ -13,12 +15,22 @@ namespace {
 constexpr Duration kVerificationTimeout = std::chrono::seconds(10);
 constexpr Duration kPollInterval = std::chrono::milliseconds(10);
 
-// Its field order is part of the data format.
+// The field order of both is part of the data format.
 struct StoredDifferences {
   std::int64_t history_count = 0;  // Of kAbandonedHistoryCounter. With another, it is outdated.
   std::string detail;
   std::string hint;
+  Trailing<std::vector<std::string>> loss_names;
 };
+
+struct AcceptedLosses {
+  std::int64_t history_count = 0;
+  std::vector<std::string> names;
+};
+
+std::string make_acceptance_key() {
+  return make_catalog_key(CatalogKeyKind::kMembership, "accepted losses");
+}
 
 std::string make_differences_key() {
   return make_catalog_key(CatalogKeyKind::kMembership, "differences");
@@ -28,13 +40,25 @@ std::int64_t get_history_count(DataAccess& access) {
   return access.get_reader().get_counter(kAbandonedHistoryCounter).value_or(0);
 }
 
-std::optional<StoredDifferences> read_differences(DataAccess& access) {
+// Returns nothing for an entry of an earlier history.
+template <typename Value>
+std::optional<Value> read_current_entry(const std::string& key, DataAccess& access) {
   const std::optional<Entry> entry =
-      access.get_reader().read_entry(kCatalogTree, make_differences_key(), ReadMode::kLatest);
+      access.get_reader().read_entry(kCatalogTree, key, ReadMode::kLatest);
   if (!entry) return std::nullopt;
-  auto differences = decode_value<StoredDifferences>(entry->value);
-  if (differences.history_count != get_history_count(access)) return std::nullopt;
-  return differences;
+  auto value = decode_value<Value>(entry->value);
+  if (value.history_count != get_history_count(access)) return std::nullopt;
+  return value;
+}
+
+std::optional<StoredDifferences> read_differences(DataAccess& access) {
+  return read_current_entry<StoredDifferences>(make_differences_key(), access);
+}
+
+std::set<std::string> read_accepted_losses(DataAccess& access) {
+  const auto losses = read_current_entry<AcceptedLosses>(make_acceptance_key(), access);
+  if (!losses) return {};
+  return {losses->names.begin(), losses->names.end()};
 }
 
 }  // namespace
@@ -59,7 +83,7 @@ void require_verified_pair(const ExecutionContext& context) {
     differences = read_differences(access);
     if (!differences && wait_time >= kVerificationTimeout) {
       differences = {
-          .detail = "It is still being compared with the other pairs.",
+          .detail = std::string(kUnfinishedComparisonDetail),
           .hint = "Check the status of the other pairs, and end their transactions in doubt."};
     }
     if (!differences) access.sleep_for(kPollInterval);
@@ -72,16 +96,41 @@ void require_verified_pair(const ExecutionContext& context) {
        .hint = std::move(differences->hint)});
 }
 
+bool has_skipped_lost_values(DataAccess& access) {
+  return access.get_reader().get_counter(kSkippedHistoryCounter) == get_history_count(access);
+}
+
+bool are_losses_accepted(const std::set<std::string>& loss_names, DataAccess& access) {
+  return std::ranges::includes(read_accepted_losses(access), loss_names);
+}
+
+void mark_lost_values_skipped(DataAccess& access) {
+  access.assert_write_thread();
+  access.get_manager().versions.set_counter(kSkippedHistoryCounter, get_history_count(access));
+}
+
 void mark_pair_verified(DataAccess& access) {
   access.assert_write_thread();
   access.get_manager().versions.set_counter(kVerifiedHistoryCounter, get_history_count(access));
 }
 
-void store_pair_differences(std::string detail, std::string hint, DataAccess& access) {
+void store_pair_differences(std::string detail, std::string hint,
+                            std::vector<std::string> loss_names, DataAccess& access) {
   access.get_writer().put_entry(
       kCatalogTree, make_differences_key(),
-      encode_value(
-          StoredDifferences{get_history_count(access), std::move(detail), std::move(hint)}));
+      encode_value(StoredDifferences{
+          get_history_count(access), std::move(detail), std::move(hint), {std::move(loss_names)}}));
+}
+
+void run_operation(const LossAcceptance& /*acceptance*/, ExecutionContext& context) {
+  DataAccess& access = context.access;
+  const std::optional<StoredDifferences> differences = read_differences(access);
+  if (!differences || is_pair_verified(access)) return;
+  std::set<std::string> names = read_accepted_losses(access);
+  names.insert(differences->loss_names->begin(), differences->loss_names->end());
+  access.get_writer().put_entry(
+      kCatalogTree, make_acceptance_key(),
+      encode_value(AcceptedLosses{get_history_count(access), {names.begin(), names.end()}}));
 }
 
 }  // namespace holdfast::sql

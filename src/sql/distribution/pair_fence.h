@@ -1,12 +1,19 @@
 #pragma once
 
 // A forced promotion or a restore of one pair may take back changes that the other pairs keep: of
-// the catalog, the shard map or copied tables. Such a pair is *unverified*, and runs no statement
-// until its PairVerifier has found it equal to the others. So none of those changes meanwhile.
+// the catalog, the shard map or copied tables, or its rows of a transaction across pairs. Such a
+// pair is *unverified*, and runs no statement until its PairVerifier has found it equal to the
+// others. So none of those changes meanwhile.
+//
+// A *loss* names a table with partly committed transactions. No comparison can tell that it has
+// been repaired, so an administrator accepts it.
 
+#include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "sql/distribution/remote_operation.h"
 #include "sql/execution_context.h"
 #include "txn/data_access.h"
 
@@ -15,14 +22,30 @@ namespace holdfast::sql {
 // With the value off, an administrator's statements skip the comparisons between pairs.
 inline constexpr std::string_view kComparisonSetting = "holdfast.compare_catalogs";
 
+// The detail of the error of a pair that has not found a difference yet.
+inline constexpr std::string_view kUnfinishedComparisonDetail =
+    "It is still being compared with the other pairs.";
+
 [[nodiscard]] bool is_comparison_disabled(const ExecutionContext& context);
 
 [[nodiscard]] bool is_pair_verified(DataAccess& access);
 // Waits for a first verification that is in progress. Throws 55000 if the pair stays unverified.
 void require_verified_pair(const ExecutionContext& context);
 
-// Both are for the write thread. The first takes effect at once, and the second with its commit.
+// The remaining functions are for the write thread, and each concerns only the pair's current
+// history.
+
+[[nodiscard]] bool has_skipped_lost_values(DataAccess& access);
+[[nodiscard]] bool are_losses_accepted(const std::set<std::string>& loss_names, DataAccess& access);
+
+// These two take effect at once.
+void mark_lost_values_skipped(DataAccess& access);
 void mark_pair_verified(DataAccess& access);
-void store_pair_differences(std::string detail, std::string hint, DataAccess& access);
+
+// These two take effect with their commit.
+void store_pair_differences(std::string detail, std::string hint,
+                            std::vector<std::string> loss_names, DataAccess& access);
+// Accepts the losses that the pair has reported.
+void run_operation(const LossAcceptance& acceptance, ExecutionContext& context);
 
 }  // namespace holdfast::sql

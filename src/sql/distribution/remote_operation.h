@@ -159,7 +159,7 @@ struct PairCopy {
 // The continuation of a pair's removal, on that pair.
 struct PairRemoval {};
 
-// See pair_repair.h for the last three.
+// See pair_repair.h for the next four.
 
 struct CopiedTableHashes {
   std::uint64_t definition_hash = 0;
@@ -185,12 +185,15 @@ struct RepairedRows {
   bool is_last = false;
 };
 
+// See pair_fence.h.
+struct LossAcceptance {};
+
 using RemoteOperation =
     std::variant<RowBatch, RepeatedStatement, TableDistribution, SequenceAssignment, SequenceRead,
                  ForwardedNotification, ClockRead, ClockAdvance, MapReplacement, ShardReservation,
                  MovedRows, ShardTransfer, PairListLock, CopiedEntries, PairCopy, PairRemoval,
                  SequenceAdvance, ObjectIdRead, ObjectIdAdvance, RepairStart, RepairCopy,
-                 RepairedRows>;
+                 RepairedRows, LossAcceptance>;
 
 struct OperationResult {
   bool needs_prepare = false;   // See RemoteBranch. It is first, so that it can be decoded alone.

@@ -79,6 +79,12 @@ const ShardMapPtr& ShardMapReader::read_map(DataAccess& access, ReadMode mode) {
   return map_;
 }
 
+ShardMap read_latest_map(TransactionManager& transactions, const DatabaseMember& member) {
+  Interrupts interrupts(transactions.scheduler);
+  DataAccess access(transactions, SessionId{}, interrupts);
+  return *ShardMapReader(member).read_map(access, ReadMode::kLatest);
+}
+
 void store_shard_map(DataAccess& access, const ShardMap& map) {
   const std::string bytes = encode_numbered_fields(map);
   access.get_writer().put_entry(kCatalogTree, make_digest_key(), compute_sha256(bytes));

@@ -26,6 +26,9 @@ class ShardMapReader {
   std::optional<std::uint64_t> catalog_version_;  // At which `map_` was read.
 };
 
+// For a task of the write thread. May suspend.
+ShardMap read_latest_map(TransactionManager& transactions, const DatabaseMember& member);
+
 void store_shard_map(DataAccess& access, const ShardMap& map);
 
 }  // namespace holdfast::sql

@@ -149,6 +149,34 @@ TEST_F(DistributedDatabaseTest, DeadlockEndsWhileOnlyOneOfItsPairsReachesTheFirs
   });
 }
 
+TEST_F(DistributedDatabaseTest, BranchEndsWhileItReachesNeitherGatewayNorCoordinator) {
+  run_with_pairs(3, [&] {
+    DatabaseConnection reader(world_, *gateway_, "reader");
+    const std::vector<std::int64_t> keys = create_counters(reader, 3);
+    for (const auto& node : pairs_[1].nodes) {
+      for (const auto& other : pairs_[2].nodes)
+        world_.network.cut_two_way(node->get_name(), other->get_name());
+    }
+    gateway_->scheduler.sleep_for(50ms);
+    SimulatedGateway other_gateway(world_, "other");
+    const Task journey = other_gateway.scheduler.start_task([&] {
+      DatabaseConnection(world_, other_gateway, "buyer")
+          .run_query(format_increment(keys.at(1)) + format_increment(keys.at(2)));
+    });
+    const auto count_commits = [&] {
+      return pairs_[2].find_node(Role::kPrimary)->get_status()->engine.requests.commit_count;
+    };
+    for (const std::uint64_t count = count_commits(); count_commits() == count;)
+      gateway_->scheduler.sleep_for(5us);
+    world_.network.isolate_host("other");
+    reader.run_query("SET lock_timeout = '4s'");
+    const QueryResult result = reader.run_query("SELECT sum(value)::bigint FROM counters");
+    ASSERT_EQ(result.sqlstate, "");
+    EXPECT_EQ(result.rows.at(0).at(0), 2);
+    EXPECT_GT(result.latency, 1s);
+  });
+}
+
 TEST_F(DistributedDatabaseTest, QueryOfAllPairsMissesNoRowThatMovesToANewPair) {
   const auto run_test = [&] {
     DatabaseConnection writer(world_, *gateway_, "writer");

@@ -23,6 +23,7 @@
 #include "storage/superblock.h"
 #include "stream/record_writer.h"
 #include "txn/commit_decisions.h"
+#include "txn/commit_ledger.h"
 #include "txn/data_records.h"
 #include "txn/prepared_transaction_table.h"
 #include "txn/slot_table.h"
@@ -145,6 +146,19 @@ TEST(DurableFormatTest, PinsCommitsAcrossPairs) {
                          CommitDecision{.transaction_id = TransactionId{5000},
                                         .global_id = GlobalTransactionId{900},
                                         .participants = {PairIndex{1}, PairIndex{2}}});
+  expect_golden_encoding("distributed/ledger_entry",
+                         LedgerEntry{.reference = {PairIndex{3}, HistoryId{77}, TransactionId{5000},
+                                                   GlobalTransactionId{900}},
+                                     .participant = PairIndex{1},
+                                     .coordinator_tree_ids = {kDeferredCheckTree, kFirstUserTree},
+                                     .participant_tree_ids = {kFirstUserTree},
+                                     .has_other_participants = true});
+  expect_golden_encoding("distributed/ledger_key", LedgerKey{.link = {.coordinator = PairIndex{3},
+                                                                      .participant = PairIndex{1}},
+                                                             .tree_id = kFirstUserTree,
+                                                             .writer = PairIndex{3}});
+  expect_golden_encoding("distributed/ledger_checksum",
+                         LedgerChecksum{.transaction_count = 2, .id_sum = 900});
 }
 
 TEST(DurableFormatTest, PinsPreparedTransactions) {

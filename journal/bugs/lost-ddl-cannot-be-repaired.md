@@ -1,0 +1,13 @@
+# A lost add-pair or ALTER DEFAULT PRIVILEGES could not be repaired in the usual way
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After a forced promotion, repeating the statement failed with XX000, and `drain-pair` failed to log in to the pair.
+
+**Cause.** Only a pair without the entry of default privileges allocated an id for it, so the pairs disagreed on the statement's recorded ids. `drain-pair` ran the removal on the removed pair.
+
+**Fix.** The first pair records whether it allocates an id, or else which id the entry has, and the others follow. `drain-pair` asks the pair whether it has a shard map, and otherwise removes it without its help.
+
+**Still open.** If such a pair had been given shards, their rows are lost, and `drain-pair` says to restore the database.
+
+**Test.** `tests/distributed/test_forced_promotion.py`.

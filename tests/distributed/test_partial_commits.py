@@ -1,0 +1,165 @@
+"""A forced promotion never leaves a partly committed transaction without an error."""
+
+import time
+
+import pytest
+from distributed_database import SEAT_COUNT, fetch_owners, sell_seat
+from forced_promotion import SEAT_QUERY, lose_commits, read_refusal, repair_database
+from holdfast_tools.cluster import wait_until
+from node_tools import kill_nodes
+from postgres_tools import query_value, start_call
+from psycopg import errors
+
+ACCEPTANCE = "SELECT holdfast_accept_lost_rows()"
+COMPACTION_INTERVAL_S = 10
+
+
+def sell_journey(connection, keys, owner, seat=1):
+    """The pair of the last key coordinates the commit."""
+    with connection.transaction():
+        for key in keys:
+            sell_seat(connection, key, owner, seat)
+
+
+def create_scans(database):
+    with database.open_connection() as connection:
+        connection.execute(
+            """CREATE TABLE scans (service_id int NOT NULL, seat int);
+            SELECT create_distributed_table('scans', 'service_id');
+            ALTER TABLE scans ADD FOREIGN KEY (service_id, seat) REFERENCES seats
+                INITIALLY DEFERRED"""
+        )
+
+
+@pytest.mark.parametrize("pair_index", [0, 1], ids=["participant", "coordinator"])
+def test_lost_part_is_refused_until_it_is_accepted(create_database, pair_index):
+    database = create_database(2)
+    create_scans(database)
+    with lose_commits(database, pair_index) as connection:
+        sell_journey(connection, database.keys, "Ada")
+    assert read_refusal(database).endswith("partly committed in: public.seats.")
+    assert database.query_pair(1 - pair_index, "SELECT count(owner) FROM seats") == 1
+    with database.open_connection() as connection:
+        connection.execute("SET holdfast.compare_catalogs = off")
+        connection.execute(f"SELECT holdfast_repair_pair({pair_index + 1}, {2 - pair_index})")
+    database.cluster.stop_processes()
+    database.cluster.start_processes()
+    assert "public.seats" in read_refusal(database)
+    completion = f"UPDATE seats SET owner = 'Ada' WHERE service_id = {database.keys[pair_index]}"
+    repair_database(database, f"{completion} AND seat = 1", ACCEPTANCE)
+
+    # The accepted loss is not reported again, but a new one is.
+    with lose_commits(database, 1 - pair_index):
+        pass
+    with database.open_connection() as connection:
+        assert fetch_owners(connection, database.keys) == ["Ada", "Ada"]
+    with lose_commits(database, pair_index) as connection:
+        sell_journey(connection, database.keys, "Bob")
+    assert "public.seats" in read_refusal(database)
+
+
+def test_loss_is_found_after_a_compaction_of_the_ledger(create_database):
+    database = create_database(2)
+    with lose_commits(database, 1) as connection:
+        sell_journey(connection, database.keys, "Ada")
+        time.sleep(COMPACTION_INTERVAL_S + 1)
+    assert "public.seats" in read_refusal(database)
+    repair_database(database, ACCEPTANCE)
+
+
+def test_whole_transactions_need_no_repair(create_database):
+    database = create_database(2)
+    first_key, second_key = database.keys
+    with database.open_connection() as connection:
+        sell_journey(connection, database.keys, "Ada")
+    with lose_commits(database, 1) as connection:
+        with connection.transaction(force_rollback=True):
+            sell_journey(connection, database.keys, "Bob")
+        for written_key, read_key in (first_key, second_key), (second_key, first_key):
+            with connection.transaction():
+                sell_seat(connection, written_key, "Eve", seat=2)
+                fetch_owners(connection, [read_key])
+    with database.open_connection() as connection:
+        assert fetch_owners(connection, database.keys) == ["Ada", "Ada"]
+        assert fetch_owners(connection, database.keys, seat=2) == ["Eve", None]
+
+
+def test_move_does_not_hide_the_other_writes_of_its_transaction(create_database):
+    database = create_database(2)
+    with lose_commits(database, 1) as connection, connection.transaction():
+        connection.execute("SELECT holdfast_move_shards(16383, 16383, 1)")
+        for key in database.keys:
+            sell_seat(connection, key, "Ada")
+    detail = read_refusal(database)
+    assert "public.seats" in detail and "the shard map" in detail
+
+
+def test_participant_is_refused_if_its_coordinator_has_lost_the_transaction_too(create_database):
+    database = create_database(3)
+    with lose_commits(database, 1, 2) as connection:
+        sell_journey(connection, database.keys, "Ada")
+    with database.open_connection() as connection:
+        for key in database.keys[1:]:
+            with pytest.raises(errors.ObjectNotInPrerequisiteState, match="public.seats"):
+                fetch_owners(connection, [key])
+    repair_database(database, "UPDATE seats SET owner = NULL", ACCEPTANCE)
+    with lose_commits(database, 0):
+        pass
+    with database.open_connection() as connection:
+        assert query_value(connection, SEAT_QUERY) == SEAT_COUNT
+
+
+def start_blocked_commit(database, connection, blocker):
+    """Return the COMMIT of a journey. The last pair, its coordinator, has all votes."""
+    last_key = database.keys[-1]
+    blocker.execute(f"BEGIN; SELECT FROM seats WHERE service_id = {last_key} FOR UPDATE")
+    connection.execute("BEGIN")
+    for key in database.keys[:-1]:
+        sell_seat(connection, key, "Ada")
+    connection.execute(f"INSERT INTO scans VALUES ({last_key}, 1)")
+    commit = start_call(connection.execute, "COMMIT")
+    database.wait_for_waiters(len(database.keys) - 1, 1)
+    return commit
+
+
+def test_commit_that_has_a_lost_vote_is_awaited(create_database):
+    database = create_database(2)
+    create_scans(database)
+    blocker = database.open_connection()
+    connection = database.open_connection()
+    with lose_commits(database, 0):
+        commit = start_blocked_commit(database, connection, blocker)
+    with database.open_connection() as observer:
+        owners = start_call(fetch_owners, observer, database.keys[:1])
+        time.sleep(1)
+        blocker.execute("COMMIT")
+        commit.exception(timeout=30)
+        assert isinstance(owners.exception(timeout=30), errors.ObjectNotInPrerequisiteState)
+    assert "public.scans, public.seats" in read_refusal(database)
+
+
+def test_branches_of_a_lost_coordinator_are_rolled_back(create_database):
+    database = create_database(3)
+    create_scans(database)
+    connection, blocker = database.open_connection(), database.open_connection()
+    with lose_commits(database, 2):
+        commit = start_blocked_commit(database, connection, blocker)
+    assert commit.exception(timeout=30)
+    database.wait_until_unlocked()
+    with database.open_connection() as connection:
+        assert fetch_owners(connection, database.keys) == [None, None, None]
+
+
+def test_branch_commits_if_another_participant_has(create_database):
+    database = create_database(3)
+    create_scans(database)
+    cluster = database.cluster
+    connection, blocker = database.open_connection(), database.open_connection()
+    with lose_commits(database, 2):
+        commit = start_blocked_commit(database, connection, blocker)
+        kill_nodes(cluster, cluster.fetch_pair(1).nodes)
+        blocker.execute("COMMIT")
+        commit.result(timeout=30)
+        cluster.kill_gateway()
+    wait_until(lambda: database.query_pair(1, "SELECT count(owner) FROM seats") == 1)
+    assert "public.scans, public.seats" in read_refusal(database)
