@@ -164,6 +164,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [ALTER TABLE ran each action to its end, in written order](bugs/alter-table-action-order.md)
 - [ALTER COLUMN TYPE dropped the implicit casts of columns in a CHECK or an index](bugs/altered-type-drops-operand-casts.md)
 - [After ALTER COLUMN TYPE, IN, BETWEEN and CASE compared in other types than in PostgreSQL](bugs/altered-type-keeps-shorthands.md)
+- [The loss of all primaries took a pair's quorum](bugs/arbiters-are-primaries.md)
 - [A restore gave the data of a drill copy, or of a deposed site](bugs/archive-mixes-two-sites.md)
 - [An array from an int2vector started at 1 once it was stored or combined](bugs/array-lower-bound.md)
 - [Triggers had the wrong list of assigned columns](bugs/assigned-columns-of-triggers.md)
@@ -179,6 +180,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [`backup --database` lacked a pair that was added while it ran](bugs/backup-omits-added-pair.md)
 - [A parameter in BETWEEN failed with 42P08 if the bounds had different types](bugs/between-parameter-type.md)
 - [asyncpg could not read a composite value with a domain field](bugs/binary-record-names-base-type.md)
+- [A branch stayed in doubt behind a cut link to its coordinator](bugs/branch-cannot-reach-its-coordinator.md)
 - [Branches committed by themselves although one had writes or took locks](bugs/branch-commits-alone.md)
 - [A bulk write kept the healthy spare from being admitted, and commits were refused](bugs/bulk-writers-outrun-followers.md)
 - [One long step on a worker caused a takeover on each node in turn, and all three aborted](bugs/busy-worker-taken-for-silence.md)
@@ -189,8 +191,10 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A cascade searched an index that a large transaction had dropped](bugs/cascade-scans-dropped-index.md)
 - [Consecutive array subscripts were applied one after the other](bugs/chained-array-subscripts.md)
 - [ROLLBACK AND CHAIN kept the READ ONLY of a savepoint](bugs/chained-rollback-read-only.md)
+- [A checkpoint filled the disk between two measurements](bugs/checkpoint-outruns-space-measurement.md)
 - [A checkpoint filled the disks of all three nodes, which then could not restart](bugs/checkpoint-space.md)
 - [No node could read a checkpoint with a slot and a prepared transaction](bugs/checkpoint-with-slot-and-prepared-transaction.md)
+- [DROP NOT NULL on a parent dropped a child's own NOT NULL](bugs/child-loses-own-not-null.md)
 - [One second of a wrong clock made restores omit later commits, and expired the archive](bugs/clock-step-moves-commit-times.md)
 - [A clone of a disk replaced a member that still served](bugs/clone-replaces-member.md)
 - [A COMMIT before Terminate was dropped](bugs/commit-before-terminate-dropped.md)
@@ -247,7 +251,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Comparing a date after the year 294276 with a timestamp failed](bugs/distant-date-comparison-refused.md)
 - [In a distributed database, audit events lacked the client](bugs/distributed-audit-events-lack-client.md)
 - [A serializable ON CONFLICT DO NOTHING deadlocked with a one-row statement](bugs/do-nothing-locks-row-and-entry.md)
+- [Functions that returned another value than PostgreSQL, as the manual said](bugs/documented-differences-in-values.md)
 - [The documented move to a distributed database changed rows](bugs/documented-move-fires-triggers.md)
+- [Polymorphic parameters and the fields of a record variable lost their domain](bugs/domain-lost-in-routines.md)
 - [Routines ignored a domain's scale, and COPY its default](bugs/domain-modifier-and-default-ignored.md)
 - [A view ignored its column's domain default, and an upsert tested a kept value](bugs/domain-of-views-and-upserts.md)
 - [Domains and inherited NOT NULL were skipped, or checked on the wrong columns](bugs/domains-checked-on-stored-rows.md)
@@ -322,6 +328,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An index kept the entry of a deleted row if its function's result had changed](bugs/index-entry-outlives-row.md)
 - [A primary with other time zone data corrupted an index on a local date](bugs/index-on-other-time-zone-rules.md)
 - [The rebuild of an index after a tzdata update dropped range locks, and a seat was sold twice](bugs/index-rebuild-drops-range-locks.md)
+- [An interrupted `backup --database` could not be repeated](bugs/interrupted-database-backup.md)
 - [After an interrupted restore, the advice started an empty cluster, or removed votes](bugs/interrupted-restore-cannot-continue.md)
 - [`INTERVAL $1 MINUTE` was accepted, and read its parameter as seconds](bugs/interval-parameter-loses-unit.md)
 - [The interval `02:30.0` was read as hours and minutes](bugs/interval-zero-fraction.md)
@@ -356,7 +363,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A member with packet loss kept its role, or became the only member](bugs/lossy-member-wins.md)
 - [A connection kept committing after it had lost its advisory lock](bugs/lost-advisory-lock-unnoticed.md)
 - [A COMMIT that never ran got the reply of an earlier one](bugs/lost-branch-answers-later-commit.md)
+- [A pair repeated sequence values after a forced promotion or a power loss](bugs/lost-commits-repeat-sequence-values.md)
 - [An error of the publisher named a valid transaction for SKIP](bugs/lost-connection-invites-skip.md)
+- [A lost add-pair or ALTER DEFAULT PRIVILEGES could not be repaired in the usual way](bugs/lost-ddl-cannot-be-repaired.md)
 - [After slow answers of etcd, one lost request kept a healthy member from acting for seconds](bugs/lost-etcd-check.md)
 - [A session without a valid role could change the defaults of all roles](bugs/lost-role-changes-all-defaults.md)
 - [A shard move or a drain failed an application's transaction](bugs/maintenance-fails-applications.md)
@@ -397,6 +406,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Pairs gave equal ids to rows without a primary key](bugs/pairs-have-equal-row-ids.md)
 - [A new increment or setval made pairs return sequence values again](bugs/pairs-repeat-sequence-values.md)
 - [Concurrent DDL dropped a table on some pairs only](bugs/pairs-resolve-ddl-separately.md)
+- [A parameter had only the base type of its domain](bugs/parameter-without-domain.md)
 - [CREATE TABLE AS refused parameters, and a function call one of type void](bugs/parameters-refused.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)
 - [A procedure that had committed was reported as rolled back](bugs/partial-reply-hides-commit.md)
@@ -405,6 +415,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A member that was paused 95% of the time was replaced late, or never](bugs/paused-member-replaced-late.md)
 - [A locking cursor evaluated expressions too often](bugs/paused-query-repeats-expressions.md)
 - [A subscriber that did not read filled the gateway](bugs/paused-subscriber-fills-gateway.md)
+- [The transactions of a pipeline shared its arrival time](bugs/pipeline-shares-arrival-time.md)
 - [The planner removed a needed join, and split a `citext` group](bugs/planner-trusts-partial-uniqueness.md)
 - [CREATE TABLE AS and queries of all pairs scanned an index without its lock](bugs/plans-without-index-locks.md)
 - [PL/pgSQL gave other values than PostgreSQL, or refused valid code](bugs/plpgsql-values.md)
@@ -423,6 +434,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A forced promotion dropped or revived the last commits of a log, and reported no loss](bugs/promotion-misjudges-last-commits.md)
 - [After the loss of etcd's data, `promote` missed an earlier promotion and reported no loss](bugs/promotion-misses-earlier-promotion.md)
 - [`promote` reported lost commits as kept](bugs/promotion-report-overstates.md)
+- [A forced promotion or a restore left a transaction across pairs half committed](bugs/promotion-splits-a-transaction.md)
 - [After a restore of etcd, promoting one member published a refused commit](bugs/promotion-trusts-restored-record.md)
 - [The purge waited behind scans of whole tables, until every write failed with 53200](bugs/purge-behind-scans.md)
 - [After a ROLLBACK on a low disk, DROP and TRUNCATE returned no space](bugs/purge-waits-before-a-drop.md)
@@ -461,6 +473,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Open: a member that restarts while etcd is down does not bring the replies back](bugs/restart-without-etcd.md)
 - [A distributed COMMIT skipped its deferred checks](bugs/restarted-commit-step-skips-checks.md)
 - [The EXCEPTION blocks of a restarted statement released too much and too little](bugs/restarted-exception-blocks.md)
+- [A restarted routine took new snapshots](bugs/restarted-routine-takes-new-snapshots.md)
 - [A restarted statement paid for its first attempt](bugs/restarted-statement-leftovers.md)
 - [A backup that was restored into a retired node could not become a pair](bugs/restore-into-retired-node.md)
 - [A restored database returned sequence values that its rows had](bugs/restore-repeats-sequence-values.md)
@@ -501,7 +514,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [setval on another sequence changed lastval](bugs/setval-changes-lastval.md)
 - [A statement that changed a setting was routed by its old value](bugs/shard-key-follows-old-setting.md)
 - [A SIGTERM just after SIGUSR2 skipped the drain](bugs/sigterm-during-gateway-upgrade.md)
-- [Open: members on old disks resume without a commit if every witness is silent](bugs/silent-witnesses.md)
+- [Members on old disks resume without a commit if every witness is silent](bugs/silent-witnesses.md)
 - [A site's promotion discarded an acknowledged commit that had arrived](bugs/site-promotion-voids-arrived-commit.md)
 - [LIMIT with SKIP LOCKED locked rows on every pair](bugs/skip-locked-locks-each-pair.md)
 - [A deadlock with the creation of a slot was never detected](bugs/slot-creation-deadlock.md)
@@ -526,6 +539,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A node with a stalled disk was ready, was never replaced, and made `backup` hang](bugs/stalled-disk-counts-as-healthy.md)
 - [A function with a RETURN body took the collation of its call](bugs/standard-body-took-collation-of-call.md)
 - [A standby reported that its pair could commit while the primary held all replies](bugs/standby-in-sync-without-lease.md)
+- [After a restart of both members, the standby waited for a primary that reached no quorum](bugs/standby-waits-for-primary-without-quorum.md)
 - [A member with slow reads delayed requests without end, and the healthy spare did not replace it](bugs/standby-with-slow-reads-stays.md)
 - [Without a spare, a standby that the gateways could not reach replaced a healthy primary](bugs/standby-without-clients-wins.md)
 - [`ROW(w.*, w.*, ...)` took a node past its memory bound](bugs/stars-expand-without-limit.md)
@@ -573,6 +587,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Two nodes with failed disks took turns in a pair, and kept a healthy node of the pool out](bugs/unusable-nodes-take-turns.md)
 - [An unused WITH query needed privileges](bugs/unused-with-query-needs-privileges.md)
 - [An upgrade closed a connection that was logging in](bugs/upgrade-closes-connections-without-checkpoint.md)
+- [A gateway upgrade closed plaintext connections after drain_timeout](bugs/upgrade-closes-slow-handover.md)
 - [The upgrade turned a grant for locking into write access](bugs/upgrade-makes-views-writable.md)
 - [The upgrade missed constraints with `power`, and names that are reserved now](bugs/upgrade-misses-power-checks-and-reserved-names.md)
 - [The upgrade could hand a pair to a pool node of the old release](bugs/upgrade-takes-old-pool-node.md)
