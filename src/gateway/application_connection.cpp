@@ -73,6 +73,7 @@ ApplicationConnection::ApplicationConnection(ConnectionSet& owner,
             if (!outlives_socket(input_.get_bytes())) finish_phase();
             process_events();
           },
+      .on_closing = [this] { prepare_closure(input_.get_bytes()); },
       .on_drained = [this] { process_events(); },
       // Closing a TLS socket takes about 50 microseconds, and thousands may close at once.
       .can_defer_closure = [this] { return is_idle(); },

@@ -60,6 +60,8 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   virtual void process_input(std::string_view& input) = 0;
   // Called for the error of fail_connection().
   virtual void record_failure(const SqlError& /*error*/) {}
+  // Called before outlives_socket(), while the socket still has its descriptor.
+  virtual void prepare_closure(std::string_view /*input*/) {}
   // Returns whether the phase continues, although the application has closed the socket.
   virtual bool outlives_socket(std::string_view /*input*/) { return false; }
   // Returns whether ending the connection now would interrupt no login, request or transaction.

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
+#include <algorithm>
 #include <chrono>
 #include <csignal>
 #include <thread>
@@ -14,6 +15,8 @@ namespace {
 
 // A gateway may start beside draining ones with the same options.
 constexpr int kFileCount = 4;
+// Each upgrade adds the ids of its clients.
+constexpr off_t kMaxSharedFileSize = off_t{1} << 20;
 
 constexpr std::chrono::seconds kMaxExitWaitTime{1};
 
@@ -55,6 +58,12 @@ ClientIdFile::ClientIdFile(const std::filesystem::path& path_prefix, SharedGatew
     descriptor_ = file.release_value();
     state.keep_descriptor(kDescriptorName, descriptor_);
   }
+  // The clients of a draining serving process still have sessions.
+  const bool is_shared =
+      std::ranges::any_of(state.draining_process_ids, [](pid_t id) { return id != 0; });
+  if (const off_t size = lseek(descriptor_, 0, SEEK_END);
+      is_shared && size > 0 && size < kMaxSharedFileSize)
+    return;
   if (descriptor_ >= 0 && ftruncate(descriptor_, 0) != 0)
     spdlog::debug("cannot empty the file of client ids: error {}", errno);
   add_client({}, static_cast<ClientId>(getppid()));

@@ -1,5 +1,7 @@
 #include "gateway/session_connection.h"
 
+#include <sys/socket.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -30,6 +32,7 @@ constexpr Duration kUnreportedRollbackTimeout = std::chrono::seconds(60);
 constexpr Duration kReportedRollbackTimeout = std::chrono::seconds(1);
 // No other message that can end a complete reply ends with these bytes.
 constexpr std::string_view kIdleReadyForQuery("Z\0\0\0\5I", postgres::kHeaderSize + 1);
+constexpr std::string_view kCloseComplete("3\0\0\0\4", postgres::kHeaderSize);
 
 bool ends_with_ready_for_query(std::string_view payload) {
   return !payload.empty() && payload.substr(0, payload.size() - 1)
@@ -102,6 +105,8 @@ SessionConnection* SessionConnection::restore_connection(ConnectionSet& owner,
 
 void SessionConnection::restore_session(const SavedSession& saved, std::string_view input) {
   state_ = saved.conversation;
+  // A session that was lost meanwhile sends no hint, so only a request can show that.
+  is_poll_due_ = state_.is_listener;
   // The handle does not tell which request a partial reply belongs to.
   state_.has_commit_in_batch |= state_.has_partial_reply;
   if (ClientSession* session = session_.find_pair_session()) {
@@ -124,17 +129,23 @@ FileDescriptor SessionConnection::release_to_successor() {
   ConnectionJournal* journal = find_journal();
   if (journal == nullptr) return {};
   if (!journal->get_checkpoint().is_complete()) {
-    get_socket().set_recorder(nullptr);
+    discard_journal();
     return {};
   }
   journal->release_slot();
   session_.detach_session();
-  return release_socket()->release_descriptor();
+  return has_socket() ? release_socket()->release_descriptor() : std::move(orphaned_descriptor_);
 }
 
 ConnectionJournal* SessionConnection::find_journal() const {
+  SocketRecorder* recorder = has_socket() ? get_socket().get_recorder() : orphaned_journal_.get();
   // NOLINTNEXTLINE(*-static-cast-downcast): only this class sets a recorder.
-  return has_socket() ? static_cast<ConnectionJournal*>(get_socket().get_recorder()) : nullptr;
+  return static_cast<ConnectionJournal*>(recorder);
+}
+
+void SessionConnection::discard_journal() {
+  if (has_socket()) get_socket().set_recorder(nullptr);
+  orphaned_journal_.reset();
 }
 
 void SessionConnection::start_journal() {
@@ -249,8 +260,6 @@ void SessionConnection::send_next_request(std::string_view& input) {
     session_.fetch_partial_reply();
   } else if (state_.has_reached_terminate) {
     finish_phase();
-  } else if (is_poll_due_ && !state_.is_in_transaction && !state_.is_in_query && input.empty()) {
-    poll_notifications();
   } else if (const std::optional<RequestBatch> batch = state_.is_streaming
                                                            ? splitter_.take_all_messages(input)
                                                            : splitter_.take_batch(input)) {
@@ -267,6 +276,8 @@ void SessionConnection::send_next_request(std::string_view& input) {
                                       input_end - batch->payload.data(), !input.empty()))
       session_.cancel_next_request();
     send_payload(batch->payload);
+  } else if (is_poll_due_ && !state_.is_in_transaction && !state_.is_in_query) {
+    poll_notifications();
   } else if (state_.is_streaming) {
     send_payload({});  // The node answers once it has changes.
   }
@@ -287,7 +298,7 @@ void SessionConnection::send_payload(std::string_view payload) {
 }
 
 void SessionConnection::start_rollback_report() {
-  if (has_socket()) get_socket().set_recorder(nullptr);
+  discard_journal();
   rollback_report_.emplace(state_.is_in_query, state_.is_in_transaction
                                                    ? postgres::TransactionStatus::kFailed
                                                    : postgres::TransactionStatus::kIdle);
@@ -312,9 +323,22 @@ void SessionConnection::continue_rollback_report(std::string_view& input) {
   finish_phase();
 }
 
-bool SessionConnection::outlives_socket(std::string_view input) {
+bool SessionConnection::has_terminate(std::string_view input) const {
   input.remove_prefix(std::min(input.size(), splitter_.get_copy_data_size()));
-  if (!state_.has_reached_terminate && !reaches_terminate(input)) return false;
+  return state_.has_reached_terminate || reaches_terminate(input);
+}
+
+// A checkpoint is stored under its descriptor, so that stays open. The next serving process resumes
+// the connection as usual, and then finds it closed.
+void SessionConnection::prepare_closure(std::string_view input) {
+  if (find_journal() == nullptr || !has_terminate(input)) return;
+  orphaned_journal_ = get_socket().release_recorder();
+  orphaned_descriptor_ = get_socket().release_descriptor();
+  shutdown(orphaned_descriptor_.get_value(), SHUT_RDWR);
+}
+
+bool SessionConnection::outlives_socket(std::string_view input) {
+  if (!has_terminate(input)) return false;
   start_timeout(kOrphanedRequestTimeout);
   return true;
 }
@@ -376,6 +400,7 @@ void SessionConnection::poll_notifications() {
 }
 
 void SessionConnection::handle_notification_hint() {
+  state_.is_listener = true;
   if (!std::exchange(is_poll_due_, true) && !session_.has_request() && has_socket())
     process_events();
 }
@@ -390,7 +415,10 @@ std::size_t SessionConnection::get_forwarded_size(ReplyStatus status,
 void SessionConnection::track_transaction(ReplyStatus status, std::string_view payload) {
   cancel_tracker_.record_reply(payload);
   track_commits(status, payload);
-  // Messages without a response, such as the rest of a failed COPY, start no transaction.
+  // Neither Close nor a message without a response, such as the rest of a failed COPY, starts a
+  // transaction.
+  while (status == ReplyStatus::kComplete && payload.starts_with(kCloseComplete))
+    payload.remove_prefix(kCloseComplete.size());
   if (!payload.empty())
     state_.is_in_transaction =
         status == ReplyStatus::kPartial || !payload.ends_with(kIdleReadyForQuery);

@@ -49,6 +49,7 @@ class SessionConnection final : public ApplicationConnection,
  private:
   void record_input(std::string_view bytes) override;
   void process_input(std::string_view& input) override;
+  void prepare_closure(std::string_view input) override;
   bool outlives_socket(std::string_view input) override;
   [[nodiscard]] bool is_idle() const override {
     return !state_.is_in_transaction && !state_.has_partial_reply && !session_.has_request();
@@ -93,9 +94,15 @@ class SessionConnection final : public ApplicationConnection,
   void restore_session(const SavedSession& saved, std::string_view input);
   // Ends the phase if it returns true. Precondition: no request, and no unsent output.
   bool try_hand_over(std::string_view input);
+  // `input` is that of a closed socket.
+  [[nodiscard]] bool has_terminate(std::string_view input) const;
+  void discard_journal();
   void start_rollback_report();
   void continue_rollback_report(std::string_view& input);
 
+  // They keep the checkpoint of a session that outlives its socket.
+  FileDescriptor orphaned_descriptor_;
+  std::unique_ptr<SocketRecorder> orphaned_journal_;
   GatewaySession session_;
   CancelRegistry& cancels_;
   CancelTracker cancel_tracker_;

@@ -56,6 +56,7 @@ struct ConversationState {
   bool is_polling = false;    // The unanswered request is the gateway's Sync for notifications.
   bool is_streaming = false;  // Between CopyBothResponse and ReadyForQuery.
   bool is_in_copy = false;    // From CopyInResponse to the end of that statement.
+  bool is_listener = false;   // The session has had a notification hint.
 };
 
 struct SavedSession {
@@ -137,7 +138,7 @@ enum class ReleasePhase : std::uint8_t {
 // Zero is the initial value of every field, and pages are allocated on first use.
 struct SharedGatewayState {
   // Increment it with any change of the structs above. An upgrade across it is refused.
-  static constexpr std::uint32_t kFormatVersion = 4;
+  static constexpr std::uint32_t kFormatVersion = 5;
   static constexpr std::size_t kSlotCount = std::size_t{1} << 20;
   static constexpr std::size_t kBlockCount = std::size_t{1} << 18;
 

@@ -395,6 +395,7 @@ void TcpSocket::update_polled_events() {
 }
 
 void TcpSocket::report_closure(CloseReason reason) {
+  if (handlers_->on_closing) handlers_->on_closing();
   recorder_.reset();
   finish_delegated_write();
   tls_.reset();

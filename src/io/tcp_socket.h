@@ -24,6 +24,9 @@ struct SocketHandlers {
   std::function<void(std::string_view bytes)> on_data;
   // Called at most once. No handler follows.
   std::function<void(CloseReason reason)> on_closed;
+  // Optional. Precedes on_closed, and may take the socket's descriptor and recorder. It must not
+  // destroy the socket.
+  std::function<void()> on_closing;
   // Optional. Called whenever a write reduces get_unsent_size() to 0.
   std::function<void()> on_drained;
   // Optional. Returns whether the remaining input and the closure of a socket that the peer has
@@ -96,6 +99,7 @@ class TcpSocket final : private PolledDescriptor {
   // Unless the socket is encrypted, `recorder` makes its reads and writes. It may be null.
   void set_recorder(std::unique_ptr<SocketRecorder> recorder) { recorder_ = std::move(recorder); }
   [[nodiscard]] SocketRecorder* get_recorder() const { return recorder_.get(); }
+  std::unique_ptr<SocketRecorder> release_recorder() { return std::move(recorder_); }
   // Precondition: the socket is not encrypted, and has less than 1 MiB of them.
   [[nodiscard]] std::string_view get_unsent_bytes() const {
     return std::string_view(output_).substr(sent_size_);

@@ -21,12 +21,14 @@ from gateway_tools import (
     expect_log_line,
     get_supervisor,
     read_error_codes,
+    read_messages,
     run_further_gateway,
     set_gateway_options,
     take_socket,
     upgrade_gateway,
 )
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, find_serving_process, run_holdfast, wait_until
+from node_tools import kill_nodes, list_all_nodes
 from postgres_messages import encode_message
 from postgres_tools import query_value
 from psycopg import pq
@@ -304,3 +306,54 @@ def test_vanished_host_loses_its_session_after_an_upgrade(cluster):
         observer.execute("SELECT pg_advisory_unlock(2)")
         upgrade_and_wait(cluster)
         wait_until(lambda: query_value(observer, "SELECT pg_try_advisory_lock(1)"), timeout_s=80)
+
+
+@each_replacement
+def test_messages_before_terminate_run_after_the_socket_has_closed(any_cluster, replace_process):
+    observer = any_cluster.open_connection(sslmode="disable")
+    observer.execute("CREATE TABLE sales (id int PRIMARY KEY)")
+    connection = open_transaction(any_cluster)
+    connection.execute("INSERT INTO sales VALUES (1)")
+    with take_socket(connection) as application:
+        # Each request takes less than the timeout of a closed socket, and all outlast the crash.
+        application.sendall(
+            encode_message(b"Q", "SELECT pg_sleep(0.05)") * 40
+            + encode_message(b"Q", "COMMIT")
+            + encode_message(b"X")
+        )
+    time.sleep(0.2)
+    replace_process(any_cluster)
+    observer.execute("SELECT pg_advisory_xact_lock(1)")
+    assert query_value(observer, "SELECT count(*) FROM sales") == 1
+
+
+@each_replacement
+def test_idle_listener_learns_of_a_session_that_was_lost_meanwhile(any_cluster, replace_process):
+    listener = any_cluster.open_connection(sslmode="disable")
+    listener.execute("LISTEN sales")
+    any_cluster.open_connection().execute("NOTIFY sales")
+    assert select.select([listener], [], [], 30)[0]
+    listener.execute("SELECT 1")
+    kill_nodes(any_cluster, list_all_nodes(any_cluster))
+    replace_process(any_cluster)
+    any_cluster.start_processes()
+    assert select.select([listener], [], [], 20)[0]
+    with pytest.raises(psycopg.OperationalError):
+        listener.execute("SELECT 1")
+
+
+@pytest.mark.parametrize("has_flush", [False, True])
+def test_listener_is_idle_after_a_close_without_sync(any_cluster, has_flush):
+    listener = any_cluster.open_connection(sslmode="disable")
+    listener.execute("LISTEN sales")
+    with take_socket(listener) as application:
+        application.settimeout(20)
+        messages = read_messages(application.makefile("rb"))
+        application.sendall(encode_message(b"C", "Sunused") + encode_message(b"H") * has_flush)
+        if has_flush:
+            assert next(messages)[0] == b"3"
+        any_cluster.open_connection().execute("NOTIFY sales")
+        assert next(messages)[0] == b"A"
+        application.sendall(encode_message(b"S"))
+        expected_types = [b"Z"] if has_flush else [b"3", b"Z"]
+        assert [next(messages)[0] for _ in expected_types] == expected_types

@@ -163,3 +163,15 @@ def test_restarted_gateway_frees_the_locks_of_its_predecessor_only(create_cluste
     cluster.start_processes()
     other_holder.execute("SELECT pg_advisory_lock(1)")
     assert not query_value(open_connection(cluster), "SELECT pg_try_advisory_lock(2)")
+
+
+def test_restarted_gateway_frees_the_locks_of_a_draining_process(create_cluster):
+    cluster = create_cluster(has_tls=True)
+    holder = open_connection(cluster, "tls")
+    holder.execute("BEGIN; SELECT pg_advisory_xact_lock(1)")
+    upgrade_gateway(cluster)
+    os.kill(get_supervisor(cluster), signal.SIGKILL)
+    with pytest.raises(psycopg.OperationalError):
+        wait_until(lambda: holder.execute("SELECT 1") is None)
+    cluster.start_processes()
+    open_connection(cluster, "unix").execute("SET lock_timeout = '3s'; SELECT pg_advisory_lock(1)")
