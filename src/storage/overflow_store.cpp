@@ -32,13 +32,26 @@ std::unique_ptr<char[]> OverflowStore::Reader::read_value() {
   // The value is copied on to a worker, a column value, a row and a reply, or to the undo.
   constexpr std::size_t kCopyCount = 5;
   prefault_heap(store_.scheduler_, reference_.value_size, kCopyCount);
+  auto value = std::make_unique_for_overwrite<char[]>(reference_.value_size);
+  visit_pages([&](std::size_t page_index, FrameIndex frame) {
+    store_.copy_page(reference_, page_index, frame, value.get());
+  });
+  return value;
+}
+
+void OverflowStore::Reader::load_pages(ResidencyHint::Kind kind) {
+  visit_pages([&](std::size_t /*page_index*/, FrameIndex frame) {
+    store_.pool_.record_access(frame);
+    if (kind == ResidencyHint::Kind::kValueHot) store_.pool_.mark_hot(frame);
+  });
+}
+
+void OverflowStore::Reader::visit_pages(
+    absl::FunctionRef<void(std::size_t, FrameIndex)> visit_page) {
   BufferPool& pool = store_.pool_;
   std::vector<PageId> page_ids;
   pool.retry_until_resident([&] { return store_.try_list_pages(reference_, page_ids); });
-
-  auto value = std::make_unique_for_overwrite<char[]>(reference_.value_size);
-  for (std::size_t page_index = page_ids.size() / kIdsPerPage; page_index < page_ids.size();
-       ++page_index) {
+  for (std::size_t page_index = 0; page_index < page_ids.size(); ++page_index) {
     FrameIndex frame = kNoFrame;
     pool.retry_until_resident([&]() -> MissingPage {
       frame = pool.find_frame(page_ids[page_index]);
@@ -49,9 +62,8 @@ std::unique_ptr<char[]> OverflowStore::Reader::read_value() {
       }
       return {page_ids[page_index], PageKind::kOverflow};
     });
-    store_.copy_page(reference_, page_index, frame, value.get());
+    visit_page(page_index, frame);
   }
-  return value;
 }
 
 bool OverflowStore::copy_resident_value(OverflowReference reference, char* target) const {
@@ -72,6 +84,7 @@ void OverflowStore::copy_page(OverflowReference reference, std::size_t page_inde
   const std::size_t page_offset = page_index * kPageSize;
   const std::size_t start = std::max(page_offset, value_offset);
   const std::size_t end = std::min(page_offset + kPageSize, value_offset + reference.value_size);
+  if (start >= end) return;  // The page has only ids.
   std::memcpy(target + (start - value_offset), pool_.get_page(frame) + (start - page_offset),
               end - start);
 }

@@ -29,8 +29,13 @@ class OverflowStore {
 
     // Suspends. The value may be larger than the pool.
     std::unique_ptr<char[]> read_value();
+    // Makes the pages resident without a copy, and marks them if `kind` is kValueHot. Suspends.
+    void load_pages(ResidencyHint::Kind kind);
 
    private:
+    // Calls `visit_page` with the index and the frame of each page.
+    void visit_pages(absl::FunctionRef<void(std::size_t, FrameIndex)> visit_page);
+
     OverflowStore& store_;
     OverflowReference reference_;
   };
@@ -44,6 +49,11 @@ class OverflowStore {
   // Returns false unless every page is resident. Does not suspend, so a TreeReader may call it.
   bool copy_resident_value(OverflowReference reference, char* target) const;
 
+  // Returns whether the value's first page is resident, and has the highest usage count.
+  [[nodiscard]] bool is_hot(OverflowReference reference) const {
+    const FrameIndex frame = pool_.find_frame(reference.first_page_id);
+    return frame != kNoFrame && pool_.is_hot(frame);
+  }
   [[nodiscard]] bool has_reader(PageId first_page_id) const {
     return open_values_.contains(first_page_id);
   }

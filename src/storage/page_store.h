@@ -57,6 +57,7 @@ struct ResidencyHint {
     kEvicted,
     kHot,          // The leaf is resident and has reached the highest usage count.
     kValueLoaded,  // The overflow pages of the entry with exactly `key`.
+    kValueHot,     // The same, and they have reached the highest usage count.
   };
   Kind kind;
   TreeId tree_id;
@@ -68,6 +69,8 @@ struct LeafAccesses {
   std::uint64_t hit_count = 0;
   std::uint64_t read_count = 0;            // Of leaves that it has read from the data file.
   std::vector<std::uint32_t> cold_frames;  // Their usage count is below the maximum.
+  std::vector<std::pair<TreeId, std::string>>
+      hot_value_keys;  // See ResidencyHint::Kind::kValueHot.
 };
 
 // Keys that differ only in their last byte are mostly in one leaf.

@@ -9,6 +9,10 @@ constexpr std::size_t kMaxLoaderCount = 16;
 constexpr std::size_t kQueueSizePerFrame = 96;
 constexpr std::size_t kQueuedLeafOverhead = 40;
 
+bool is_value_hint(ResidencyHint::Kind kind) {
+  return kind == ResidencyHint::Kind::kValueLoaded || kind == ResidencyHint::Kind::kValueHot;
+}
+
 }  // namespace
 
 ResidencyMirror::ResidencyMirror(Scheduler& scheduler, BufferPool& pool, TreeSet& trees)
@@ -16,8 +20,8 @@ ResidencyMirror::ResidencyMirror(Scheduler& scheduler, BufferPool& pool, TreeSet
       pool_(pool),
       trees_(trees),
       loaders_(scheduler, kMaxLoaderCount, [this] { load_queued_leaves(); }) {
-  trees_.set_value_observer([this](TreeId tree_id, std::string_view key) {
-    if (observer_) observer_({ResidencyHint::Kind::kValueLoaded, tree_id, key});
+  trees_.set_value_observer([this](const ResidencyHint& hint) {
+    if (observer_) observer_(hint);
   });
 }
 
@@ -48,12 +52,11 @@ void ResidencyMirror::visit_resident_leaves(const Observer& visit_leaf,
                  index);
       const TreeNode& node = trees_.get_node(index);
       const TreeId tree_id = node.get_tree_id();
-      const std::vector<std::string> value_keys = visit_leaf && node.is_leaf()
-                                                      ? trees_.list_resident_values(node)
-                                                      : std::vector<std::string>();
+      std::vector<std::pair<std::string, ResidencyHint::Kind>> values;
+      if (visit_leaf && node.is_leaf()) values = trees_.list_resident_values(node);
       pause_task();
-      for (const std::string& key : value_keys) {
-        if (visit_leaf) visit_leaf({ResidencyHint::Kind::kValueLoaded, tree_id, key});
+      for (const auto& [key, kind] : values) {
+        if (visit_leaf) visit_leaf({kind, tree_id, key});
         pause_task();
       }
     }
@@ -65,7 +68,7 @@ bool ResidencyMirror::apply_hint(const ResidencyHint& hint) {
   const FrameIndex frame = trees_.find_resident_leaf(hint.tree_id, hint.key);
   if (hint.kind == ResidencyHint::Kind::kEvicted) {
     if (frame != kNoFrame) pool_.demote_frame(frame);
-  } else if (frame != kNoFrame && hint.kind != ResidencyHint::Kind::kValueLoaded) {
+  } else if (frame != kNoFrame && !is_value_hint(hint.kind)) {
     pool_.record_access(frame);
     if (hint.kind == ResidencyHint::Kind::kHot) pool_.mark_hot(frame);
   } else if (queued_size_ < pool_.get_capacity() * kQueueSizePerFrame) {
@@ -102,10 +105,7 @@ void ResidencyMirror::load_queued_leaves() {
     if (!is_urgent) queued_size_ -= kQueuedLeafOverhead + key.size();
     const FrameIndex frame = trees_.load_leaf(tree_id, key);
     if (frame != kNoFrame && kind == ResidencyHint::Kind::kHot) pool_.mark_hot(frame);
-    if (kind == ResidencyHint::Kind::kValueLoaded) {
-      FoundEntry entry;
-      trees_.find_entry(tree_id, {key, SeekMode::kExact}, entry);
-    }
+    if (is_value_hint(kind)) trees_.load_value({kind, tree_id, key});
     if (!is_urgent) ++total_loaded_count_;
     leaf_loaded_.notify_all();
     scheduler_.yield_if_due();

@@ -98,13 +98,17 @@ TreeReader::Result TreeReader::fetch_leaf(TreeId tree_id, const storage::SeekReq
   }
 }
 
-std::optional<std::string_view> TreeReader::read_overflow_value(const storage::NodeEntry& entry) {
+std::optional<std::string_view> TreeReader::read_overflow_value(TreeId tree_id,
+                                                                const storage::NodeEntry& entry) {
   constexpr std::size_t kMaxLatchedCopySize = std::size_t{128} << 10;
   const auto reference = storage::load_unaligned<storage::OverflowReference>(entry.value.data());
   if (reference.value_size > kMaxLatchedCopySize) return std::nullopt;
   overflow_value_.resize(reference.value_size);
+  const bool was_hot = store_.overflow_store.is_hot(reference);
   if (!store_.overflow_store.copy_resident_value(reference, overflow_value_.data()))
     return std::nullopt;
+  if (!was_hot && store_.overflow_store.is_hot(reference))
+    accesses_.hot_value_keys.emplace_back(tree_id, entry.key);
   return overflow_value_;
 }
 

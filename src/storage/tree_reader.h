@@ -37,7 +37,8 @@ class TreeReader {
   void finish_reads() { ring_.reset(); }
   // For a LeafVisitor. Returns a copy of the entry's overflow value, which is valid until the next
   // call, or nothing if the value is not resident or too large to copy under the latch.
-  std::optional<std::string_view> read_overflow_value(const storage::NodeEntry& entry);
+  std::optional<std::string_view> read_overflow_value(TreeId tree_id,
+                                                      const storage::NodeEntry& entry);
   // For the LeafVisitor of a kAtOrAfter request, if the scan will continue in the following leaf.
   void prefetch_next_leaf(std::size_t entry_count) const;
   // See PageStore::prefetch_entries(). Also starts the reads for fetch_leaf().

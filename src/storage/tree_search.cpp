@@ -12,8 +12,6 @@ namespace holdfast::storage {
 namespace {
 
 constexpr std::size_t kReadAheadLeafCount = 32;
-// A follower reads several hinted values at once, each into a buffer of its size.
-constexpr std::size_t kMaxHintedValueSize = std::size_t{4} << 20;
 // Sizes the prefetches of a TreeReader.
 constexpr std::size_t kTypicalLeafEntryCount = 160;
 
@@ -77,6 +75,7 @@ bool TreeSet::visit_resident_entries(
 void TreeSet::read_overflow_entry(TreeId tree_id, const SeekRequest& request, FoundEntry& result) {
   std::optional<OverflowStore::Reader> reader;
   PageId buffered_page_id = kNoPage;
+  bool was_hot = false;
   for (; result.position.has_entry; result.position = find_position(tree_id, request)) {
     const NodeEntry entry = get_node(result.position.frame).get_entry(result.position.index);
     if (!entry.is_overflow) {
@@ -85,32 +84,48 @@ void TreeSet::read_overflow_entry(TreeId tree_id, const SeekRequest& request, Fo
     }
     const auto reference = load_unaligned<OverflowReference>(entry.value.data());
     if (reference.first_page_id == buffered_page_id) {
+      if (!was_hot && overflow_store_.is_hot(reference))
+        value_observer_({ResidencyHint::Kind::kValueHot, tree_id, entry.key});
       result.value = {result.overflow_buffer.get(), reference.value_size};
       return;
     }
     if (pool_.find_frame(reference.first_page_id) == kNoFrame) {
       ++miss_count_;
-      if (value_observer_ && reference.value_size <= kMaxHintedValueSize)
-        value_observer_(tree_id, entry.key);
+      value_observer_({ResidencyHint::Kind::kValueLoaded, tree_id, entry.key});
     }
+    was_hot = overflow_store_.is_hot(reference);
     result.overflow_buffer = reader.emplace(overflow_store_, reference).read_value();
     buffered_page_id = reference.first_page_id;
   }
 }
 
-std::vector<std::string> TreeSet::list_resident_values(const TreeNode& leaf) const {
+void TreeSet::load_value(const ResidencyHint& hint) {
+  const LeafPosition position = find_position(hint.tree_id, {hint.key, SeekMode::kExact});
+  if (!position.has_entry) return;
+  const NodeEntry entry = get_node(position.frame).get_entry(position.index);
+  if (!entry.is_overflow) return;
+  const auto reference = load_unaligned<OverflowReference>(entry.value.data());
+  // It would only displace every other page.
+  if (reference.value_size / kPageSize >= pool_.get_capacity()) return;
+  if (pool_.find_frame(reference.first_page_id) == kNoFrame) ++miss_count_;
+  OverflowStore::Reader(overflow_store_, reference).load_pages(hint.kind);
+}
+
+std::vector<std::pair<std::string, ResidencyHint::Kind>> TreeSet::list_resident_values(
+    const TreeNode& leaf) const {
   const auto tree = trees_.find(leaf.get_tree_id());
   if (tree == trees_.end() || !tree->second.may_have_overflow) return {};
-  std::vector<std::string> keys;
+  std::vector<std::pair<std::string, ResidencyHint::Kind>> values;
   for (std::uint32_t index = 0; index < leaf.get_entry_count(); ++index) {
     const NodeEntry entry = leaf.get_entry(index);
     if (!entry.is_overflow) continue;
     const auto reference = load_unaligned<OverflowReference>(entry.value.data());
-    if (reference.value_size <= kMaxHintedValueSize &&
-        pool_.find_frame(reference.first_page_id) != kNoFrame)
-      keys.emplace_back(entry.key);
+    if (pool_.find_frame(reference.first_page_id) == kNoFrame) continue;
+    values.emplace_back(entry.key, overflow_store_.is_hot(reference)
+                                       ? ResidencyHint::Kind::kValueHot
+                                       : ResidencyHint::Kind::kValueLoaded);
   }
-  return keys;
+  return values;
 }
 
 LeafPosition TreeSet::find_position(TreeId tree_id, const SeekRequest& request) {
@@ -333,6 +348,8 @@ void TreeSet::record_accesses(const LeafAccesses& accesses) {
     if (frame.page_id != kNoPage && !frame.is_loading && frame.kind == PageKind::kTreeNode)
       pool_.record_leaf_access(index);
   }
+  for (const auto& [tree_id, key] : accesses.hot_value_keys)
+    value_observer_({ResidencyHint::Kind::kValueHot, tree_id, key});
 }
 
 inline bool TreeSet::try_remembered_leaves(Tree& tree, const SeekRequest& request,

@@ -52,12 +52,16 @@ class TreeSet {
   // Makes the leaf that covers `key` resident, without counting an access. Returns kNoFrame for an
   // empty tree. Suspends.
   FrameIndex load_leaf(TreeId tree_id, std::string_view key);
-  // `observer` gets the key of each overflow value that find_entry() is about to read from disk.
-  void set_value_observer(std::function<void(TreeId, std::string_view)> observer) {
+  // Makes the overflow pages of the entry that `hint` names resident. Suspends.
+  void load_value(const ResidencyHint& hint);
+  // `observer` is told of each overflow value that is about to be read from disk, or has become
+  // hot.
+  void set_value_observer(std::function<void(const ResidencyHint&)> observer) {
     value_observer_ = std::move(observer);
   }
-  // Returns the keys of the overflow values of `leaf` whose first page is resident.
-  [[nodiscard]] std::vector<std::string> list_resident_values(const TreeNode& leaf) const;
+  // Returns the key and the hint of each overflow value of `leaf` whose first page is resident.
+  [[nodiscard]] std::vector<std::pair<std::string, ResidencyHint::Kind>> list_resident_values(
+      const TreeNode& leaf) const;
   // Returns the frame of the leaf that covers `key`, or kNoFrame if its path is not resident.
   FrameIndex find_resident_leaf(TreeId tree_id, std::string_view key);
   // Returns the first node on the path to `key` that is not resident, or kNoPage.
@@ -173,7 +177,7 @@ class TreeSet {
   PageReclaimer& reclaimer_;
   absl::flat_hash_map<TreeId, Tree> trees_;
   alignas(kFalseSharingSize) std::uint64_t drop_count_ = 0;
-  std::function<void(TreeId, std::string_view)> value_observer_;
+  std::function<void(const ResidencyHint&)> value_observer_ = [](const ResidencyHint&) {};
   std::uint64_t hit_count_ = 0;
   std::uint64_t miss_count_ = 0;
 };

@@ -59,7 +59,7 @@ bool SnapshotReader::may_have_written_key(TransactionHandle& handle, TreeId tree
     WorkerLink& link, TreeId tree_id, const storage::NodeEntry& stored, ReadMode mode,
     EntryBuffer& buffer) const {
   if (stored.is_overflow) [[unlikely]] {
-    const auto value = link.get_reader().read_overflow_value(stored);
+    const auto value = link.get_reader().read_overflow_value(tree_id, stored);
     return value && copy_recent_version(link, tree_id, {stored.key, *value}, mode, buffer);
   }
   const Version version = decode_version(stored.value);

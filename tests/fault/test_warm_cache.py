@@ -1,6 +1,7 @@
 """A new primary has the old primary's pages in memory, also those that are only read."""
 
 import random
+import time
 
 import pytest
 from holdfast_tools.cluster import wait_until
@@ -90,3 +91,50 @@ def test_values_on_overflow_pages_stay_cached(create_cluster, restarts_standby):
     wait_until(lambda: fetch_counters(standby)[1] >= 300)
     kill_and_restart(cluster, "primary")
     assert count_misses(standby) <= 60
+
+
+def count_statement_misses(connection, node, statement):
+    initial_count = fetch_counters(node)[1]
+    connection.execute(statement)
+    return fetch_counters(node)[1] - initial_count
+
+
+def test_value_of_many_megabytes_stays_cached(create_cluster):
+    cluster = create_cluster(spares=0, buffer_pool=f"{BUFFER_POOL_MIB}MB")
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE files (content bytea)")
+    connection.execute("INSERT INTO files VALUES (%b)", [random.Random(1).randbytes(5_000_000)])
+    LargeTable(cluster, size_mib=3 * BUFFER_POOL_MIB)
+    primary, standby = (cluster.find_node(role) for role in ("primary", "standby"))
+    statement = "SELECT md5(content) FROM files"
+    assert count_statement_misses(connection, primary, statement) > 0
+    wait_until(lambda: count_statement_misses(connection, primary, statement) == 0)
+    time.sleep(1)
+    kill_and_restart(cluster, "primary")
+    connection.execute("SELECT count(*) FROM files WHERE false")
+    assert count_statement_misses(connection, standby, statement) == 0
+
+
+@pytest.mark.parametrize("value_size", [8000, 200_000])
+def test_hot_values_stay_cached_beside_cold_ones(create_cluster, value_size):
+    """A worker thread reads the smaller values, and the write thread the larger ones."""
+    cluster = create_cluster(spares=0, buffer_pool=f"{BUFFER_POOL_MIB}MB")
+    connection = cluster.open_connection()
+    hot_count = 2_000_000 // value_size
+    connection.execute("CREATE TABLE maps (id int PRIMARY KEY, layout text)")
+    connection.execute(
+        f"INSERT INTO maps SELECT n, repeat('x', {value_size})"
+        f" FROM generate_series(0, {21 * hot_count}) n"
+    )
+
+    def make_read(group):
+        ids = f"id >= {group * hot_count} AND id < {(group + 1) * hot_count}"
+        return f"SELECT max(md5(layout)) FROM maps WHERE {ids}"
+
+    for group in [*range(1, 21)] * 2:
+        connection.execute(f"{make_read(0)}; {make_read(0)}; {make_read(group)}")
+    primary, standby = (cluster.find_node(role) for role in ("primary", "standby"))
+    assert count_statement_misses(connection, primary, make_read(0)) == 0
+    time.sleep(1)
+    kill_and_restart(cluster, "primary")
+    assert count_statement_misses(connection, standby, make_read(0)) <= hot_count // 4
