@@ -73,6 +73,7 @@ The primary now starts a *generation* every 2 s. Both members sync its number in
 |---|---|---|
 | Lower than another voter's | Both disks are old. | Needs a confirmation |
 | Higher, and marked as started after 1 s without any other voter | The members knew that they had no witness. | Needs a confirmation |
+| Two or more higher, while a voter is absent | That voter may be the only witness. An independent tester (a model) found this row missing. | Waits for it or a confirmation |
 | Any other | The other voters stopped with the members, or later. | Automatic |
 
 A primary's orderly exit skips the check, because its record names the last commit.
@@ -91,5 +92,5 @@ confirms in the first of these cases, and only there.
 **What remains** is the proof's own case: every other voter stops between 1 s before the snapshots and 2 s after them. Shorter intervals narrow it, and none closes it.
 Snapshots of both data nodes while the record of three voters has only one member are not checked either.
 
-**Tests.** `test_members_on_old_disks_do_not_serve_if_no_third_voter_was_running`, `test_members_on_old_disks_do_not_serve_if_the_third_voters_stopped_later`, and the five
+**Tests.** `test_members_on_old_disks_do_not_serve_if_no_third_voter_was_running`, `test_members_on_old_disks_do_not_serve_if_the_third_voters_stopped_later`, `AbsentWitnessTest.MembersWaitForTheOnlyVoterThatRanAsLongAsThey`, and the five
 `OldDisksTest` cases whose names end in "Confirmation" or "ConfirmationUnnecessary".

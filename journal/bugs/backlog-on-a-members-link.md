@@ -11,4 +11,7 @@ move in a fixed time. The second case took about twice as long as its 24 MB alon
 **Why it is not fixed.** Committing on one copy would lose commits at the next failure. Refusing writes while a member is paused, or refusing large requests, would only turn the wait into an error.
 [The rejoin](../rejoin-and-stream-size.md) and [the transfer of large values](../large-values.md) have been shortened, which moves the limit but does not remove it.
 
+A review (a model) checked the two tests against their links. The first needs 6.4 s for 8 MB at 10 Mbit/s before a standby has the stream up to the commit, and the refusal after 5 s is the promised behaviour.
+The second needs 3.2 s for 24 MB at 60 Mbit/s even if each byte crosses once. So neither can meet 3 s while the stream is one sequence. Only the factor of two in the second is avoidable.
+
 **Tests.** Both tests in `tests/fault/test_saturated_link.py` are expected to fail.

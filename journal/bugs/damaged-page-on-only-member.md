@@ -25,6 +25,9 @@ That was not built either.
 A review by an independent tester (a model), from reading, found no impossibility in this. Only the rows of a table's page are beyond repair. A secondary index could be
 rebuilt from its table, and a page could come from an archive or a backup. The objections apply to automatic repairs, and not to the operator's command. No fix has been attempted.
 
+A further review (a model) agrees: the rows cannot be recovered from any node, but the refusal of commits is no necessity. The smallest complete fix is an operator's command that stores a page as lost,
+and XX001 in each reader of such a page, including purge, rollback and replay. Copying the damaged bytes alone would let one statement stop both members in turn. Neither was built.
+
 **Many damaged pages.** A tester of the fix (a model) found that they were repaired one at a time, each after another start of the copy.
 After the second repair, the node now reads its whole file without the verification's rate limit, and rewrites all damaged
 pages in one checkpoint.

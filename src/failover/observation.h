@@ -43,6 +43,7 @@ struct Observation {
   PeerStatus self;
   QuorumState quorum = QuorumState::kReachable;
   std::uint64_t witness_generation_number = 0;  // See PairRegister.
+  bool has_unheard_voter = false;               // See PairRegister.
   bool is_recovery_confirmed = false;           // See RecoveryConfirmation.
   bool is_witness_pending = false;              // See Replica::set_witness_pending().
   std::optional<Member> detached_member;        // See PairRegister::get_detached_member().

@@ -82,6 +82,13 @@ std::uint64_t PairRegister::get_witness_generation_number() const {
   return number;
 }
 
+bool PairRegister::has_unheard_voter() const {
+  return std::ranges::any_of(links_, [&](const auto& entry) {
+    const std::optional<VoterReply>& reply = entry.second.get_last_reply();
+    return !get_record().has_member(entry.first) && (!reply || reply->offered_id == ContinuityId{});
+  });
+}
+
 void PairRegister::update_links() {
   if (replica_ == nullptr && context_.loop.get_time() >= polling_end_time_) return links_.clear();
   const Configuration& record = get_record();

@@ -58,6 +58,8 @@ class PairRegister {
   // Returns the highest DiskGeneration of the record's epoch that a voter other than this node and
   // the members has reported as synced.
   [[nodiscard]] std::uint64_t get_witness_generation_number() const;
+  // Returns whether such a voter has not reported its synced state.
+  [[nodiscard]] bool has_unheard_voter() const;
   // Returns how long the last successful ballot of this node took, up to a bound.
   [[nodiscard]] Duration get_ballot_duration() const { return ballot_duration_; }
 

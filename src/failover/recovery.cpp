@@ -289,6 +289,14 @@ std::optional<Remain> check_generations(const Observation& observation, const Pe
         "the members have rebooted with old disks, which may lack commits that no voter has seen",
         OperatorAction::kConfirmRecovery);
   }
+  // The voters that answer had stopped earlier, so an absent one may be the only witness.
+  if (number > observation.witness_generation_number + 1 && observation.has_unheard_voter &&
+      !generation.is_unwitnessed) {
+    return wait_for_operator(
+        "the members have rebooted; waiting for the voter that can show that their disks are "
+        "current",
+        OperatorAction::kConfirmRecovery);
+  }
   if (number == observation.witness_generation_number || !generation.is_unwitnessed)
     return std::nullopt;
   return wait_for_operator(
