@@ -108,3 +108,22 @@ def test_open_password_change_blocks_only_its_own_role(cluster, administrator):
         grant.result()
     with cluster.open_connection(user="app", password="changed") as app:
         assert query_column(app, "TABLE seats") == [1]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ALTER ROLE app NOLOGIN",
+        "GRANT staff TO app",
+        "GRANT SELECT ON seats TO app",
+        "DROP ROLE app",
+    ],
+)
+def test_wait_for_a_password_change_blocks_no_other_role(cluster, administrator, statement):
+    with log_in(cluster, "app") as app:
+        app.execute("BEGIN; ALTER ROLE app PASSWORD 'changed'")
+        change = start_call(cluster.open_connection().execute, statement)
+        cluster.wait_for_lock_waiters(1)
+        administrator.execute("SET lock_timeout = '5s'; CREATE ROLE other")
+        app.execute("COMMIT")
+        change.result(timeout=30)

@@ -220,6 +220,14 @@ void lock_roles(CatalogEditor& editor) {
                                            LockMode::kForUpdate);
 }
 
+void lock_roles(CatalogEditor& editor, std::span<const ast::RoleName> changed_names) {
+  for (const ast::RoleName& name : changed_names) {
+    const std::string key = make_role_key(resolve_role_name(editor.get_context(), name));
+    editor.get_access().get_reader().read_entry(kCatalogTree, key, ReadMode::kLocking);
+  }
+  lock_roles(editor);
+}
+
 RoleDefinition get_role(CatalogEditor& editor, const ast::RoleName& name) {
   return editor.get_context().authorizer.get_role(editor.open_reader(),
                                                   resolve_role_name(editor.get_context(), name));
@@ -265,7 +273,7 @@ void create_role(CatalogEditor& editor, const ast::CreateRole& statement) {
 void alter_role(CatalogEditor& editor, const ast::AlterRole& statement) {
   const ExecutionContext& context = editor.get_context();
   if (!is_own_password_change(statement, context)) {
-    lock_roles(editor);
+    lock_roles(editor, {&statement.name, 1});
     prepare_mock_salts(editor);
   }
   lock_role(editor, resolve_role_name(context, statement.name));
@@ -279,7 +287,7 @@ void alter_role(CatalogEditor& editor, const ast::AlterRole& statement) {
 }
 
 void drop_roles(CatalogEditor& editor, const ast::DropRole& statement) {
-  lock_roles(editor);
+  lock_roles(editor, statement.names);
   const ExecutionContext& context = editor.get_context();
   for (const ast::RoleName& name : statement.names) {
     if (statement.if_exists && name && !context.authorizer.find_role(editor.open_reader(), *name)) {
@@ -311,7 +319,7 @@ void change_memberships(CatalogEditor& editor, const ast::GrantRole& statement) 
         name != kMonitorRoleName)
       throw_unsupported("the predefined role " + *name);
     select_grantor(editor, get_role(editor, name));  // A refused statement takes no lock.
-    lock_roles(editor);
+    lock_roles(editor, statement.members);
     const RoleDefinition role = get_role(editor, name);
     const RoleId grantor_id = select_grantor(editor, role);
     for (const ast::RoleName& member_name : statement.members) {

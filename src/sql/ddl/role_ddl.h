@@ -8,6 +8,8 @@
 namespace holdfast::sql {
 
 void lock_roles(CatalogEditor& editor);
+// Also waits for the open password changes of `changed_names`, and does that without the lock.
+void lock_roles(CatalogEditor& editor, std::span<const ast::RoleName> changed_names);
 // These two throw 42704. A grantee can also be PUBLIC.
 RoleDefinition get_role(CatalogEditor& editor, const ast::RoleName& name);
 RoleDefinition get_grantee(CatalogEditor& editor, const ast::RoleName& name);
