@@ -276,6 +276,17 @@ def test_cast_to_a_large_array_yields(stable_cluster, times):
     assert future.result() == 1_000_001
 
 
+def test_shuffle_of_a_large_array_yields(stable_cluster):
+    cluster = stable_cluster(workers=1)
+    connection, other_connection = cluster.open_connection(), cluster.open_connection()
+    start_time = time.monotonic()
+    query = "SELECT cardinality(array_shuffle(array_fill(1, ARRAY[2000000])))"
+    future = start_call(query_value, connection, query)
+    stall_s = measure_longest_stall(other_connection, future)
+    assert stall_s < (time.monotonic() - start_time) / 2
+    assert future.result() == 2_000_000
+
+
 EMPTY_GROUPS = "(?:(?:(?:" + "(?:)" * 100 + "){255}){255}){255}"
 STAR_ERROR = (OUT_OF_MEMORY, "stars and whole rows")
 SCANNER_ERROR = ("54001", "adjacent operators or comments")

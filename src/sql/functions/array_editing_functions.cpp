@@ -68,6 +68,7 @@ Value sample_elements(Arguments arguments, const CallContext& context) {
     throw_formatted_error(sqlstate::kInvalidParameterValue, "sample size must be between 0 and {}",
                           elements.size());
   for (std::size_t index = 0; index < count; ++index) {
+    context.check_interrupts();
     std::swap(elements[index],
               elements[index + context.execution->random.generate_value<std::uint64_t>() %
                                    (elements.size() - index)]);
