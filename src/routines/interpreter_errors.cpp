@@ -138,9 +138,10 @@ void Interpreter::handle_error(SqlError error) {
   error.position = 0;  // It is no position in the client's statement.
   if (!std::exchange(is_raising_again_, false)) append_context(error, describe_position());
   running_statement_ = nullptr;
-  // A cancel or a timeout stays raised, so no handler could run. A routing signal restarts the
-  // step.
-  if (context_.access.get_interrupts().find_error() != nullptr ||
+  // No handler could run for an interrupt that stays raised. One that follows another error is
+  // thrown in that error's handler. A routing signal restarts the step.
+  const SqlError* interrupt = context_.access.get_interrupts().find_error();
+  if ((interrupt != nullptr && interrupt->sqlstate == error.sqlstate) ||
       (context_.distribution != nullptr && context_.distribution->is_signal(error.sqlstate)))
     throw SqlException(std::move(error));
   sql::name_error_types(error, context_);

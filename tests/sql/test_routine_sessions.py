@@ -88,6 +88,17 @@ def test_timeout_ends_an_endless_loop(admin, body):
         admin.execute(f"DO 'BEGIN {body} END'")
 
 
+def test_timeout_does_not_report_an_error_that_has_a_handler(admin):
+    """The timeout often expires while the write thread raises the other error."""
+    block = """DO 'BEGIN LOOP
+        BEGIN INSERT INTO codes VALUES (1); EXCEPTION WHEN unique_violation THEN END;
+    END LOOP; END'"""
+    admin.execute("CREATE TEMPORARY TABLE codes (id int PRIMARY KEY); INSERT INTO codes VALUES (1)")
+    for _ in range(600):
+        with pytest.raises(errors.QueryCanceled):
+            admin.execute(f"SET LOCAL statement_timeout = 3; {block}")
+
+
 def test_block_ends_transactions_only_outside_a_transaction_block(admin):
     block = """DO 'BEGIN FOR number IN 2..5 LOOP
         INSERT INTO notes VALUES (number);
