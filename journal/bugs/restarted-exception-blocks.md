@@ -12,4 +12,9 @@ To keep the later locks, no block of a restarted statement released any.
 writes and releases nothing. After its first wait or failed request it has taken again whatever it relies on, under its own savepoint
 numbers, so blocks release as usual.
 
-**Test.** `tests/fault/test_restarted_handlers.py`.
+Another tester (a model) showed that a restart without any conflict thus kept the locks of every failed block until its transaction ended, so `SKIP LOCKED` missed
+a free row. A handler now starts a lock group of its own, and such a block releases the range of its own groups. It keeps them only if the earlier attempt has
+locks both in and after that range, which takes another path. Whoever requests a key that such a block has written, before the statement ends, still waits for the transaction.
+Giving the restart lower numbers, and releasing all inherited groups at its end, was rejected: it would request each contended lock again, and lose its queue entry.
+
+**Tests.** `RestartedRoutineTest` and `tests/fault/test_restarted_handlers.py`.

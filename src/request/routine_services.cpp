@@ -44,7 +44,7 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
       ++session.distribution->subtransaction_depth;
       operation_mark_ = session.distribution->mark_operations();
     }
-    first_released_number_ = scope.start_lock_group().value_or(first_released_number_);
+    first_released_number_ = scope.start_block_lock_group().value_or(first_released_number_);
   }
 
   ~StepSavepoint() override {
@@ -56,6 +56,8 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
     DataAccess& access = scope_.access_;
     Session& session = scope_.session_;
     session.handle->forget_locks();
+    // A restart tells the later locks from those of this block by their numbers.
+    const std::optional<SavepointNumber> next_number = scope_.start_block_lock_group();
     if (session.distribution) session.distribution->roll_back_operations(operation_mark_);
     access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
       TransactionManager& manager = access.get_manager();
@@ -63,6 +65,7 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
       snapshots.roll_back_subtransaction(log_position_);
       if (is_behind_earlier_attempt()) {
         manager.versions.reserve_writes(session.id, first_write_id_);
+        if (next_number) release_own_locks(manager, *next_number);
       } else if (session.transaction->keeps_every_lock()) {
         manager.versions.reserve_writes(session.id, first_write_id_);
         manager.locks.cancel_wait(session.id);
@@ -93,6 +96,19 @@ class StatementScope::StepSavepoint final : public sql::Subtransaction {
              locks.get_lock_state().find_waiter(scope_.session_.id) != nullptr));
   }
 
+  // Leaves the locks that an earlier attempt has taken after this block. If it also has some with
+  // this block's numbers, it has taken another path, and may need those too.
+  void release_own_locks(TransactionManager& manager, SavepointNumber end_number) const {
+    Session& session = scope_.session_;
+    SnapshotLog& snapshots = session.handle->get_snapshot_log();
+    if (session.attempt.has_inherited_locks(first_released_number_, end_number)) {
+      if (session.attempt.has_inherited_locks(end_number, SavepointNumber{UINT64_MAX})) return;
+      snapshots.end_replay();
+    }
+    snapshots.mirror_entries(manager.attempts, session.id);
+    manager.locks.release_transaction_locks(session.id, first_released_number_, end_number);
+  }
+
   StatementScope& scope_;
   bool is_read_only_ = scope_.context_.is_read_only;
   WriteId first_write_id_;
@@ -109,6 +125,12 @@ std::optional<SavepointNumber> StatementScope::start_lock_group() {
       session_.counters->savepoint_count + ++subtransaction_count_);
   access_.get_locks().set_savepoint_number(number);
   return number;
+}
+
+std::optional<SavepointNumber> StatementScope::start_block_lock_group() {
+  constexpr std::uint64_t kNumberCountPerBlock = 256;
+  if (!session_.transaction->keeps_every_lock()) subtransaction_count_ |= kNumberCountPerBlock - 1;
+  return start_lock_group();
 }
 
 std::unique_ptr<sql::Subtransaction> StatementScope::begin_subtransaction() {

@@ -146,6 +146,9 @@ class StatementScope final : private sql::SessionServices {
   template <typename Function>
   auto use_effects(const Function& function);
   void check_snapshot_restored() const;
+  // Like start_lock_group(), with a number that does not depend on the groups of write lists, which
+  // a restart lacks.
+  std::optional<SavepointNumber> start_block_lock_group();
   void store_snapshot();
   void store_snapshot_reads();
 

@@ -7,6 +7,21 @@
 #include "session/session.h"
 
 namespace holdfast {
+namespace {
+
+std::vector<SavepointNumber> list_lock_numbers(const LockState& state, SessionId session_id) {
+  std::vector<SavepointNumber> numbers;
+  const SessionLocks* locks = state.find_session(session_id);
+  if (locks == nullptr) return numbers;
+  for (const auto& [number, group] : locks->transaction_locks) numbers.push_back(number);
+  if (locks->waiter) {
+    const SavepointNumber number = locks->waiter->request.savepoint_number;
+    numbers.insert(std::ranges::lower_bound(numbers, number), number);
+  }
+  return numbers;
+}
+
+}  // namespace
 
 void StatementAttempt::resume_attempt(absl::FunctionRef<bool()> has_stored_outcome) {
   bool is_waiting = false;
@@ -16,6 +31,7 @@ void StatementAttempt::resume_attempt(absl::FunctionRef<bool()> has_stored_outco
   session_.handle->call_write_thread([&](Interrupts&) {
     TransactionManager& manager = session_.handle->get_link().get_manager();
     is_waiting = manager.locks.get_state().find_waiter(session_.id) != nullptr;
+    inherited_lock_numbers_ = list_lock_numbers(manager.locks.get_state(), session_.id);
     if (const MirroredAttempt* attempt = manager.attempts.find_attempt(session_.id)) {
       inherited_snapshot_sequence_ = attempt->snapshot_sequence;
       effect_log = attempt->effect_log;
@@ -40,7 +56,7 @@ void StatementAttempt::finish_attempt() {
   if (is_resumed_) release_uncounted_advisory_locks();
   // It may also hold locks under the numbers of subtransactions that this one has not started. No
   // later savepoint may release those.
-  constexpr std::uint64_t kMaxSubtransactionCount = std::uint64_t{1} << 36;
+  constexpr std::uint64_t kMaxSubtransactionCount = std::uint64_t{1} << 44;
   if (is_resumed_) session_.counters.edit().savepoint_count += kMaxSubtransactionCount;
   const bool keeps_reservations = session_.transaction->keeps_every_lock();
   session_.handle->finish_step(keeps_reservations);
@@ -58,7 +74,14 @@ void StatementAttempt::finish_attempt() {
 void StatementAttempt::discard_attempt() {
   is_resumed_ = false;
   inherited_snapshot_sequence_.reset();
+  inherited_lock_numbers_ = std::vector<SavepointNumber>();
   effects_.reset();
+}
+
+bool StatementAttempt::has_inherited_locks(SavepointNumber first_number,
+                                           SavepointNumber end_number) const {
+  const auto number = std::ranges::lower_bound(inherited_lock_numbers_, first_number);
+  return number != inherited_lock_numbers_.end() && *number < end_number;
 }
 
 void StatementAttempt::release_uncounted_advisory_locks() {

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "session/attempt_effects.h"
 
@@ -34,6 +35,11 @@ class StatementAttempt {
   // Forgets what is not mirrored.
   void discard_attempt();
   [[nodiscard]] bool is_resumed() const { return is_resumed_; }
+
+  // Returns whether an earlier attempt has left a lock or a queue entry whose savepoint number is
+  // at least `first_number` and below `end_number`.
+  [[nodiscard]] bool has_inherited_locks(SavepointNumber first_number,
+                                         SavepointNumber end_number) const;
 
   [[nodiscard]] AttemptEffects& get_effects();
   // Throws 40001 if the statement has ended without an effect that an earlier attempt has had.
@@ -78,7 +84,8 @@ class StatementAttempt {
   Session& session_;
   bool is_resumed_ = false;
   std::optional<CommitSequence> inherited_snapshot_sequence_;
-  std::unique_ptr<AttemptEffects> effects_;  // Most steps have none.
+  std::vector<SavepointNumber> inherited_lock_numbers_;  // Ascending.
+  std::unique_ptr<AttemptEffects> effects_;              // Most steps have none.
 };
 
 }  // namespace holdfast

@@ -28,6 +28,7 @@ struct DequeueRecord {};
 
 struct ReleaseTransactionLocksRecord {
   SavepointNumber first_savepoint_number;
+  std::optional<SavepointNumber> end_savepoint_number;  // The groups from this one on stay.
 };
 
 struct ReleaseSessionLockRecord {

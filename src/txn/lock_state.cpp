@@ -86,7 +86,7 @@ void LockState::apply_record(const LockRecord& record) {
                  [&](const EnqueueRecord& enqueue) { apply_enqueue(session_id, locks, enqueue); },
                  [&](const DequeueRecord&) { apply_dequeue(locks); },
                  [&](const ReleaseTransactionLocksRecord& release) {
-                   apply_transaction_release(locks, release.first_savepoint_number);
+                   apply_transaction_release(locks, release);
                  },
                  [&](const ReleaseSessionLockRecord& release) {
                    apply_session_release(session_id, locks, release.request);
@@ -219,11 +219,19 @@ void LockState::apply_dequeue(SessionLocks& locks) {
   --waiter_count_;
 }
 
-void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber first_number) {
+void LockState::apply_transaction_release(SessionLocks& locks,
+                                          const ReleaseTransactionLocksRecord& record) {
+  const SavepointNumber end_number =
+      record.end_savepoint_number.value_or(SavepointNumber{UINT64_MAX});
+  const auto is_released = [&](SavepointNumber number) {
+    return number >= record.first_savepoint_number && number < end_number;
+  };
   auto& groups = locks.transaction_locks;
   std::size_t released_count = 0;
-  const auto first_entry = groups.lower_bound(first_number);
-  for (auto& [savepoint_number, entry] : boost::make_iterator_range(first_entry, groups.end())) {
+  const auto first_entry = groups.lower_bound(record.first_savepoint_number);
+  const auto end_entry =
+      record.end_savepoint_number ? groups.lower_bound(end_number) : groups.end();
+  for (auto& [savepoint_number, entry] : boost::make_iterator_range(first_entry, end_entry)) {
     locks.transaction_memory_size -= entry.memory_size;
     total_memory_size_ -= entry.memory_size;
     released_count += entry.lock_count;
@@ -237,7 +245,7 @@ void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber f
       released_locks_.push_back(std::move(entry.group));
     }
   }
-  groups.erase(first_entry, groups.end());
+  groups.erase(first_entry, end_entry);
   if (released_count > kMaxImmediateReleaseCount) {
     std::erase_if(large_groups_,
                   [this](const LockGroup* group) { return !find_holding(group->owner); });
@@ -245,14 +253,14 @@ void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber f
   }
   const auto released_tables =
       std::ranges::remove_if(locks.table_locks, [&](const HeldTableLock& lock) {
-        if (lock.savepoint_number < first_number) return false;
+        if (!is_released(lock.savepoint_number)) return false;
         remove_table_request(lock.mode);
         table_index_.erase_holder(lock.table_id, lock.mode, lock.holder_index);
         return true;
       });
   locks.table_locks.erase(released_tables.begin(), released_tables.end());
   std::erase_if(locks.index_build_locks, [&](const HeldIndexBuildLock& lock) {
-    if (lock.savepoint_number < first_number) return false;
+    if (!is_released(lock.savepoint_number)) return false;
     if (lock.mode == kIndexGateMode) std::erase(index_gates_, lock.build_id);
     return true;
   });

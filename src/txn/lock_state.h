@@ -217,7 +217,7 @@ class LockState {
   void apply_grant(SessionId session_id, SessionLocks& locks, const LockRequest& request);
   void apply_enqueue(SessionId session_id, SessionLocks& locks, const EnqueueRecord& record);
   void apply_dequeue(SessionLocks& locks);
-  void apply_transaction_release(SessionLocks& locks, SavepointNumber first_number);
+  void apply_transaction_release(SessionLocks& locks, const ReleaseTransactionLocksRecord& record);
   void apply_session_release(SessionId session_id, SessionLocks& locks, const LockRequest& request);
   void erase_from_index(const LockGroup& group, absl::FunctionRef<void()> after_each);
   void free_released_locks();

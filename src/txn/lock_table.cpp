@@ -285,14 +285,15 @@ void LockTable::release_turn(SessionId session_id) {
   emit_removal({session_id, ReleaseSessionLockRecord{decode_value<LockRequest>(bytes)}});
 }
 
-void LockTable::release_transaction_locks(SessionId session_id, SavepointNumber first_number) {
+void LockTable::release_transaction_locks(SessionId session_id, SavepointNumber first_number,
+                                          std::optional<SavepointNumber> end_number) {
   if (first_number != SavepointNumber{} && first_number != kProvisionalNumber &&
       has_provisional_lock(state_, session_id))
     return;
   const SessionLocks* locks = state_.find_session(session_id);
   if (locks != nullptr && !locks->transaction_locks.empty() &&
       locks->transaction_locks.rbegin()->first >= first_number) {
-    emit_removal({session_id, ReleaseTransactionLocksRecord{first_number}});
+    emit_removal({session_id, ReleaseTransactionLocksRecord{first_number, end_number}});
   }
 }
 

@@ -63,7 +63,8 @@ class LockTable {
   // These have no effect if there is nothing to remove, and grant what becomes available.
   void cancel_wait(SessionId session_id);
   void release_turn(SessionId session_id);
-  void release_transaction_locks(SessionId session_id, SavepointNumber first_number = {});
+  void release_transaction_locks(SessionId session_id, SavepointNumber first_number = {},
+                                 std::optional<SavepointNumber> end_number = {});
   // These two apply to the advisory locks in session scope.
   void release_advisory_lock(SessionId session_id, std::string_view key, LockMode mode);
   void release_advisory_locks_if(SessionId session_id,
