@@ -15,12 +15,16 @@ transaction mirrors that transaction's snapshot.
 | Restore only the waiting statement's snapshot | It can miss rows that an earlier statement of the restart has seen |
 | Replay by position, without the hash | A restart that takes another path locks another row, and then misses the commit of that row's former holder |
 | Keep the entries of a block that was rolled back | Its locks were released, so the first iteration of a retry loop would read stale rows under the locks of the last one |
-| Hash the keys that the routine has inserted | A restart draws other sequence values, so a booking with a serial key would never match |
+| Hash the keys that the routine has inserted | A restart generates other keys, so an order with a random key would never match |
 | Log the snapshot that a trigger takes in a write list | It precedes the grant of the list's locks. Such an entry gets the snapshot that follows the list |
+
+**A regression.** The first version gave a wrong answer, which a tester of the fix (a model) showed: a routine read `clock_timestamp()` or a sequence, and then counted the rows up to that
+watermark. The restart had a new watermark and the old snapshot. Now a scan of a system view or a sequence, and each volatile built-in function that is not listed in
+`live_reads.cpp` end the replay. That includes `nextval`. Replaying it instead would keep more routines on their path, but a restart with other locks would then have a value from before them.
 
 **Cost.** At READ COMMITTED each row lock is hashed, and a nested statement that runs before a lock or a write adds 32 bytes to the stream, which count twice
 toward `transaction_memory_limit`. Not measured.
 
-**What remains.** The replay ends at another path, at DDL or `LOCK`, in a block that has locked rows and fails again, and after 2^18 entries. The triggers of a `COPY` have none.
+**What remains.** The replay ends at another path, at such a read, at DDL or `LOCK`, in a block that has locked rows and fails again, and after 2^18 entries. The triggers of a `COPY` have none.
 
 **Tests.** `RestartedRoutineTest`, and `tests/fault/test_restarted_handlers.py`.

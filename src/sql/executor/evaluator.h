@@ -7,6 +7,7 @@
 #include "sql/binder/expression.h"
 #include "sql/binder/table_expressions.h"
 #include "sql/executor/buffers.h"
+#include "sql/executor/live_reads.h"
 #include "sql/executor/statement_runtime.h"
 #include "sql/functions/large_values.h"
 
@@ -105,6 +106,8 @@ class Evaluator {
   Value compute_result(const Expression& call, Arguments arguments) {
     // One row can have any number of calls, and only a comparison is sure to be fast.
     if (call.function->comparison_kind == ComparisonKind::kNone) runtime_.check_interrupts();
+    if (call.function->volatility == Volatility::kVolatile) [[unlikely]]
+      record_volatile_call(*call.function, runtime_.get_context());
     Value result = call_scalar_function(*call.function, arguments, make_call_context(call));
     runtime_.charge_value(result);
     return result;

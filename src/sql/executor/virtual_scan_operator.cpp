@@ -1,5 +1,6 @@
 #include "sql/catalog/virtual_tables.h"
 #include "sql/executor/join_table.h"
+#include "sql/executor/live_reads.h"
 #include "sql/executor/plan_executor.h"
 
 namespace holdfast::sql {
@@ -18,6 +19,7 @@ class VirtualScanOperator final : public NodeOperator<VirtualScanNode> {
   }
 
   void start_rows() override {
+    record_live_read(runtime_.get_context());
     position_ = {};
     if (has_all_rows_) return;
     rows_.clear();

@@ -1,5 +1,6 @@
 // A restarted routine has the snapshots of its earlier attempt, as long as it has the same locks.
 
+#include <absl/strings/str_join.h>
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
@@ -83,8 +84,10 @@ TEST_P(RestartedRoutineTest, LocksTheRowsOfAnEarlierQueryInALoop) {
 
 TEST_P(RestartedRoutineTest, KeepsItsSnapshotsAlthoughItGeneratesOtherKeys) {
   holder.run_query(
-      "CREATE FUNCTION book() RETURNS void LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN"
-      "  INSERT INTO bookings DEFAULT VALUES RETURNING id INTO n; INSERT INTO tickets VALUES (n);" +
+      "CREATE TABLE orders (id uuid PRIMARY KEY DEFAULT gen_random_uuid());"
+      "CREATE TABLE items (order_id uuid REFERENCES orders);"
+      "CREATE FUNCTION book() RETURNS void LANGUAGE plpgsql AS $$ DECLARE n uuid; BEGIN"
+      "  INSERT INTO orders DEFAULT VALUES RETURNING id INTO n; INSERT INTO items VALUES (n);" +
       kLockSeats + "END $$");
   expect_no_deadlock("SELECT book()");
 }
@@ -145,27 +148,27 @@ TEST_P(RestartedRoutineTest, FailsIfItTakesAnotherPathUnderAReleasedAdvisoryLock
 }
 
 TEST_P(RestartedRoutineTest, SeesTheCommitsOfTheFormerHolderOfAnotherLock) {
+  expect_success(other.run_query("BEGIN; SELECT FROM shows WHERE id = 1 FOR UPDATE"));
   start_waiting_statement(
-      make_block("seat := CASE WHEN " + kIsFirst +
-                 " THEN 1 ELSE 2 END; PERFORM FROM shows WHERE id = seat FOR UPDATE;"
+      make_block("PERFORM FROM shows ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;"
                  "SELECT count(*) INTO n FROM bookings;" +
                  kLockSeats + "INSERT INTO results VALUES (n);"));
-  expect_success(other.run_query(
-      "SELECT FROM shows WHERE id = 2 FOR UPDATE; INSERT INTO bookings DEFAULT VALUES"));
+  expect_success(other.run_query("INSERT INTO bookings DEFAULT VALUES; COMMIT"));
   expect_success(finish_after_takeovers());
   expect_results("1");
 }
 
 TEST_P(RestartedRoutineTest, SeesTheCommitsBetweenTheReleaseOfALockAndItsNextGrant) {
+  expect_success(other.run_query("BEGIN; SELECT FROM shows WHERE id = 2 FOR UPDATE"));
   start_waiting_statement(make_block(
       "LOOP BEGIN"
       "  PERFORM FROM shows WHERE id = 1 FOR UPDATE; SELECT count(*) INTO n FROM bookings;"
-      "  IF " +
-      kIsFirst + " THEN RAISE 'again'; END IF;" + kLockSeats +
+      "  PERFORM FROM shows WHERE id = 2 FOR UPDATE NOWAIT;" +
+      kLockSeats +
       "  INSERT INTO results VALUES (n); RETURN;"
-      "EXCEPTION WHEN raise_exception THEN PERFORM pg_sleep(1.5); END; END LOOP;"));
+      "EXCEPTION WHEN lock_not_available THEN PERFORM pg_sleep(1.5); END; END LOOP;"));
   expect_success(other.run_query(
-      "SELECT FROM shows WHERE id = 1 FOR UPDATE; INSERT INTO bookings DEFAULT VALUES"));
+      "SELECT FROM shows WHERE id = 1 FOR UPDATE; INSERT INTO bookings DEFAULT VALUES; COMMIT"));
   ASSERT_EQ(caller.wait_for_result(), kWaiting);
   expect_success(other.run_query("INSERT INTO seats VALUES (0, 0)"));
   ASSERT_EQ(other.run_query("SELECT FROM seats ORDER BY id FOR UPDATE"), kWaiting);
@@ -174,15 +177,58 @@ TEST_P(RestartedRoutineTest, SeesTheCommitsBetweenTheReleaseOfALockAndItsNextGra
   expect_results("1");
 }
 
-TEST_P(RestartedRoutineTest, SeesARowThatItHasMetAsADuplicate) {
-  start_waiting_statement(
-      make_block("seat := CASE WHEN " + kIsFirst +
-                 " THEN 2 ELSE 5 END; INSERT INTO shows VALUES (seat) ON CONFLICT DO NOTHING;"
-                 "SELECT count(*) INTO n FROM shows WHERE id = seat;" +
-                 kLockSeats + "INSERT INTO results VALUES (n);"));
-  expect_success(other.run_query("INSERT INTO shows VALUES (5)"));
+TEST_P(RestartedRoutineTest, SeesTheCommitThatHasFreedItsKey) {
+  start_waiting_statement(make_block(
+      "INSERT INTO shows VALUES (2) ON CONFLICT DO NOTHING; SELECT count(*) INTO n FROM bookings;" +
+      kLockSeats + "INSERT INTO results VALUES (n);"));
+  expect_success(
+      other.run_query("DELETE FROM shows WHERE id = 2; INSERT INTO bookings DEFAULT VALUES"));
   expect_success(finish_after_takeovers());
   expect_results("1");
+}
+
+TEST_P(RestartedRoutineTest, SeesTheCommitsBeforeItsReadOfUnversionedState) {
+  holder.run_query("CREATE TABLE sales (id int GENERATED ALWAYS AS IDENTITY)");
+  for (const std::string statement :
+       {"PERFORM clock_timestamp();", "n := nextval('bookings_id_seq');",
+        "PERFORM last_value FROM bookings_id_seq;", "PERFORM FROM pg_locks;",
+        "PERFORM pg_current_wal_lsn();", "INSERT INTO bookings DEFAULT VALUES;",
+        "INSERT INTO sales DEFAULT VALUES;"}) {
+    SCOPED_TRACE(statement);
+    holder.run_query("TRUNCATE results, tickets");
+    start_waiting_statement(make_block(
+        fmt::format("{} SELECT count(*) INTO n FROM tickets; {} INSERT INTO results VALUES (n);",
+                    statement, kLockSeats)));
+    expect_success(other.run_query("INSERT INTO tickets DEFAULT VALUES"));
+    expect_success(finish_after_takeovers());
+    expect_results("1");
+  }
+}
+
+TEST_P(RestartedRoutineTest, ReleasesTheLocksOfABlockThatFailsWithoutAConflict) {
+  const std::string sleep = "PERFORM pg_sleep(1.5);";
+  const std::string lock_seat = "PERFORM FROM seats WHERE id = 3 FOR UPDATE;";
+  const auto make_failing_block = [](const std::string& last_statement) {
+    return "BEGIN UPDATE seats SET fare = 1 WHERE id = 1; PERFORM pg_advisory_xact_lock(4);" +
+           last_statement + "RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END;";
+  };
+  // The takeover comes before, within and after the block.
+  const std::vector<std::vector<std::string>> bodies = {{sleep, make_failing_block(""), lock_seat},
+                                                        {make_failing_block(sleep), lock_seat},
+                                                        {make_failing_block(""), lock_seat, sleep}};
+  for (const std::vector<std::string>& statements : bodies) {
+    const std::string body = absl::StrJoin(statements, "");
+    SCOPED_TRACE(body);
+    caller.run_query("BEGIN");
+    ASSERT_EQ(caller.run_query(make_block(body)), kWaiting);
+    pair.take_over();
+    expect_success(caller.wait_for_result(5s));
+    EXPECT_EQ(other.run_query("SELECT id, pg_try_advisory_xact_lock(4) AS is_free FROM seats "
+                              "FOR UPDATE SKIP LOCKED"),
+              "T:id,is_free|D:1,t|D:2,t|C:SELECT 2|Z:I");
+    EXPECT_TRUE(pair.are_digests_equal());
+    caller.run_query("ROLLBACK");
+  }
 }
 
 }  // namespace
