@@ -11,7 +11,9 @@ and so did a reference that an `AFTER` trigger satisfies.
 and runs again [in that piece](copy-checks-after-triggers.md). That stores less than postponing all self-references did. A postponed event keeps the triggers whose
 `WHEN` held, which used to be evaluated again.
 
-**Remaining.** At READ COMMITTED each piece has its own snapshot, so a `STABLE` default can see another transaction's later commit. That needs a
-snapshot pin in the mirrored state of a `COPY`, and was not attempted.
+At READ COMMITTED each piece still had its own snapshot, so a `STABLE` default saw another transaction's later commit. If a default, a check or a trigger calls a
+non-volatile routine, the state now also keeps the first snapshot, and each row returns to it. The session pins it, also on a new primary.
 
-**Test.** `tests/sql/test_large_copy.py`.
+**Cost.** Such a `COPY` retains row versions until it ends, as a long `INSERT` does, and gets 72000 if they expire.
+
+**Test.** `tests/sql/test_large_copy.py` and `tests/fault/test_copy_snapshot.py`.

@@ -1,4 +1,5 @@
 #include "session/session.h"
+#include "sql/copy/copy_from.h"
 
 #include <fmt/core.h>
 
@@ -31,6 +32,8 @@ void Session::restore_primary_state(WorkerLink& link) {
   if (transaction->block_state == BlockState::kIdle) return;
   if (transaction->snapshot_sequence)
     snapshot_pin = link.pin_snapshot(*transaction->snapshot_sequence);
+  if (const auto sequence = sql::find_copy_snapshot(*copy_loader_state))
+    copy_snapshot_pin = link.pin_snapshot(*sequence);
   for (const auto& [name, portal] : portals.get_slots()) {
     if (!portal.value.is_held ||
         portal.value.savepoint_serial > transaction->first_savepoint_serial) {
@@ -124,6 +127,7 @@ void Session::drop_primary_state() {
   snapshot_pin.reset();
   reply_snapshot_pin.reset();
   exported_snapshot_pin.reset();
+  copy_snapshot_pin.reset();
   sender.reset();
   handle.reset();
   distribution.reset();

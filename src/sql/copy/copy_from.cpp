@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/encoding.h"
+#include "common/fiber.h"
 #include "sql/binder/domain_lowering.h"
 #include "sql/binder/row_security.h"
 #include "sql/catalog/authorizer.h"
@@ -21,12 +22,14 @@
 #include "sql/executor/object_use_scope.h"
 #include "sql/executor/table_writer.h"
 #include "sql/functions/large_values.h"
+#include "sql/functions/routine_calls.h"
 #include "sql/types/interval.h"
 #include "sql/types/type_info.h"
 #include "sql/types/type_modifier.h"
 #include "sql/types/utf8.h"
 #include "sql/types/wire_format.h"
 #include "txn/nested_view.h"
+#include "txn/snapshot_expiry.h"
 
 namespace holdfast::sql {
 namespace {
@@ -40,7 +43,43 @@ struct CopyState {
   bool has_reported_empty_row = false;
   std::string schema;  // Set by the first piece, because a new table may later hide the target.
   std::optional<WriteId> write_id_limit;  // That of the first piece.
+  // Likewise, at READ COMMITTED and if a routine can read it.
+  std::optional<CommitSequence> snapshot_sequence;
 };
+
+// Each piece starts with the latest snapshot, and so does the rest of a row after a table lock.
+void restore_first_snapshot(const CopyState& state, DataAccess& access) {
+  if (!state.snapshot_sequence) return;
+  SnapshotReader& reader = access.get_reader();
+  reader.restore_snapshot(*state.snapshot_sequence, [] { return true; });
+  if (reader.get_snapshot_sequence() != *state.snapshot_sequence) throw_snapshot_too_old();
+}
+
+bool has_non_volatile_routine(const ExpressionPtr& expression) {
+  check_stack_depth();
+  if (expression == nullptr) return false;
+  const Function* function = expression->function;
+  return (function != nullptr && is_routine_caller(*function) &&
+          function->volatility != Volatility::kVolatile) ||
+         std::ranges::any_of(expression->arguments, has_non_volatile_routine);
+}
+
+// Returns whether an insertion can call a routine that reads the snapshot of its statement.
+bool may_read_snapshot(const WritePlan& plan, CatalogReader& catalog) {
+  const auto is_reading_trigger = [&](const BoundTrigger& trigger) {
+    const RoutinePtr routine = catalog.find_stored_routine(trigger.definition->routine_id);
+    return trigger.definition->has_event(TriggerEvent::kInsert) &&
+           (has_non_volatile_routine(trigger.condition) ||
+            (routine && routine->volatility != Volatility::kVolatile));
+  };
+  return std::ranges::any_of(plan.defaults, has_non_volatile_routine) ||
+         std::ranges::any_of(plan.checks, has_non_volatile_routine) ||
+         std::ranges::any_of(plan.domain_checks, has_non_volatile_routine) ||
+         std::ranges::any_of(plan.triggers, is_reading_trigger) ||
+         std::ranges::any_of(plan.member_plans, [&](const auto& entry) {
+           return may_read_snapshot(*entry.second, catalog);
+         });
+}
 
 // The column that one field of the input is loaded into.
 struct FieldTarget {
@@ -196,6 +235,7 @@ class PieceLoader {
   }
 
   void load_row() {
+    restore_first_snapshot(state_, context_.access);
     if (state_.row_count == 0) warn_about_byte_order_mark();
     const std::span<const CopyField> fields = reader_.get_fields();
     if (options_.header != Header::kAbsent && !std::exchange(state_.has_header_line, true)) {
@@ -431,6 +471,10 @@ std::uint64_t load_copy_piece(ast::CopyFrom statement, std::string& state, std::
   if (context.distribution != nullptr) route_copy_piece(*plan->table, is_last, context);
   TableWriter writer(plan, runtime, &foreign_keys);
   if (state.empty()) copy_state.write_id_limit = NestedView::save_statement_view(context.access);
+  if (state.empty() && context.concurrency_mode == ConcurrencyMode::kStatementSnapshot) {
+    if (CatalogReader catalog(context); may_read_snapshot(*plan, catalog))
+      copy_state.snapshot_sequence = context.access.get_reader().get_snapshot_sequence();
+  }
   TriggerQueue& triggers = foreign_keys.get_triggers();
   request_commit_action(*plan->table, context.access);
   triggers.start_statement(plan, TriggerEvent::kInsert, {}, /*is_continued=*/!state.empty());
@@ -444,12 +488,17 @@ std::uint64_t load_copy_piece(ast::CopyFrom statement, std::string& state, std::
   PieceLoader(statement, copy_state, reader, writer, context).load_rows();
   if (is_last) {
     run_postponed_checks(*plan, context);
+    restore_first_snapshot(copy_state, context.access);
     foreign_keys.finish_statement();
   } else {
     foreign_keys.postpone_statement();
   }
   state = encode_value(copy_state);
   return copy_state.row_count;
+}
+
+std::optional<CommitSequence> find_copy_snapshot(std::string_view state) {
+  return state.empty() ? std::nullopt : decode_value<CopyState>(state).snapshot_sequence;
 }
 
 }  // namespace holdfast::sql

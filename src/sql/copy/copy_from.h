@@ -13,4 +13,8 @@ CopyFormat describe_copy_from(const ast::CopyFrom& statement, ExecutionContext& 
 std::uint64_t load_copy_piece(ast::CopyFrom statement, std::string& state, std::string_view data,
                               bool is_last, ExecutionContext& context);
 
+// Returns the snapshot that the later pieces read, if the first has left one in `state`. The caller
+// must retain it until the statement ends.
+std::optional<CommitSequence> find_copy_snapshot(std::string_view state);
+
 }  // namespace holdfast::sql
