@@ -50,6 +50,7 @@ def test_time_input_ignores_punctuation_around_fields(servers_18):
         text = "".join(field + generator.choice(punctuation) for field in ["", *fields])
         servers_18.compare_statement(f"SELECT $text${text} $text$::{type_name}")
     servers_18.compare_statement("SELECT timestamptz '[06/Jan/2027:10:00:00 +0100]'")
+    servers_18.compare_statement("SELECT date 'today BC' < '0001-01-01'")
     check_outcomes(servers_18)
 
 
@@ -64,4 +65,17 @@ def test_abbreviation_in_a_column_follows_the_session(servers_18):
     for zone in ("UTC", "Asia/Shanghai", "Europe/Dublin", "Europe/London", "Asia/Manila", "UTC"):
         servers_18.compare_statement(f"SET TIME ZONE '{zone}'")
         servers_18.compare_statement("EXECUTE convert")
+    check_outcomes(servers_18)
+
+
+def test_punctuation_splits_into_the_same_lexemes(servers_18):
+    pieces = ["train", "ab", "x", "12", "3", "4b", "é", "com", "e5", "http://", "&amp;", "&#39;"]
+    pieces += ["<b>", "<a href='>'>", "<!-- a -->", "<style>", "</style>", *"..--//_@:~+,<&  "]
+    generator = random.Random(1)
+    texts = ["".join(generator.choices(pieces, k=generator.randint(2, 7))) for _ in range(5000)]
+    texts += ["24/7", "12/05/2027", "-1.2.3", "a < b and c > d"]
+    values = ", ".join(f"$text${text}$text$" for text in texts)
+    servers_18.compare_statement(
+        f"SELECT text, to_tsvector('simple', text) FROM unnest(ARRAY[{values}]) text"
+    )
     check_outcomes(servers_18)

@@ -19,7 +19,7 @@ namespace {
 constexpr auto kFirstRevisionNames = std::to_array<std::string_view>(
     {"lower", "upper", "initcap", "~~*", "!~~*", "~", "!~", "~*", "!~*", "regexp_like",
      "regexp_split_to_array", "regexp_count", "similar_to_escape", "timezone", "date_trunc",
-     "to_char", "jsonb_extract_path", "jsonb_extract_path_text", "to_tsvector"});
+     "to_char", "jsonb_extract_path", "jsonb_extract_path_text"});
 constexpr auto kSecondRevisionNames = std::to_array<std::string_view>(
     {"regexp_match", "regexp_replace", "regexp_instr", "regexp_substr", "substring", "#>", "#>>",
      "json_extract_path", "json_extract_path_text", "ln", "log", "log10"});
@@ -32,7 +32,7 @@ constexpr int kRoutineRevision = 6;
 constexpr int kSeventhRevision = 7;
 
 // That revision changed the text of some large floats, the tests of existence in a lax jsonpath,
-// and the position in an empty bit string.
+// the position in an empty bit string, and the lexemes of some punctuation.
 bool is_in_seventh_revision(const ResolvedExpression& expression) {
   const auto has_argument = [&](TypeId type) {
     return std::ranges::any_of(expression.arguments,
@@ -48,6 +48,8 @@ bool is_in_seventh_revision(const ResolvedExpression& expression) {
 
 int get_name_revision(std::string_view name) {
   if (name == "^" || name == "pow" || name == "power") return kPowerRevision;
+  if (name == "to_tsvector" || name.ends_with("_to_tsvector") || name.ends_with("to_tsquery"))
+    return kSeventhRevision;
   if (std::ranges::count(kSecondRevisionNames, name) > 0) return 2;
   return std::ranges::count(kFirstRevisionNames, name) > 0 ? 1 : 0;
 }

@@ -4,6 +4,7 @@
 
 #include "common/fiber.h"
 #include "sql/text_search/english.h"
+#include "sql/text_search/token_syntax.h"
 #include "sql/types/ascii.h"
 #include "sql/types/type_codec.h"
 #include "sql/types/unicode.h"
@@ -18,100 +19,10 @@ using std::string_view;
 
 constexpr std::int64_t kUnaccentDictionaryOid = 9101;
 
-// Each measure function returns the size of its token at the start of `text`, or 0.
-
-std::size_t measure_word(string_view text) {
-  std::size_t size = 0;
-  for (string_view rest = text; !rest.empty(); size = text.size() - rest.size()) {
-    const char32_t character = read_code_point(rest);
-    const bool is_diacritic = size > 0 && character >= 0x300 && character < 0x370;
-    if (!is_diacritic && !is_in_class(character, CharacterClass::kAlphanumeric, Locale::kUnicode))
-      break;
-  }
-  return size;
-}
-
-bool is_alphanumeric(char character) {
-  return ascii::is_letter(character) || ascii::is_digit(character);
-}
-bool has_only_digits(string_view text) { return std::ranges::all_of(text, ascii::is_digit); }
-
-// Matches ASCII words, with one of `separators` between each two.
-std::size_t measure_name(string_view text, string_view separators) {
-  std::size_t size = 0;
-  for (string_view rest = text; !ascii::consume_while(rest, is_alphanumeric).empty();
-       rest.remove_prefix(1)) {
-    size = text.size() - rest.size();
-    if (rest.substr(0, 1).find_first_of(separators) != 0) break;
-  }
-  return size;
-}
-
-std::size_t measure_host(string_view text) {
-  string_view host = text.substr(0, measure_name(text, ".-_"));
-  for (std::size_t offset = 0; (offset = host.find_last_of(".-_")) != string_view::npos;
-       host = host.substr(0, offset)) {
-    if (host[offset] != '.' || host.size() - offset < 3 ||
-        !std::ranges::all_of(host.substr(offset + 1), ascii::is_letter))
-      continue;
-    string_view rest = text.substr(host.size());
-    const bool has_port =
-        ascii::consume_character(rest, ':') && !ascii::consume_digits(rest).empty();
-    return has_port ? text.size() - rest.size() : host.size();
-  }
-  return 0;
-}
-
-std::size_t measure_email(string_view text) {
-  const std::size_t user_size = measure_name(text, ".-_");
-  if (user_size == 0 || !text.substr(user_size).starts_with('@')) return 0;
-  const std::size_t host_size = measure_host(text.substr(user_size + 1));
-  return host_size == 0 ? 0 : user_size + 1 + host_size;
-}
-
-// Also matches a version number.
-std::size_t measure_number(string_view text) {
-  string_view rest = text;
-  const auto consume_part = [&](string_view prefix) {
-    if (!rest.starts_with(prefix) || rest.size() == prefix.size() ||
-        !ascii::is_digit(rest[prefix.size()]))
-      return false;
-    rest.remove_prefix(prefix.size());
-    return !ascii::consume_digits(rest).empty();
-  };
-  if (std::ranges::none_of(std::array{"", "-", "+"}, consume_part)) return 0;
-  while (consume_part(".")) continue;
-  std::ranges::any_of(std::array{"e", "E", "e-", "E-", "e+", "E+"}, consume_part);
-  const std::size_t size = text.size() - rest.size();
-  return has_only_digits(text.substr(0, size)) && measure_word(text) > size ? 0 : size;
-}
-
-std::size_t measure_file_path(string_view text) {
-  const std::size_t root_size = text.starts_with('/') ? 1 : 0;
-  const std::size_t size = root_size + measure_name(text.substr(root_size), "./-_");
-  const std::size_t offset = text.substr(0, size).find_first_of("./-_");
-  return size > root_size && offset < size && (text[offset] == '.' || text[offset] == '/') ? size
-                                                                                           : 0;
-}
-
-// Matches an XML tag, an entity or the scheme of a URL.
-std::size_t measure_markup(string_view text) {
-  string_view rest = text;
-  if (ascii::consume_character(rest, '<')) {
-    if (rest.substr(0, 1).find_first_of("/?!") == 0) rest.remove_prefix(1);
-    const std::size_t end = text.find_first_of("<>", 1);
-    const bool has_name = rest.starts_with("--") || (!rest.empty() && ascii::is_letter(rest[0]));
-    return has_name && end != string_view::npos && text[end] == '>' ? end + 1 : 0;
-  }
-  const bool is_entity = ascii::consume_prefix(rest, "&#") || ascii::consume_character(rest, '&');
-  const bool is_match = !ascii::consume_while(rest, is_alphanumeric).empty() &&
-                        ascii::consume_prefix(rest, is_entity ? ";" : "://");
-  return is_match ? text.size() - rest.size() : 0;
-}
-
 struct LexemeList {
   SearchConfiguration configuration;
   std::vector<std::string> lexemes;
+  bool is_in_script = false;  // Or in a style element. Neither has lexemes.
 
   void add_token(string_view token) {
     lexemes.push_back(map_to_lowercase(token, Locale::kUnicode));
@@ -125,14 +36,17 @@ struct LexemeList {
       lexeme = is_english_stop_word(lexeme) ? "" : stem_english_word(lexeme);
   }
 
+  // `start` is a tag up to the end of its name.
+  void note_tag(string_view start) {
+    const string_view name = start.substr(start.starts_with("</") ? 2 : 1);
+    if (ascii::equals_ignoring_case(name, "script") || ascii::equals_ignoring_case(name, "style"))
+      is_in_script = !start.starts_with("</");
+  }
+
   // These three return the size of the consumed text.
 
   std::size_t add_url(string_view text, std::size_t host_size) {
-    string_view rest = text.substr(host_size);
-    string_view path = ascii::consume_while(rest, [](char character) {
-      return character > ' ' && string_view("\"<>\\^`{|}").find(character) == string_view::npos;
-    });
-    if (path.size() < 2 || path[0] != '/') path = "";
+    const string_view path = text.substr(host_size, measure_url_path(text.substr(host_size)));
     if (!path.empty()) add_token(text.substr(0, host_size + path.size()));
     add_token(text.substr(0, host_size));
     if (!path.empty()) add_token(path);
@@ -144,18 +58,25 @@ struct LexemeList {
     std::vector parts = {text.substr(0, size)};
     while (text.substr(size).starts_with('-')) {
       const string_view part = text.substr(size + 1, measure_word(text.substr(size + 1)));
-      if (has_only_digits(part)) break;
+      if (std::ranges::all_of(part, ascii::is_digit)) break;
       size += 1 + parts.emplace_back(part).size();
     }
     if (parts.size() > 1) add_word(text.substr(0, size));
     for (const string_view part : parts) add_word(part);
     // A hyphen after a compound word is no sign.
-    return parts.size() > 1 && text.substr(size).starts_with('-') ? size + 1 : size;
+    const bool precedes_number =
+        size + 1 < text.size() && text[size] == '-' && ascii::is_digit(text[size + 1]);
+    return parts.size() > 1 && precedes_number ? size + 1 : size;
   }
 
   std::size_t add_next_tokens(string_view text) {
-    if (ascii::is_space(text[0])) return 1;
-    if (const std::size_t size = measure_markup(text); size > 0) return size;
+    if (const std::size_t size = measure_tag(text); size > 0) {
+      note_tag(text.substr(0, text.find_first_of("> \t\n\v\f\r")));
+      return size;
+    }
+    if (is_in_script) return std::min(text.find('<', 1), text.size());
+    if (ascii::is_space(text[0])) return measure_separator(text);
+    if (const std::size_t size = measure_entity_or_scheme(text); size > 0) return size;
     if (const std::size_t size = measure_host(text); size > measure_email(text))
       return add_url(text, size);
     for (const auto measure_token : {measure_email, measure_number, measure_file_path}) {
@@ -164,7 +85,7 @@ struct LexemeList {
         return size;
       }
     }
-    return measure_word(text) > 0 ? add_compound_word(text) : get_character_prefix(text, 1).size();
+    return measure_word(text) > 0 ? add_compound_word(text) : measure_separator(text);
   }
 };
 

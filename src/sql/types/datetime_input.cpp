@@ -239,6 +239,11 @@ class DateTimeParser {
     const std::string_view start = input_;
     const std::string word =
         ascii::convert_to_lower(ascii::consume_while(input_, ascii::is_letter));
+    // A slash continues a date or the name of a zone, and any other word before it is no keyword.
+    if (input_.starts_with('/') && !find_name_index(kMonthNames, word == "sept" ? "sep" : word)) {
+      input_ = start;
+      return parse_zone_name();
+    }
     if (word == "t") {
       ascii::skip_spaces(input_);
       return require_syntax_since(InputRules::kThirdRelease,
@@ -317,7 +322,12 @@ class DateTimeParser {
 
   absl::CivilDay get_day() {
     require_syntax(is_date_complete());
-    if (relative_day_) return *relative_day_;
+    if (relative_day_) {
+      return is_before_common_era_ && rules_ == InputRules::kCurrent
+                 ? make_civil_day(1 - relative_day_->year(), relative_day_->month(),
+                                  relative_day_->day())
+                 : *relative_day_;
+    }
     const std::string_view year_digits =
         is_year_first_ ? date_numbers_.front() : date_numbers_.back();
     date_numbers_.erase(is_year_first_ ? date_numbers_.begin() : date_numbers_.end() - 1);
