@@ -10,8 +10,8 @@
 Aggregates pass it to their functions. A routine's statement takes the domains of its columns, and the fields of a single record column, from its resolved tree; variables have theirs in expressions.
 
 Checking each fetched row by those domains was wrong: the NULL of an outer join violates `NOT NULL`. As in PostgreSQL, a value that has the domain already is not checked again.
-Indexes that call a routine get a new revision. `json_to_record` and its relatives now accept a constrained domain in their column definition list.
+Indexes that call a routine get a new revision. A column definition list now applies its modifiers and domains to the result of a routine, or of `json_to_record` and its relatives.
 
-**Remaining.** A call in a view, a default, a constraint or an index that was defined before this fix keeps the base type. A record that a function returns without `OUT` parameters has only base types.
+**Remaining.** A call in a view, a default, a constraint or an index that was defined before this fix keeps the base type. A record that a function returns without `OUT` parameters has only base types, and so do the elements of an array and the initial state of an aggregate.
 
 **Test.** `tests/sql/scripts/polymorphic_domains.18.sql`.

@@ -315,9 +315,8 @@ Portal StatementBinder::resolve_execute_command(Portal portal) {
   StatementScope scope(environment_, session_,
                        may_call_function ? Purpose::kQuery : Purpose::kDescription);
   if (may_call_function) scope.declare_read_only();
-  const std::vector<std::optional<std::string>> arguments = environment_.sql.evaluate_arguments(
-      statement, source->reported_types.empty() ? source->parameter_types : source->reported_types,
-      scope.get_context());
+  const std::vector<std::optional<std::string>> arguments =
+      environment_.sql.evaluate_arguments(statement, source->parameter_types, scope.get_context());
   const std::optional<sql::Statement>& target = get_statement(*source);
   std::string parameters;
   for (std::size_t index = 0; index < arguments.size(); ++index) {

@@ -1,32 +1,46 @@
 """Wrong answers that the README's known issues describe."""
 
-import psycopg
 import pytest
-from holdfast_tools.cluster import wait_until
-from postgres_tools import query_column, query_value
 
 pytestmark = pytest.mark.xfail(raises=AssertionError, reason="a known issue in README.md")
 
+THIRD = """CREATE DOMAIN amount AS numeric(6, 2);
+    CREATE FUNCTION third(anyarray) RETURNS anyelement LANGUAGE sql AS 'SELECT $1[1] / 3'"""
+RECORD = """CREATE DOMAIN amount AS numeric(6, 2);
+    CREATE FUNCTION make_fare() RETURNS record LANGUAGE sql AS 'SELECT 1::amount';
+    CREATE FUNCTION change_fare() RETURNS text LANGUAGE plpgsql
+        AS 'DECLARE fare record := make_fare(); BEGIN fare.amount := 1.234; RETURN fare; END'"""
+AGGREGATE = """CREATE DOMAIN amount AS numeric(6, 2);
+    CREATE FUNCTION add(amount, numeric) RETURNS amount LANGUAGE sql AS 'SELECT $1 + $2';
+    CREATE AGGREGATE total(numeric) (sfunc = add, stype = amount, initcond = '0.005')"""
+GENERATED = """SET TIME ZONE 'Asia/Shanghai';
+    CREATE TABLE trips (departure timestamptz,
+        local_time timestamp GENERATED ALWAYS AS (departure AT TIME ZONE 'CST') STORED)"""
+ORPHAN = """CREATE SCHEMA orphaned; SET search_path = orphaned; SET TIME ZONE 'UTC';
+    CREATE FUNCTION get_day(timestamptz) RETURNS int LANGUAGE plpgsql IMMUTABLE
+        AS 'BEGIN RETURN extract(day FROM $1); END';
+    CREATE TABLE runs (id int PRIMARY KEY, departure timestamptz);
+    CREATE UNIQUE INDEX ON runs (get_day(departure)) WHERE get_day(departure) = 1;
+    INSERT INTO runs VALUES (1, '2020-01-01 23:30');
+    SET TIME ZONE 'Europe/Berlin'; DELETE FROM runs; SET TIME ZONE 'UTC';
+    INSERT INTO runs VALUES (1, '2020-01-05')"""
 
-@pytest.fixture
-def connection(server_uris):
-    with psycopg.connect(server_uris[1]) as connection:
-        yield connection
-        connection.rollback()
+CASES = {
+    "domain_of_an_element": (THIRD, "SELECT third(ARRAY[10::amount])"),
+    "domain_in_a_returned_record": (RECORD, "SELECT change_fare()"),
+    "domain_of_an_initial_state": (AGGREGATE, "SELECT total(1) WHERE false"),
+    "order_of_documents": ("SELECT", "SELECT 'aaaaaaaa'::tsvector < 'b'"),
+    "abbreviation_in_a_generated_column": (
+        GENERATED,
+        "INSERT INTO trips VALUES ('2027-01-06') RETURNING local_time",
+    ),
+    "orphaned_entry_of_a_reused_key": (ORPHAN, "INSERT INTO runs VALUES (2, '2020-01-01')"),
+}
 
 
-def test_stable_default_of_a_large_copy_reads_one_snapshot(connection, server_uris):
-    with psycopg.connect(server_uris[1], autocommit=True) as writer:
-        writer.execute(
-            """CREATE TABLE rates AS SELECT 1 AS rate;
-            CREATE FUNCTION get_rate() RETURNS int LANGUAGE sql STABLE AS 'TABLE rates';
-            CREATE TABLE imports (id serial, rate int DEFAULT get_rate(), line text)"""
-        )
-        connection.isolation_level = psycopg.IsolationLevel.READ_COMMITTED
-        with connection.cursor().copy("COPY imports (line) FROM STDIN") as copy:
-            for _ in range(3000):
-                copy.write_row(["x" * 1000])
-            wait_until(lambda: query_value(writer, "SELECT last_value > 1 FROM imports_id_seq"))
-            writer.execute("UPDATE rates SET rate = 2")
-            copy.write_row(["last"])
-    assert query_column(connection, "SELECT DISTINCT rate FROM imports") == [1]
+@pytest.mark.parametrize("name", CASES)
+def test_result_matches_postgres(servers_18, name):
+    for statement in CASES[name]:
+        if servers_18.compare_statement(statement).sqlstate:
+            pytest.fail(f"PostgreSQL has refused {statement}")
+    assert not servers_18.differences, "\n".join(servers_18.differences)

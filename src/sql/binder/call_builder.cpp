@@ -209,7 +209,7 @@ ExpressionPtr build_operator_call(BinderState& state, std::string_view name, Exp
 }
 
 ExpressionPtr build_cast(BinderState& state, const ExpressionPtr& value, ResolvedType target,
-                         resolved::Cast cast) {
+                         const resolved::Cast& cast) {
   if (target.type_id == TypeId::kBit && is_integer_type(value->type_id)) {
     return build_function_call(
         state, "bit",

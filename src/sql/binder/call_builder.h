@@ -24,7 +24,7 @@ ExpressionPtr build_operator_call(BinderState& state, std::string_view name, Exp
 
 // Throws 42846 if there is no cast to target.type_id.
 ExpressionPtr build_cast(BinderState& state, const ExpressionPtr& value, ResolvedType target,
-                         resolved::Cast cast = {});
+                         const resolved::Cast& cast = {});
 
 // `fields` name the `values`. If there are none, the record's fields are f1, f2 and so on.
 ExpressionPtr build_record(BinderState& state, ExpressionList values,

@@ -9,6 +9,7 @@
 #include "sql/binder/expression_lowering.h"
 #include "sql/binder/query_lowering.h"
 #include "sql/binder/subquery_matching.h"
+#include "sql/resolved/field_changes.h"
 #include "sql/types/user_type.h"
 
 namespace holdfast::sql {
@@ -98,6 +99,8 @@ ExpressionPtr lower_value_test(Scope& scope, const resolved::ValueTest& node,
   const auto apply_negation = [&](const ExpressionPtr& test) {
     return node.is_negated ? make_not(test) : test;
   };
+  if (const ResolvedPtr adapted = adapt_to_present_fields(*operand, scope.state.context.catalog))
+    return lower_value_test(scope, node, adapted);
   if (operand->has_node<resolved::RowConstructor>()) {
     ExpressionList tests = lower_expressions(scope, operand->arguments);
     for (ExpressionPtr& test : tests) test = apply_negation(make_is_null(test));

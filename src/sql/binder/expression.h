@@ -10,6 +10,7 @@
 #include <memory>
 #include <vector>
 
+#include "common/ids.h"
 #include "sql/functions/function.h"
 #include "sql/functions/window_functions.h"
 #include "sql/parser/ast_expression.h"
@@ -124,6 +125,9 @@ struct GeneratorCall {
   struct Field {
     std::uint32_t index = 0;
     TypeId type_id{};
+    // Of a column definition list. They apply to a routine's result.
+    TypeModifier type_modifier = kNoTypeModifier;
+    TreeId domain_id{};
   };
   // If there are any, each row is a record of `record_size` fields, and the results are these.
   std::vector<Field> fields;

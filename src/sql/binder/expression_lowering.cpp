@@ -18,6 +18,7 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/grouping_sets.h"
 #include "sql/binder/write_lowering.h"
+#include "sql/resolved/field_changes.h"
 #include "sql/resolved/row_types.h"
 #include "sql/types/type_info.h"
 
@@ -78,6 +79,8 @@ class NodeLowering {
     return lower_subquery(scope_, expression_, node);
   }
   ExpressionPtr operator()(const resolved::Cast& node) {
+    if (const ResolvedPtr adapted = adapt_to_present_fields(expression_, state_.context.catalog))
+      return lower_expression(scope_, adapted);
     if (node.domain_id != kNoObject) {
       ExpressionPtr value = lower_argument(0);
       // The argument of a routine has only the base type.
@@ -94,14 +97,13 @@ class NodeLowering {
     return make_array(expression_.type.id, lower_arguments());
   }
   ExpressionPtr operator()(const resolved::RowConstructor& /*node*/) {
+    if (const ResolvedPtr adapted = adapt_to_present_fields(expression_, state_.context.catalog))
+      return lower_expression(scope_, adapted);
     const ValueType& type = expression_.type;
     ExpressionList values = lower_arguments();
     if (!is_row_type(type.id)) return build_record(state_, std::move(values));
     const std::vector<RecordField> fields =
         list_row_fields(RowType{get_definition_id(type.id)}, state_.context.catalog);
-    // A column may have been added since the tree was stored.
-    while (values.size() < fields.size())
-      values.push_back(make_constant({}, fields[values.size()].type_id));
     if (!std::ranges::equal(values, fields, {}, &Expression::type_id, &RecordField::type_id)) {
       throw_unsupported(fmt::format("a stored constructor of type {} whose fields have changed",
                                     format_type_name(type.id)));

@@ -261,9 +261,14 @@ class SourceLowering {
     result.result_slots.resize(std::max({output_count, columns.size(), std::size_t{1}}));
     if (output_count > 1 || columns.empty()) return result;
     const std::vector<RecordField> fields = list_row_fields(*call->type.row_type, catalog);
-    for (const RecordField& column : columns)
+    for (const RecordField& column : columns) {
+      // Nothing reads a dropped column, so any other can fill its slot.
+      const bool is_dropped =
+          !fields.empty() && std::ranges::count(fields, column.number, &RecordField::number) == 0;
       result.fields.push_back(
-          {static_cast<std::uint32_t>(get_field_index(fields, column.number)), column.type_id});
+          {is_dropped ? 0 : static_cast<std::uint32_t>(get_field_index(fields, column.number)),
+           is_dropped ? fields[0].type_id : column.type_id});
+    }
     result.record_size = static_cast<std::uint32_t>(fields.size());
     return result;
   }
@@ -274,6 +279,16 @@ class SourceLowering {
       node.calls.push_back(lower_generator(
           call, source.expansions.empty() ? std::span<const RecordField>()
                                           : source.expansions[node.calls.size()].fields));
+      const std::size_t index = node.calls.size() - 1;
+      if (!call->has_node<resolved::RoutineCall>() ||
+          !(source.has_column_definitions ||
+            std::ranges::count(source.defined_call_indexes, index) > 0))
+        continue;
+      for (GeneratorCall::Field& field : node.calls.back().fields) {
+        const RecordField& column = call->type.row_type->fields[field.index];
+        field.type_modifier = column.type_modifier;
+        field.domain_id = column.domain_id;
+      }
     }
     Slot slot = allocate_function_columns().front();
     for (GeneratorCall& call : node.calls) {

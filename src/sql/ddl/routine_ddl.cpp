@@ -1,6 +1,7 @@
 #include "sql/ddl/routine_ddl.h"
 
 #include "sql/binder/definition_binder.h"
+#include "sql/binder/domain_lowering.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/routines.h"
 #include "sql/catalog/user_types.h"
@@ -73,8 +74,14 @@ void add_parameter(CatalogEditor& editor, RoutineDefinition& routine,
   if (declaration.default_value) {
     if (!is_input) throw_invalid_definition("only input parameters can have default values");
     if (is_polymorphic_type(type)) throw_unsupported("a default for a polymorphic parameter");
-    parameter.default_expression = editor.define_locked_expression(
-        *declaration.default_value, {.construct = "DEFAULT expressions", .target_type = type});
+    ExpressionOptions options{.construct = "DEFAULT expressions", .target_type = type};
+    // The fields of a domain give a bare number its unit. Each call applies any other modifier.
+    if (type == TypeId::kInterval) {
+      options.target_modifier =
+          find_domain_modifier(parameter.domain_id, editor.open_reader()).value_or(kNoTypeModifier);
+    }
+    parameter.default_expression =
+        editor.define_locked_expression(*declaration.default_value, options);
   }
   routine.parameters.push_back(std::move(parameter));
   if (routine.parameters.size() > kMaxParameterCount ||

@@ -2,9 +2,11 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/catalog/user_types.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/functions/function_failure.h"
 #include "sql/types/format_settings.h"
+#include "sql/types/type_modifier.h"
 #include "sql/types/value_errors.h"
 
 namespace holdfast::sql {
@@ -68,8 +70,12 @@ class RunningCall {
         throw_sql_error(sqlstate::kDatatypeMismatch,
                         "function return row and query-specified return row do not match");
       }
-      evaluator_.get_slots()[result_slots_[index]] =
-          record.is_null() ? record : record.get_elements()[field.index];
+      Value value = record.is_null() ? record : record.get_elements()[field.index];
+      if (field.type_modifier != kNoTypeModifier)
+        value = apply_type_modifier(field.type_id, field.type_modifier, value);
+      if (!record.is_null())
+        check_domain_value(field.domain_id, value, evaluator_.get_runtime().get_context());
+      evaluator_.get_slots()[result_slots_[index]] = std::move(value);
     }
   }
 

@@ -16,6 +16,7 @@
 #include "sql/parser/ordered_set_aggregates.h"
 #include "sql/parser/sql_text.h"
 #include "sql/resolved/expression_syntax.h"
+#include "sql/resolved/field_changes.h"
 #include "sql/resolved/row_types.h"
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolved/tree_printer.h"
@@ -158,6 +159,8 @@ class NodePrinter {
   }
 
   void operator()(const resolved::Cast& node) {
+    if (const ResolvedPtr adapted = adapt_to_present_fields(expression_, printer_.context.catalog))
+      return print_expression(printer_, adapted);
     if (node.domain_id != kNoObject) {
       CatalogReader& catalog = printer_.context.catalog;
       print_operation([&] { print_operand(expression_, 0); });
@@ -289,6 +292,8 @@ class NodePrinter {
   }
 
   void operator()(const resolved::RowConstructor& /*node*/) {
+    if (const ResolvedPtr adapted = adapt_to_present_fields(expression_, printer_.context.catalog))
+      return print_expression(printer_, adapted);
     printer_.append_text("ROW(");
     printer_.print_list(arguments_,
                         [&](const ResolvedPtr& field) { print_list_element(printer_, field); });

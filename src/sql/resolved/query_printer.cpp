@@ -7,6 +7,7 @@
 #include "common/scoped_assignment.h"
 #include "sql/catalog/virtual_tables.h"
 #include "sql/parser/sql_text.h"
+#include "sql/resolved/field_changes.h"
 #include "sql/resolved/tree_printer.h"
 #include "sql/resolved/tree_walk.h"
 
@@ -374,7 +375,9 @@ class QueryPrinter {
     }
     printer_.append_text(source.has_ordinality ? " WITH ORDINALITY " : " ",
                          format_identifier(names.name));
-    if (!source.has_column_definitions) return print_identifiers(names.column_names);
+    if (!source.has_column_definitions)
+      return print_identifiers(
+          list_present_aliases(source, names.column_names, printer_.context.catalog));
     print_column_definitions(source.expansions[0]);
   }
 

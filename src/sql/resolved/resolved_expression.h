@@ -185,6 +185,8 @@ struct WindowCall {
 struct Cast {
   bool is_explicit = false;        // An explicit cast truncates a string that is too long.
   ObjectId domain_id = kNoObject;  // If set, it only tests the constraints of this domain.
+  // For the literal of a row type or of its array: the fields that its text has.
+  std::vector<ColumnNumber> field_numbers;
 };
 
 // Gives its argument the node's collation.
@@ -238,7 +240,9 @@ struct Case {
 struct ArrayConstructor {};
 
 // Arguments: the fields.
-struct RowConstructor {};
+struct RowConstructor {
+  std::vector<ColumnNumber> field_numbers;  // For a row type. See field_changes.h.
+};
 
 struct SubscriptDimension {
   bool is_slice = false;

@@ -180,8 +180,12 @@ template <>
 inline constexpr std::tuple kNumberedFields<resolved::WindowCall>{
     Field{1, &resolved::WindowCall::kind}, Field{2, &resolved::WindowCall::window}};
 template <>
-inline constexpr std::tuple kNumberedFields<resolved::Cast>{Field{1, &resolved::Cast::is_explicit},
-                                                            Field{2, &resolved::Cast::domain_id}};
+inline constexpr std::tuple kNumberedFields<resolved::Cast>{
+    Field{1, &resolved::Cast::is_explicit}, Field{2, &resolved::Cast::domain_id},
+    Field{3, &resolved::Cast::field_numbers}};
+template <>
+inline constexpr std::tuple kNumberedFields<resolved::RowConstructor>{
+    Field{1, &resolved::RowConstructor::field_numbers}};
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::BooleanOperation>{
     Field{1, &resolved::BooleanOperation::kind}};

@@ -19,7 +19,7 @@ namespace {
 
 // Precondition: there is a cast from the type of `expression` to `target`.
 ResolvedPtr apply_cast(ResolverState& state, ResolvedPtr expression, ResolvedType target,
-                       resolved::Cast cast) {
+                       const resolved::Cast& cast) {
   if (expression->type.id == TypeId::kRecord && is_row_type(target.type_id))
     return cast_to_row_type(state, expression, target.type_id, cast);
   // A row is a record already, and keeps its type.

@@ -53,9 +53,10 @@ ResolvedPtr define_columns(ResolverState& state, const ResolvedPtr& call,
   }
   if (!needs_columns) return call;
   RowType row_type;
-  // Only such a function converts its results to the columns, and so can enforce their domains.
+  // Only the results of such functions are converted to the columns, and checked by their domains.
   const auto resolve_type =
-      call->has_node<resolved::Call>() && takes_result_fields(get_callee(*call))
+      call->has_node<resolved::RoutineCall>() ||
+              (call->has_node<resolved::Call>() && takes_result_fields(get_callee(*call)))
           ? resolve_type_or_domain
           : resolve_type_name;
   for (const auto& [name, type] : node.column_definitions)

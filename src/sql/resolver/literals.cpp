@@ -8,6 +8,7 @@
 #include "sql/catalog/oid_input.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/large_values.h"
+#include "sql/resolved/field_changes.h"
 #include "sql/resolver/collation_derivation.h"
 #include "sql/resolver/released_text_rules.h"
 #include "sql/types/comparison.h"
@@ -160,8 +161,11 @@ ResolvedPtr assign_type(ResolverState& state, const ResolvedExpression& expressi
       // The fields of a row type can change, so a tree keeps the text of its literal.
       if (has_row_elements(target.type_id)) {
         const resolved::Constant text{std::get<resolved::Constant>(expression.node).value};
-        return make_resolved(resolved::Cast{.is_explicit = true}, make_value_type(target),
-                             {make_resolved(text, {})}, expression.location);
+        const resolved::Cast cast{
+            .is_explicit = true,
+            .field_numbers = list_field_numbers(target.type_id, state.context.catalog)};
+        return make_resolved(cast, make_value_type(target), {make_resolved(text, {})},
+                             expression.location);
       }
     }
     return make_resolved(std::move(constant), make_value_type(target), {}, expression.location);

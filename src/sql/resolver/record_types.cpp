@@ -8,6 +8,7 @@
 
 #include "sql/catalog/user_types.h"
 #include "sql/parser/sql_text.h"
+#include "sql/resolved/field_changes.h"
 #include "sql/resolved/row_types.h"
 #include "sql/resolver/coercion.h"
 #include "sql/resolver/collation_derivation.h"
@@ -129,7 +130,7 @@ void check_record_key(const ResolverState& state, const ValueType& type) {
 }
 
 ResolvedPtr cast_to_row_type(ResolverState& state, const ResolvedPtr& record, TypeId row_type,
-                             resolved::Cast cast) {
+                             const resolved::Cast& cast) {
   const ValueType type = make_value_type({row_type});
   const std::vector<RecordField> fields = list_known_fields(state, type);
   if (!record->has_node<resolved::RowConstructor>())
@@ -155,7 +156,9 @@ ResolvedPtr cast_to_row_type(ResolverState& state, const ResolvedPtr& record, Ty
                                   format_type_name(input->type.id), format_type_name(field.type_id),
                                   values.size()));
   }
-  return make_resolved(resolved::RowConstructor{}, type, std::move(values), record->location);
+  return make_resolved(
+      resolved::RowConstructor{list_field_numbers(row_type, state.context.catalog)}, type,
+      std::move(values), record->location);
 }
 
 std::vector<resolved::OutputColumn> expand_record(const ResolverState& state,

@@ -30,7 +30,7 @@ void check_record_key(const ResolverState& state, const ValueType& type);
 
 // Converts `record`, whose type is `record`, field by field. Throws 42846.
 ResolvedPtr cast_to_row_type(ResolverState& state, const ResolvedPtr& record, TypeId row_type,
-                             resolved::Cast cast);
+                             const resolved::Cast& cast);
 
 // Returns the columns of `(record).*`.
 std::vector<resolved::OutputColumn> expand_record(const ResolverState& state,

@@ -59,9 +59,7 @@ ResolvedType resolve_type_name(const ast::TypeName& name, CatalogReader& catalog
   while (type.domain_id != kNoObject) {
     const TablePtr domain = catalog.find_table(type.domain_id);
     if (!domain->checks.empty() || domain->columns[0].is_not_null)
-      throw_unsupported(
-          "a domain with constraints as an aggregate's state or in a routine's column definition "
-          "list");
+      throw_unsupported("a domain with constraints in this position");
     type.domain_id = domain->columns[0].domain_id;
   }
   return type;

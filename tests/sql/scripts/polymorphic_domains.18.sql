@@ -39,6 +39,8 @@ CREATE FUNCTION ninth(value amount) RETURNS numeric RETURN third(third(value))
 SELECT ninth(10)
 CREATE FUNCTION count_days(day_count) RETURNS text LANGUAGE sql AS 'SELECT $1::text'
 SELECT count_days('5')
+CREATE FUNCTION count_default_days(days day_count DEFAULT '5') RETURNS text LANGUAGE sql AS 'SELECT $1::text'
+SELECT count_default_days()
 
 -- Aggregates.
 CREATE FUNCTION add_third(anyelement, anyelement) RETURNS anyelement LANGUAGE sql STRICT AS 'SELECT $1 + $2 / 3'
@@ -95,6 +97,10 @@ SELECT run('SELECT f.* INTO fare FROM (SELECT) one LEFT JOIN fares f ON false; i
 -- Column definition lists.
 SELECT a, third(a) FROM json_to_record('{"a": 1.234}') AS t(a amount)
 SELECT * FROM jsonb_to_recordset('[{"a": -1}]') AS t(a amount)
+CREATE FUNCTION wrap(numeric) RETURNS record LANGUAGE sql AS 'SELECT $1, 2'
+SELECT * FROM wrap(1.234) AS t(a numeric(6, 2), b int)
+SELECT a, third(a) FROM ROWS FROM (generate_series(1, 1), wrap(1.234) AS (a amount, b int)) t
+SELECT * FROM wrap(-1) AS t(a amount, b int)
 CREATE DOMAIN quantity AS int
 CREATE VIEW quantities AS SELECT a::int FROM json_to_record('{"a": -1}') AS t(a quantity)
 SELECT pg_get_viewdef('quantities') LIKE '%t(a quantity)%'

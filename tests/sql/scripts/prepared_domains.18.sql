@@ -35,4 +35,5 @@ EXECUTE shorten('abc', 1.256)
 EXECUTE shorten('abcd', 1)
 CREATE DOMAIN day_count AS interval day
 PREPARE count_days (day_count) AS SELECT $1
+EXECUTE count_days('5')
 EXECUTE count_days('1 day 5 hours'::interval)
