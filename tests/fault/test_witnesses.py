@@ -273,6 +273,29 @@ def test_members_on_old_disks_do_not_serve_if_the_third_voters_stopped_later(clu
         assert wait_for_activity(members[0], "old disks", "serving", "mirroring")["needs_operator"]
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="every disk is as after a power failure of all")
+def test_members_on_old_disks_do_not_serve_if_the_third_voters_stopped_at_the_snapshots(cluster):
+    cluster.restart_with_node_options(progress_interval="60m")
+    *members, spare = find_nodes(cluster)
+    other_voters = [spare, *cluster.list_arbiters()]
+    commit_sale(cluster, 1)
+    time.sleep(2)
+    for node in members + other_voters:
+        node.send_signal(signal.SIGSTOP)
+    take_disk_snapshots(members)
+    power_off(cluster, other_voters)
+    commit_sale(cluster, 2)
+    cluster.kill_gateway()
+    power_off(cluster, members)
+    restore_snapshots(cluster)
+
+    with start_without_waiting(cluster):
+        status = wait_for_activity(
+            members[0], "serving", "mirroring", "cannot recover", "old disks"
+        )
+        assert status["needs_operator"], status["activity"]
+
+
 def test_late_spare_keeps_the_last_copy_after_a_wrong_confirmation(cluster):
     nodes = commit_around_snapshots(cluster)
     spare = cluster.find_node("spare")
