@@ -9,6 +9,7 @@ namespace holdfast::testing {
 namespace {
 
 using std::chrono::milliseconds;
+using std::chrono::seconds;
 
 class LargeSessionTest : public ::testing::TestWithParam<int> {};
 
@@ -57,6 +58,30 @@ TEST_P(LargeSessionTest, SurvivesATakeoverDuringItsImage) {
             "SELECT 1");
   for (int index = 0; index < moved_count; index += 7)
     EXPECT_EQ(reader.run_query(fmt::format("EXECUTE p{}", index)).command_tag, "SELECT 1");
+}
+
+TEST_P(LargeSessionTest, SurvivesATakeoverRightAfterTheAdmissionOfAJoiningNode) {
+  Cluster cluster(GetParam(), 2);
+  BlockingClient reader(cluster, "reader");
+  for (const auto& node : cluster.pair.nodes)
+    node->set_frame_buffer_size(ReplicaOptions{}.frame_buffer_size);
+  cluster.start_nodes();
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  reader.run_query(
+      "BEGIN; DECLARE report CURSOR FOR SELECT n, repeat('x', 5000) FROM generate_series(1, 4000) "
+      "n ORDER BY -n; MOVE 1 FROM report");
+  SimulatedNode& primary = *cluster.pair.find_node(Role::kPrimary);
+  SimulatedNode& standby = *cluster.pair.find_node(Role::kStandby);
+  const auto has_standby = [&] { return cluster.world.records.get_latest().standby.has_value(); };
+  standby.kill_process();
+  ASSERT_TRUE(cluster.world.clock.run_until([&] { return !has_standby(); }, seconds(3)));
+
+  cluster.world.network.set_delay({milliseconds(2), milliseconds(5)});
+  standby.start_process();
+  ASSERT_TRUE(cluster.world.clock.run_until(has_standby, seconds(10)));
+  primary.cut_power();
+  EXPECT_TRUE(standby.get_status()->has_volatile_state);
+  EXPECT_EQ(reader.run_query("MOVE ALL FROM report").command_tag, "MOVE 3999");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeSessionTest, ::testing::Range(1, 11));

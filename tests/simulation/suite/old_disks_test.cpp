@@ -325,6 +325,20 @@ TEST_P(OldDisksTest, LateSpareKeepsItsCommitsAndStopsThePrimary) {
   EXPECT_THAT(list_sales(), ElementsAre(1, 2));
 }
 
+// The node has the commit's record, but not that of its publication.
+TEST_P(OldDisksTest, LateStandbyOfALostEpochStopsThePrimary) {
+  cluster.world.etcd.is_down = true;
+  standby->kill_process();
+  run_monitored(seconds(1));
+  ASSERT_EQ(spare->get_status()->role, Role::kStandby);
+  commit_sale(2);
+  spare->cut_power();
+  restore_other_voters();
+  recover_without_spare();
+  spare->start_process();
+  expect_wait_for_operator("the WAL of node " + spare->get_name());
+}
+
 // The commit of the new history has a higher epoch than the one that the late voter has seen.
 TEST_P(OldDisksTest, LateArbiterKeepsItsWitnessedCommitThroughReboots) {
   SimulatedNode& witness = *cluster.pair.arbiters.front();

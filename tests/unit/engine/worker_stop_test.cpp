@@ -52,5 +52,21 @@ TEST(WorkerStopTest, LastBatchMayReleaseTheLockOfACancelledCall) {
   }
 }
 
+// The statement fails only on the first primary, whose worker has not yet reported that.
+TEST(WorkerStopTest, RollbackIsNotMirroredBeforeItsSessionRecord) {
+  EnginePair pair(kOneWorkerSeed);
+  TestSession session(pair);
+  session.run_query("CREATE TABLE sales (id int)");
+  ASSERT_EQ(session.run_query("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO sales VALUES (1)"),
+            "C:BEGIN|C:INSERT 0 1|Z:T");
+  ASSERT_TRUE(pair.are_digests_equal());
+  pair.delay_worker_output(0, std::chrono::seconds(20));
+  session.send_query("SELECT 1 / (clock_timestamp() > now() + '10 s')::int AS quotient");
+  pair.loop.run_for(std::chrono::seconds(11));
+  pair.take_over();
+  EXPECT_EQ(session.wait_for_result(), "T:quotient|D:1|C:SELECT 1|Z:T");
+  EXPECT_EQ(session.run_query("COMMIT; TABLE sales"), "C:COMMIT|T:id|D:1|C:SELECT 1|Z:I");
+}
+
 }  // namespace
 }  // namespace holdfast::testing
