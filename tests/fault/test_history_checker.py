@@ -9,6 +9,7 @@ from history import (
     RANGE,
     CursorScan,
     History,
+    LockMode,
     LockQueue,
     Outcome,
     Read,
@@ -58,6 +59,13 @@ def make_lock_wait(lock_name=LIST_A, send_time=-1, release_time=2.1):
     """The arguments describe another transaction, beside a lock wait of 5 s for LIST_A."""
     other = Statement("", LOCKING, send_time, send_time, None, lock_name, release_time)
     return History(statements=[other, Statement("", LOCKING, 0, 5, None, LIST_A, 6)])
+
+
+def make_lock_conflict(holder_mode, waiter_mode):
+    history = make_lock_wait()
+    holder, waiter = history.statements
+    holder.lock_mode, waiter.lock_mode = LockMode[holder_mode], LockMode[waiter_mode]
+    return history
 
 
 def make_write_skew(first_key, second_key, first_read):
@@ -169,6 +177,21 @@ CASES = {
     "late grant": ("time bound", make_lock_wait(), make_lock_wait(release_time=1.9)),
     "wait for another lock": ("time bound", make_lock_wait(), make_lock_wait(lock_name=LIST_B)),
     "wait for a later request": ("time bound", make_lock_wait(), make_lock_wait(send_time=1)),
+    "stall beside a reader": (
+        "time bound",
+        make_lock_conflict("INSERT", "READ"),
+        make_lock_conflict("READ", "READ"),
+    ),
+    "stall beside an insert": (
+        "time bound",
+        make_lock_conflict("READ", "INSERT"),
+        make_lock_conflict("INSERT", "INSERT"),
+    ),
+    "stall of SKIP LOCKED": (
+        "time bound",
+        make_lock_conflict("SKIP_LOCKED", "EXCLUSIVE"),
+        make_lock_conflict("EXCLUSIVE", "SKIP_LOCKED"),
+    ),
     "error": (
         "unexpected error",
         make_statement(LOCKING, 0, "40P01"),

@@ -24,6 +24,16 @@ class StatementKind(Enum):
     COMMIT = auto()
 
 
+class LockMode(Enum):
+    EXCLUSIVE = auto()
+    READ = auto()
+    INSERT = auto()  # Of a new element into a range.
+    SKIP_LOCKED = auto()  # Holds exclusive locks, but waits for none.
+
+    def can_wait_for(self, other_mode):
+        return self == LockMode.EXCLUSIVE or self not in (other_mode, LockMode.SKIP_LOCKED)
+
+
 @dataclass
 class Statement:
     text: str
@@ -31,10 +41,11 @@ class Statement:
     send_time: float
     receive_time: float
     sqlstate: str | None = None
-    lock_name: object = None  # Equal for the LOCKING statements that can block each other.
+    lock_name: object = None  # Equal for the LOCKING statements whose locks can overlap.
     # When the client sent the statement that ended this one's transaction. If this one ended it,
     # when it was answered.
     release_time: float | None = None
+    lock_mode: LockMode = LockMode.EXCLUSIVE
 
     @property
     def duration_s(self):

@@ -207,7 +207,7 @@ def get_time_bound_s(kind, allowances):
 
 
 def measure_delay_s(history, statement):
-    """Return the duration without the wait for transactions that requested the same lock earlier.
+    """Return the duration without the wait for earlier requests of a conflicting lock.
 
     That wait spans many statements of their clients, each of which has a bound of its own.
     """
@@ -216,6 +216,7 @@ def measure_delay_s(history, statement):
         for other in history.statements
         if other.release_time is not None
         and other.lock_name == statement.lock_name
+        and statement.lock_mode.can_wait_for(other.lock_mode)
         and other.send_time < statement.send_time < other.release_time < statement.receive_time
     ]
     return statement.receive_time - max(release_times, default=statement.send_time)

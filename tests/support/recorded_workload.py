@@ -22,6 +22,7 @@ from history import (
     RANGE,
     CursorScan,
     History,
+    LockMode,
     LockQueue,
     Outcome,
     Read,
@@ -83,7 +84,9 @@ class RecordedSession:
         self.connection = workload.open_connection()
         self.locking_statements = []  # Of the open transaction.
 
-    def run_statement(self, kind, text, parameters=None, lock_name=None):
+    def run_statement(
+        self, kind, text, parameters=None, lock_name=None, lock_mode=LockMode.EXCLUSIVE
+    ):
         """Return the rows. A psycopg.Error is recorded and raised."""
         send_time, sqlstate = time.monotonic(), None
         try:
@@ -93,7 +96,9 @@ class RecordedSession:
             sqlstate = get_sqlstate(error)
             raise
         finally:
-            statement = Statement(text, kind, send_time, time.monotonic(), sqlstate, lock_name)
+            statement = Statement(
+                text, kind, send_time, time.monotonic(), sqlstate, lock_name, lock_mode=lock_mode
+            )
             self.workload.history.statements.append(statement)
             self.record_release(statement)
 
@@ -186,11 +191,14 @@ class Client:
         key = self.choose_key()
         self.workload.last_element = element = next(self.workload.elements)
         transaction.operations.append(Write(key, element))
-        return StatementKind.LOCKING, WRITE_STATEMENTS[key[0]], [key[1], element], key
+        lock_mode = LockMode.INSERT if key[0] == RANGE else LockMode.EXCLUSIVE
+        return StatementKind.LOCKING, WRITE_STATEMENTS[key[0]], [key[1], element], key, lock_mode
 
     def read_key(self, transaction, key, kind):
         lock_name = key if kind == StatementKind.LOCKING else None
-        rows = self.get_session().run_statement(kind, READ_STATEMENTS[key[0]], [key[1]], lock_name)
+        rows = self.get_session().run_statement(
+            kind, READ_STATEMENTS[key[0]], [key[1]], lock_name, LockMode.READ
+        )
         transaction.operations.append(Read(key, tuple(element for (element,) in rows)))
 
     def run_read_write_transaction(self):
@@ -218,14 +226,16 @@ class Client:
     def sell_free_seat(self):
         """Only the lock from the SELECT keeps the seat free until the UPDATE."""
         session = self.get_session()
+        wait_action = self.random.choice(["", " SKIP LOCKED"])
         with session.run_transaction() as transaction:
             rows = session.run_statement(
                 StatementKind.LOCKING,
                 """SELECT seat FROM recorded_seats WHERE seat > %s AND owner IS NULL
                    ORDER BY seat LIMIT 1 FOR UPDATE"""
-                + self.random.choice(["", " SKIP LOCKED"]),
+                + wait_action,
                 [self.workload.last_sold_seat - 10],
                 "seats",
+                LockMode.SKIP_LOCKED if wait_action else LockMode.EXCLUSIVE,
             )
             self.sleep_think_time()
             for (transaction.sold_seat,) in rows:
