@@ -249,6 +249,22 @@ def test_build_applies_a_large_commit_without_its_lock(cluster, connection, has_
 
 
 @pytest.mark.parametrize("has_takeover", [False, True])
+def test_autocommit_build_applies_a_large_commit_beside_writers(cluster, connection, has_takeover):
+    batch, writer, builder = (cluster.open_connection() for _ in range(3))
+    batch.execute("BEGIN; UPDATE seats SET fare = 50000 WHERE id <= 8000")
+    statement = "CREATE INDEX CONCURRENTLY ON seats (md5(repeat('0123456789', fare)))"
+    build = start_call(builder.execute, statement)
+    wait_until(lambda: query_value(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted"))
+    batch.execute("COMMIT")
+    if has_takeover:
+        cluster.kill_node("primary")
+    writer.execute("DELETE FROM seats WHERE id = 10000")
+    assert query_value(connection, "SELECT count(*) FROM pg_indexes WHERE tablename = 'seats'") == 1
+    build.result()
+    assert check_table(connection) == ROW_COUNT - 1
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
 def test_concurrent_drop_admits_statements_while_it_waits(cluster, connection, has_takeover):
     connection.execute(BUILD_INDEX)
     reader = cluster.open_connection()

@@ -265,7 +265,8 @@ def test_each_last_member_keeps_the_last_commit(create_cluster, role):
     with start_without_waiting(cluster):
         for node in nodes:
             wait_for_activity(node, "record of a new pair")
-        run_command(cluster, "promote", "--force", "--node", name, "--in-doubt=keep")
+        report = run_command(cluster, "promote", "--force", "--node", name, "--in-doubt=keep")
+        assert "MAY BE LOST" in report and "ARE LOST" not in report
         assert list_sales(cluster) == [1]
 
 

@@ -13,4 +13,3 @@ SEEDS = range(*map(int, os.environ.get("ORACLE_SEEDS", "0:1").split(":")))
 def test_scripts_match_postgres(servers, make_script, seed):
     statements = run_scripts(servers, make_script, seed, script_count=50)
     assert not servers.differences, ";\n".join(statements + servers.differences)
-    assert 10 * servers.counts["refused"] < servers.counts["statements"]

@@ -5,6 +5,7 @@ import os
 import pytest
 from sql_oracle.evaluations import run_evaluation_steps
 from sql_oracle.scenario import Scenario
+from sql_oracle.templates import VERSION_18_TEMPLATES
 
 SEEDS = range(*map(int, os.environ.get("ORACLE_SEEDS", "0:12").split(":")))
 
@@ -13,6 +14,12 @@ SEEDS = range(*map(int, os.environ.get("ORACLE_SEEDS", "0:12").split(":")))
 def test_scalar_expressions_match_postgres(servers, seed):
     Scenario(servers, seed).run_scalar_steps(step_count=200)
     assert not servers.differences, "\n".join(servers.differences)
+
+
+def test_integer_casts_and_powers_match_postgres_18(servers_18):
+    for seed in SEEDS[:3]:
+        Scenario(servers_18, seed).run_scalar_steps(step_count=200, templates=VERSION_18_TEMPLATES)
+    assert not servers_18.differences, "\n".join(servers_18.differences)
 
 
 @pytest.mark.parametrize("seed", SEEDS)

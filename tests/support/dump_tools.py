@@ -44,7 +44,7 @@ class DumpTools:
         """Return the lines of a schema dump, with each run of GRANT statements sorted."""
         text = self.run_program("pg_dump", uri, "--schema-only")
         # pg_dump omits the names of NOT NULL constraints from a server that reports version 15.
-        text = re.sub(r"CONSTRAINT \w+_not_null ", "", text)
+        text = re.sub(r"CONSTRAINT \w+_not_null (?=NOT NULL)", "", text)
         text = re.sub(
             r"(?m)(^GRANT .*\n)+", lambda run: "".join(sorted(run[0].splitlines(True))), text
         )

@@ -4,7 +4,7 @@ import itertools
 import re
 from dataclasses import dataclass
 
-from .templates import GENERIC_TEMPLATES, SCALAR_TEMPLATES, TOTAL_TEMPLATES, TYPE_GROUPS
+from .templates import GENERIC_TEMPLATES, TOTAL_TEMPLATES, TYPE_GROUPS
 from .values import COLUMN_TYPES
 
 COMPARISON_OPERATORS = ["=", "=", "=", "<", "<=", ">", ">=", "<>"]
@@ -61,12 +61,12 @@ class ExpressionGenerator:
     def fill_template(template, make_operand):
         return "(" + OPERAND_MARKER.sub(lambda match: f"({make_operand(match[1])})", template) + ")"
 
-    def make_scalar_query(self):
+    def make_scalar_query(self, templates):
         def make_operand(group):
             types = list(COLUMN_TYPES) if group == "any" else TYPE_GROUPS.get(group, [group])
             return self.make_literal(self.random.choice(types))
 
-        return "SELECT " + self.fill_template(self.random.choice(SCALAR_TEMPLATES), make_operand)
+        return "SELECT " + self.fill_template(self.random.choice(templates), make_operand)
 
     def make_row_list(self, columns, negation=""):
         rows = [

@@ -6,6 +6,7 @@ from random import Random
 from .comparison import ANY_ORDER, DEFAULT_SETTINGS, EXACT_ORDER, bind_portal, read_outcome
 from .expressions import Column
 from .statements import StatementGenerator
+from .templates import SCALAR_TEMPLATES
 from .values import draw_literals, get_domain_type, get_type_oid, insert_literals, insert_parameters
 
 TABLE_NAMES = ["t0", "t1", "t2"]
@@ -228,6 +229,7 @@ class Scenario:
             self.servers.compare_statement("SELECT * FROM copied")
             self.servers.compare_statement("DROP TABLE copied")
 
-    def run_scalar_steps(self, step_count):
+    def run_scalar_steps(self, step_count, templates=SCALAR_TEMPLATES):
         for _ in range(step_count):
-            self.run_shape(self.generator.make_scalar_query(), EXACT_ORDER, has_edge_values=True)
+            shape = self.generator.make_scalar_query(templates)
+            self.run_shape(shape, EXACT_ORDER, has_edge_values=True)

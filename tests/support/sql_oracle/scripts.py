@@ -5,7 +5,7 @@ Each maker yields the statements of one script, which runs in an empty schema.
 
 from random import Random
 
-from .comparison import ANY_ORDER, DEFAULT_SETTINGS, read_outcome
+from .comparison import ANY_ORDER, DEFAULT_SETTINGS
 from .values import COLUMN_TYPES, draw_value, format_literal
 
 # The types of one list convert into each other, and so does each of its literals.
@@ -246,26 +246,13 @@ RESET_STATEMENTS = [
 ]
 
 
-def is_refused_ddl(servers, statement):
-    """Return whether Holdfast refuses `statement` as unsupported, which changes no answer."""
-    if not statement.startswith(("ALTER", "CREATE")):
-        return False
-    connection = servers.holdfast
-    outcome = read_outcome(connection, connection.exec_(f"BEGIN; {statement}".encode()))
-    connection.exec_(b"ROLLBACK")
-    return outcome.sqlstate == "0A000"
-
-
 def run_scripts(servers, make_script, seed, script_count):
     """Return the statements of the first script that differs, or an empty list."""
     random = Random(seed)
     for _ in range(script_count):
         statements = list(make_script(random))
         for statement in statements:
-            if is_refused_ddl(servers, statement):
-                servers.counts["refused"] += 1
-            else:
-                servers.compare_statement(statement, ANY_ORDER)
+            servers.compare_statement(statement, ANY_ORDER)
         for statement in RESET_STATEMENTS:
             servers.compare_statement(statement)
         if servers.differences:

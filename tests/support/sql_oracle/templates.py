@@ -100,3 +100,8 @@ SCALAR_TEMPLATES = split_templates(
     to_date({time_text}, {time_format}); to_timestamp({time_text}, {time_format});
     jsonb_pretty({jsonb}); row_to_json(ROW({any}, {any})); ROW({int4}, {text}) IS NULL"""
 )
+
+# PostgreSQL 18 casts bytea to integers, and gives a numeric power another scale than 15.
+VERSION_18_TEMPLATES = split_templates(
+    "{any}::int2; {any}::int4; {any}::int8; power({amount}, {count})"
+)
