@@ -1,5 +1,5 @@
 import pytest
-from distributed_database import Database, make_cluster_options
+from distributed_database import Database, check_database, make_cluster_options
 from holdfast_tools.cluster import run_cluster
 
 
@@ -23,6 +23,20 @@ def database(shared_cluster):
 def connection(request, database):
     with database.open_connection(prepare_threshold=request.param) as connection:
         yield connection
+
+
+@pytest.fixture
+def create_cluster(create_cluster):
+    """Also compares the pairs of each cluster after the test."""
+    clusters = []
+
+    def start_new_cluster(*arguments, **options):
+        clusters.append(create_cluster(*arguments, **options))
+        return clusters[-1]
+
+    yield start_new_cluster
+    for cluster in clusters:
+        check_database(cluster)
 
 
 @pytest.fixture

@@ -4,7 +4,8 @@ from collections import Counter
 
 import psycopg
 from holdfast_tools.cluster import wait_until
-from postgres_tools import query_value
+from postgres_tools import query_column, query_value
+from recovery_tools import run_command
 
 SCHEMA = """
     DROP TABLE IF EXISTS seats, stations CASCADE;
@@ -13,6 +14,7 @@ SCHEMA = """
     SELECT create_distributed_table('seats', 'service_id');
     INSERT INTO seats SELECT * FROM generate_series(1, 60) a, generate_series(1, 5) b"""
 SEAT_COUNT = 300
+SHARD_OWNER_QUERY = "SELECT DISTINCT holdfast_shard_pair(generate_series(0, 16383)) ORDER BY 1"
 CATALOG_QUERIES = [
     """SELECT oid, relnamespace, relname, relkind, relowner, relacl::text,
               pg_get_expr(relpartbound, oid), pg_get_indexdef(oid), holdfast_shard_key(oid)
@@ -53,6 +55,35 @@ def read_shared_state(connection):
     return {query: Counter(connection.execute(query)) for query in CATALOG_QUERIES + row_queries}
 
 
+def compare_pairs(pair_uris):
+    """Check that all pairs have equal definitions and copied tables, and valid indexes."""
+    states = []
+    for pair_uri in pair_uris:
+        with psycopg.connect(pair_uri, autocommit=True) as connection:
+            states.append(read_shared_state(connection))
+        assert states[-1] == states[0], f"pair {len(states)} differs from the first"
+
+
+def count_prepared_transactions(pair_uri):
+    with psycopg.connect(pair_uri, autocommit=True) as connection:
+        return query_value(connection, "SELECT count(*) FROM pg_prepared_xacts")
+
+
+def check_database(cluster):
+    """Start what is down, and call compare_pairs for the pairs that own shards, if any."""
+    cluster.start_processes()
+    rows = [line.split() for line in run_command(cluster, "database", "list").splitlines()[1:]]
+    if not rows:
+        return
+    names_by_number = {int(number): pair_name for _, number, pair_name in rows}
+    uris_by_name = {pair["name"]: pair["uri"] for pair in cluster.fetch_status()["pairs"]}
+    with psycopg.connect(uris_by_name[rows[0][2]], autocommit=True) as connection:
+        numbers = query_column(connection, SHARD_OWNER_QUERY)
+    pair_uris = [uris_by_name[names_by_number[number]] for number in numbers]
+    wait_until(lambda: not any(map(count_prepared_transactions, pair_uris)))
+    compare_pairs(pair_uris)
+
+
 class Database:
     def __init__(self, cluster):
         """Create the tables anew. `keys` then has one service_id of each pair."""
@@ -81,12 +112,7 @@ class Database:
         return [self.query_pair(index, statement) for index in range(len(self.pair_uris))]
 
     def check_pairs(self):
-        """Check that all pairs have equal definitions and copied tables, and valid indexes."""
-        states = []
-        for pair_index in range(len(self.pair_uris)):
-            with self.open_pair_connection(pair_index) as connection:
-                states.append(read_shared_state(connection))
-            assert states[-1] == states[0], f"pair {pair_index + 1} differs from the first"
+        compare_pairs(self.pair_uris)
 
     def wait_for_waiters(self, pair_index, waiter_count):
         statement = "SELECT count(*) FROM pg_locks WHERE NOT granted"
