@@ -50,3 +50,12 @@ DELETE FROM orphaned.trips
 SET timezone = 'UTC'
 INSERT INTO orphaned.trips VALUES (1, '2020-06-01')
 SELECT count(*) FROM orphaned.trips WHERE list_days(departure) @> '{2020-01-01}'
+-- The predicate is false only while its function has another body.
+CREATE FUNCTION is_open(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN true; END'
+CREATE TABLE open_seats (id int)
+CREATE UNIQUE INDEX ON open_seats ((id + 1)) WHERE is_open(id)
+INSERT INTO open_seats VALUES (1)
+CREATE OR REPLACE FUNCTION is_open(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN false; END'
+DELETE FROM open_seats
+CREATE OR REPLACE FUNCTION is_open(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN true; END'
+INSERT INTO open_seats VALUES (1) ON CONFLICT DO NOTHING
