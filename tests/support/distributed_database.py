@@ -69,8 +69,18 @@ def count_prepared_transactions(pair_uri):
         return query_value(connection, "SELECT count(*) FROM pg_prepared_xacts")
 
 
+def is_database_refused(cluster, database_name):
+    """Return whether a pair refuses statements, as after a forced promotion that lost commits."""
+    try:
+        with cluster.open_connection(dbname=database_name) as connection:
+            connection.execute("BEGIN; CREATE TABLE refusal_probe (); ROLLBACK")
+    except psycopg.errors.ObjectNotInPrerequisiteState:
+        return True
+    return False
+
+
 def check_database(cluster):
-    """Start what is down, and call compare_pairs for the pairs that own shards, if any."""
+    """Start what is down, and compare the shards' owners. Only a refused database may differ."""
     cluster.start_processes()
     rows = [line.split() for line in run_command(cluster, "database", "list").splitlines()[1:]]
     if not rows:
@@ -81,7 +91,11 @@ def check_database(cluster):
         numbers = query_column(connection, SHARD_OWNER_QUERY)
     pair_uris = [uris_by_name[names_by_number[number]] for number in numbers]
     wait_until(lambda: not any(map(count_prepared_transactions, pair_uris)))
-    compare_pairs(pair_uris)
+    try:
+        compare_pairs(pair_uris)
+    except AssertionError:
+        if not is_database_refused(cluster, rows[0][0]):
+            raise
 
 
 class Database:
