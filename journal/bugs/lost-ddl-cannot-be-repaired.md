@@ -8,6 +8,8 @@
 
 **Fix.** The first pair records whether it allocates an id, or else which id the entry has, and the others follow. `drain-pair` asks the pair whether it has a shard map, and otherwise removes it without its help.
 
-**Still open.** If such a pair had been given shards, their rows are lost, and `drain-pair` says to restore the database.
+If the pair had been given shards, nothing could take them from it. `holdfast_abandon_pair` gives them to the first pair, without their rows. It is a function of its own, so that a mistyped `holdfast_remove_pair` loses nothing.
+
+**Still open.** Repeating a lost `ALTER TYPE ... ADD VALUE IF NOT EXISTS` fails with XX000.
 
 **Test.** `tests/distributed/test_forced_promotion.py`.

@@ -121,6 +121,7 @@ ordered_json summarize_pair_nodes(const FleetDirectory& directory, PairId pair_i
                       {"epoch", pair.epoch},
                       {"in_sync", pair.is_in_sync},
                       {"name_conflict", directory.list_pairs_named(pair_name).size() > 1},
+                      {"unverified", get_field(primary_status, "/engine/unverified") == true},
                       {"operator_command", nullptr},
                       {"critical_zones", list_critical_zones(directory, pair_id)},
                       {"differing_settings", list_differing_settings(nodes, statuses)},
@@ -281,6 +282,12 @@ std::string format_fleet_table(const ordered_json& fleet) {
     if (const ordered_json& count = pair.at("in_doubt_transaction_count"); count > 0) {
       notes += fmt::format("pair {}: {} transactions are in doubt; see pg_prepared_xacts\n",
                            format_cell(pair.at("name")), format_cell(count));
+    }
+    if (pair.at("unverified") == true) {
+      notes += fmt::format(
+          "pair {}: refuses statements until it is equal to the other pairs of its database; its "
+          "primary's log names the differences\n",
+          format_cell(pair.at("name")));
     }
     in_sync_count += is_in_sync ? 1 : 0;
     const std::string sync_state = is_in_sync ? "yes" : "NO";

@@ -96,6 +96,7 @@ class ShardAdministrator {
   }
 
   void drain_pair() {
+    if (const std::optional<PairIndex> pair = find_departed_pair()) return finish_removal(*pair);
     const PairIndex pair = find_named_pair();
     const ShardMap map = fetch_map();
     if (map.list_active_pairs() == std::vector{pair})
@@ -105,21 +106,48 @@ class ShardAdministrator {
     if (const std::size_t count = map.count_shards(pair); is_absent && count > 0) {
       throw std::runtime_error(
           fmt::format("{} has lost its addition to the database, and with it the rows of {} "
-                      "shards; restore the database",
-                      options_.pair_name, count));
+                      "shards; restore the database, or to continue without them, SET {} = off, "
+                      "SELECT holdfast_abandon_pair({}), and repeat the command",
+                      options_.pair_name, count, sql::kComparisonSetting, to_integer(pair) + 1));
     }
     for (const ShardAssignment& move : plan_moves(map, pair)) move_shards(move);
     if (pair == kFirstPair)
       return fmt::print("{} has no shards, but stays as the first pair\n", options_.pair_name);
     run_query(fmt::format("SET {} = {}; SELECT holdfast_remove_pair({})", sql::kComparisonSetting,
                           is_absent ? "off" : "on", to_integer(pair) + 1));
-    publish_pairs(get_entry().pair_ids);
+    finish_removal(pair);
+  }
+
+ private:
+  // The directory keeps the pair from being deleted for as long as a branch may ask it.
+  void finish_removal(PairIndex pair) {
     wait_for_branches_of(pair);
+    publish_pairs(get_entry().pair_ids);
     std::this_thread::sleep_for(2 * DatabaseClient::kMaintenanceInterval);
     fmt::print("{} has left the database, and can be deleted\n", options_.pair_name);
   }
 
- private:
+  // Returns the index that the named pair had, if the directory already lists it as removed.
+  std::optional<PairIndex> find_departed_pair() {
+    const auto& pairs = fleet_.get_directory().pairs;
+    const auto entry = std::ranges::find_if(
+        pairs, [&](const auto& pair) { return pair.second.name == options_.pair_name; });
+    const std::vector<PairId>& ids = get_entry().pair_ids;
+    if (entry == pairs.end() || std::ranges::count(ids, entry->first) > 0) return std::nullopt;
+    AdminSession session(admin_options_, fleet_.get_directory(), entry->first);
+    try {
+      log_in(session);
+      const std::size_t index = std::stoul(session.run_query("SELECT holdfast_pair_number()")) - 1;
+      const auto pair = static_cast<PairIndex>(index);
+      if (index < ids.size() && ids[index] == PairId{} &&
+          fetch_shard_map(session).has_state(pair, PairState::kRemoved))
+        return pair;
+    } catch (const AdminSqlError& error) {
+      if (error.sqlstate != sqlstate::kObjectNotInPrerequisiteState.code) throw;
+    }
+    return std::nullopt;
+  }
+
   [[nodiscard]] const DirectoryDatabase& get_entry() const {
     return fleet_.get_directory().databases.at(options_.database_name);
   }
@@ -253,6 +281,7 @@ class ShardAdministrator {
         fmt::format("SELECT gid FROM pg_prepared_xacts WHERE gid LIKE 'holdfast:{}:%'",
                     to_integer(coordinator) + 1);
     for (const PairId pair_id : get_entry().list_active_pairs()) {
+      if (pair_id == get_entry().pair_ids.at(to_integer(coordinator))) continue;
       AdminSession session(admin_options_, fleet_.get_directory(), pair_id);
       log_in(session);
       while (!session.run_query(query).empty()) std::this_thread::sleep_for(kRetryDelay);

@@ -45,7 +45,8 @@ std::string format_summary(const nlohmann::ordered_json& summary, const StatusFl
 }
 
 bool can_commit(const nlohmann::ordered_json& pair) {
-  return pair.at("in_sync") == true && pair.at("name_conflict") == false;
+  return pair.at("in_sync") == true && pair.at("name_conflict") == false &&
+         pair.at("unverified") == false;
 }
 
 std::vector<std::string> list_unready_pairs(const nlohmann::ordered_json& summary) {

@@ -129,7 +129,8 @@ bool PairVerifier::skip_comparison() {
 
 bool PairVerifier::is_restored() const {
   return transactions_.versions.get_transaction_ids().get_state().history_id ==
-         membership_.restored_history_id;
+             membership_.restored_history_id &&
+         sql::was_pair_verified(transactions_.versions);
 }
 
 std::optional<PairVerifier::PeerStates> PairVerifier::query_peers() {
@@ -197,11 +198,9 @@ bool PairVerifier::skip_lost_values(const PeerStates& peers) {
     for (const auto& [pair, answer] : peers_.send_work({{donor, ShareRequest{}}}, 2 * kVoteTimeout))
       donation = decode_value<sql::SequenceDonation>(answer);
   }
-  if (donation) {
-    sql::adopt_sequence_share(*donation, access);
-  } else if (!peers.verified_pairs.empty() || !peers.silent_pairs.empty()) {
-    return false;
-  }
+  // Without a donor, another pair may still be verified before this one.
+  if (!donation) return peers.verified_pairs.empty() && peers.silent_pairs.empty();
+  sql::adopt_sequence_share(*donation, access);
   sql::mark_lost_values_skipped(access);
   return true;
 }

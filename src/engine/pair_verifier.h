@@ -28,14 +28,15 @@ class PairVerifier {
   void verify_until_equal();
   // Returns whether the pair is verified, or needs no comparison and has been marked so.
   bool skip_comparison();
-  // Returns whether the pair's history began with a restore of all pairs.
+  // Returns whether the pair's history began with a restore of all pairs, and it was verified
+  // before.
   [[nodiscard]] bool is_restored() const;
   // Returns nothing if no pair has answered.
   std::optional<PeerStates> query_peers();
   // Marks the pair as verified, or reports why it is not, or has no effect.
   void compare_pairs(const PeerStates& peers);
   // Makes the pair's next sequence values differ from the lost ones, once for each
-  // promotion. Returns whether that is done.
+  // promotion. Returns whether that is done, or no pair can be a donor.
   bool skip_lost_values(const PeerStates& peers);
   // Returns nothing unless every pair has answered, and no commit in progress can change the
   // result.

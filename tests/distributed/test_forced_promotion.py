@@ -1,6 +1,7 @@
 """After a forced promotion, a pair serves only once it is equal to the others."""
 
 import pytest
+from archive_tools import Archive
 from distributed_database import SCHEMA, SEAT_COUNT, fetch_owners, sell_seat
 from forced_promotion import (
     SEAT_QUERY,
@@ -9,6 +10,7 @@ from forced_promotion import (
     read_refusal,
     repair_database,
 )
+from holdfast_tools.cluster import Cluster, run_holdfast, wait_until
 from node_tools import kill_nodes
 from postgres_tools import query_column, query_value
 from psycopg import errors
@@ -123,3 +125,83 @@ def test_pair_that_has_lost_its_addition_can_be_drained(create_cluster):
         run_command(cluster, "database", "add-pair", *options)
     run_command(cluster, "database", "drain-pair", *options)
     assert query_value(cluster.open_connection(dbname="rail"), SEAT_QUERY) == SEAT_COUNT
+
+
+def test_shards_of_a_pair_that_has_lost_its_addition_can_be_abandoned(create_cluster):
+    cluster = create_cluster(pairs=2, buffer_pool="64MB")
+    password_option = f"--password-file={cluster.directory / 'secrets/password'}"
+    run_command(cluster, "database", "create", "rail", "--pairs=pair1", password_option)
+    connection = cluster.open_connection(dbname="rail")
+    connection.execute(SCHEMA)
+    kept_count = query_value(connection, f"{SEAT_QUERY} WHERE holdfast_key_shard(service_id) > 999")
+    options = ["rail", "--pair=pair2", password_option]
+    with lose_pair_commits(cluster, 1):
+        run_command(cluster, "database", "add-pair", *options)
+        run_command(
+            cluster, "shard", "move", "rail", "--shards=0-999", "--to=pair2", password_option
+        )
+    run_command(cluster, "database", "drain-pair", *options, expected_error="rows of 1000 shards")
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match="must be off"):
+        connection.execute("SELECT holdfast_abandon_pair(2)")
+    connection.execute("SET holdfast.compare_catalogs = off")
+    connection.execute("SELECT holdfast_abandon_pair(2)")
+    run_command(cluster, "database", "drain-pair", *options)
+    connection = cluster.open_connection(dbname="rail")
+    assert query_value(connection, SEAT_QUERY) == kept_count < SEAT_COUNT
+    connection.execute("INSERT INTO seats SELECT generate_series(1, 60), 6")
+
+
+@pytest.mark.parametrize(
+    ("pair_index", "change"), [(1, "ADD class int DEFAULT 5"), (0, "ALTER seat TYPE text")]
+)
+def test_rows_of_a_table_with_different_columns_are_refused(create_database, pair_index, change):
+    database = create_database(2)
+    with lose_commits(database, pair_index) as connection:
+        connection.execute(f"ALTER TABLE seats {change}; COMMENT ON TABLE stations IS 'Stops'")
+    with database.open_connection() as connection:
+        connection.execute("SET holdfast.compare_catalogs = off")
+        for statement in [
+            "CREATE TABLE saved_seats AS SELECT * FROM seats",
+            "INSERT INTO seats (service_id, seat) SELECT generate_series(1, 60), 6",
+            "SELECT holdfast_move_shards(0, 8191, 2)",
+        ]:
+            with pytest.raises(errors.ObjectNotInPrerequisiteState, match="different columns"):
+                connection.execute(statement)
+        connection.execute("INSERT INTO stations VALUES ('A')")
+    assert sum(database.query_each_pair(SEAT_QUERY)) == SEAT_COUNT
+
+
+def test_promoted_pair_is_no_source_and_shows_in_the_status(create_database):
+    database = create_database(2)
+    with lose_commits(database, 1) as connection:
+        connection.execute("INSERT INTO stations VALUES ('A')")
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match="cannot be the source"):
+        repair_database(database, "SELECT holdfast_repair_pair(1, 2)")
+    status_arguments = ["status", "--data-dir", database.cluster.directory]
+    result = run_holdfast(*status_arguments)
+    assert result.returncode == 1 and "pair pair2: refuses statements" in result.stdout
+    repair_database(database, "SELECT holdfast_repair_pair(2, 1)")
+    wait_until(lambda: run_holdfast(*status_arguments).returncode == 0)
+
+
+def test_restore_of_a_pair_that_differs_is_refused(create_database, tmp_path):
+    database = create_database(2)
+    cluster, archive = database.cluster, Archive(tmp_path / "archive")
+    with lose_commits(database, 1) as connection:
+        connection.execute("INSERT INTO stations VALUES ('A')")
+    for name in "pair1", "pair2":
+        archive.enable_for(cluster, f"--pair={name}")
+    with database.open_connection() as connection:
+        connection.execute("SET holdfast.compare_catalogs = off")
+        connection.execute("SELECT pg_create_restore_point('promoted')")
+    for name in "pair1", "pair2":
+        archive.wait_until_current(f"--source={name}")
+    cluster.stop_processes()
+    restored = Cluster(tmp_path / "restored", cluster.port)
+    options = ["--pairs=2", "--spares=0", "--buffer-pool=64MB", "--database=rail"]
+    options += [f"--port={cluster.port}", f"--from-archive={archive.url}", "--target-name=promoted"]
+    try:
+        result = run_holdfast("cluster", "start", "--data-dir", restored.directory, *options)
+        assert result.returncode == 1 and "refuses statements" in result.stderr
+    finally:
+        restored.stop_processes()

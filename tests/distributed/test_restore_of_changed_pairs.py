@@ -111,6 +111,24 @@ def test_added_pair_shares_the_archive(growing_cluster, tmp_path):
         check_seats(restored)
 
 
+def test_restore_may_include_a_pair_that_left_before_an_addition(growing_cluster, tmp_path):
+    cluster, archive = growing_cluster, Archive(tmp_path / "archive")
+    for name in "pair1", "pair2":
+        archive.enable_for(cluster, f"--pair={name}")
+    for _ in range(2):
+        assert "has left" in change_database(cluster, "drain-pair", "--pair=pair2")
+    change_database(cluster, "drain-pair", "--pair=pair3", expected_error="no part of")
+    change_database(cluster, "add-pair", "--pair=pair3")
+    statement = "SELECT holdfast_create_restore_time()"
+    target_time = query_value(cluster.open_connection(dbname="rail"), statement)
+    for number in 1, 2, 3:
+        archive.wait_until_current(f"--source=pair{number}")
+    cluster.stop_processes()
+    arguments = ["--database=rail", f"--target-time={target_time.isoformat()}"]
+    with archive.run_restored_cluster(arguments=arguments, pairs=3) as restored:
+        check_seats(restored)
+
+
 def test_name_that_the_pairs_resolve_to_different_times_is_refused(create_database, tmp_path):
     database, archive = create_database(2, spares=0), Archive(tmp_path / "archive")
     for name in "pair1", "pair2":

@@ -41,6 +41,18 @@ RepeatedStatement make_repetition(const StatementCall& call, Kind kind, Executio
   return repetition;
 }
 
+RepeatedStatement make_query_repetition(const StatementCall& call, const PreparedPlan& plan,
+                                        ExecutionContext& context) {
+  RepeatedStatement repetition = make_repetition(call, Kind::kRead, context);
+  if (!is_comparison_disabled(context)) return repetition;
+  CatalogReader catalog(context);
+  for (const TableLock& lock : plan.get_plan().table_locks) {
+    if (const TablePtr table = catalog.find_table(lock.table_id))
+      repetition.layout_hashes[table->id] = hash_unverified_layout(*table, context).value();
+  }
+  return repetition;
+}
+
 // Returns nothing for a statement that has a plan.
 std::optional<Kind> classify_utility(const ast::Statement& syntax) {
   if (std::holds_alternative<ast::SetConstraints>(syntax.node)) return Kind::kWrite;
@@ -158,7 +170,7 @@ std::span<const std::string_view> route_statement(const StatementCall& call, Bou
   const bool can_split = plan.get_plan().can_pause || route.is_plain_insert;
   const auto gather_rows = [&] {
     const auto results =
-        distribution.require_rows(make_repetition(call, Kind::kRead, context), context);
+        distribution.require_rows(make_query_repetition(call, plan, context), context);
     if (!results.empty() && call.statement.get_data().shape->syntax.has_write_or_lock)
       distribution.row_quotas = decode_value<OperationResult>(results.front()).row_quotas;
     return results;
@@ -243,6 +255,11 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
     const ScopedAssignment user_name(context.user_name, std::string_view(repetition.user_name));
     context.is_sole_ddl = repetition.is_sole_ddl;
     if (repetition.kind == Kind::kRead && !statement.is_ddl()) {
+      for (const auto& [table_id, hash] : repetition.layout_hashes) {
+        const TablePtr table = CatalogReader(context).find_table(table_id);
+        check_layout(table ? *table : TableDefinition{.name = std::to_string(to_integer(table_id))},
+                     hash);
+      }
       result.row_quotas = context.distribution->row_quotas = repetition.row_quotas;
       result.fragment_rows =
           run_fragments(statement, repetition.parameter_types, parameters, context);

@@ -153,8 +153,10 @@ Value join_database(Arguments arguments, const CallContext& call) {
       const auto is_listed = [&](PairIndex pair) {
         return to_integer(pair) < ids.size() && membership.pair_ids[to_integer(pair)] != PairId{};
       };
-      const bool has_all_pairs = ids.size() <= stored_ids.size() &&
-                                 std::ranges::all_of(map.list_active_pairs(), is_listed);
+      // A removed pair's map is outdated.
+      const bool has_all_pairs = map.has_state(stored->member.own_pair, PairState::kRemoved) ||
+                                 (ids.size() <= stored_ids.size() &&
+                                  std::ranges::all_of(map.list_active_pairs(), is_listed));
       if (stored->member.own_pair != membership.member.own_pair ||
           (!key.empty() && key != stored->member.signing_key) ||
           !(is_unchanged || (is_restored && is_new_pair && has_all_pairs))) {

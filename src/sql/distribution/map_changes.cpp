@@ -84,6 +84,13 @@ Value remove_pair(std::int64_t pair_number, const CallContext& call) {
   });
 }
 
+Value abandon_lost_pair(std::int64_t pair_number, const CallContext& call) {
+  return run_map_change("holdfast_abandon_pair", call, [&](ExecutionContext& context) {
+    abandon_pair(parse_pair(pair_number), context);
+    return Value::from_string("");
+  });
+}
+
 Value repair_pair(std::int64_t pair_number, std::int64_t source_number, const CallContext& call) {
   return run_map_change("holdfast_repair_pair", call, [&](ExecutionContext& context) {
     start_pair_repair(parse_pair(pair_number), parse_pair(source_number), context);
@@ -163,6 +170,8 @@ void add_shard_map_functions(FunctionBuilder& builder) {
   builder.add_function("holdfast_activate_pair", {kInt4}, kVoid, call_adapted<activate_pair>,
                        kVolatile);
   builder.add_function("holdfast_remove_pair", {kInt4}, kVoid, call_adapted<remove_pair>,
+                       kVolatile);
+  builder.add_function("holdfast_abandon_pair", {kInt4}, kVoid, call_adapted<abandon_lost_pair>,
                        kVolatile);
   builder.add_function("holdfast_repair_pair", {kInt4, kInt4}, kVoid, call_adapted<repair_pair>,
                        kVolatile);

@@ -156,6 +156,23 @@ void remove_empty_pair(PairIndex pair, ExecutionContext& context) {
   context.distribution->set_continuation(PairRemoval{});
 }
 
+void abandon_pair(PairIndex pair, ExecutionContext& context) {
+  context.distribution->require_pair(kFirstPair);
+  ShardMap map = lock_shard_map(context);
+  if (map.has_state(pair, PairState::kRemoved)) return;
+  if (pair == kFirstPair || !map.has_state(pair, PairState::kActive) ||
+      !is_comparison_disabled(context)) {
+    throw_invalid_map_change(fmt::format(
+        "cannot abandon pair {}: it must be active and not the first, and {} must be off",
+        to_integer(pair) + 1, kComparisonSetting));
+  }
+  check_no_joining_pair(map);
+  for (const ShardAssignment& assignment : std::vector(map.assignments)) {
+    if (assignment.pair == pair) map.assign_shards({assignment.shards, kFirstPair});
+  }
+  remove_absent_pair(pair, std::move(map), context);
+}
+
 void run_operation(const PairListLock& /*lock*/, ExecutionContext& context) {
   lock_shard_map(context);
   context.access.get_locks().lock_key(kShardLockSpace, kPairListLockKey,

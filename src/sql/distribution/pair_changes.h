@@ -1,7 +1,7 @@
 #pragma once
 
 // Adds a pair to a database, and removes one. All functions are for the write thread, and repeating
-// one of the first three has no effect.
+// one of the first four has no effect.
 
 #include "sql/distribution/remote_operation.h"
 
@@ -13,6 +13,8 @@ void reserve_pair_slot(PairId pair_id, ExecutionContext& context);
 // joined. The statement's further steps complete that.
 void start_pair_activation(PairIndex pair, ExecutionContext& context);
 void remove_empty_pair(PairIndex pair, ExecutionContext& context);
+// Removes a pair without its help. The first pair gets its shards, but not their rows.
+void abandon_pair(PairIndex pair, ExecutionContext& context);
 
 void run_operation(const PairListLock& lock, ExecutionContext& context);
 void run_operation(const CopiedEntries& copied, ExecutionContext& context);

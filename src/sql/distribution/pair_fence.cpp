@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/digest.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/distribution/distribution_context.h"
@@ -61,17 +62,51 @@ std::set<std::string> read_accepted_losses(DataAccess& access) {
   return {losses->names.begin(), losses->names.end()};
 }
 
+std::uint64_t hash_layout(const TableDefinition& table) {
+  Digest digest;
+  digest.add_values(table.shard_column);
+  for (const ColumnDefinition& column : table.columns)
+    digest.add_values(column.name, column.type_id, column.is_dropped);
+  if (const IndexDefinition* primary_key = table.find_primary_key()) {
+    for (const IndexKey& key : primary_key->keys) digest.add_values(key.column_number);
+  }
+  return digest.get_hash();
+}
+
 }  // namespace
 
 bool is_comparison_disabled(const ExecutionContext& context) {
   return context.session.get_setting(kComparisonSetting) == "off" && is_administrator(context);
 }
 
+std::optional<std::uint64_t> hash_unverified_layout(const TableDefinition& table,
+                                                    const ExecutionContext& context) {
+  return is_comparison_disabled(context) ? std::optional(hash_layout(table)) : std::nullopt;
+}
+
+void check_layout(const TableDefinition& table, std::optional<std::uint64_t> sender_hash) {
+  if (!sender_hash || *sender_hash == hash_layout(table)) return;
+  throw SqlException(
+      {.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
+       .message = fmt::format(
+           "table \"{}\" has different columns or keys on the pairs of the database", table.name),
+       .hint = "Connect to each pair by its name to save its rows, and then drop the table."});
+}
+
 bool is_pair_verified(DataAccess& access) {
+  return access.run_on_write_thread(
+      [&]() HOLDFAST_ON_WRITE_THREAD { return is_pair_verified(access.get_manager().versions); });
+}
+
+bool is_pair_verified(const VersionStore& versions) {
   // An earlier release has no such counter, and has served since its promotions.
-  const std::optional<std::int64_t> count =
-      access.get_reader().get_counter(kVerifiedHistoryCounter);
-  return !count || count == get_history_count(access);
+  const std::optional<std::int64_t> count = versions.get_counter(kVerifiedHistoryCounter);
+  return !count || count == versions.get_counter(kAbandonedHistoryCounter).value_or(0);
+}
+
+bool was_pair_verified(const VersionStore& versions) {
+  const std::optional<std::int64_t> count = versions.get_counter(kVerifiedHistoryCounter);
+  return !count || *count + 1 >= versions.get_counter(kAbandonedHistoryCounter).value_or(0);
 }
 
 void require_verified_pair(const ExecutionContext& context) {

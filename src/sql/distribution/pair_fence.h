@@ -8,6 +8,8 @@
 // A *loss* names a table with partly committed transactions. No comparison can tell that it has
 // been repaired, so an administrator accepts it.
 
+#include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -28,7 +30,18 @@ inline constexpr std::string_view kUnfinishedComparisonDetail =
 
 [[nodiscard]] bool is_comparison_disabled(const ExecutionContext& context);
 
+// Rows travel by position and without types. Without the comparisons, the pairs may define a table
+// differently, so the sender adds this hash of its *layout*. Otherwise it returns nothing.
+std::optional<std::uint64_t> hash_unverified_layout(const TableDefinition& table,
+                                                    const ExecutionContext& context);
+// Throws 55000 if the sender's hash is not that of `table`.
+void check_layout(const TableDefinition& table, std::optional<std::uint64_t> sender_hash);
+
 [[nodiscard]] bool is_pair_verified(DataAccess& access);
+// For the write thread. Never suspends.
+[[nodiscard]] bool is_pair_verified(const VersionStore& versions);
+// Returns whether the pair was verified just before its latest promotion or restore.
+[[nodiscard]] bool was_pair_verified(const VersionStore& versions);
 // Waits for a first verification that is in progress. Throws 55000 if the pair stays unverified.
 void require_verified_pair(const ExecutionContext& context);
 

@@ -5,6 +5,7 @@
 #include "common/scoped_assignment.h"
 #include "sql/distribution/distributed_tables.h"
 #include "sql/distribution/map_changes.h"
+#include "sql/distribution/pair_fence.h"
 #include "sql/distribution/row_forwarding.h"
 #include "sql/distribution/shared_state.h"
 #include "sql/executor/foreign_key_enforcer.h"
@@ -90,7 +91,7 @@ void start_pair_repair(PairIndex pair, PairIndex source, ExecutionContext& conte
   };
   check_pairs(distribution.get_step_map(context));
   distribution.require_pair(source);
-  RepairStart start{source, lock_shard_map(context), {}};
+  RepairStart start{source, is_pair_verified(context.access), lock_shard_map(context), {}};
   check_pairs(start.map);
   for (const TablePtr& table : CatalogReader(context).list_tables()) {
     if (!is_copied_table(*table)) continue;
@@ -104,6 +105,12 @@ void start_pair_repair(PairIndex pair, PairIndex source, ExecutionContext& conte
 void run_operation(const RepairStart& start, ExecutionContext& context) {
   DataAccess& access = context.access;
   const PairIndex own_pair = context.distribution->get_own_pair();
+  // It would become equal to the source, which could then serve beside pairs that differ.
+  if (!start.is_source_verified && is_pair_verified(access)) {
+    throw_invalid_map_change(fmt::format(
+        "pair {} may have lost changes, and cannot be the source for pair {}, which has not",
+        to_integer(start.source) + 1, to_integer(own_pair) + 1));
+  }
   if (lock_shard_map(context).version > start.map.version) {
     throw_invalid_map_change(fmt::format("pair {} has a later shard map than pair {}",
                                          to_integer(own_pair) + 1, to_integer(start.source) + 1));

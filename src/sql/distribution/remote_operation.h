@@ -22,6 +22,7 @@ struct RowChange {
   std::optional<std::string_view> old_key;  // Absent for an insertion.
   std::optional<std::string_view> new_key;  // Absent for a deletion.
   std::string_view new_value;
+  std::optional<std::uint64_t> layout_hash;  // See pair_fence.h.
 };
 
 // Consecutive changes of one statement. Those of the statements that it calls may lie between its
@@ -64,6 +65,7 @@ struct RepeatedStatement {
   std::string parameters;  // types/storage_encoding.h
   bool is_sole_ddl = false;
   DdlChoices choices;
+  std::map<ObjectId, std::uint64_t> layout_hashes;  // Of a query's tables; see pair_fence.h.
   RowQuotas row_quotas;
 };
 
@@ -169,6 +171,7 @@ struct CopiedTableHashes {
 // From the source to the repaired pair.
 struct RepairStart {
   PairIndex source{};
+  bool is_source_verified = false;
   ShardMap map;
   std::map<ObjectId, CopiedTableHashes> tables;
 };

@@ -8,6 +8,7 @@
 #include "sql/catalog/index_versions.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/ddl/index_rebuild.h"
+#include "sql/distribution/pair_fence.h"
 #include "sql/executor/foreign_key_enforcer.h"
 
 namespace holdfast::sql {
@@ -56,6 +57,12 @@ void apply_copied_change(const RowChange& change, const Row& new_row, TableWrite
   }
 }
 
+void send_change(std::optional<PairIndex> pair, const TableDefinition& table, RowChange change,
+                 ExecutionContext& context) {
+  change.layout_hash = hash_unverified_layout(table, context);
+  context.distribution->add_row_change(pair, change, context);
+}
+
 }  // namespace
 
 void route_copy_piece(const TableDefinition& table, bool is_last, ExecutionContext& context) {
@@ -75,7 +82,7 @@ bool route_insertion(const TableDefinition& table, std::span<const Value> row,
     if (distribution.subtransaction_depth > 0 || !distribution.is_origin())
       distribution.require_owner(shard, map);
     context.access.abandon_write_list();
-    distribution.add_row_change(owner, change, context);
+    send_change(owner, table, change, context);
     return false;
   }
   forward_change(table, row, change, context);
@@ -123,8 +130,7 @@ void forward_change(const TableDefinition& table, std::span<const Value> new_row
   }
   if (!change.old_key) keep_insertion_order(table, distribution);
   context.access.abandon_write_list();
-  if (distribution.lock_pair_list(context))
-    distribution.add_row_change(std::nullopt, change, context);
+  if (distribution.lock_pair_list(context)) send_change(std::nullopt, table, change, context);
 }
 
 WritePlanPtr open_written_table(ObjectId table_id, ExecutionContext& context) {
@@ -145,6 +151,7 @@ TableWriter& TableWriters::get_writer(ObjectId table_id) {
 }
 
 Row decode_new_row(const RowChange& change, const TableWriter& writer) {
+  check_layout(writer.get_table(), change.layout_hash);
   Row row(writer.get_table().columns.size());
   if (change.new_key) writer.get_row_format().decode_row(*change.new_key, change.new_value, row);
   return row;

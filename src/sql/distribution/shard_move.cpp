@@ -8,6 +8,7 @@
 #include <set>
 
 #include "sql/distribution/map_changes.h"
+#include "sql/distribution/pair_fence.h"
 #include "sql/distribution/row_forwarding.h"
 #include "sql/executor/table_writer.h"
 #include "txn/change_feed.h"
@@ -161,8 +162,9 @@ void lock_shard_range(ShardRange shards, DataAccess& access) {
 }
 
 // Deletes rows from the start of `range`, and appends them to `rows`. Returns whether none is left.
-bool take_rows(TableRange& range, ShardRange shards, TableWriter& writer, DataAccess& access,
+bool take_rows(TableRange& range, ShardRange shards, TableWriter& writer, ExecutionContext& context,
                MovedRows& rows) {
+  DataAccess& access = context.access;
   const TableDefinition& table = writer.get_table();
   Row row(table.columns.size());
   Scanner scanner(access.get_reader(), table.tree_id,
@@ -172,6 +174,7 @@ bool take_rows(TableRange& range, ShardRange shards, TableWriter& writer, DataAc
     writer.get_row_format().decode_row(entry.key, entry.value, row);
     return shards.contains(hash_shard_key(row[get_column_index(table.shard_column)]));
   };
+  const std::optional<std::uint64_t> layout_hash = hash_unverified_layout(table, context);
   while (const Entry* candidate = scanner.read_next()) {
     if (!is_moved(*candidate)) continue;
     range.first_key = candidate->key;
@@ -181,7 +184,8 @@ bool take_rows(TableRange& range, ShardRange shards, TableWriter& writer, DataAc
     const std::optional<Entry> entry =
         access.get_reader().read_entry(table.tree_id, range.first_key, ReadMode::kCurrent);
     if (!entry || !is_moved(*entry)) continue;
-    append_encoded(rows.changes, RowChange{table.id, std::nullopt, entry->key, entry->value});
+    append_encoded(rows.changes,
+                   RowChange{table.id, std::nullopt, entry->key, entry->value, layout_hash});
     writer.delete_row(range.first_key, row);
   }
   return true;
@@ -254,7 +258,7 @@ void run_operation(ShardTransfer transfer, ExecutionContext& context) {
   for (std::vector<TableRange>& ranges = transfer.ranges; !ranges.empty(); ranges.pop_back()) {
     merge_last_range(ranges);
     TableWriter& writer = writers.get_writer(ranges.back().table_id);
-    if (!take_rows(ranges.back(), transfer.move.shards, writer, context.access, rows)) break;
+    if (!take_rows(ranges.back(), transfer.move.shards, writer, context, rows)) break;
   }
   context.distribution->add_operation(transfer.move.pair, std::move(rows));
   if (!transfer.ranges.empty()) return context.distribution->set_continuation(std::move(transfer));
