@@ -6,6 +6,8 @@
 
 **Cause.** A replica asked for a confirmation only in the role `promoting`, which needs a quorum.
 
-**Fix.** It also asks while it cannot reach its source. A replica without any majority of its voters still cannot be promoted.
+**Fix.** It also asks while it cannot reach its source.
 
-**Test.** `test_rebooted_replica_is_promoted_after_a_confirmation`.
+**Second fix.** A replica without any majority of its voters still could not be promoted. `promote --force` now accepts a replica that has no quorum and no serving source, and installs the record that its voters would have chosen.
+
+**Test.** `test_rebooted_replica_is_promoted_after_a_confirmation`, `test_replica_without_a_majority_can_be_promoted`.

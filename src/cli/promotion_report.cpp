@@ -61,6 +61,7 @@ std::string describe_deleted_pair(const PromotionPlan& plan) {
 }  // namespace
 
 std::string describe_record(const Configuration& record) {
+  if (record.is_replica()) return "The pair is a replica without a quorum. It becomes the source.";
   if (record.epoch == Epoch{}) return "No record names the last members of the pair.";
   const std::string members =
       record.standby ? fmt::format("{} is the primary and {} the standby, both at {} or later",

@@ -10,6 +10,7 @@
 #include "cli/option_builders.h"
 #include "cli/pair_access.h"
 #include "cli/promotion_report.h"
+#include "cli/site_commands.h"
 #include "coordination/directory_records.h"
 #include "fleet/placement.h"
 #include "node/etcd_witness.h"
@@ -204,7 +205,10 @@ void run_promotion(const AdminOptions& options, const PromoteCommand& command) {
   SystemRandom random;
   const PromotionPlan plan = plan_forced_promotion(input, random);
   const std::string& node_name = plan.record.primary.node_name;
-  if (plan.latest_record.epoch == Epoch{}) check_data_name(fleet, node_name, pair.get_name());
+  if (plan.latest_record.is_replica())
+    input.source_epoch = prepare_replica_promotion(options, plan.latest_record);
+  if (plan.latest_record.epoch == Epoch{} && !plan.latest_record.is_replica())
+    check_data_name(fleet, node_name, pair.get_name());
   fmt::print("{}\nNode {} {}{} the primary. Sessions end.\n{}\n",
              describe_record(plan.latest_record), node_name,
              command.node_name ? "" : "has the longest log, and ",

@@ -104,7 +104,11 @@ class SitePair {
   }
   // Precondition: a node has answered.
   [[nodiscard]] const ReplicaStatus& find_longest_log() const {
-    return *std::ranges::max_element(statuses_, {}, &ReplicaStatus::end_position);
+    return *std::ranges::max_element(statuses_, {}, [&](const ReplicaStatus& status) {
+      const bool is_current = !record_.is_replica() || !is_log_deposed(status.log, record_);
+      return std::tuple(status.log.condition == DataCondition::kIntact, is_current,
+                        status.end_position);
+    });
   }
 
  private:
@@ -236,9 +240,14 @@ std::string describe_loss(const ReplicaStatus& node) {
                      archive::format_commit_time(node.last_commit_time));
 }
 
-Epoch choose_forced_source_epoch(const Sites& sites) {
-  SiteSettings site = *sites.local.get_record().site;
-  if (const std::optional<SiteSettings>& other = sites.other->get_record().site) {
+void check_not_serving(const SitePair& other) {
+  if (other.find_primary() != nullptr || other.get_record().has_site_role(SiteRole::kPromoting))
+    throw std::runtime_error("the other site is serving; use `holdfast site switchover`");
+}
+
+Epoch choose_forced_source_epoch(const Configuration& record, const SitePair& other_pair) {
+  SiteSettings site = *record.site;
+  if (const std::optional<SiteSettings>& other = other_pair.get_record().site) {
     site.other_source_epoch =
         std::max({site.other_source_epoch, other->source_epoch, other->next_source_epoch});
   }
@@ -254,20 +263,17 @@ void confirm_source(Sites& sites, bool is_forced) {
       "since then MAY BE LOST.\n",
       sites.name, is_forced ? "this one stays the source, and" : "--force overrules that, and");
   if (!is_forced) return;
-  sites.local.change_record(
-      SiteRoleChange{.role = SiteRole::kSource,
-                     .source_epoch = sites.local.get_record().site->source_epoch,
-                     .next_source_epoch = choose_forced_source_epoch(sites)});
+  sites.local.change_record(SiteRoleChange{
+      .role = SiteRole::kSource,
+      .source_epoch = sites.local.get_record().site->source_epoch,
+      .next_source_epoch = choose_forced_source_epoch(sites.local.get_record(), *sites.other)});
 }
 
 void promote_site(Sites& sites, bool is_forced) {
   SitePair& local = sites.local;
   if (sites.wait_for_lasting_role()) return confirm_source(sites, is_forced);
-  const bool has_answered = sites.fetch_other_statuses();
+  if (sites.fetch_other_statuses()) check_not_serving(*sites.other);
   const Configuration& other_record = sites.other->get_record();
-  if (has_answered &&
-      (sites.other->find_primary() != nullptr || other_record.has_site_role(SiteRole::kPromoting)))
-    throw std::runtime_error("the other site is serving; use `holdfast site switchover`");
   local.wait_until("the nodes have opened their data", kStepTimeout, [&] {
     return std::ranges::none_of(local.get_statuses(), [](const ReplicaStatus& status) {
       return status.log.condition == DataCondition::kClosed ||
@@ -289,9 +295,11 @@ void promote_site(Sites& sites, bool is_forced) {
     return std::ranges::any_of(local.get_statuses(), &ReplicaStatus::has_quorum);
   };
   local.wait_until(
-      "this site has a quorum, which after reboots may need `holdfast confirm-recovery`",
+      "this site has a quorum (after reboots, see `holdfast confirm-recovery`; if voters are lost, "
+      "`holdfast promote`)",
       kChangeTimeout, has_quorum);
-  promote_pair(local, {}, other_record.epoch, choose_forced_source_epoch(sites));
+  promote_pair(local, {}, other_record.epoch,
+               choose_forced_source_epoch(sites.local.get_record(), *sites.other));
   fmt::print("pair {} is the source\n", sites.name);
 }
 
@@ -328,6 +336,13 @@ void print_site_status(Sites& sites) {
 
 }  // namespace
 
+Epoch prepare_replica_promotion(const AdminOptions& options, const Configuration& replica) {
+  SitePair other(options, replica.site->pair_id, replica.site->addresses);
+  if (other.fetch_statuses() && other.get_record().is_site_follower(replica.pair_id))
+    check_not_serving(other);
+  return choose_forced_source_epoch(replica, other);
+}
+
 Configuration fetch_source_record(const AdminOptions& options, const std::string& source_address,
                                   PairId replica_id) {
   SitePair source(options, {}, {source_address});
@@ -360,8 +375,8 @@ void attach_replica(const AdminOptions& options, FleetClient& fleet, PairId repl
       SiteAttachment{record.pair_id, list_site_addresses(record), record.data_id});
   SitePair source(options, record.pair_id, list_site_addresses(record));
   source.require_statuses("the source");
-  source.change_record(
-      SiteAttachment{replica_id, list_site_addresses(replica.get_record()), record.data_id});
+  source.change_record(SiteAttachment{replica_id, list_site_addresses(replica.get_record()),
+                                      record.data_id, replica.get_record().site->source_epoch});
   replica.wait_until("the replica has caught up", std::nullopt, [&] {
     return std::ranges::all_of(replica.get_statuses(), &ReplicaStatus::is_ready);
   });

@@ -10,7 +10,11 @@ namespace holdfast::cli {
 // Adds `site` and its subcommands.
 void add_site_commands(CLI::App& parent);
 
-// The next two functions throw std::runtime_error.
+// The following functions throw std::runtime_error.
+
+// Returns the source epoch for a forced promotion of the pair `replica`. Throws if its source is
+// serving.
+Epoch prepare_replica_promotion(const AdminOptions& options, const Configuration& replica);
 
 // Returns the record of the pair that has a data node at `source_address`, if that pair may get the
 // replica `replica_id`, which is 0 for a new one.

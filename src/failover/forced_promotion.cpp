@@ -10,15 +10,28 @@
 #include "failover/membership_protocol.h"
 #include "failover/record_change.h"
 #include "failover/recovery.h"
+#include "failover/site_policy.h"
 
 namespace holdfast {
 namespace {
 
 using Inspections = std::vector<NodeInspection>;
 
-// No record proves that it is current, so an absent node may have seen any number of epochs that
-// the others have not. Logs and clients order primaries by epoch, so the new one must exceed those.
-constexpr std::uint64_t kUnseenEpochAllowance = 1'000'000'000'000;
+// With a quorum, a replica is promoted without a fence.
+void check_replica(const Configuration& record, const Inspections& inspections) {
+  VoterConditions answers;
+  bool is_following = false;
+  for (const NodeInspection& inspection : inspections) {
+    const Member& node = inspection.status.member;
+    answers[node.node_name] = {node.continuity_id, inspection.is_empty_voter};
+    is_following |= inspection.status.site_link == SiteLink::kCurrent;
+  }
+  if (is_quorum(record, answers))
+    throw std::runtime_error("cannot promote: the pair is a replica; see `holdfast site promote`");
+  if (is_following)
+    throw std::runtime_error(
+        "cannot promote: the pair is a replica, and the other site is serving");
+}
 
 // Returns the known records of the pair, the newest first.
 std::vector<Configuration> list_records(const PromotionInput& input) {
@@ -29,8 +42,7 @@ std::vector<Configuration> list_records(const PromotionInput& input) {
   }
   std::ranges::stable_sort(records, std::greater(), &Configuration::get_id);
   if (records.front().is_deleted) throw std::runtime_error("cannot promote: the pair is deleted");
-  if (records.front().is_replica())
-    throw std::runtime_error("cannot promote: the pair is a replica; see `holdfast site promote`");
+  if (records.front().is_replica()) check_replica(records.front(), input.inspections);
   return records;
 }
 
@@ -76,6 +88,10 @@ std::vector<PeerStatus> list_intact_nodes(const Configuration& record,
     throw std::runtime_error(
         "cannot promote: no running node has intact data; start one that has, or restore a backup");
   }
+  const auto is_deposed = [&](const PeerStatus& node) {
+    return record.is_replica() && is_log_deposed(node.log, record);
+  };
+  if (!std::ranges::all_of(nodes, is_deposed)) std::erase_if(nodes, is_deposed);
   std::ranges::stable_sort(nodes, std::greater(),
                            [](const PeerStatus& node) { return node.log.end_position; });
   return nodes;
@@ -362,6 +378,29 @@ Epoch find_last_epoch(const Evidence& evidence, const Inspections& inspections) 
   return last_epoch;
 }
 
+// The record of a replica shows nothing about its log, and no commit of that is in doubt.
+PromotionPlan plan_replica_promotion(const Evidence& evidence, const PromotionInput& input,
+                                     Random& random) {
+  const PeerStatus& node =
+      input.node_name ? select_node(evidence, input.node_name) : evidence.nodes.front();
+  PromotionPlan plan{.latest_record = evidence.records.front(),
+                     .unfenced_node_names = list_unfenced_nodes(evidence, input)};
+  Configuration record = plan.latest_record;
+  record.site->next_source_epoch =
+      std::max(input.source_epoch, choose_source_epoch(*record.site, {}));
+  const Member& member = node.member;
+  plan.record = make_promoted_configuration(
+      record, {member.node_name, Incarnation{}, member.resources, member.continuity_id}, node.log,
+      node.log.end_position, random);
+  plan.record.voters = list_new_voters(record, input.inspections, member.node_name);
+  start_lineage(
+      plan.record,
+      std::max(find_last_epoch(evidence, input.inspections), record.site->other_site_epoch),
+      random);
+  ++plan.record.version;
+  return plan;
+}
+
 }  // namespace
 
 void start_lineage(Configuration& record, Epoch last_epoch, Random& random) {
@@ -375,6 +414,7 @@ void start_lineage(Configuration& record, Epoch last_epoch, Random& random) {
 PromotionPlan plan_forced_promotion(const PromotionInput& input, Random& random) {
   const Evidence evidence = collect_evidence(input);
   const Configuration& latest = evidence.records.front();
+  if (latest.is_replica()) return plan_replica_promotion(evidence, input, random);
   const PeerStatus& node = select_node(evidence, input.node_name);
   const LogDescription& log = node.log;
   PromotionPlan plan{.loss_risk = assess_loss_risk(evidence, log),

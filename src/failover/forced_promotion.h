@@ -21,6 +21,10 @@
 
 namespace holdfast {
 
+// No record proves that it is current, so an absent node may have seen any number of epochs that
+// the others have not. Logs and clients order primaries by epoch, so the new one must exceed those.
+inline constexpr std::uint64_t kUnseenEpochAllowance = 1'000'000'000'000;
+
 // What one node tells the operator's command.
 struct NodeInspection {
   // Without a replica, only `member`, `log` and `configuration` are set. The last has pair id 0 if
@@ -54,6 +58,7 @@ struct PromotionInput {
   // The nodes that could have joined the pair: those of the pool, and its retired ones. They count
   // as data nodes unless the answers exclude a later record.
   std::vector<std::string> possible_node_names;
+  Epoch source_epoch{};  // For a replica, which becomes the source: see choose_source_epoch().
 };
 
 // Which acknowledged commits the promoted log may lack.
@@ -82,8 +87,8 @@ struct PromotionPlan {
   bool needs_choice = false;  // There are such commits, and no PromotionInput::in_doubt_choice.
 };
 
-// Throws std::runtime_error if a primary is running or about to, if the pair is deleted, or if no
-// node can be promoted.
+// Throws std::runtime_error if a primary is running or about to, if the pair is deleted, if it is
+// a replica that has a quorum or its source, or if no node can be promoted.
 PromotionPlan plan_forced_promotion(const PromotionInput& input, Random& random);
 
 // Gives `record` an epoch far beyond `last_epoch`, the highest known, as its lineage id.

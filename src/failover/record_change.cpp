@@ -33,7 +33,10 @@ void change_voters(Configuration& record, const VoterChange& change) {
 void attach_site(Configuration& record, const SiteAttachment& attachment) {
   if (record.is_replica() && record.data_id == DataId{}) record.data_id = attachment.data_id;
   if (record.data_id != attachment.data_id) refuse_change(record, "it has other data");
-  if (!record.site) record.site = SiteSettings{.source_epoch = record.epoch};
+  if (!record.site) {
+    record.site = SiteSettings{
+        .source_epoch = std::max(record.epoch, get_successor(attachment.replica_source_epoch))};
+  }
   if (record.site->pair_id != PairId{} && record.site->pair_id != attachment.other_pair_id)
     refuse_change(record, "it has another site already");
   record.site->pair_id = attachment.other_pair_id;

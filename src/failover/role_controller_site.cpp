@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/versions.h"
+#include "failover/forced_promotion.h"
 #include "failover/record_change.h"
 #include "failover/recovery.h"
 #include "failover/role_controller.h"
@@ -145,6 +146,12 @@ void RoleController::execute_transition(const transition::PromoteSite&) {
   const Position start_position = resources_.prepare_promotion();
   Configuration next = make_promoted_configuration(
       configuration_, context_.self, resources_.describe_log(), start_position, context_.random);
+  // A witness may remember a commit of a deposed lineage, which must not bind the new one.
+  for (const WitnessedCommit& commit : make_status_().missing_commits) {
+    if (commit.position.epoch >= next.first_binding_epoch &&
+        is_log_deposed({.end_position = commit.position}, configuration_))
+      start_lineage(next, commit.position.epoch, context_.random);
+  }
   next.stream_version = kReplicationVersion;
   if (!propose_roles(next)) return;
   context_.forced_epoch = next.forced_epoch;

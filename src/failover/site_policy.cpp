@@ -26,14 +26,19 @@ Transition select_promotion_step(const Observation& observation, const FailoverT
   const Configuration& record = self.configuration;
   if (self.site_link != SiteLink::kNone || observation.source) return LeaveOtherSite{};
   if (observation.quorum != QuorumState::kReachable) return wait_for_quorum(observation.quorum);
-  if (!has_pair_data(self, record) || !self.log.contains_position(record.site->required_position)) {
+  const auto can_be_promoted = [&](const PeerStatus& node) {
+    return has_pair_data(node, record) &&
+           node.log.contains_position(record.site->required_position);
+  };
+  if (!can_be_promoted(self)) {
     return Remain{.activity = "waiting for the promotion of a node that has the data",
                   .is_waiting = true};
   }
   std::size_t final_log_count = 1;
   for (const PeerStatus& peer : observation.live_peers) {
-    if (has_pair_data(peer, record) && std::tie(peer.log.end_position, self.member.node_name) >
-                                           std::tie(self.log.end_position, peer.member.node_name)) {
+    if (can_be_promoted(peer) &&
+        std::pair(get_promotion_rank(peer.log, record), self.member.node_name) >
+            std::pair(get_promotion_rank(self.log, record), peer.member.node_name)) {
       return Remain{.activity = "waiting for the promotion of node " + peer.member.node_name,
                     .is_waiting = true};
     }
@@ -54,10 +59,22 @@ bool is_history_replaced(const LogDescription& log, const Configuration& record,
   const Epoch end_epoch = log.end_position.epoch;
   const bool ends_in_own_epoch = end_epoch >= record.forced_epoch && end_epoch <= record.epoch;
   return offer.log.end_position.epoch > end_epoch ||
-         (ends_in_own_epoch && offer.is_current && !offer.record.is_replica());
+         ((ends_in_own_epoch || is_log_deposed(log, record)) && offer.is_current &&
+          !offer.record.is_replica());
 }
 
 }  // namespace
+
+// A lineage starts over kUnseenEpochAllowance beyond the epochs that precede it. Two that start
+// from the same one can be closer to each other, but the record names the range of its own.
+bool is_log_deposed(const LogDescription& log, const Configuration& record) {
+  const SiteSettings& site = *record.site;
+  const Epoch epoch = log.end_position.epoch;
+  if (site.other_source_epoch <= site.source_epoch || epoch <= site.other_site_epoch) return false;
+  return to_integer(epoch) - to_integer(site.other_site_epoch) > kUnseenEpochAllowance ||
+         (record.forced_epoch > site.other_site_epoch && record.forced_epoch <= epoch &&
+          epoch <= record.epoch);
+}
 
 Transition select_for_replica(const Observation& observation, const FailoverTimeouts& timeouts) {
   if (observation.self.is_primary) return StopServing{"the pair has become a replica"};
@@ -86,6 +103,9 @@ OfferDecision decide_on_offer(const LogDescription& log, const Configuration& re
     return {Action::kDecline, "its pair is not attached to this one"};
   if (offer.log.condition != DataCondition::kIntact || offer.log.data_id != record.data_id)
     return {Action::kDecline, "it does not have the data"};
+  // Also after the source's own forced promotion, until this record shows that.
+  if (is_log_deposed(offer.log, record))
+    return {Action::kDecline, "its history is not known to be that of the source"};
   if (log.condition != DataCondition::kIntact) {
     return {Action::kCopy,
             log.condition == DataCondition::kEmpty ? "there is no data" : "the data is corrupt"};
@@ -154,7 +174,9 @@ Configuration apply_other_site(Configuration record, const Configuration& other_
   SiteSettings& site = *record.site;
   if (std::vector<std::string> addresses = list_site_addresses(other_record);
       other_record.epoch >= site.other_site_epoch &&
-      (addresses != site.addresses || other_record.forced_epoch > site.other_site_epoch)) {
+      (addresses != site.addresses || other_record.forced_epoch > site.other_site_epoch ||
+       to_integer(other_record.epoch) - to_integer(site.other_site_epoch) >
+           kUnseenEpochAllowance / 2)) {
     site.addresses = std::move(addresses);
     site.other_site_epoch = other_record.epoch;
   }

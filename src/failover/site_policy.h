@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "common/random.h"
@@ -16,6 +17,16 @@ namespace holdfast {
 
 // Precondition: the record is that of a replica.
 Transition select_for_replica(const Observation& observation, const FailoverTimeouts& timeouts);
+
+// Returns whether `log`, of a node of the replica with `record`, ends in a lineage that the other
+// site's has superseded. Its epochs are higher than those of the source, but its commits are void.
+bool is_log_deposed(const LogDescription& log, const Configuration& record);
+
+// Of the replica's intact logs, a promotion takes the one with the highest result.
+inline std::pair<bool, Position> get_promotion_rank(const LogDescription& log,
+                                                    const Configuration& record) {
+  return {!is_log_deposed(log, record), log.end_position};
+}
 
 // Returns the node of the same pair that `self` should follow, so that only one of them uses the
 // link to the other site, or null.

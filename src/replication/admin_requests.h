@@ -53,6 +53,8 @@ struct SiteAttachment {
   PairId other_pair_id{};
   std::vector<std::string> addresses;
   DataId data_id{};
+  // For the source. A detached replica keeps the epoch of its last time as the source.
+  Epoch replica_source_epoch{};
 };
 
 // Only for a source.

@@ -3,6 +3,8 @@
 import re
 import signal
 import subprocess
+import time
+import tomllib
 from contextlib import contextmanager
 from datetime import datetime
 
@@ -19,6 +21,7 @@ from recovery_tools import (
     run_nodes,
     run_promote,
     wait_for_activity,
+    wait_for_durable_commit,
 )
 
 
@@ -156,13 +159,79 @@ def test_detached_replica_receives_no_later_commit(cluster, replica):
     assert list_sales(replica) == [1]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a site's promotion needs a quorum of its voters")
-def test_replica_without_a_majority_can_be_promoted(cluster, replica):
+def test_reattached_replica_does_not_supersede_its_source(cluster, replica):
     kill_site(cluster)
-    kill_nodes(replica, [*replica.fetch_pair().nodes[1:], *replica.list_arbiters()])
-    wait_until(lambda: not replica.fetch_pair().nodes[0].fetch_status()["has_quorum"])
-    results = [
-        run_holdfast("site", "promote", "--force", "--data-dir", replica.directory),
-        run_promote(replica, "--force", "--in-doubt=discard"),
-    ]
-    assert any(result.returncode == 0 for result in results)
+    run_command(replica, "site", "promote", "--force")
+    cluster.start_processes()
+    check_source(replica, cluster, [1])
+    run_command(cluster, "site", "switchover")
+    run_command(cluster, "site", "detach")
+    replica.start_processes(f"--replica-of={cluster.directory}")
+    # A node polls the other site every second.
+    time.sleep(2)
+    commit_sale(cluster, 2)
+    run_command(replica, "site", "switchover")
+    check_source(replica, cluster, [1, 2])
+
+
+@pytest.mark.parametrize("survivor_count", [1, 2])
+def test_replica_without_a_majority_can_be_promoted(cluster, replica, survivor_count):
+    nodes = replica.fetch_pair().nodes
+    kill_nodes(replica, [*nodes[survivor_count:], *replica.list_arbiters()])
+    wait_until(lambda: not nodes[0].fetch_status()["has_quorum"])
+    assert "the other site is serving" in run_promote(replica, "--force").stderr
+    commit_sale(cluster, 2)
+    lsn = cluster.find_node("primary").fetch_status()["stream"]["end_lsn"]
+    wait_until(lambda: nodes[0].fetch_status()["stream"]["end_lsn"] >= lsn)
+    kill_site(cluster)
+    wait_until(lambda: "would become the primary" in run_promote(replica).stdout)
+    result = run_promote(replica, "--force")
+    assert result.returncode == 0, result.stderr
+    assert "MAY BE LOST" in result.stdout
+    replica.start_processes()
+    commit_sale(replica, 3)
+    cluster.start_processes()
+    check_source(replica, cluster, [1, 2, 3])
+    run_command(cluster, "site", "switchover")
+    check_source(cluster, replica, [1, 2, 3])
+
+
+def test_returning_node_with_a_deposed_history_is_not_promoted(cluster, replica):
+    kill_site(cluster)
+    run_command(replica, "site", "promote", "--force")
+    commit_sale(replica, 2)
+    absent_node = replica.find_node("spare")
+    wait_for_durable_commit(replica, absent_node)
+    kill_site(replica)
+    cluster.start_processes()
+    run_command(cluster, "site", "promote", "--force")
+    kill_site(cluster)
+    replica.start_processes()
+    absent_node = replica.find_node("spare")
+    kill_nodes(replica, [absent_node])
+    cluster.start_processes()
+    commit_sale(cluster, 3)
+    nodes = [node for node in replica.fetch_pair().nodes if node.pid]
+    for node in nodes:
+        wait_for_activity(node, "replicating")
+        wait_for_durable_commit(cluster, node)
+    kill_site(cluster)
+    with run_nodes(replica, [absent_node]):
+        wait_for_activity(absent_node, "other site", "replicating")
+        run_command(replica, "site", "promote", "--force")
+        assert list_sales(replica) == [1, 3]
+
+
+def test_node_with_the_data_of_a_drill_copies_the_source(cluster, replica):
+    run_command(cluster, "site", "detach")
+    run_command(replica, "site", "promote", "--force")
+    commit_sale(replica, 2)
+    nodes = replica.fetch_pair().nodes
+    wait_for_durable_commit(replica, replica.find_node("spare"))
+    run_command(replica, "pair", "delete", "pair1", "--force")
+    config = tomllib.loads((cluster.directory / "config/pair1-node1.toml").read_text())
+    arguments = ["--nodes", *[node.name for node in nodes], "--replica-of", config["peer_address"]]
+    run_command(replica, "pair", "create", "pair1", *arguments)
+    commit_sale(cluster, 3)
+    run_command(replica, "site", "switchover")
+    assert list_sales(replica) == [1, 3]
