@@ -372,6 +372,21 @@ void create_missing_pairs(const ClusterLayout& layout, FleetDirectory& directory
   }
 }
 
+// The file exists from the creation of etcd's data until etcd has answered.
+std::filesystem::path get_new_etcd_marker(const ClusterLayout& layout) {
+  return layout.get_etcd().pid_path.parent_path() / "etcd.new";
+}
+
+// An etcd that is killed in its first start can leave a WAL from which it elects no leader.
+void prepare_etcd_data(const ClusterLayout& layout) {
+  const std::filesystem::path member_directory = layout.get_etcd().data_directory / "member";
+  if (std::filesystem::exists(get_new_etcd_marker(layout))) {
+    std::filesystem::remove_all(member_directory);
+  } else if (!std::filesystem::exists(member_directory)) {
+    write_private_file(get_new_etcd_marker(layout), "");
+  }
+}
+
 // Writes the fleet directory if etcd has none.
 void initialize_directory(const ClusterLayout& layout,
                           const std::vector<ClusterProcess>& started_processes) {
@@ -506,12 +521,16 @@ std::vector<std::string> start_cluster(const std::filesystem::path& directory,
   started_processes.reserve(down_processes.size());
   const bool is_etcd_down = std::erase(down_processes, &layout.get_etcd()) > 0;
   if (is_etcd_down) {
+    prepare_etcd_data(layout);
     started_processes.push_back({&layout.get_etcd(), start_process(layout, layout.get_etcd())});
   }
   // Without the cache, an earlier start may have been interrupted before this step.
   if (is_etcd_down || !std::filesystem::exists(layout.get_gateways().front().cache_path)) {
     initialize_directory(layout, started_processes);
   }
+  if (const std::filesystem::path marker = get_new_etcd_marker(layout);
+      std::filesystem::remove(marker))
+    sync_path(marker.parent_path());
   for (const ProcessLayout* process : down_processes) {
     started_processes.push_back({process, start_process(layout, *process)});
   }

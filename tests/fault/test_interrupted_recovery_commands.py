@@ -108,3 +108,21 @@ def test_backup_leaves_a_node_that_stops_answering(cluster, tmp_path):
             assert command.wait(120) == 0
         finally:
             spare.send_signal(signal.SIGCONT)
+
+
+def test_start_replaces_the_data_of_an_etcd_that_never_served(tmp_path):
+    with reserve_ports(12) as port:
+        cluster = Cluster(tmp_path / "cluster", port)
+        arguments = ["cluster", "start", "--data-dir", cluster.directory, f"--port={port}"]
+        result = subprocess.run(
+            [HOLDFAST_PROGRAM, *arguments], env={"PATH": "/absent"}, capture_output=True, text=True
+        )
+        assert "install etcd" in result.stderr
+        wal_directory = cluster.directory / "data/etcd/member/wal"
+        wal_directory.mkdir(parents=True)
+        (wal_directory / "0000000000000000-0000000000000000.wal").touch()
+        try:
+            cluster.start_processes()
+            commit_sale(cluster, 1)
+        finally:
+            cluster.stop_processes()
