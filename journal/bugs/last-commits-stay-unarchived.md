@@ -11,7 +11,8 @@
 **Second fix.** In a fleet, nobody waited. A node cannot wait while it is a member, because the others would take it for a silent one. So it first closes all its connections, then opens its WAL again,
 and continues the archive up to its last published commit. Every node does that, because none knows whether another will remain. Its WAL may lack the record of that publication, so it passes the LSN from memory.
 The first version archived only on the spare: a member that has exited reports no record.
+An independent tester (a model) showed the same loss after `pair delete`. Its nodes now do the same, and the command waits for them. `archive disable` waits for the archiver.
 
 **Cost.** `cluster stop` of an archived cluster waits for a step of the archiver. A node exits up to 5 s later if the archive does not answer.
 
-**Test.** `test_former_source_archives_its_last_commits_and_no_later_one`, `test_orderly_stop_archives_the_last_commit`, `test_nodes_that_stop_at_once_archive_the_last_commit`.
+**Test.** `test_former_source_archives_its_last_commits_and_no_later_one`, `test_orderly_stop_archives_the_last_commit`, `test_nodes_that_stop_at_once_archive_the_last_commit`, `test_command_that_ends_the_archive_keeps_the_last_commit`.

@@ -11,4 +11,6 @@
 **Second fix.** Updates and deletes share statements too, which join the table with a `VALUES` list. With a limit of 16 MB, single statements updated 27,000 rows, such joins 178,000, and one plain UPDATE between 300,000 and 400,000.
 A join changes its rows in any order, so a batch ends at a repeated key. The order can still matter for another unique constraint, so after an error the worker repeats the transaction row by row.
 
+**What remains.** A table with routines, or without a key, still takes a statement for each row.
+
 **Test.** `test_bulk_insert_fits_the_transaction_memory`, and `tests/logical/test_subscription_limits.py`.

@@ -144,6 +144,23 @@ std::optional<WallTime> find_named_time(const ArchivedPair& pair, const std::str
                   name, fmt::join(times | std::views::transform(format_commit_time), ", ")));
 }
 
+// The damage of one pair must not keep a command from selecting another. Throws if no recent header
+// is intact, as with another key.
+std::optional<LogHeader> find_last_intact_header(const Timeline& timeline) try {
+  return timeline.find_last_header();
+} catch (const DamagedObjectError&) {
+  constexpr std::ptrdiff_t kMaxReadCount = 16;
+  const std::vector<Lsn> start_lsns = timeline.list_log_objects();
+  for (const Lsn lsn : start_lsns | std::views::reverse | std::views::take(kMaxReadCount)) {
+    try {
+      if (std::optional<LogHeader> header = timeline.find_log_header(lsn)) return header;
+    } catch (const DamagedObjectError&) {
+      continue;
+    }
+  }
+  throw;
+}
+
 CommitPoint read_last_commit(const Timeline& timeline) {
   return timeline.find_last_header().value_or(LogHeader{}).last_commit;
 }
@@ -215,7 +232,7 @@ std::string ArchivedPair::format_id() const {
 std::vector<ArchivedPair> list_archived_pairs(const Archive& archive) {
   std::vector<ArchivedPair> pairs;
   for (const Timeline& timeline : Timeline::list_timelines(archive)) {
-    const std::optional<LogHeader> head = timeline.find_last_header();
+    const std::optional<LogHeader> head = find_last_intact_header(timeline);
     if (!head) continue;
     const DataId source_id = timeline.get_source_id();
     auto pair = std::ranges::find(pairs, source_id, &ArchivedPair::source_id);

@@ -18,7 +18,7 @@ std::string format_commit_time(WallTime time);
 struct ArchivedPair {
   [[nodiscard]] std::string format_id() const;
 
-  std::string name;                 // At its last log object.
+  std::string name;                 // At its last intact log object.
   std::vector<Timeline> timelines;  // Oldest first. Each has a log object.
   DataId source_id{};
 };

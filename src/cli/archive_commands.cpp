@@ -149,9 +149,27 @@ void enable_archive(const AdminOptions& options, const ArchiveCommand& command) 
   enable_pair_archive(fleet, pair, {command.location, command.retention});
 }
 
+// Returns once a node's archive has the commits before the call, or none is about to.
+void wait_for_earlier_commits(FleetClient& fleet, const PairAccess& pair) {
+  // A node's lag counts a commit this much later.
+  const auto start_time = std::chrono::steady_clock::now() + 300ms;
+  for (;; std::this_thread::sleep_for(100ms)) {
+    const auto elapsed_time = std::chrono::steady_clock::now() - start_time;
+    const auto is_archiving = [&](const nlohmann::json& status) {
+      if (!status.is_object() || status.at("role") != "primary" ||
+          status.value("/archive/url"_json_pointer, "").empty())
+        return false;
+      const std::chrono::duration<double> lag(status.value("/archive/lag_s"_json_pointer, 0.0));
+      return elapsed_time <= lag && lag < kMaxExpectedLag;
+    };
+    if (std::ranges::none_of(fleet.fetch_statuses(pair.get_data_nodes()), is_archiving)) return;
+  }
+}
+
 void disable_archive(const AdminOptions& options, const ArchiveCommand& command) {
   FleetClient fleet = create_fleet_client(options);
   PairAccess pair(options, fleet, select_pair(fleet.fetch_directory(), command.pair_name));
+  wait_for_earlier_commits(fleet, pair);
   if (const auto error = pair.change_record(ArchiveChange{})) throw std::runtime_error(*error);
   fmt::print("pair {} is not archived; its existing objects stay\n", pair.get_name());
 }

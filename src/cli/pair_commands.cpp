@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <thread>
 
+#include "archive/remaining_log.h"
 #include "cli/option_values.h"
 #include "cli/pair_access.h"
 #include "cli/site_commands.h"
@@ -222,7 +224,16 @@ void delete_pair(const FleetCommand& command, FleetClient& fleet) {
     check_pair_is_unused(fleet, pair, record);
   }
   const std::optional<std::string> error = pair.change_record(PairDeletion{});
-  if (!error) return std::this_thread::sleep_for(kPause);
+  if (!error) {
+    const auto is_archiving = [](const nlohmann::json& status) {
+      return status.is_object() && status.at("activity") == archive::kRemainingLogActivity;
+    };
+    do {
+      std::this_thread::sleep_for(kPause);
+    } while (record.archive &&
+             std::ranges::any_of(fleet.fetch_statuses(pair.get_data_nodes()), is_archiving));
+    return;
+  }
 
   const Configuration deletion = make_forced_deletion(record);
   fleet.update_directory([&](FleetDirectory& directory) { publish_record(directory, deletion); });

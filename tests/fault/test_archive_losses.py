@@ -68,6 +68,14 @@ def test_nodes_that_stop_at_once_archive_the_last_commit(cluster, archive, signa
     assert archive.restore_sales() == [0, 1, 2, 3, 4]
 
 
+@pytest.mark.parametrize("command", ["pair delete pair1 --force", "archive disable"])
+def test_command_that_ends_the_archive_keeps_the_last_commit(cluster, archive, command):
+    commit_sale(cluster, 3)
+    commit_sale(cluster, 4)
+    run_command(cluster, *command.split())
+    assert archive.restore_sales() == [0, 1, 2, 3, 4]
+
+
 def test_lag_grows_while_no_base_can_be_written(cluster, archive):
     [parts_directory] = archive.directory.glob("*/parts")
     nodes = find_nodes(cluster)

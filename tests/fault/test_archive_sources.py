@@ -101,3 +101,17 @@ def test_printed_position_that_is_also_the_end_of_a_frame_is_refused(cluster, ar
 
 def test_position_among_the_commits_of_a_frame_is_refused(archive):
     assert "pass 40 to omit them, or 41 to" in archive.get_restore_error("--target-lsn=0/A20001")
+
+
+def test_damaged_object_fails_only_the_restore_of_its_pair(create_cluster, archive):
+    cluster = create_cluster(pairs=2, spares=0)
+    commit_sale(cluster, 1)
+    archive.enable_for(cluster, "--pair=pair2")
+    archive.wait_until_current()
+    [directory] = archive.directory.glob("*-*")
+    archive.enable_for(cluster, "--pair=pair1")
+    cluster.stop_processes()
+    path = max(path for path in directory.glob("log/**/*") if path.is_file())
+    path.write_bytes(path.read_bytes()[:20])
+    assert restore_sales(archive, "--source=pair1") == [1]
+    assert path.name in archive.get_restore_error("--source=pair2")
