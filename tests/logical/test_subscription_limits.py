@@ -81,3 +81,16 @@ def test_row_whose_text_exceeds_a_request_is_applied(link):
         link.publisher.execute(statement)
         check_applied(link, f"id = {row_id}")
         assert query_column(link.subscriber, query) == query_column(link.publisher, query)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="each row is a statement, which keeps memory")
+def test_bulk_insert_beside_a_trigger_fits_the_memory(small_link):
+    small_link.execute_on_both("CREATE TABLE items (id int PRIMARY KEY)")
+    small_link.subscriber.execute(
+        """CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+           CREATE TRIGGER keep BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION keep_row();
+           ALTER TABLE items ENABLE ALWAYS TRIGGER keep"""
+    )
+    small_link.subscribe_to_all()
+    small_link.publisher.execute("INSERT INTO items SELECT generate_series(1, 60000)")
+    check_applied(small_link, "true")
