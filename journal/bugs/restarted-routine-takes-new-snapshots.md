@@ -22,9 +22,11 @@ transaction mirrors that transaction's snapshot.
 watermark. The restart had a new watermark and the old snapshot. Now a scan of a system view or a sequence, and each volatile built-in function that is not listed in
 `live_reads.cpp` end the replay. That includes `nextval`. Replaying it instead would keep more routines on their path, but a restart with other locks would then have a value from before them.
 
+The same tester showed that entries were dropped after 8,192 queries without a lock or a write. They are now mirrored at that point. Reading then showed that a body which was replaced since the first attempt is such a live read too.
+
 **Cost.** At READ COMMITTED each row lock is hashed, and a nested statement that runs before a lock or a write adds 32 bytes to the stream, which count twice
 toward `transaction_memory_limit`. Not measured.
 
 **What remains.** The replay ends at another path, at such a read, at DDL or `LOCK`, in a block that has locked rows and fails again, and after 2^18 entries. The triggers of a `COPY` have none.
 
-**Tests.** `RestartedRoutineTest`, and `tests/fault/test_restarted_handlers.py`.
+**Tests.** `RestartedRoutineTest`, and `tests/fault/test_restarted_handlers.py`, in which a routine that reads the clock is expected to fail.

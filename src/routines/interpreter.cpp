@@ -6,6 +6,7 @@
 #include "routines/routine_runtime.h"
 #include "sql/catalog/user_types.h"
 #include "sql/distribution/distribution_context.h"
+#include "sql/executor/live_reads.h"
 #include "sql/executor/snapshot_reads.h"
 #include "sql/types/type_info.h"
 #include "sql/types/value_errors.h"
@@ -78,6 +79,7 @@ void Interpreter::set_arguments(sql::Arguments arguments) {
 Value Interpreter::run_program() {
   if (is_newer_than_snapshot_ &&
       choose_view_mode(definition_, context_) == NestedView::Mode::kLatest) {
+    sql::record_live_read(context_);  // The snapshots of an earlier attempt may precede the body.
     view_.start_statement();
     is_newer_than_snapshot_ = false;
   }

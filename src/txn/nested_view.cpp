@@ -57,6 +57,11 @@ void NestedView::choose_snapshot(DataAccess& access, absl::FunctionRef<bool()> i
     reader.restore_snapshot(sequence, is_usable);
     return reader.get_snapshot_sequence() == sequence;
   });
+  // A write list is abandoned here, and its entries are logged again on the write thread.
+  if (!log->is_mirroring_due()) return;
+  access.run_on_write_thread([&]() HOLDFAST_ON_WRITE_THREAD {
+    log->mirror_entries(access.get_manager().attempts, access.get_session_id());
+  });
 }
 
 std::optional<WriteId> NestedView::save_statement_view(DataAccess& access) {

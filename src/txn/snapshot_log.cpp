@@ -13,8 +13,9 @@ namespace {
 
 // An entry beyond these limits is omitted, which ends a replay there. A statement has two entries.
 constexpr std::size_t kMaxEntryCount = std::size_t{1} << 18;
-constexpr std::size_t kMaxUnmirroredCount = std::size_t{1} << 14;
 constexpr std::size_t kMaxInsertedKeyCount = 4096;
+
+constexpr std::size_t kMaxUnmirroredCount = std::size_t{1} << 14;
 
 std::uint64_t hash_key(TreeId space, std::string_view key) {
   return XXH3_64bits_withSeed(key.data(), key.size(), to_integer(space));
@@ -121,9 +122,7 @@ void SnapshotLog::set_pending_snapshots(CommitSequence sequence) {
 }
 
 bool SnapshotLog::append_entry(CommitSequence sequence) {
-  if (has_lost_snapshot_ || entries_.size() == kMaxEntryCount ||
-      entries_.size() - mirrored_count_ == kMaxUnmirroredCount)
-    return false;
+  if (has_lost_snapshot_ || entries_.size() == kMaxEntryCount) return false;
   entries_.push_back({get_hash(), sequence});
   next_index_ = entries_.size();
   return true;
@@ -155,6 +154,10 @@ void SnapshotLog::truncate_entries(std::size_t count) {
   next_index_ = count;
   has_unmirrored_truncation_ |= count < mirrored_count_;
   mirrored_count_ = std::min(mirrored_count_, count);
+}
+
+bool SnapshotLog::is_mirroring_due() const {
+  return get_complete_count() - mirrored_count_ >= kMaxUnmirroredCount;
 }
 
 void SnapshotLog::mirror_entries(AttemptTable& attempts, SessionId session_id) {

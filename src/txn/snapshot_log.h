@@ -82,6 +82,8 @@ class SnapshotLog {
   [[nodiscard]] bool has_unmirrored_changes() const {
     return get_complete_count() != mirrored_count_ || has_unmirrored_truncation_;
   }
+  // Returns whether the next record would be too large to wait for a lock or a write.
+  [[nodiscard]] bool is_mirroring_due() const;
   // Write thread. Accompanies a lock, a write or the release of a lock.
   void mirror_entries(AttemptTable& attempts, SessionId session_id);
 

@@ -80,9 +80,21 @@ def test_deadlock_handler_releases_the_locks_of_its_block(cluster):
     call.result(timeout=20)
 
 
-def test_routine_that_locks_in_order_meets_no_deadlock(cluster):
+@pytest.mark.parametrize(
+    "value",
+    [
+        "now()",
+        pytest.param(
+            "clock_timestamp()",
+            marks=pytest.mark.xfail(
+                raises=AssertionError, reason="a read of the clock ends the replay of snapshots"
+            ),
+        ),
+    ],
+)
+def test_routine_that_locks_in_order_meets_no_deadlock(cluster, value):
     holder, first, second = open_connections(cluster, 3)
-    statement = "DO 'BEGIN PERFORM FROM seats ORDER BY id FOR UPDATE; END'"
+    statement = f"DO 'BEGIN PERFORM {value}; PERFORM FROM seats ORDER BY id FOR UPDATE; END'"
     holder.execute("BEGIN; SELECT FROM seats WHERE id = 2 FOR UPDATE")
     calls = [start_waiter(cluster, first, statement, 1)]
     second.execute("INSERT INTO seats VALUES (0)")

@@ -2,7 +2,7 @@
 
 import pytest
 from postgres_tools import query_column, query_value, start_call
-from psycopg.errors import InsufficientPrivilege
+from psycopg.errors import InsufficientPrivilege, LockNotAvailable
 
 SCHEMA = """
 CREATE USER app PASSWORD 'app';
@@ -127,3 +127,11 @@ def test_wait_for_a_password_change_blocks_no_other_role(cluster, administrator,
         administrator.execute("SET lock_timeout = '5s'; CREATE ROLE other")
         app.execute("COMMIT")
         change.result(timeout=30)
+
+
+@pytest.mark.xfail(raises=LockNotAvailable, reason="a role's entry has its password and its grants")
+def test_revoke_does_not_wait_for_a_password_change(cluster, administrator):
+    administrator.execute("GRANT SELECT ON seats TO app")
+    with log_in(cluster, "app") as app:
+        app.execute("BEGIN; ALTER ROLE app PASSWORD 'changed'")
+        administrator.execute("SET lock_timeout = 200; REVOKE SELECT ON seats FROM app")

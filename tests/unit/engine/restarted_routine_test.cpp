@@ -98,6 +98,11 @@ TEST_P(RestartedRoutineTest, KeepsItsSnapshotsAfterAHandledDuplicate) {
                  kLockSeats));
 }
 
+TEST_P(RestartedRoutineTest, KeepsItsSnapshotsAfterManyQueriesWithoutALock) {
+  expect_no_deadlock(
+      make_block("FOR i IN 1..9000 LOOP PERFORM FROM shows WHERE id = 1; END LOOP;" + kLockSeats));
+}
+
 TEST_P(RestartedRoutineTest, KeepsTheSnapshotsOfTriggers) {
   holder.run_query(
       "CREATE FUNCTION lock_seats() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN " + kLockSeats +
@@ -175,6 +180,21 @@ TEST_P(RestartedRoutineTest, SeesTheCommitsBetweenTheReleaseOfALockAndItsNextGra
   expect_success(finish_after_takeovers());
   expect_success(other.wait_for_result());
   expect_results("1");
+}
+
+TEST_P(RestartedRoutineTest, SeesTheCommitThatHasReplacedItsBody) {
+  const auto make_definition = [](int version) {
+    return fmt::format(
+        "CREATE OR REPLACE FUNCTION report() RETURNS void LANGUAGE plpgsql AS $$ DECLARE n int;"
+        "BEGIN {} SELECT count(*) INTO n FROM bookings; {} INSERT INTO results VALUES ({}), (n);"
+        "END $$;",
+        version == 1 ? "PERFORM 1 WHERE true; PERFORM 2 WHERE true;" : "", kLockSeats, version);
+  };
+  expect_success(holder.run_query(make_definition(1)));
+  start_waiting_statement("SELECT report()");
+  expect_success(other.run_query(make_definition(2) + "INSERT INTO bookings DEFAULT VALUES"));
+  expect_success(finish_after_takeovers());
+  expect_results("2 1");
 }
 
 TEST_P(RestartedRoutineTest, SeesTheCommitThatHasFreedItsKey) {
