@@ -44,6 +44,13 @@ Voters replaced etcd's records and leases, and relays replaced handovers toward 
 | `test_clones_and_their_originals_do_not_both_commit` | `test_clones_do_not_commit_although_their_originals_are_silent` |
 | `test_transaction_continues_after_its_gateway_dies` | `test_gateway_supervisor.py`, `test_tls_session_continues_after_the_serving_process_dies` |
 
+## Tests that were changed with fixes after 9d83aa21
+
+The same review read each test that a fix had changed or replaced, up to 9660f0c9. One case had no successor, and is in
+`changed_index_functions.18.sql` again: an index predicate whose function is replaced twice. One check allows more than before. The simulator's
+operator now confirms a recovery if a node reports that no other voter ran, because the members then wait instead of trusting old disks. It believes
+that report, so a needless wait of this kind passes the random scenarios.
+
 ## Mutations without a recorded check
 
 `mutation_checks.json` named no check for 39 rules. Each mutant ran against the tests nearest to its rule and then, in most cases, 20 seeds, which is far less than
