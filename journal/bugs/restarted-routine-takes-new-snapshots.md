@@ -20,7 +20,7 @@ transaction mirrors that transaction's snapshot.
 
 **A regression.** The first version gave a wrong answer, which a tester of the fix (a model) showed: a routine read `clock_timestamp()` or a sequence, and then counted the rows up to that
 watermark. The restart had a new watermark and the old snapshot. Now a scan of a system view or a sequence, and each volatile built-in function that is not listed in
-`live_reads.cpp` end the replay. That includes `nextval`. Replaying it instead would keep more routines on their path, but a restart with other locks would then have a value from before them.
+`live_reads.cpp` end the replay. So does `nextval`, unless the release of an advisory lock has it replayed; a further tester (a model) showed a needless 40001 without that exception. Always replaying it would keep more routines on their path, but a restart with other locks would then have a value from before them.
 
 The same tester showed that entries were dropped after 8,192 queries without a lock or a write. They are now mirrored at that point. Reading then showed that a body which was replaced since the first attempt is such a live read too.
 

@@ -335,6 +335,10 @@ std::optional<std::int64_t> RowWriter::advance_counter(
   if (WriteList* list = task_.find_write_list()) return draw_for_list(*list, id, compute_next);
   task_.assert_write_thread();
   VersionStore& versions = task_.get_manager().versions;
+  // A new sequence value follows later commits. The counter of a tree only numbers its rows.
+  if (TransactionHandle* handle = task_.find_session_handle();
+      handle != nullptr && versions.get_pages().get_entry_count(id) == 0)
+    handle->get_snapshot_log().end_replay();
   // The holder of a lock that the statement has got since may have reset the counter.
   if (!drawn_values_.is_empty() &&
       draw_counts_ == std::pair(locks_.get_lock_wait_count(),

@@ -9,9 +9,11 @@
 namespace holdfast::sql {
 namespace {
 
+// A sequence value is live unless it is replayed, which RowWriter::advance_counter() detects.
 constexpr auto kIndependentNamePrefixes = std::to_array<std::string_view>(
-    {"array_sample", "array_shuffle", "currval", "gen_random_", "lastval", "pg_advisory_",
-     "pg_notify", "pg_sleep", "pg_try_advisory_", "random", "set_config", "setval", "uuidv4"});
+    {"array_sample", "array_shuffle", "currval", "gen_random_", "lastval", "next_identity",
+     "nextval", "pg_advisory_", "pg_notify", "pg_sleep", "pg_try_advisory_", "random", "set_config",
+     "setval", "uuidv4"});
 
 }  // namespace
 

@@ -143,6 +143,16 @@ TEST_P(RestartedRoutineTest, ReadsWhatAReleasedAdvisoryLockHasProtected) {
   expect_results("2 0");
 }
 
+TEST_P(RestartedRoutineTest, ReplaysASerialKeyUnderAReleasedAdvisoryLock) {
+  start_waiting_statement(make_block(
+      "PERFORM pg_advisory_lock(1); INSERT INTO bookings DEFAULT VALUES RETURNING id INTO n;"
+      "PERFORM pg_advisory_unlock(1);" +
+      kLockSeats + "INSERT INTO results VALUES (n);"));
+  expect_success(other.run_query("INSERT INTO bookings DEFAULT VALUES"));
+  expect_success(finish_after_takeovers());
+  expect_results("1");
+}
+
 TEST_P(RestartedRoutineTest, FailsIfItTakesAnotherPathUnderAReleasedAdvisoryLock) {
   start_waiting_statement(
       make_block("PERFORM pg_advisory_lock(1); PERFORM FROM shows WHERE id = 1 AND " + kIsFirst +
