@@ -12,6 +12,8 @@ Aggregates pass it to their functions. A routine's statement takes the domains o
 Checking each fetched row by those domains was wrong: the NULL of an outer join violates `NOT NULL`. As in PostgreSQL, a value that has the domain already is not checked again.
 Indexes that call a routine get a new revision. A column definition list now applies its modifiers and domains to the result of a routine, or of `json_to_record` and its relatives.
 
-**Remaining.** A call in a view, a default, a constraint or an index that was defined before this fix keeps the base type. A record that a function returns without `OUT` parameters has only base types, and so do the elements of an array and the initial state of an aggregate.
+An independent tester (a model) found that changing a column from a domain to its base type kept the rounded entries of such an index. That change now rewrites the table.
+
+**Remaining.** `ON CONFLICT` and queries do not match an earlier index on a polymorphic call with a domain, and `CREATE OR REPLACE VIEW` refuses to give an earlier view's column the domain. A call in a view, a default, a constraint or an index that was defined before this fix keeps the base type. A record that a function returns without `OUT` parameters has only base types, and so do the elements of an array.
 
 **Test.** `tests/sql/scripts/polymorphic_domains.18.sql`.

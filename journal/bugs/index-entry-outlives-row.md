@@ -15,6 +15,9 @@ whatever the predicate says, and an error of their input means that there is no 
 running forever, and a scan for each row outside the index would be quadratic. Such an index can thus have orphaned entries, and its users allow for them: no scan of it
 is index-only, and a writer erases a unique entry whose row is missing.
 
+An independent tester (a model) found that this erased a live entry, and so accepted duplicates, if one statement gave a moved row's primary key to another row. The reads that
+decide missed the command's own writes. They now see those.
+
 **Remaining.** If both a key and the predicate call a changed routine, an orphaned entry names a later row with the same primary key, and counts for an exclusion constraint.
 `holdfast_check_table` reports it, and so it does a token that an inverted index's function no longer yields, which changes no result. `REINDEX` removes both.
 A map from rows to their entries would end this, but needs a second tree in each such index, its builds and the moves of shards.

@@ -15,6 +15,8 @@ some drivers cannot encode a number for an unknown OID, and they work today.
 `ROW` remembers the parameters that it has made text, and a cast of the row takes that back unless the parameter has been used since. If a table has a partial unique index,
 the parameters of a conflict target's predicate become constants, and the plan serves only those values. A routine plans such a statement at each execution.
 
+An independent tester (a model) found that a constraint which locks rows got 0A000 at Bind under SERIALIZABLE. That check now expects a locking execution.
+
 **Cost.** Bind looks up the domain of each such parameter, and a write checks its value twice. As in PostgreSQL, a statement fails after its parameter's domain is dropped, until it is prepared again.
 
 **Test.** `tests/sql/test_parameter_types.py` and `tests/sql/scripts/prepared_domains.18.sql`.

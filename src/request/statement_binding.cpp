@@ -234,6 +234,7 @@ sql::Value StatementBinder::parse_parameter(sql::TypeId type, postgres::FieldVal
   if (domain.domain_id == sql::kNoObject) return std::move(*value);
   value = sql::apply_type_modifier(domain.type_id, domain.type_modifier, *value);
   StatementScope scope(environment_, session_, Purpose::kDescription);
+  scope.expect_locking_execution();  // A constraint may call a routine that locks rows.
   sql::check_domain_value(domain.domain_id, *value, scope.get_context());
   return std::move(*value);
 }

@@ -10,9 +10,6 @@ RECORD = """CREATE DOMAIN amount AS numeric(6, 2);
     CREATE FUNCTION make_fare() RETURNS record LANGUAGE sql AS 'SELECT 1::amount';
     CREATE FUNCTION change_fare() RETURNS text LANGUAGE plpgsql
         AS 'DECLARE fare record := make_fare(); BEGIN fare.amount := 1.234; RETURN fare; END'"""
-AGGREGATE = """CREATE DOMAIN amount AS numeric(6, 2);
-    CREATE FUNCTION add(amount, numeric) RETURNS amount LANGUAGE sql AS 'SELECT $1 + $2';
-    CREATE AGGREGATE total(numeric) (sfunc = add, stype = amount, initcond = '0.005')"""
 GENERATED = """SET TIME ZONE 'Asia/Shanghai';
     CREATE TABLE trips (departure timestamptz,
         local_time timestamp GENERATED ALWAYS AS (departure AT TIME ZONE 'CST') STORED)"""
@@ -28,7 +25,6 @@ ORPHAN = """CREATE SCHEMA orphaned; SET search_path = orphaned; SET TIME ZONE 'U
 CASES = {
     "domain_of_an_element": (THIRD, "SELECT third(ARRAY[10::amount])"),
     "domain_in_a_returned_record": (RECORD, "SELECT change_fare()"),
-    "domain_of_an_initial_state": (AGGREGATE, "SELECT total(1) WHERE false"),
     "order_of_documents": ("SELECT", "SELECT 'aaaaaaaa'::tsvector < 'b'"),
     "abbreviation_in_a_generated_column": (
         GENERATED,

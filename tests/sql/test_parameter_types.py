@@ -92,6 +92,20 @@ def test_parameters_are_treated_as_in_postgres(servers_18, name):
     assert not servers_18.differences, "\n".join(servers_18.differences)
 
 
+def test_domain_of_a_parameter_can_lock_rows(create_cluster):
+    connection = create_cluster(spares=0).open_connection()
+    connection.execute(
+        """CREATE TABLE stations (code text PRIMARY KEY); INSERT INTO stations VALUES ('YRK');
+        CREATE FUNCTION lock_station(text) RETURNS bool LANGUAGE sql
+            AS 'SELECT EXISTS (SELECT FROM stations WHERE code = $1 FOR KEY SHARE)';
+        CREATE DOMAIN station_code AS text CHECK (lock_station(VALUE));
+        CREATE TABLE stops (station station_code)"""
+    )
+    assert connection.execute("INSERT INTO stops VALUES (%s)", ["YRK"]).rowcount == 1
+    with pytest.raises(psycopg.errors.CheckViolation):
+        connection.execute("INSERT INTO stops VALUES (%s)", ["LDS"])
+
+
 def test_describe_reports_a_domain_only_if_the_client_has_named_it(create_cluster):
     connection = create_cluster(spares=0).open_connection()
     connection.execute("CREATE DOMAIN rate AS numeric(6, 2) CHECK (VALUE > 0)")

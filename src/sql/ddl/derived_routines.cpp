@@ -11,6 +11,7 @@
 #include "sql/types/type_info.h"
 #include "sql/types/user_type.h"
 #include "sql/types/value_errors.h"
+#include "sql/types/wire_format.h"
 
 namespace holdfast::sql {
 namespace {
@@ -78,6 +79,16 @@ void resolve_aggregate(CatalogEditor& editor, const ast::CreateRoutine& statemen
   routine.function_id = transition.function->id;
   routine.state_type = routine.result_type = state_type;
   routine.initial_state = statement.initial_state;
+  // The definition keeps only the base type of a domain.
+  if (const ResolvedType declared_type =
+          resolve_type_or_domain(statement.state_type->name, catalog);
+      routine.initial_state && declared_type.domain_id != kNoObject &&
+      declared_type.type_modifier != kNoTypeModifier) {
+    const Value state =
+        convert_value(Value::from_string(*routine.initial_state), TypeId::kUnknown, state_type,
+                      declared_type.type_modifier, editor.get_context());
+    routine.initial_state = format_text_value(state_type, state, {});
+  }
   if (statement.final_function.name.empty()) return;
   const Implementation final_step =
       get_implementation(catalog, statement.final_function, {state_type});

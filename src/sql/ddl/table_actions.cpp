@@ -10,6 +10,7 @@
 #include "common/overloaded.h"
 #include "sql/binder/definition_binder.h"
 #include "sql/binder/domain_lowering.h"
+#include "sql/catalog/index_versions.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
@@ -63,6 +64,14 @@ bool is_widening_conversion(const ColumnDefinition& column, ResolvedType type) {
       (is_unpadded_string(column.type_id) && is_unpadded_string(type.type_id));
   return has_same_values &&
          is_widening_modifier(type.type_id, column.type_modifier, type.type_modifier);
+}
+
+// A polymorphic routine can give other results for a domain than for its base type.
+bool may_depend_on_domain(const TableDefinition& table) {
+  return !table.checks.empty() ||
+         std::ranges::any_of(table.indexes, [](const IndexDefinition& index) {
+           return has_routine_in_keys(index) || has_routine_in_predicate(index);
+         });
 }
 
 class ActionRunner {
@@ -135,7 +144,9 @@ class ActionRunner {
                      sqlstate::kInvalidColumnDefinition,
                      "is a generated column, so USING cannot be specified");
     const bool is_rewrite =
-        action.conversion || (type.domain_id != kNoObject && type.domain_id != column.domain_id) ||
+        action.conversion ||
+        (type.domain_id != column.domain_id &&
+         (type.domain_id != kNoObject || may_depend_on_domain(table_))) ||
         is_ascii_collation(column.get_collation()) !=
             is_ascii_collation(
                 find_collation(action.collation).value_or(get_type_collation(type.type_id))) ||

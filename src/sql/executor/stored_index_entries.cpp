@@ -59,18 +59,18 @@ void correct_computed_entry(const IndexDefinition& index, std::string_view row_k
 void erase_orphaned_entry(const TableDefinition& table, const IndexDefinition& index,
                           std::string_view entry_key, std::optional<std::string_view> new_row_key,
                           DataAccess& access) {
-  const auto is_orphaned = [&] {
+  const auto is_orphaned = [&](ReadMode mode) {
     SnapshotReader& reader = access.get_reader();
-    const auto entry = reader.read_entry(index.tree_id, entry_key, ReadMode::kLatest);
+    const auto entry = reader.read_entry(index.tree_id, entry_key, mode);
     if (!entry) return false;
     const std::string row_key(get_indexed_row_key(index, entry_key, entry->value));
-    return row_key == new_row_key || !reader.read_entry(table.tree_id, row_key, ReadMode::kLatest);
+    return row_key == new_row_key || !reader.read_entry(table.tree_id, row_key, mode);
   };
-  if (!is_orphaned()) return;
-  // Without the lock, a commit between the two reads may have deleted both.
+  if (!is_orphaned(ReadMode::kLatest)) return;
+  // Those reads miss the writes of this command, and a commit between them may have deleted both.
   access.abandon_write_list();
   access.get_locks().lock_key(index.tree_id, entry_key, LockMode::kForUpdate);
-  if (is_orphaned()) access.get_writer().erase_entry(index.tree_id, entry_key);
+  if (is_orphaned(ReadMode::kCurrent)) access.get_writer().erase_entry(index.tree_id, entry_key);
 }
 
 }  // namespace holdfast::sql

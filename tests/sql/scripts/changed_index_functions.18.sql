@@ -40,6 +40,12 @@ UPDATE orphaned.runs SET departure = '2020-01-07' WHERE id = 10
 INSERT INTO orphaned.runs VALUES (13, '2020-01-09')
 INSERT INTO orphaned.runs VALUES (4, '2020-01-09') ON CONFLICT DO NOTHING
 SELECT id FROM orphaned.runs WHERE extract(day FROM get_day(departure))::int % 2 = 1 ORDER BY get_day(departure)
+-- An entry that the same command has written is no orphan.
+CREATE TABLE moved_runs (id int PRIMARY KEY, departure timestamptz)
+CREATE UNIQUE INDEX ON moved_runs (get_day(departure)) WHERE get_day(departure) > '2000-01-01'
+INSERT INTO moved_runs VALUES (3, '2020-01-03'), (4, '2020-01-04')
+UPDATE moved_runs SET id = id - 1, departure = '2020-01-03'
+WITH moved AS (UPDATE moved_runs SET id = 40 WHERE id = 4 RETURNING *) INSERT INTO moved_runs SELECT 4, departure FROM moved
 -- A function yields fewer tokens than it did.
 CREATE FUNCTION list_days(timestamptz) RETURNS date[] LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN RETURN ARRAY[$1::date, ($1 + '1 hour')::date]; END $$
 CREATE TABLE orphaned.trips (id int PRIMARY KEY, departure timestamptz)

@@ -49,6 +49,10 @@ SELECT sum_thirds(price), sum_thirds(DISTINCT price), sum_thirds(plain) FROM far
 SELECT sum_thirds(price) OVER (ORDER BY id) FROM fares
 CREATE AGGREGATE sum_from_zero(anyelement) (sfunc = add_third, stype = anyelement, initcond = '0')
 SELECT sum_from_zero(price) FROM fares
+CREATE DOMAIN rate AS numeric(6, 2)
+CREATE FUNCTION add_rate(rate, numeric) RETURNS rate LANGUAGE sql AS 'SELECT $1 + $2'
+CREATE AGGREGATE sum_rates(numeric) (sfunc = add_rate, stype = rate, initcond = '0.005')
+SELECT sum_rates(1.234), sum_rates(1) FILTER (WHERE false)
 
 -- Stored calls.
 CREATE VIEW thirds AS SELECT id, third(price), pick(price, '1.239') FROM fares
@@ -108,3 +112,10 @@ DROP DOMAIN quantity
 ALTER DOMAIN quantity ADD CHECK (VALUE > 0)
 TABLE quantities
 DROP TABLE parts
+
+-- An index is rebuilt when its column loses the domain.
+CREATE TABLE indexed (price amount)
+CREATE UNIQUE INDEX ON indexed (third(price))
+INSERT INTO indexed VALUES (2)
+ALTER TABLE indexed ALTER price TYPE numeric
+INSERT INTO indexed VALUES (2.00)
