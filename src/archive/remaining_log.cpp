@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "common/background_job.h"
 #include "failover/stored_log.h"
 #include "replication/log_source.h"
@@ -30,10 +32,11 @@ void copy_log(NodeContext& context, const ArchiverInput& input, TimePoint deadli
                                    {record.data_id, record.forced_epoch}, record.pair_id);
   });
   auto head = call_archive([timeline](const auto&) { return timeline.find_last_header(); });
-  const Lsn published_lsn = input.published_position.lsn;
-  if (!head || head->end_position.lsn >= published_lsn) return;
+  if (!head || head->end_position.lsn >= input.published_position.lsn) return;
   const std::unique_ptr<LocalLog> log = open_stored_log(context);
   if (!log) return;
+  // A spare may not have written its last frames, so the archive can be ahead of its disk.
+  const Lsn published_lsn = std::min(input.published_position.lsn, log->get_end_lsn());
   LogSource source(context, *log);
   std::optional<Lsn> max_lsn;
   if (record.is_replica()) max_lsn = published_lsn;
