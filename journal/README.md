@@ -227,6 +227,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A pair that was cut off acknowledged commits after a forced promotion](bugs/cut-off-pair-after-promotion.md)
 - [A cycle of views could not be dropped, and blocked DDL on other tables](bugs/cycle-of-views.md)
 - [Commands and the lag called a damaged archive restorable](bugs/damaged-archive-called-restorable.md)
+- [One damaged object failed the restore of every pair at its URL](bugs/damaged-object-fails-other-pairs.md)
 - [One damaged page on the only member stopped all commits, although the page was still cached](bugs/damaged-page-on-only-member.md)
 - [A node that needed a data copy exited at every restart if its disk was over half full](bugs/data-copy-space.md)
 - [`backup --database` and `cluster start --database` failed on a changed database](bugs/database-commands-depend-on-state.md)
@@ -256,9 +257,11 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Polymorphic parameters and the fields of a record variable lost their domain](bugs/domain-lost-in-routines.md)
 - [Routines ignored a domain's scale, and COPY its default](bugs/domain-modifier-and-default-ignored.md)
 - [A view ignored its column's domain default, and an upsert tested a kept value](bugs/domain-of-views-and-upserts.md)
+- [ALTER DOMAIN validated its tables in an order that depended on their ids' bytes](bugs/domain-validation-order.md)
 - [Domains and inherited NOT NULL were skipped, or checked on the wrong columns](bugs/domains-checked-on-stored-rows.md)
 - [No backup of a database could be restored after `drain-pair`](bugs/drained-database-cannot-be-restored.md)
 - [A site command reported a draining site as the source, and then no site served](bugs/draining-site-called-the-source.md)
+- [Stored definitions read another field after a row type had lost one](bugs/dropped-field-shifts-stored-rows.md)
 - [pg_dump failed on a distributed table of over 48 MiB](bugs/dump-exceeds-transfer-limit.md)
 - [A dump turned a column `system_user` into a function, or did not load](bugs/dump-misreads-newer-keywords.md)
 - [PostgreSQL's dump of jsonb_extract_path was refused](bugs/dumped-variadic-path.md)
@@ -275,6 +278,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Expressions were merged or kept apart by their shape alone](bugs/equal-expressions.md)
 - [An error's context showed a password](bugs/error-context-shows-password.md)
 - [The planner's estimate of a tall tree aborted the primary](bugs/estimate-of-tall-tree-is-exponential.md)
+- [A local cluster whose etcd was killed in its first start never started again](bugs/etcd-killed-in-first-start.md)
 - [Adding an etcd member after a double failure stopped the promoted pair](bugs/etcd-member-after-forced-cluster.md)
 - [The arguments of EXECUTE were evaluated outside the transaction's isolation](bugs/execute-arguments-without-locks.md)
 - [An exiting primary stored a commit in etcd that never existed](bugs/exiting-primary-witnesses-false-commit.md)
@@ -306,6 +310,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A gateway's death ends its open transactions (open)](bugs/gateway-death-ends-sessions.md)
 - [A gateway at its open file limit could not reconnect to a node](bugs/gateway-descriptor-limit.md)
 - [A process with the gateway's user could read a node's data through /proc](bugs/gateway-reads-node-data-through-proc.md)
+- [The next gateway process lacked three things that its predecessor knew](bugs/gateway-successor-lacks-state.md)
 - [A gateway used several times its memory_limit](bugs/gateway-uncounted-memory.md)
 - [A stopping gateway deleted its successor's Unix socket](bugs/gateway-unlinks-socket-of-successor.md)
 - [SIGUSR2 restarted the old program after a symbolic link had changed](bugs/gateway-upgrade-ignores-symbolic-link.md)
@@ -349,6 +354,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [With a long `failure_timeout`, the loss of etcd alone stopped a pair](bugs/lease-with-long-failure-timeout.md)
 - [LIMIT and OFFSET on two sides of a parenthesis were refused](bugs/limit-around-parenthesis-refused.md)
 - [Listeners missed notifications, got earlier ones, or got them out of commit order](bugs/listen-position-and-commit-order.md)
+- [A listener got no notification after a Close without Sync](bugs/listener-after-close-without-sync.md)
 - [The independent check put no time bound on a request that can wait for a lock](bugs/lock-waits-without-time-bound.md)
 - [A locking SELECT omitted the rows that its own WITH query wrote](bugs/locking-select-omits-rows-of-own-write.md)
 - [pg_advisory_unlock and ROLLBACK TO kept locks that PostgreSQL releases](bugs/locks-released-late.md)
@@ -429,6 +435,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Prepared transactions that filled the memory limit could not end](bugs/prepared-transactions-at-memory-limit.md)
 - [A primary that had lost the gateways and etcd kept its role](bugs/primary-without-gateways-and-etcd.md)
 - [Locks and ON CONFLICT needed other privileges than in PostgreSQL](bugs/privileges-of-locks-and-upserts.md)
+- [A promoted pair that differed could serve, or seemed to](bugs/promoted-pair-escapes-its-fence.md)
 - [After a forced promotion, a database silently mixed two states](bugs/promoted-pair-serves-a-mix.md)
 - [A promoted spare that could not reach etcd renewed the lease of the pair that it replaced](bugs/promoted-spare-renews-lease.md)
 - [A forced promotion dropped or revived the last commits of a log, and reported no loss](bugs/promotion-misjudges-last-commits.md)
@@ -444,6 +451,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Time input refused the quotes around a value](bugs/quoted-time-input.md)
 - [A routine's error code restarted its statement for ever](bugs/raised-code-taken-for-routing.md)
 - [`row_number()` with a frame offset crashed the primary](bugs/ranking-function-locates-frame.md)
+- [Attaching a detached replica again left two replicas](bugs/reattached-replica-supersedes-source.md)
 - [No command promoted a replica whose voters had rebooted](bugs/rebooted-replica-cannot-be-promoted.md)
 - [A pair that was deleted or renamed during its creation left a record under the old name](bugs/record-of-released-name.md)
 - [A recursive CTE accepted another type modifier in its recursive term](bugs/recursive-cte-type-modifier.md)
@@ -452,10 +460,12 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An optional group inside a loop captured wrongly, or aborted the primary](bugs/regex-optional-iterations-in-loop.md)
 - [A regular expression of 442 bytes aborted the primary](bugs/regex-repeats-empty-groups.md)
 - [A reinstated or promoted node shared a machine with another node of its pair](bugs/reinstatement-ignores-placement.md)
+- [A removed pair failed a repeated drain-pair and a restore](bugs/removed-pair-fails-commands.md)
 - [RENAME COLUMN changed the join of a view with NATURAL JOIN](bugs/rename-changes-natural-join-view.md)
 - [After a clock correction, a returning spare reverted a rename](bugs/rename-reverted-after-clock-correction.md)
 - [One failure during a rename left the pair without a primary, and a reused name ended nodes](bugs/rename-with-one-failure.md)
 - [After a restore of etcd, a pair that had been renamed and then deleted served under its first name](bugs/renamed-and-deleted-pair-returns.md)
+- [The manual's repair of lost DDL corrupted rows](bugs/repair-decodes-rows-of-another-layout.md)
 - [While etcd was down, a repair made a member give up its role](bugs/repair-without-etcd.md)
 - [A takeover during DDL dropped a table's rows on one pair](bugs/repeated-ddl-drops-its-trees.md)
 - [After a restore of etcd, two histories had the same epoch](bugs/repeated-epoch-after-restore.md)
@@ -513,8 +523,10 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [set_config was dropped, unseen or forgotten](bugs/set-config-effects.md)
 - [setval on another sequence changed lastval](bugs/setval-changes-lastval.md)
 - [A statement that changed a setting was routed by its old value](bugs/shard-key-follows-old-setting.md)
+- [A shuffle of a large array stalled its thread](bugs/shuffle-never-yields.md)
 - [A SIGTERM just after SIGUSR2 skipped the drain](bugs/sigterm-during-gateway-upgrade.md)
 - [Members on old disks resume without a commit if every witness is silent](bugs/silent-witnesses.md)
+- [`site promote` chose a node with a deposed history, and lost the commits that had arrived](bugs/site-promotion-takes-deposed-log.md)
 - [A site's promotion discarded an acknowledged commit that had arrived](bugs/site-promotion-voids-arrived-commit.md)
 - [LIMIT with SKIP LOCKED locked rows on every pair](bugs/skip-locked-locks-each-pair.md)
 - [A deadlock with the creation of a slot was never detected](bugs/slot-creation-deadlock.md)
@@ -573,6 +585,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Text search of a large value aborted the primary](bugs/text-search-in-one-step.md)
 - [The time in `2024-01-15-10:30:00` was taken for a zone offset](bugs/time-after-hyphen.md)
 - [`SET TIME ZONE INTERVAL '2' HOUR` set an offset of two seconds](bugs/time-zone-interval-fields.md)
+- [A timeout reported an error that the routine handles](bugs/timeout-reports-handled-error.md)
 - [With hundreds of gateway threads, TLS handshakes timed out and kept a restarted node out of the pair](bugs/tls-handshakes-repeat.md)
 - [A run of dollar signs took quadratic time, and ignored the timeout](bugs/token-estimate-is-quadratic.md)
 - [Long keys in descending order made a tree too tall, and a rollback then aborted every node](bugs/tree-height.md)

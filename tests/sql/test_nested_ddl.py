@@ -233,3 +233,17 @@ def test_rewrite_refuses_the_write_of_its_function(connection, write):
 def test_function_cannot_use_a_partly_altered_hierarchy(connection, statement, query):
     connection.execute("INSERT INTO sales (id, day, seat) VALUES (5, 0, 1)")
     assert get_sqlstate(connection, [statement], query) == "55006"
+
+
+def test_domain_validates_its_tables_in_the_order_of_creation(connection):
+    connection.execute(
+        """CREATE DOMAIN ordinal AS int;
+        CREATE TABLE calls (id serial, value int);
+        CREATE FUNCTION record_call(int) RETURNS bool LANGUAGE sql AS
+            $$ INSERT INTO calls (value) VALUES ($1) RETURNING true $$"""
+    )
+    values = list(range(300))  # Enough for the low byte of the tables' ids to wrap.
+    for value in values:
+        connection.execute(f"CREATE TABLE ordinals_{value} AS SELECT {value}::ordinal AS value")
+    connection.execute("ALTER DOMAIN ordinal ADD CHECK (record_call(VALUE))")
+    assert query_column(connection, "SELECT value FROM calls ORDER BY id") == values

@@ -415,7 +415,10 @@ void validate_check(CatalogEditor& editor, const TableDefinition& table,
 void validate_domain_values(CatalogEditor& editor, const TableDefinition& table) {
   if (table.kind == RelationKind::kDomain) {
     reject_domain_in_stored_record(table, editor.open_reader());
-    for (const DependencyEntry& entry : editor.open_reader().list_dependents(table.id)) {
+    std::vector<DependencyEntry> entries = editor.open_reader().list_dependents(table.id);
+    // A constraint's routine can observe the order, and the entries' keys do not sort by id.
+    std::ranges::sort(entries, {}, &DependencyEntry::table_id);
+    for (const DependencyEntry& entry : entries) {
       const CatalogEditor::ReferenceScope references(editor);
       if (entry.dependent_kind == DependentKind::kColumn)
         validate_domain_values(editor, editor.edit_table(entry.table_id, LockMode::kShare));
