@@ -142,6 +142,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Driver traffic and coverage marks in the simulator](simulated-drivers.md)
 - [Testing network faults on real processes](network-faults.md)
 - [An independent check of the promises](independent-check.md)
+- [A review of the checks that were changed after failing runs](loosened-checks.md)
 - [Open bugs without a test, and what has not been checked](open-bugs.md)
 - [Checking isolation against outside tests](isolation-checks.md)
 - [PostgreSQL as the oracle, and the plans that it showed to be slow](sql-oracle.md)
