@@ -15,6 +15,7 @@ A reply that follows `nextval` without a commit now waits until the counter is i
 it still needs the wait whenever the reserve is used up, and leaves gaps after each restart.
 
 **Still open.** If every pair is promoted at once, there is no donor. A new increment assigns the abandoned values to pairs again.
+`last_value`, and so `pg_dump`, lacks the position in the abandoned share (found by an independent tester). A bound would need `nextval` to depend on another pair. Each of the three has an xfail test.
 
 **Cost.** Each promotion halves one pair's share and wastes another's. A statement that draws a value in an open transaction takes one log sync longer.
 

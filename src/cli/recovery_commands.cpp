@@ -172,7 +172,8 @@ void print_database_warning(const FleetDirectory& directory, PairId pair_id) {
         "with SQLSTATE 55000 if it has lost its rows of a transaction across pairs, and while its "
         "definitions, shard map or copied tables differ from theirs; that error names the objects "
         "and their repair. Rows that a lost move had brought to it are gone. It takes half of "
-        "another pair's share of each sequence's values, and its own share stays unused.\n",
+        "another pair's share of each sequence's values, and its own share stays unused. "
+        "Advance each sequence with setval before a dump, because last_value may be too low.\n",
         name);
   }
 }

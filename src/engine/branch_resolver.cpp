@@ -17,6 +17,8 @@ constexpr Duration kErasureInterval = std::chrono::seconds(20);
 constexpr Duration kErasureDelay = std::chrono::seconds(2);
 constexpr Duration kWarningInterval = std::chrono::minutes(1);
 constexpr Duration kAnswerTimeout = std::chrono::seconds(1);
+// After a longer pause of this process, a commit that was in progress may have been acknowledged.
+constexpr Duration kAnswerValidity = 2 * kAnswerTimeout;
 constexpr Duration kRelayTimeout = std::chrono::milliseconds(700);
 constexpr std::size_t kMaxErasureCount = 65536;
 
@@ -79,6 +81,8 @@ void BranchResolver::resolve_branches(const std::vector<CommitReference>& refere
     std::get<OutcomeQuery>(queries.try_emplace(reference.coordinator, OutcomeQuery{}).first->second)
         .references.push_back(reference);
   }
+  EventLoop& loop = transactions_.scheduler.get_loop();
+  const TimePoint query_time = loop.get_time();
   for (const auto& [pair, answer] : ask_coordinators(queries)) {
     auto [statuses, timestamp] =
         decode_value<std::pair<std::vector<TransactionStatus>, WallTime>>(answer);
@@ -86,7 +90,11 @@ void BranchResolver::resolve_branches(const std::vector<CommitReference>& refere
     for (std::size_t index = 0; index < statuses.size(); ++index) {
       const std::string name =
           std::get<OutcomeQuery>(queries[pair]).references[index].format_name();
-      const TimePoint now = transactions_.scheduler.get_loop().get_time();
+      const TimePoint now = loop.get_time();
+      if (statuses[index] == TransactionStatus::kInProgress && now < query_time + kAnswerValidity) {
+        services_.gate.exempt_branch(transactions_.versions.get_prepared_transactions(), name,
+                                     loop.get_wall_time());
+      }
       if (statuses[index] == TransactionStatus::kUnknown && options_.logger &&
           now >= next_warning_time_) {
         next_warning_time_ = now + kWarningInterval;

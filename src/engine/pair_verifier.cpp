@@ -21,6 +21,8 @@ constexpr Duration kMaxRetryDelay = std::chrono::minutes(1);
 // The comparisons get at most this part of the time, as a divisor.
 constexpr int kComparisonTimeDivisor = 10;
 constexpr std::size_t kMaxListedObjectCount = 20;
+// The loss of a pair that has lost the removal of another. Part of the data format.
+constexpr const char* kRemovalLossName = "removed pair";
 
 std::vector<std::string> list_different_objects(const sql::ObjectHashes& own_hashes,
                                                 const sql::ObjectHashes& source_hashes) {
@@ -47,7 +49,17 @@ std::size_t count_lost_shards(PairIndex pair, const ShardMap& own_map, const Sha
   return count;
 }
 
-// Returns nothing if the two pairs are equal.
+bool has_lost_removal(const ShardMap& own_map, const ShardMap& source_map) {
+  for (std::size_t index = 0; index < source_map.pairs.size(); ++index) {
+    const auto pair = static_cast<PairIndex>(index);
+    if (source_map.has_state(pair, PairState::kRemoved) &&
+        !own_map.has_state(pair, PairState::kRemoved))
+      return true;
+  }
+  return false;
+}
+
+// Returns nothing if the two pairs are equal. The only possible loss is kRemovalLossName.
 std::optional<DifferenceReport> compare_states(PairIndex pair, const StateAnswer& own_state,
                                                PairIndex source, const StateAnswer& source_state) {
   const std::vector<std::string> names =
@@ -61,6 +73,7 @@ std::optional<DifferenceReport> compare_states(PairIndex pair, const StateAnswer
                   "objects whose definitions differ.",
                   sql::kComparisonSetting, to_integer(pair) + 1, to_integer(source) + 1)};
   if (source_state.map.version <= own_state.map.version) return report;
+  if (has_lost_removal(own_state.map, source_state.map)) report.loss_names = {kRemovalLossName};
   if (const std::size_t count = count_lost_shards(pair, own_state.map, source_state.map)) {
     report.detail += fmt::format(
         " It has lost all rows of {} shards that had moved to it. Only a backup has them.", count);
@@ -94,6 +107,20 @@ void add_losses(DifferenceReport& report, const LedgerDifferences& differences, 
       "partly committed transactions{}, and SELECT holdfast_accept_lost_rows().",
       sql::kComparisonSetting, is_restored ? ", advance each sequence with setval" : "");
   report.hint = report.hint.empty() ? hint : fmt::format("{} {}", hint, report.hint);
+}
+
+// The ledger of a removed pair cannot be compared.
+void add_removal_loss(DifferenceReport& report) {
+  report.loss_names.emplace_back(kRemovalLossName);
+  report.detail += fmt::format(
+      "{}It has lost the removal of a pair. Its transactions with that pair may be partly "
+      "committed "
+      "in any distributed table.",
+      report.detail.empty() ? "" : " ");
+  report.hint += fmt::format(
+      "{}For the transactions with the removed pair, SET {} = off, complete or undo them, and "
+      "SELECT holdfast_accept_lost_rows().",
+      report.hint.empty() ? "" : " ", sql::kComparisonSetting);
 }
 
 }  // namespace
@@ -173,8 +200,13 @@ void PairVerifier::compare_pairs(const PeerStates& peers) {
 
   Interrupts interrupts(transactions_.scheduler);
   DataAccess access(transactions_, SessionId{}, interrupts);
+  // After a repair of the shard map, only the stored report shows this loss.
+  const bool has_removal_loss = !std::exchange(report->loss_names, {}).empty() ||
+                                sql::is_loss_reported(kRemovalLossName, access);
   if (commits && !sql::are_losses_accepted(list_losses(*commits, is_restored()), access))
     add_losses(*report, *commits, is_restored());
+  if (has_removal_loss && !sql::are_losses_accepted({kRemovalLossName}, access))
+    add_removal_loss(*report);
   if (!report->detail.empty()) return report_differences(*report);
   if (!commits || !has_skipped_values) return;
   if (!commits->corrections.empty() &&

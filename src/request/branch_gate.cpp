@@ -35,6 +35,14 @@ void BranchGate::count_tick(const PreparedTransactionTable& table, EventLoop& lo
   open_end_time_ = is_open(table, end_wall_time) ? loop.get_time() + kTickValidity : TimePoint{};
 }
 
+// A young branch keeps its ticks for a pause of this process after the answer.
+void BranchGate::exempt_branch(const PreparedTransactionTable& table, const std::string& name,
+                               WallTime wall_time) {
+  const PreparedTransaction* branch = table.find_by_global_id(name);
+  if (branch != nullptr && wall_time >= branch->description.prepare_time + kMinBranchAge)
+    tick_counts_[name] = kMaxTickCount;
+}
+
 void BranchGate::reset_ticks() {
   tick_counts_.clear();
   open_end_time_ = TimePoint{};

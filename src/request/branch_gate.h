@@ -26,6 +26,10 @@ class BranchGate {
   // The remaining functions are for the write thread.
   [[nodiscard]] bool is_open(const PreparedTransactionTable& table, WallTime wall_time) const;
   void count_tick(const PreparedTransactionTable& table, EventLoop& loop);
+  // Ends the wait for the branch `name` if it is old. Its coordinator has just answered that the
+  // commit is in progress, so it has not been acknowledged.
+  void exempt_branch(const PreparedTransactionTable& table, const std::string& name,
+                     WallTime wall_time);
   // For the start of a term as primary.
   void reset_ticks();
 

@@ -20,5 +20,7 @@ inline constexpr TreeId kVerifiedHistoryCounter{99};
 inline constexpr TreeId kSequenceShareCounter{100};
 // The value of kAbandonedHistoryCounter with which the pair last skipped its lost sequence values.
 inline constexpr TreeId kSkippedHistoryCounter{101};
+// The share that the pair last split off for a promoted pair, encoded like kSequenceShareCounter.
+inline constexpr TreeId kOfferedShareCounter{102};
 
 }  // namespace holdfast

@@ -115,6 +115,17 @@ def test_lost_default_privileges_can_be_repeated(create_database, pair_index):
     repair_database(database, statement)
 
 
+@pytest.mark.xfail(raises=errors.InternalError_, reason="only one pair needs a new label")
+def test_lost_enum_label_can_be_added_again(create_database):
+    database = create_database(2)
+    statement = "ALTER TYPE fare_class ADD VALUE IF NOT EXISTS 'first'"
+    with database.open_connection() as connection:
+        connection.execute("CREATE TYPE fare_class AS ENUM ('second')")
+    with lose_commits(database, 1) as connection:
+        connection.execute(statement)
+    repair_database(database, statement)
+
+
 def test_pair_that_has_lost_its_addition_can_be_drained(create_cluster):
     cluster = create_cluster(pairs=2, buffer_pool="64MB")
     password_option = f"--password-file={cluster.directory / 'secrets/password'}"

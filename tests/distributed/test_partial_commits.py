@@ -1,14 +1,18 @@
 """A forced promotion never leaves a partly committed transaction without an error."""
 
+import signal
 import time
+from concurrent.futures import wait
+from contextlib import suppress
 
 import pytest
 from distributed_database import SEAT_COUNT, fetch_owners, sell_seat
 from forced_promotion import SEAT_QUERY, lose_commits, read_refusal, repair_database
 from holdfast_tools.cluster import wait_until
 from node_tools import kill_nodes
-from postgres_tools import query_value, start_call
+from postgres_tools import query_column, query_value, start_call
 from psycopg import errors
+from recovery_tools import run_command
 
 ACCEPTANCE = "SELECT holdfast_accept_lost_rows()"
 COMPACTION_INTERVAL_S = 10
@@ -109,6 +113,33 @@ def test_participant_is_refused_if_its_coordinator_has_lost_the_transaction_too(
         assert query_value(connection, SEAT_QUERY) == SEAT_COUNT
 
 
+def test_lost_removal_of_a_pair_is_refused_until_it_is_accepted(create_database):
+    database = create_database(3)
+    cluster = database.cluster
+    password_option = f"--password-file={cluster.directory / 'secrets/password'}"
+    with lose_commits(database, 1) as connection:
+        sell_journey(connection, database.keys[1:], "Ada")
+        connection.execute("SELECT holdfast_move_shards(10923, 16383, 1)")
+        run_command(cluster, "database", "drain-pair", "rail", "--pair=pair3", password_option)
+    assert "lost the removal of a pair" in read_refusal(database)
+    with database.open_connection() as connection:
+        connection.execute("SET holdfast.compare_catalogs = off")
+        connection.execute("SELECT holdfast_repair_pair(2, 1)")
+    wait_until(lambda: "the shard map" not in read_refusal(database))
+    assert "lost the removal of a pair" in read_refusal(database)
+    with database.open_connection() as connection:
+        connection.execute("SET holdfast.compare_catalogs = off")
+        sell_seat(connection, database.keys[1], "Ada")
+        connection.execute(ACCEPTANCE)
+
+    def fetch_journey():
+        with database.open_connection() as connection:
+            with suppress(errors.ObjectNotInPrerequisiteState):
+                return fetch_owners(connection, database.keys[1:])
+
+    wait_until(lambda: fetch_journey() == ["Ada", "Ada"])
+
+
 def start_blocked_commit(database, connection, blocker):
     """Return the COMMIT of a journey. The last pair, its coordinator, has all votes."""
     last_key = database.keys[-1]
@@ -120,6 +151,45 @@ def start_blocked_commit(database, connection, blocker):
     commit = start_call(connection.execute, "COMMIT")
     database.wait_for_waiters(len(database.keys) - 1, 1)
     return commit
+
+
+def test_commit_in_progress_does_not_delay_statements_after_a_takeover(create_database):
+    database = create_database(2)
+    create_scans(database)
+    connection, blocker, observer = (database.open_connection() for _ in range(3))
+    commit = start_blocked_commit(database, connection, blocker)
+    fetch_owners(observer, database.keys[:1], seat=2)
+    time.sleep(4)  # The age from which the gate waits for a branch.
+    database.cluster.kill_node("primary", 0)
+    owners = start_call(fetch_owners, observer, database.keys[:1], 2)
+    # A connection to the pair itself does not pass the gate, whose timeout is 2.5 s.
+    database.query_pair(0, "SELECT 1")
+    assert owners.result(timeout=1.8) == [None]
+    blocker.execute("COMMIT")
+    commit.result(timeout=30)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the branch outlasts the gate's timeout")
+def test_commit_is_visible_on_a_participant_that_returns_without_a_standby(create_database):
+    database = create_database(2, spares=0)
+    create_scans(database)
+    cluster, key = database.cluster, database.keys[0]
+    connection, blocker, observer = (database.open_connection() for _ in range(3))
+    commit = start_blocked_commit(database, connection, blocker)
+    fetch_owners(observer, [key], seat=2)
+    primary, standby = (cluster.find_node(role, 0) for role in ("primary", "standby"))
+    kill_nodes(cluster, [standby])
+    primary.send_signal(signal.SIGSTOP)
+    try:
+        blocker.execute("COMMIT")
+        commit.result(timeout=30)
+    finally:
+        primary.send_signal(signal.SIGCONT)
+    query = f"SELECT owner FROM seats WHERE service_id = {key} AND seat = 1 FOR UPDATE SKIP LOCKED"
+    owners = start_call(query_column, observer, query)
+    wait([owners], timeout=15)
+    cluster.start_processes()
+    assert owners.result(timeout=30) == ["Ada"]
 
 
 def test_commit_that_has_a_lost_vote_is_awaited(create_database):

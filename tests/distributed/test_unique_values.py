@@ -1,15 +1,17 @@
 """Sequence values and row ids are unique among all pairs."""
 
 import shutil
-from contextlib import ExitStack
+import signal
+import time
+from contextlib import ExitStack, contextmanager
 
 import pytest
 from disk_faults import Operation, delay_disk_operations, preload_injector
 from distributed_database import SCHEMA as SEAT_SCHEMA
 from distributed_database import fetch_owners, make_cluster_options, sell_seat
-from forced_promotion import lose_commits, lose_pair_commits
+from forced_promotion import lose_commits, lose_pair_commits, repair_database
 from holdfast_tools.cluster import wait_until
-from node_tools import kill_nodes
+from node_tools import kill_nodes, list_all_nodes
 from postgres_tools import query_column, query_value
 from psycopg import errors
 from recovery_tools import run_command
@@ -142,6 +144,70 @@ def test_forced_promotion_repeats_no_sequence_value(create_database, pair_index)
         with database.open_connection() as connection:
             values += draw_values(connection, database.keys, 200)
     assert len(set(values)) == len(values) == 1010
+
+
+@contextmanager
+def pause_replicas(cluster, pair_index):
+    """Keep the pair without a standby during the block, and until it has refused a commit."""
+    wait_until(lambda: all(node.role != "down" for node in list_all_nodes(cluster)))
+    nodes = [cluster.find_node(role, pair_index) for role in ("spare", "standby")]
+    try:
+        for node in nodes:
+            node.send_signal(signal.SIGSTOP)
+        yield
+        time.sleep(7)  # A commit waits for a standby for 5 s.
+    finally:
+        for node in nodes:
+            node.send_signal(signal.SIGCONT)
+
+
+def test_donor_without_a_standby_halves_its_share_once(create_database):
+    database = create_database(2)
+    with database.open_connection() as connection:
+        connection.execute("CREATE SEQUENCE numbers")
+    with lose_pair_commits(database.cluster, 1, fault=pause_replicas(database.cluster, 0)):
+        values = draw_values(database.open_connection(), database.keys)
+    repair_database(database)
+    with database.open_connection() as connection:
+        for key in database.keys:
+            values += draw_values(connection, [key])
+            assert values[-1] - values[-2] == 4
+    assert len(set(values)) == len(values)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="no pair knows the position in the lost share")
+def test_last_value_is_beyond_the_values_of_a_promoted_pair(create_database):
+    database = create_database(2)
+    with database.open_connection() as connection:
+        connection.execute("CREATE SEQUENCE numbers")
+    with lose_commits(database, 1) as connection:
+        value = max(draw_values(connection, database.keys[1:]))
+        sell_seat(connection, database.keys[0], str(value))
+    with database.open_connection() as connection:
+        assert query_value(connection, "SELECT last_value FROM numbers") >= value
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="no pair can be a donor")
+def test_promotion_of_all_pairs_repeats_no_sequence_value(create_database):
+    database = create_database(2)
+    with database.open_connection() as connection:
+        connection.execute("CREATE SEQUENCE numbers")
+    with lose_commits(database, 0, 1) as connection:
+        values = draw_values(connection, database.keys)
+    with database.open_connection() as connection:
+        assert set(draw_values(connection, database.keys)).isdisjoint(values)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the pairs continue from their last known value")
+def test_new_increment_after_a_promotion_repeats_no_sequence_value(create_database):
+    database = create_database(2)
+    with database.open_connection() as connection:
+        connection.execute("CREATE SEQUENCE numbers START 2")
+    with lose_commits(database, 1) as connection:
+        values = draw_values(connection, database.keys[1:], 200)
+    with database.open_connection() as connection:
+        connection.execute("ALTER SEQUENCE numbers INCREMENT BY 5")
+        assert set(draw_values(connection, database.keys)).isdisjoint(values)
 
 
 def test_pair_that_is_added_after_a_forced_promotion_has_its_own_values(create_cluster):

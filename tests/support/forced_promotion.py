@@ -1,7 +1,7 @@
 """Forces a promotion that loses commits of one pair of a distributed database, and repairs it."""
 
 import shutil
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 
 import pytest
 from holdfast_tools.cluster import wait_until
@@ -13,8 +13,11 @@ SEAT_QUERY = "SELECT count(*) FROM seats"
 
 
 @contextmanager
-def lose_pair_commits(cluster, *pair_indexes):
-    """After the block, each of the pairs loses both members, and with them the block's commits."""
+def lose_pair_commits(cluster, *pair_indexes, fault=None):
+    """After the block, each of the pairs loses both members, and with them the block's commits.
+
+    `fault` is a context manager that is active during the promotions.
+    """
     members = []
     for pair_index in pair_indexes:
         spare = cluster.find_node("spare", pair_index)
@@ -27,10 +30,12 @@ def lose_pair_commits(cluster, *pair_indexes):
     for node in members:
         shutil.rmtree(node.data_directory)
     with start_without_waiting(cluster) as command:
-        for pair_index in pair_indexes:
-            result = wait_for_promotion(cluster, f"--pair=pair{pair_index + 1}", "--in-doubt=keep")
-            assert "part of distributed database rail" in result.stdout
-            assert "lost its rows of a transaction across pairs" in result.stdout
+        with fault or nullcontext():
+            for pair_index in pair_indexes:
+                options = [f"--pair=pair{pair_index + 1}", "--in-doubt=keep"]
+                result = wait_for_promotion(cluster, *options)
+                assert "part of distributed database rail" in result.stdout
+                assert "lost its rows of a transaction across pairs" in result.stdout
         assert command.wait(60) == 0
 
 

@@ -139,6 +139,12 @@ bool are_losses_accepted(const std::set<std::string>& loss_names, DataAccess& ac
   return std::ranges::includes(read_accepted_losses(access), loss_names);
 }
 
+bool is_loss_reported(std::string_view loss_name, DataAccess& access) {
+  const std::optional<StoredDifferences> differences = read_differences(access);
+  return differences && std::count(differences->loss_names->begin(), differences->loss_names->end(),
+                                   loss_name) > 0;
+}
+
 void mark_lost_values_skipped(DataAccess& access) {
   access.assert_write_thread();
   access.get_manager().versions.set_counter(kSkippedHistoryCounter, get_history_count(access));
@@ -146,7 +152,11 @@ void mark_lost_values_skipped(DataAccess& access) {
 
 void mark_pair_verified(DataAccess& access) {
   access.assert_write_thread();
-  access.get_manager().versions.set_counter(kVerifiedHistoryCounter, get_history_count(access));
+  VersionStore& versions = access.get_manager().versions;
+  // The pair may have lost the commit that donated this share.
+  if (!is_pair_verified(versions) && versions.get_counter(kOfferedShareCounter))
+    versions.set_counter(kOfferedShareCounter, std::nullopt);
+  versions.set_counter(kVerifiedHistoryCounter, get_history_count(access));
 }
 
 void store_pair_differences(std::string detail, std::string hint,

@@ -50,6 +50,7 @@ void require_verified_pair(const ExecutionContext& context);
 
 [[nodiscard]] bool has_skipped_lost_values(DataAccess& access);
 [[nodiscard]] bool are_losses_accepted(const std::set<std::string>& loss_names, DataAccess& access);
+[[nodiscard]] bool is_loss_reported(std::string_view loss_name, DataAccess& access);
 
 // These two take effect at once.
 void mark_lost_values_skipped(DataAccess& access);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/sequences.h"
 #include "txn/distribution_counters.h"
 #include "txn/worker_link.h"
@@ -23,6 +24,16 @@ std::int64_t encode_share(const PairSlot& share) {
   return (std::int64_t{share.sequence_period} << kTurnBitCount) | share.sequence_turn;
 }
 
+PairSlot decode_share(std::int64_t value) {
+  return {.sequence_period = static_cast<std::uint32_t>(value >> kTurnBitCount),
+          .sequence_turn = static_cast<std::uint32_t>(value)};
+}
+
+// Its entry has the value of kOfferedShareCounter in the last donation that has committed.
+std::string make_donation_key() {
+  return make_catalog_key(CatalogKeyKind::kMembership, "donated share");
+}
+
 // Keeps one half of `share`, and returns the other.
 PairSlot split_share(PairSlot share, DataAccess& access) {
   if (share.sequence_period > kMaxPeriod / 2) {
@@ -37,6 +48,21 @@ PairSlot split_share(PairSlot share, DataAccess& access) {
   return share;
 }
 
+// Returns a share that no pair uses. A split outlasts a rollback, so the share of a donation that
+// has not committed is offered again. Precondition: the transaction has locked the donation key.
+PairSlot offer_share(const PairSlot& map_slot, DataAccess& access) {
+  const std::optional<Entry> entry =
+      access.get_reader().read_entry(kCatalogTree, make_donation_key(), ReadMode::kLatest);
+  VersionStore& versions = get_versions(access);
+  const std::optional<std::int64_t> offer = versions.get_counter(kOfferedShareCounter);
+  const bool is_unused = offer && (!entry || decode_value<std::int64_t>(entry->value) != *offer);
+  versions.append_timestamp();
+  if (is_unused) return decode_share(*offer);
+  const PairSlot share = split_share(get_sequence_share(map_slot, access), access);
+  versions.set_counter(kOfferedShareCounter, encode_share(share));
+  return share;
+}
+
 }  // namespace
 
 PairSlot get_sequence_share(const PairSlot& map_slot, DataAccess& access) {
@@ -44,9 +70,7 @@ PairSlot get_sequence_share(const PairSlot& map_slot, DataAccess& access) {
   const std::optional<std::int64_t> value =
       (link != nullptr ? link->get_manager().versions : get_versions(access))
           .get_counter(kSequenceShareCounter);
-  if (!value) return map_slot;
-  return {.sequence_period = static_cast<std::uint32_t>(*value >> kTurnBitCount),
-          .sequence_turn = static_cast<std::uint32_t>(*value)};
+  return value ? decode_share(*value) : map_slot;
 }
 
 std::optional<std::int64_t> split_replaced_share(DataAccess& access) {
@@ -55,15 +79,16 @@ std::optional<std::int64_t> split_replaced_share(DataAccess& access) {
 }
 
 SequenceDonation donate_sequence_share(const PairSlot& map_slot, DataAccess& access) {
+  access.get_locks().lock_key(kCatalogTree, make_donation_key(), LockMode::kAccessExclusive);
   const auto sequences = CatalogReader(access, ReadMode::kLatest).list_sequences();
   if (sequences.empty()) return {};
   access.get_writer().open_write_set();
-  VersionStore& versions = get_versions(access);
-  versions.append_timestamp();
-  SequenceDonation donation{.share = split_share(get_sequence_share(map_slot, access), access),
-                            .timestamp = versions.get_last_timestamp()};
+  SequenceDonation donation{.share = offer_share(map_slot, access),
+                            .timestamp = get_versions(access).get_last_timestamp()};
   for (const SequencePtr& sequence : sequences)
     donation.positions.push_back({sequence->counter_id, get_sequence_position(*sequence, access)});
+  access.get_writer().put_entry(kCatalogTree, make_donation_key(),
+                                encode_value(encode_share(*donation.share)));
   return donation;
 }
 
