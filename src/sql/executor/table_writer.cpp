@@ -579,9 +579,33 @@ void TableWriter::erase_orphan(std::size_t tree_index,
                                std::optional<std::string_view> new_row_key) {
   if (tree_index == 0 || !index_calls_routine_[get_index_of_tree(tree_index)]) return;
   const BoundIndex& index = plan_->indexes[get_index_of_tree(tree_index)];
-  if (has_routine_predicate(index) && has_routine_key(index))
-    erase_orphaned_entry(get_table(), *index.definition, new_entries_[tree_index].key, new_row_key,
-                         runtime_.get_access());
+  if (!has_routine_predicate(index) || !has_routine_key(index)) return;
+  const IndexDefinition& definition = *index.definition;
+  const std::string& entry_key = new_entries_[tree_index].key;
+  DataAccess& access = runtime_.get_access();
+  erase_orphaned_entry(get_table(), definition, entry_key, new_row_key, access);
+
+  // A row has one entry. If that has another key, `entry_key` is left from an earlier row.
+  const auto has_row_other_entry = [&](ReadMode mode) {
+    const auto entry = access.get_reader().read_entry(definition.tree_id, entry_key, mode);
+    if (!entry) return false;
+    const std::string row_key(get_indexed_row_key(definition, entry_key, entry->value));
+    const auto stored_row = access.get_reader().read_entry(tree_ids_[0], row_key, mode);
+    if (!stored_row) return false;
+    Row row(get_table().columns.size());
+    format_.decode_row(row_key, stored_row->value, row);
+    load_row_if_needed(row);
+    IndexEntry own_entry;
+    encode_index_entry(get_index_of_tree(tree_index), row_key, row, own_entry);
+    return own_entry.is_present && own_entry.key != entry_key &&
+           has_stored_entry(definition, own_entry.key, row_key, access);
+  };
+  if (!has_row_other_entry(ReadMode::kLatest)) return;
+  // As in erase_orphaned_entry(), only the reads under the lock decide.
+  access.abandon_write_list();
+  access.get_locks().lock_key(definition.tree_id, entry_key, LockMode::kForUpdate);
+  if (has_row_other_entry(ReadMode::kCurrent))
+    access.get_writer().erase_entry(definition.tree_id, entry_key);
 }
 
 void TableWriter::encode_index_keys(std::size_t index, std::string_view row_key,

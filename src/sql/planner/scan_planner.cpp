@@ -8,6 +8,7 @@
 
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/implication.h"
+#include "sql/catalog/index_versions.h"
 #include "sql/planner/condition_order.h"
 #include "sql/planner/constant_operands.h"
 #include "sql/planner/cost_model.h"
@@ -78,6 +79,14 @@ class ScanBuilder {
     add_key_columns(*index);
     if (is_secondary() && has_primary_key()) add_key_columns(request.table.indexes.front());
     match_key_conditions(first_key);
+    may_have_orphans_ = may_have_orphaned_entries(*index->definition);
+    // An orphaned entry can refer to a later row with the same primary key but other index keys.
+    if (may_have_orphans_) is_consumed_.assign(is_consumed_.size(), false);
+  }
+
+  // Returns whether the scan could find a row under both its own entry and an orphaned one.
+  [[nodiscard]] bool may_repeat_rows() const {
+    return may_have_orphans_ && (has_list_ || node_.equalities.size() < index_->keys.size());
   }
 
   [[nodiscard]] bool is_unique_lookup() const { return node_.is_unique_lookup && !has_list_; }
@@ -436,6 +445,7 @@ class ScanBuilder {
   std::optional<double> measured_rows_;
   double seek_count_ = 1;
   bool has_list_ = false;
+  bool may_have_orphans_ = false;
 };
 
 // Returns the scan of the rows that `index` finds, if it is unordered and a condition can use it.
@@ -502,9 +512,10 @@ std::deque<ScanBuilder> make_scan_builders(const ScanRequest& request) {
   std::deque<ScanBuilder> builders;
   if (table.table->find_primary_key() == nullptr) builders.emplace_back(request, nullptr);
   for (const BoundIndex& index : table.indexes) {
-    if (!index.is_outdated && index.definition->is_ordered() &&
-        (index.predicate == nullptr || is_predicate_implied(index.predicate, request.conditions)))
-      builders.emplace_back(request, &index);
+    if (index.is_outdated || !index.definition->is_ordered() ||
+        (index.predicate != nullptr && !is_predicate_implied(index.predicate, request.conditions)))
+      continue;
+    if (builders.emplace_back(request, &index).may_repeat_rows()) builders.pop_back();
   }
   return builders;
 }

@@ -65,3 +65,26 @@ CREATE OR REPLACE FUNCTION is_open(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE 
 DELETE FROM open_seats
 CREATE OR REPLACE FUNCTION is_open(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN true; END'
 INSERT INTO open_seats VALUES (1) ON CONFLICT DO NOTHING
+-- A later row has the primary key to which an orphaned entry refers.
+CREATE TABLE orphaned.rides (id int PRIMARY KEY, departure timestamptz, fare int)
+CREATE UNIQUE INDEX ON orphaned.rides (get_day(departure)) WHERE get_day(departure) <> '2020-01-02'
+CREATE TABLE orphaned.stops (id int PRIMARY KEY, departure timestamptz)
+CREATE INDEX ON orphaned.stops (get_day(departure)) WHERE get_day(departure) <> '2020-01-02'
+INSERT INTO orphaned.rides SELECT n, timestamptz '2020-01-01 23:30+00' + 2 * n * interval '1 day' FROM generate_series(0, 300) n
+INSERT INTO orphaned.stops SELECT id, departure FROM orphaned.rides
+SET timezone = 'Europe/Berlin'
+DELETE FROM orphaned.rides WHERE id = 0
+DELETE FROM orphaned.stops WHERE id = 0
+SET timezone = 'UTC'
+INSERT INTO orphaned.rides VALUES (0, '2020-01-04')
+INSERT INTO orphaned.stops VALUES (0, '2020-01-04')
+SELECT id FROM orphaned.rides WHERE get_day(departure) = '2020-01-01' AND get_day(departure) <> '2020-01-02'
+SELECT id FROM orphaned.rides WHERE get_day(departure) IN ('2020-01-01', '2020-01-04') AND get_day(departure) <> '2020-01-02'
+SELECT count(*) FROM orphaned.rides WHERE get_day(departure) < '2020-01-06' AND get_day(departure) <> '2020-01-02'
+SELECT id FROM orphaned.rides WHERE get_day(departure) <> '2020-01-02' ORDER BY get_day(departure) LIMIT 3
+DELETE FROM orphaned.rides WHERE get_day(departure) = '2020-01-01' AND get_day(departure) <> '2020-01-02'
+DELETE FROM orphaned.stops WHERE get_day(departure) = '2020-01-01' AND get_day(departure) <> '2020-01-02'
+INSERT INTO orphaned.rides VALUES (-1, '2020-01-01') ON CONFLICT (get_day(departure)) WHERE get_day(departure) <> '2020-01-02' DO UPDATE SET fare = 1 RETURNING id, fare
+INSERT INTO orphaned.rides VALUES (-2, '2020-01-01')
+INSERT INTO orphaned.rides VALUES (-2, '2020-01-04')
+SELECT id FROM orphaned.rides WHERE get_day(departure) = '2020-01-04' AND get_day(departure) <> '2020-01-02'
