@@ -10,5 +10,6 @@ the current role. `DROP ROLE` left a policy without roles. An open change of one
 **Fix.** A role has a membership for each grantor, and those to which no chain of `ADMIN OPTION` leads need CASCADE. Stored memberships count as
 granted by an administrator. A change of the own password locks only that role, and `store_role` keeps the latest verifier. A statement that changes
 that same role still waits. At first it held the shared lock meanwhile, and so blocked the others again; it now waits before it takes that lock.
+A tester found that `DROP ROLE` of a group and `CREATE ROLE ... ROLE` did not do so for the members that they change. They now do.
 
 **Test.** `tests/sql/scripts/granted_memberships.18.sql` and `tests/sql/test_privilege_escalation.py`.

@@ -117,9 +117,13 @@ def test_open_password_change_blocks_only_its_own_role(cluster, administrator):
         "GRANT staff TO app",
         "GRANT SELECT ON seats TO app",
         "DROP ROLE app",
+        "DROP ROLE team",
+        "CREATE ROLE crew ROLE app",
+        "CREATE ROLE crew ADMIN app",
     ],
 )
 def test_wait_for_a_password_change_blocks_no_other_role(cluster, administrator, statement):
+    administrator.execute("CREATE ROLE team ROLE app")
     with log_in(cluster, "app") as app:
         app.execute("BEGIN; ALTER ROLE app PASSWORD 'changed'")
         change = start_call(cluster.open_connection().execute, statement)

@@ -200,6 +200,24 @@ void remove_role_references(CatalogEditor& editor, const RoleDefinition& role) {
   }
 }
 
+// Returns the names of the roles that `statement` drops, and those of their direct members.
+std::vector<ast::RoleName> list_changed_roles(CatalogEditor& editor,
+                                              const ast::DropRole& statement) {
+  std::vector<ast::RoleName> names = statement.names;
+  std::set<RoleId> dropped_ids;
+  for (const ast::RoleName& name : statement.names) {
+    if (const auto role =
+            editor.open_reader().find_role(resolve_role_name(editor.get_context(), name)))
+      dropped_ids.insert(role->id);
+  }
+  const auto is_dropped = [&](RoleId role_id) { return dropped_ids.contains(role_id); };
+  for (const RoleDefinition& role : editor.open_reader().list_roles()) {
+    if (std::ranges::any_of(role.memberships, is_dropped, &RoleMembership::role_id))
+      names.emplace_back(role.name);
+  }
+  return names;
+}
+
 }  // namespace
 
 std::string_view resolve_role_name(const ExecutionContext& context, const ast::RoleName& name) {
@@ -256,7 +274,10 @@ void create_role(CatalogEditor& editor, const ast::CreateRole& statement) {
     throw_sql_error(sqlstate::kReservedName,
                     fmt::format("role name \"{}\" is reserved", statement.name));
   }
-  lock_roles(editor);
+  std::vector<ast::RoleName> member_names;
+  for (const ast::GrantRole& grant : statement.grants)
+    member_names.insert(member_names.end(), grant.members.begin(), grant.members.end());
+  lock_roles(editor, member_names);
   if (editor.get_context().authorizer.find_role(editor.open_reader(), statement.name)) {
     throw_sql_error(sqlstate::kDuplicateObject,
                     fmt::format("role \"{}\" already exists", statement.name));
@@ -287,7 +308,7 @@ void alter_role(CatalogEditor& editor, const ast::AlterRole& statement) {
 }
 
 void drop_roles(CatalogEditor& editor, const ast::DropRole& statement) {
-  lock_roles(editor, statement.names);
+  lock_roles(editor, list_changed_roles(editor, statement));
   const ExecutionContext& context = editor.get_context();
   for (const ast::RoleName& name : statement.names) {
     if (statement.if_exists && name && !context.authorizer.find_role(editor.open_reader(), *name)) {
