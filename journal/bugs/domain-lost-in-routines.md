@@ -14,6 +14,10 @@ Indexes that call a routine get a new revision. A column definition list now app
 
 An independent tester (a model) found that changing a column from a domain to its base type kept the rounded entries of such an index. That change now rewrites the table.
 
-**Remaining.** `ON CONFLICT` and queries do not match an earlier index on a polymorphic call with a domain, and `CREATE OR REPLACE VIEW` refuses to give an earlier view's column the domain. A call in a view, a default, a constraint or an index that was defined before this fix keeps the base type. A record that a function returns without `OUT` parameters has only base types, and so do the elements of an array.
+A tester also found a regression: calls that were stored before the fix lack the domains, so `ON CONFLICT` missed their index (42P10), and `CREATE OR REPLACE VIEW` refused the unchanged
+view (42P16). A conflict target that matches no index is now tried without the domains. A view whose query is repeated keeps the base types of its columns.
 
-**Test.** `tests/sql/scripts/polymorphic_domains.18.sql`.
+**Remaining.** Queries do not use such an earlier index, because its routine can give another result for the base type. Replacing such an earlier view still gets 42P16 if its query changes,
+or if the domain is in a column definition list. A call in a view, a default, a constraint or an index that was defined before this fix keeps the base type. A record that a function returns without `OUT` parameters has only base types, and so do the elements of an array.
+
+**Test.** `tests/sql/scripts/polymorphic_domains.18.sql` and `tests/compatibility/test_released_definitions.py`.

@@ -335,3 +335,48 @@ def test_index_on_a_skipped_hour_is_rebuilt(restore_backup, release):
         },
     )
     assert query_value(connection, "SELECT holdfast_check_table('departures')") == 2
+
+
+def test_upsert_finds_an_index_on_a_polymorphic_call(restore_backup):
+    upsert = "INSERT INTO fares VALUES ({}) ON CONFLICT {} DO NOTHING"
+    nested_key = "(get_last_digit(get_first(discount, price))) WHERE get_last_digit(discount) > 0"
+    check_outcomes(
+        restore_backup("polymorphic_calls/9d83aa21").open_connection(),
+        {
+            upsert.format("2, 11, 2", "(get_last_digit(price))"): "INSERT 0 0",
+            upsert.format("2, 2, 11", nested_key): "INSERT 0 0",
+            upsert.format("2, 2, 2", "(get_last_digit(price))"): "INSERT 0 1",
+            upsert.format("3, 3, 3", "(get_last_digit(discount))"): "42P10",
+        },
+    )
+
+
+def test_unchanged_view_with_a_polymorphic_call_is_replaced(restore_backup):
+    connection = restore_backup("polymorphic_calls/9d83aa21").open_connection()
+    replace = "CREATE OR REPLACE VIEW {} AS SELECT {}".format
+    for _ in range(2):
+        check_outcomes(
+            connection,
+            {
+                replace("prices", "get_first(price, discount) AS price FROM fares"): "CREATE VIEW",
+                replace("copied_prices", "price FROM prices"): "CREATE VIEW",
+                replace("first_price", "first(price) FROM fares"): "CREATE VIEW",
+                replace("ids", "get_first(price, price) AS id FROM fares"): "42P16",
+                "SELECT FROM copied_prices, first_price WHERE price = first": "SELECT 1",
+            },
+        )
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the stored view has only the base type")
+@pytest.mark.parametrize(
+    "definition",
+    [
+        """parsed_price AS SELECT price FROM jsonb_to_record('{"price": 1}') r(price quantity)""",
+        "prices AS SELECT get_first(price, discount) AS price FROM fares WHERE id > 0",
+    ],
+    ids=["column_definition_list", "changed_query"],
+)
+def test_view_that_lost_a_domain_is_replaced(restore_backup, definition):
+    statement = f"CREATE OR REPLACE VIEW {definition}"
+    connection = restore_backup("polymorphic_calls/9d83aa21").open_connection()
+    assert get_outcome(connection, statement) == "CREATE VIEW"

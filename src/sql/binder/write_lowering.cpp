@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/expression_lowering.h"
 #include "sql/binder/from_lowering.h"
@@ -12,6 +13,7 @@
 #include "sql/binder/stored_expressions.h"
 #include "sql/binder/write_target.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/routines.h"
 #include "sql/resolved/row_types.h"
 #include "sql/resolved/tree_walk.h"
 
@@ -225,6 +227,20 @@ std::vector<std::uint32_t> list_deciding_parameters(const TableDefinition& table
   return indexes;
 }
 
+// Returns `expression`, which may be null, with base types for its polymorphic routine calls.
+ResolvedPtr remove_input_domains(const ResolvedPtr& expression, CatalogReader& catalog) {
+  if (expression == nullptr) return nullptr;
+  check_stack_depth();
+  ResolvedExpression result = *expression;
+  for (ResolvedPtr& argument : result.arguments) argument = remove_input_domains(argument, catalog);
+  if (auto* call = std::get_if<resolved::RoutineCall>(&result.node);
+      call != nullptr && !call->input_domain_ids.empty()) {
+    call->input_domain_ids.clear();
+    result.type.domain_id = get_called_routine(*call, catalog)->result_domain_id;
+  }
+  return std::make_shared<const ResolvedExpression>(std::move(result));
+}
+
 std::vector<std::size_t> infer_arbiter_indexes(Scope& scope, const TableDefinition& table,
                                                const resolved::OnConflict& clause) {
   if (clause.constraint_index_id != kNoObject) {
@@ -247,6 +263,13 @@ std::vector<std::size_t> infer_arbiter_indexes(Scope& scope, const TableDefiniti
   for (ResolvedPtr& key : ascii_keys) key = apply_ascii_locale(key);
   arbiters =
       find_matching_indexes(scope, table, ascii_keys, apply_ascii_locale(clause.index_predicate));
+  if (!arbiters.empty()) return arbiters;
+  // The calls in an index of an earlier release have no RoutineCall::input_domain_ids.
+  CatalogReader& catalog = state.context.catalog;
+  ResolvedList base_keys = clause.index_keys;
+  for (ResolvedPtr& key : base_keys) key = remove_input_domains(key, catalog);
+  arbiters = find_matching_indexes(scope, table, base_keys,
+                                   remove_input_domains(clause.index_predicate, catalog));
   if (!arbiters.empty()) return arbiters;
   throw_sql_error(
       sqlstate::kInvalidColumnReference,

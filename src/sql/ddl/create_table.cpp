@@ -68,6 +68,25 @@ void append_query_columns(TableDefinition& table, const std::vector<QueryColumn>
   }
 }
 
+// An earlier release gave the result of a polymorphic call the base type of its domain. If `query`
+// repeats the stored query of `view`, such a column keeps that type, on which other views rely.
+void keep_base_type_columns(CatalogEditor& editor, const std::vector<ColumnDefinition>& old_columns,
+                            const StoredQuery& query, TableDefinition& view) {
+  if (old_columns.size() != view.columns.size() || view.view_query.refusal) return;
+  const auto format_query = [&](const StoredQuery& stored_query) {
+    return format_resolved_query(stored_query, view, {editor.open_reader(), editor.get_context()});
+  };
+  for (const ColumnDefinition& old_column : old_columns) {
+    ColumnDefinition& column = view.get_column(old_column.number);
+    if (column.type_id != old_column.type_id || old_column.domain_id != kNoObject ||
+        column.domain_id == kNoObject)
+      continue;
+    if (format_query(query) != format_query(view.view_query)) return;
+    column.domain_id = kNoObject;
+    column.type_modifier = old_column.type_modifier;
+  }
+}
+
 // CREATE OR REPLACE VIEW may only append columns.
 void check_view_columns_kept(const std::vector<ColumnDefinition>& old_columns,
                              const TableDefinition& view) {
@@ -296,6 +315,7 @@ void create_view(CatalogEditor& editor, const ast::CreateView& statement) {
       old_view ? editor.edit_table(old_view->id) : editor.create_table(name, RelationKind::kView);
   const std::vector<ColumnDefinition> old_columns = std::exchange(view.columns, {});
   append_query_columns(view, definition.columns, statement.column_names);
+  keep_base_type_columns(editor, old_columns, definition.query, view);
   check_view_columns_kept(old_columns, view);
   for (const ColumnDefinition& column : old_columns) {
     view.get_column(column.number) = column;
