@@ -224,7 +224,8 @@ void LockState::apply_transaction_release(SessionLocks& locks,
   const SavepointNumber end_number =
       record.end_savepoint_number.value_or(SavepointNumber{UINT64_MAX});
   const auto is_released = [&](SavepointNumber number) {
-    return number >= record.first_savepoint_number && number < end_number;
+    return number >= record.first_savepoint_number &&
+           (!record.end_savepoint_number || number < end_number);
   };
   auto& groups = locks.transaction_locks;
   std::size_t released_count = 0;
