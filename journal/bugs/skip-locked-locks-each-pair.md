@@ -9,7 +9,10 @@
 **Fix.** The pairs first send their candidates, and release those locks in the same call. The origin counts how many of each pair it would return, and each pair then locks that many.
 If one finds fewer, the search repeats. Releasing the surplus after the merge would hide free rows from other workers for a round trip.
 
-**Still open.** With `OFFSET`, a subquery, a volatile sort key or a join off the shard key, the pairs get no `LIMIT`, and lock every matching row.
+With a subquery, a view, a volatile sort key or a join off the shard key, a pair cannot apply the `LIMIT`, and used to lock every matching row. The candidates now carry their keys, and the pairs lock the chosen ones.
+`OFFSET` adds to the `LIMIT`, and the query may be a CTE or an uncorrelated subquery. The search repeats only if fewer rows come back: comparing the keys would never end for an order with ties.
+
+**Still open.** A volatile condition runs after the rows are gathered, and could reject the locked rows in the last round. Such a query locks every row that meets its other conditions. So do a correlated one, and the second one of a statement.
 
 **Cost.** One more round trip for such a query.
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "request/operation_list.h"
 #include "request/portable_state.h"
 #include "request/script_window.h"
 #include "request/transaction_block.h"
@@ -58,19 +59,6 @@ bool changes_catalog(const AddressedOperation& entry) {
                               : std::holds_alternative<sql::TableDistribution>(entry.operation) ||
                                     std::holds_alternative<sql::MapReplacement>(entry.operation) ||
                                     std::holds_alternative<sql::RepairStart>(entry.operation);
-}
-
-void append_operation(std::vector<sql::RemoteOperation>& operations,
-                      const sql::RemoteOperation& operation) {
-  const auto* batch = std::get_if<sql::RowBatch>(&operation);
-  auto* last_batch = operations.empty() ? nullptr : std::get_if<sql::RowBatch>(&operations.back());
-  if (batch != nullptr && last_batch != nullptr &&
-      batch->nesting_depth == last_batch->nesting_depth && !last_batch->ends_statement) {
-    last_batch->changes += batch->changes;
-    last_batch->ends_statement = batch->ends_statement;
-  } else {
-    operations.push_back(operation);
-  }
 }
 
 bool may_write(const AddressedOperation& entry) {
@@ -180,9 +168,10 @@ void BranchCoordinator::redirect_request(const sql::DistributionContext::Destina
   const TransactionSummary summary = session_.handle->get_summary();
   const RemoteBranch own_branch{
       .pair = session_.distribution->get_own_pair(),
-      .is_in_transaction = has_run_statement && (summary.has_locks || summary.has_writes ||
-                                                 session_.transaction->has_global_snapshot ||
-                                                 !session_.portal_positions.get_slots().empty()),
+      .is_in_transaction =
+          has_run_statement && (summary.has_locks || has_uncommitted_work(session_) ||
+                                session_.transaction->has_global_snapshot ||
+                                !session_.portal_positions.get_slots().empty()),
       .needs_prepare = has_run_statement && needs_prepare(session_),
       .has_session_state = keeps_script || has_session_state(session_)};
   const bool keeps_session = own_branch.is_in_transaction || own_branch.has_session_state;
@@ -208,7 +197,8 @@ void BranchCoordinator::send_operations(const std::vector<AddressedOperation>& o
   // The pairs that no operation names get the same work, under the key without a value.
   std::map<std::optional<PairIndex>, std::vector<CallTarget>> targets_by_address;
   bool is_for_all_pairs = false;
-  for (const auto& [pair, operation] : operations) {
+  for (const AddressedOperation& entry : operations) {
+    const std::optional<PairIndex> pair = entry.pair;
     is_for_all_pairs |= !pair;
     if (pair) targets_by_address[pair] = {{*pair}};
   }
@@ -222,9 +212,7 @@ void BranchCoordinator::send_operations(const std::vector<AddressedOperation>& o
     OperationWork work{.statement_time = session_.progress->arrival_time};
     if (session_.latest_statement)
       work.literal_analysis = session_.latest_statement->literal_analysis;
-    for (const auto& [pair, operation] : operations) {
-      if (!pair || pair == address) append_operation(work.operations, operation);
-    }
+    work.operations = select_operations(operations, address, *session_.settings);
     works.push_back(make_signer(session_).sign_message(SignedKind::kWork,
                                                        encode_value(BranchWork(std::move(work)))));
     // A move cannot split a row, which may fill a whole message.
@@ -250,6 +238,7 @@ void BranchCoordinator::send_operations(const std::vector<AddressedOperation>& o
       branch.is_in_transaction = true;
       branch.needs_prepare |= has_writes;
       branch.rolled_back_serial.reset();
+      branch.is_last_work_undone = false;
     }
   }
 }
@@ -346,6 +335,31 @@ void BranchCoordinator::roll_back_to_savepoint(std::uint64_t serial) {
     std::optional<std::uint64_t>& earliest_serial = edit_branch(pair).rolled_back_serial;
     earliest_serial = std::min(earliest_serial.value_or(serial), serial);
   }
+}
+
+void BranchCoordinator::undo_gathering() {
+  for (const PairIndex pair : list_participants()) edit_branch(pair).is_last_work_undone = true;
+}
+
+void BranchCoordinator::release_unused_branches() {
+  const RoutingState& routing = *session_.routing;
+  const auto is_unused = [&](const RemoteBranch& branch) {
+    if (branch.pair == kFirstPair && (routing.lock_owner_id != GlobalTransactionId{} ||
+                                      !session_.settings->assigned.channels.empty()))
+      return false;
+    return std::ranges::none_of(session_.portals.get_slots(), [&](const auto& entry) {
+      return entry.second.value.remote_pair == branch.pair;
+    });
+  };
+  BranchCall call{.mode = CallMode::kNotification};
+  for (const RemoteBranch& branch : routing.branches) {
+    if (is_unused(branch)) call.targets.push_back({branch.pair, /*keeps_session=*/false});
+  }
+  if (call.targets.empty()) return;
+  std::erase_if(session_.routing.edit().branches, is_unused);
+  const std::string context = export_context(session_);  // It closes their cursors.
+  call.context = context;
+  append_call(std::move(call), FinishWork{});
 }
 
 void BranchCoordinator::finish_branches(Decision decision) {

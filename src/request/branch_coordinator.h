@@ -46,6 +46,11 @@ class BranchCoordinator {
   void request_lock_check();
 
   void roll_back_to_savepoint(std::uint64_t serial);
+  // Undoes what the other pairs have written while they gathered rows for the unfinished step.
+  void undo_gathering();
+  // Releases the sessions whose cursors, channels or script the connection no longer has.
+  // Precondition: the connection is idle, and the reply has no call that ends a transaction.
+  void release_unused_branches();
   // Ends the transaction on the other pairs.
   void finish_branches(Decision decision);
 

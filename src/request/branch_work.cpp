@@ -40,9 +40,11 @@ class WorkVisitor {
     StatementScope scope(environment_, session_, StatementScope::Purpose::kQuery);
     scope.get_context().statement_time = work.statement_time;
     scope.use_literal_analysis({.literal_analysis = work.literal_analysis});
+    if (!work.literal_analysis) scope.get_context().literal_settings = nullptr;
     sql::OperationResult result =
         environment_.sql.run_remote_operations(work.operations, scope.get_context());
     scope.finish_step();
+    session_.routing.edit().first_work_write_id = session_.progress->first_write_id;
     result.needs_prepare = needs_prepare(session_);
     return send_answer(result);
   }

@@ -112,6 +112,19 @@ std::uint64_t hash_context(std::string_view content) {
   return XXH3_64bits(content.data(), content.size());
 }
 
+// Returns whether the session is on the first pair, and `predicate` holds for channels that it has
+// or to which a rollback may return.
+bool has_channels_if(const Session& session, const auto& predicate) {
+  if (session.distribution->get_own_pair() != kFirstPair) return false;
+  const std::optional<AssignedSettings>& initial_settings = session.transaction->initial_settings;
+  return predicate(session.settings->assigned.channels) ||
+         (initial_settings &&
+          (predicate(initial_settings->channels) ||
+           std::ranges::any_of(session.savepoints.get_slots(), [&](const auto& entry) {
+             return predicate(entry.second.value.settings.channels);
+           })));
+}
+
 // Each function leaves equal state untouched, so that it is not mirrored again.
 class StateImporter {
  public:
@@ -170,9 +183,18 @@ class StateImporter {
       session_.statements.edit(name) = std::move(pointer);
   }
 
+  // The first pair's vote has advanced the position of a new channel, unknown to the coordinator.
+  void keep_channel_positions(AssignedSettings& imported) const {
+    for (const auto& [name, position] : session_.settings->assigned.channels) {
+      if (const auto entry = imported.channels.find(name); entry != imported.channels.end())
+        entry->second = std::max(entry->second, position);
+    }
+  }
+
   void import_settings(std::string_view bytes) {
     if (bytes == encode_settings(*session_.settings)) return;
     auto image = decode_value<SettingsImage>(bytes);
+    keep_channel_positions(image.assigned);
     Settings& settings = session_.settings.edit();
     std::erase_if(settings.startup_values, [&](const auto& entry) {
       return is_custom_setting(entry) &&
@@ -184,19 +206,29 @@ class StateImporter {
     settings.has_unreported_changes = image.has_unreported_changes;
   }
 
+  [[nodiscard]] std::optional<WriteId> find_first_undone_write(
+      const RemoteBranch& own_branch) const {
+    // The branch lacks a savepoint that was created after it last ran.
+    if (own_branch.rolled_back_serial) {
+      if (const Savepoint* savepoint = session_.savepoints.find(*own_branch.rolled_back_serial))
+        return savepoint->first_write_id;
+    }
+    return own_branch.is_last_work_undone ? session_.routing->first_work_write_id : std::nullopt;
+  }
+
   void import_transaction(ContextContent& context, const RemoteBranch& own_branch) {
+    const std::optional<WriteId> first_undone_id = find_first_undone_write(own_branch);
     session_.routing.reset();
     if (!own_branch.is_in_transaction) {
       if (session_.transaction->block_state != BlockState::kIdle)
         block_.roll_back(/*is_chained=*/false);
-    } else if (own_branch.rolled_back_serial) {
-      // The branch lacks a savepoint that was created after it last ran.
-      if (const Savepoint* savepoint = session_.savepoints.find(*own_branch.rolled_back_serial)) {
-        session_.handle->reserve_writes(savepoint->first_write_id);
-        block_.keep_sequence_changes();
-      }
+    } else if (first_undone_id) {
+      session_.handle->reserve_writes(*first_undone_id);
+      block_.keep_sequence_changes();
     }
     if (context.transaction.block_state == BlockState::kIdle) return;
+    if (context.transaction.initial_settings)
+      keep_channel_positions(*context.transaction.initial_settings);
     context.transaction.restarted_write_size = session_.transaction->restarted_write_size;
     context.transaction.has_changed_sequence = session_.transaction->has_changed_sequence;
     context.transaction.snapshot_sequence = session_.transaction->snapshot_sequence;
@@ -212,6 +244,7 @@ class StateImporter {
     for (auto& [serial, savepoint] : context.savepoints) {
       if (own_savepoints.contains(serial)) continue;
       savepoint.first_write_id = session_.handle->get_next_write_id();
+      keep_channel_positions(savepoint.settings);
       session_.savepoints.edit(serial) = std::move(savepoint);
     }
   }
@@ -255,7 +288,8 @@ bool is_movable(const Session& session) {
   if (transaction.concurrency_mode || session.progress->is_ready_for_query_due) return false;
   return session.routing->transaction_id == GlobalTransactionId{} &&
          session.portal_positions.get_slots().empty() && !has_session_state(session) &&
-         (transaction.block_state == BlockState::kIdle || !session.handle->get_summary().has_locks);
+         (transaction.block_state == BlockState::kIdle ||
+          (!session.handle->get_summary().has_locks && !has_uncommitted_work(session)));
 }
 
 }  // namespace
@@ -302,10 +336,18 @@ bool has_session_state(const Session& session) {
   const auto is_held = [&](const auto& entry) {
     return session.portals.find(entry.first)->is_held;
   };
-  const bool is_listening = session.distribution->get_own_pair() == kFirstPair &&
-                            !session.settings->assigned.channels.empty();
-  return is_listening || !session.advisory_lock_counts.get_slots().empty() ||
+  return has_channels_if(session, [](const auto& channels) { return !channels.empty(); }) ||
+         !session.advisory_lock_counts.get_slots().empty() ||
          std::ranges::any_of(session.portal_positions.get_slots(), is_held);
+}
+
+bool has_uncommitted_work(const Session& session) {
+  const TransactionState& transaction = *session.transaction;
+  if (transaction.block_state == BlockState::kIdle) return false;
+  return session.handle->get_summary().has_writes ||
+         (transaction.initial_settings && has_channels_if(session, [&](const auto& channels) {
+            return channels != transaction.initial_settings->channels;
+          }));
 }
 
 }  // namespace holdfast

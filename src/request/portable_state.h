@@ -26,5 +26,8 @@ void attach_connection(SessionEnvironment& environment, Session& session, const 
 
 // Returns whether the session has state that cannot move, and that outlasts its transaction.
 bool has_session_state(const Session& session);
+// Returns whether the transaction has work on this pair that needs no query and no lock: a NOTIFY,
+// or a change of its channels.
+bool has_uncommitted_work(const Session& session);
 
 }  // namespace holdfast

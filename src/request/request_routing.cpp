@@ -1,9 +1,11 @@
 // The steps of a session of a distributed database, as far as they differ.
 
+#include "protocol/cancel_marker.h"
 #include "request/branch_coordinator.h"
 #include "request/branch_work.h"
 #include "request/portable_state.h"
 #include "request/request_runner.h"
+#include "request/string_staging.h"
 
 namespace holdfast {
 namespace {
@@ -88,11 +90,16 @@ void RequestRunner::run_routed_step() {
         (1 << std::min(distribution.snapshot_retry_count - 1, kMaxDelayDoublingCount)));
   distribution.start_step(/*is_redirected=*/routing.redirect_count > 0, routing.map_version);
   was_locking_ = session_.transaction->concurrency_mode == sql::ConcurrencyMode::kTwoPhaseLocking;
+  had_uncommitted_work_ = !was_locking_ && has_uncommitted_work(session_);
+  if (routing.deferred_error) throw SqlException({});  // handle_routed_error() replaces it.
   distribution.is_committing = session_.progress->phase == Phase::kCommit;
   distribution.is_copying = session_.copy_in->has_value();
   const RequestProgress& progress = *session_.progress;
   distribution.can_continue_copy = progress.query && progress.phase == Phase::kNextCommand;
   distribution.is_copy_continued = distribution.can_continue_copy && progress.execution.has_started;
+  distribution.has_copied_rows =
+      distribution.is_copy_continued && progress.execution.delivered_row_count > 0;
+  if (progress.phase == Phase::kContinuePortal) distribution.next_copy_pair = routing.copy_pair;
   if (distribution.is_copy_continued && routing.copy_pair)
     distribution.require_pair(*routing.copy_pair);
   distribution.needs_global_snapshot = needs_global_snapshot(session_);
@@ -116,7 +123,10 @@ void RequestRunner::run_routed_step() {
       (progress.query || !get_unread_input().starts_with(static_cast<char>(kRoutingInputType))))
     wait_for_old_branches();
   const bool had_writes = BranchCoordinator(environment_, session_).is_any_prepare_needed();
+  if (routing.undone_effects)
+    session_.attempt.get_effects().replay_undone_effects(*routing.undone_effects);
   run_step();
+  if (routing.undone_effects) session_.routing.edit().undone_effects.reset();
   if (const bool has_only_map_change = distribution.is_changing_map && !had_writes;
       !distribution.may_change_map && routing.has_only_map_change != has_only_map_change)
     session_.routing.edit().has_only_map_change = has_only_map_change;
@@ -274,7 +284,39 @@ bool RequestRunner::request_missing_votes() {
   return true;
 }
 
+bool RequestRunner::defer_error(const SqlError& error) {
+  sql::DistributionContext& distribution = *session_.distribution;
+  if (!distribution.is_origin()) return false;
+  distribution.roll_back_operations(0);
+  if (!distribution.has_operations()) return false;
+  regenerable_rows_.reset();
+  session_.reply.discard_rows();
+  session_.discard_unfinished_chunks();
+  stage_notices(environment_, session_);
+  if (session_.handle->get_summary().has_writes)
+    session_.handle->reserve_writes(session_.progress->first_write_id);
+  // Otherwise the gateway would cancel the calls too.
+  if (std::exchange(session_.progress.edit().is_cancel_requested, false))
+    session_.reply.get_output() += make_handled_cancel_marker();
+  DeferredError& deferred_error = session_.routing.edit().deferred_error.emplace(
+      DeferredError{std::string(error.sqlstate.code), error, command_type_, running_portal_name_,
+                    running_cursor_name_});
+  deferred_error.error.sqlstate = {};
+  BranchCoordinator(environment_, session_).send_operations(distribution.take_operations());
+  return true;
+}
+
+SqlError RequestRunner::take_deferred_error() {
+  DeferredError deferred_error = *std::exchange(session_.routing.edit().deferred_error, {});
+  command_type_ = deferred_error.command_type;
+  running_portal_name_ = std::move(deferred_error.portal_name);
+  running_cursor_name_ = std::move(deferred_error.cursor_name);
+  deferred_error.error.sqlstate = intern_sqlstate(deferred_error.sqlstate);
+  return std::move(deferred_error.error);
+}
+
 void RequestRunner::handle_routed_error(SqlError error) {
+  if (session_.routing->deferred_error) error = take_deferred_error();
   if (session_.routing->has_only_map_change) session_.routing.edit().has_only_map_change = false;
   const bool is_redirect =
       session_.distribution->is_signal(error.sqlstate) && error.sqlstate == sqlstate::kWrongPair;
@@ -283,7 +325,9 @@ void RequestRunner::handle_routed_error(SqlError error) {
       session_.distribution->get_destination().map_version > session_.routing->map_version) {
     session_.routing.edit().redirect_count = 0;
   }
-  if (is_redirect && session_.routing->redirect_count == kMaxRedirectCount) {
+  // Another pair would send a step that has used advisory locks back, to use them again.
+  if (is_redirect && (session_.routing->redirect_count == kMaxRedirectCount ||
+                      session_.attempt.get_effects().has_used_advisory_locks())) {
     error = {.sqlstate = sqlstate::kFeatureNotSupported,
              .message = "statement needs several pairs of the database",
              .detail =
@@ -297,6 +341,8 @@ void RequestRunner::handle_routed_error(SqlError error) {
   }
   if (session_.routing->copy_pair) session_.routing.edit().copy_pair.reset();
   if (!session_.distribution->is_signal(error.sqlstate)) {
+    if (session_.routing->undone_effects) session_.routing.edit().undone_effects.reset();
+    if (defer_error(error)) return;
     if (session_.distribution->is_copy_continued) session_.progress.edit().execution = {};
     handle_error(std::move(error));
     if (session_.routing->completion) session_.routing.edit().completion.reset();
@@ -307,6 +353,13 @@ void RequestRunner::handle_routed_error(SqlError error) {
 
   undo_step();
   BranchCoordinator coordinator(environment_, session_);
+  // After the other signals, the step starts again with the same rows.
+  if (session_.routing->awaited_calls == AwaitedCalls::kRows &&
+      (is_redirect || error.sqlstate == sqlstate::kRowsRequired))
+    coordinator.undo_gathering();
+  std::optional<UndoneEffects>& undone_effects = session_.routing.edit().undone_effects;
+  undone_effects = is_redirect ? std::nullopt
+                               : session_.attempt.get_effects().make_undone_effects(undone_effects);
   TransactionState& transaction = session_.transaction.edit();
   if (!transaction.has_global_snapshot) {
     transaction.snapshot_sequence.reset();
@@ -331,9 +384,9 @@ void RequestRunner::handle_routed_error(SqlError error) {
     if (session_.routing->continuation.empty())
       session_.routing.edit().awaited_calls = AwaitedCalls::kRows;
   } else if (error.sqlstate == sqlstate::kWrongPair) {
-    coordinator.redirect_request(
-        session_.distribution->get_destination(),
-        was_locking_ || session_.routing->transaction_id != GlobalTransactionId{});
+    coordinator.redirect_request(session_.distribution->get_destination(),
+                                 was_locking_ || had_uncommitted_work_ ||
+                                     session_.routing->transaction_id != GlobalTransactionId{});
     forget_step_route();
     is_active_session_ = false;
   }
@@ -357,7 +410,9 @@ bool RequestRunner::needs_gateway() const {
 }
 
 void RequestRunner::finish_routed_reply(ReplyStatus status) {
-  session_.has_unsent_notification = false;
+  if (!std::exchange(session_.has_unsent_notification, false) && status == ReplyStatus::kComplete &&
+      !session_.routing->branches.empty() && session_.transaction->block_state == BlockState::kIdle)
+    BranchCoordinator(environment_, session_).release_unused_branches();
   // The application may commit the value on another pair, while this transaction stays open or
   // rolls back.
   if (session_.routing->awaited_calls == AwaitedCalls::kNone &&

@@ -132,6 +132,9 @@ class RequestRunner {
   // Returns whether the commit must wait for other pairs.
   bool request_missing_votes();
   void handle_routed_error(SqlError error);
+  // Returns whether other pairs have setval calls to run first. The next step then fails with it.
+  bool defer_error(const SqlError& error);
+  SqlError take_deferred_error();
   // Lets the unfinished step start again, on this pair or another.
   void undo_step();
   void wait_for_old_branches();  // See BranchGate.
@@ -171,7 +174,8 @@ class RequestRunner {
   bool is_reply_implied_by_commit_ = false;
   Refusal refusal_ = Refusal::kNone;
   bool was_locking_ = false;  // The transaction used two-phase locking before the unfinished step.
-  bool is_active_session_ = true;  // See RoutedSession.
+  bool had_uncommitted_work_ = false;  // The result of has_uncommitted_work() at that time.
+  bool is_active_session_ = true;      // See RoutedSession.
 };
 
 SqlError make_cancel_error();

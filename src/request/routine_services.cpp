@@ -155,6 +155,14 @@ std::optional<std::string> StatementScope::exchange_local_setting(
 }
 
 Settings& StatementScope::edit_settings() {
+  if (session_.distribution) {
+    session_.distribution->keep_operation_settings([&] {
+      const AssignedSettings& assigned = get_present_settings().assigned;
+      SettingMap values = assigned.local_values;
+      values.insert(assigned.session_values.begin(), assigned.session_values.end());
+      return values;
+    });
+  }
   if (!changed_settings_) changed_settings_ = std::make_unique<Settings>(*session_.settings);
   return *changed_settings_;
 }

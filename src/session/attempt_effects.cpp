@@ -43,12 +43,39 @@ void AttemptEffects::start_replay(std::string log_bytes) {
   log_ = EffectLog(std::move(log_bytes));
   report_released_locks();
 
-  const std::vector<AdvisoryLock> held_locks = session_.advisory_lock_counts.get_sorted_keys();
+  std::vector<AdvisoryLock> held_locks = session_.advisory_lock_counts.get_sorted_keys();
+  std::erase_if(held_locks,
+                [&](const AdvisoryLock& lock) { return changed_lock_counts_.contains(lock); });
+  for (const auto& [lock, count] : changed_lock_counts_) {
+    if (count > 0) held_locks.push_back(lock);
+  }
   if (held_locks.empty()) return;
   session_.handle->call_write_thread([&](Interrupts&) {
     for (const AdvisoryLock& lock : held_locks)
       detect_earlier_release(session_.handle->get_link().get_manager(), lock);
   });
+}
+
+std::optional<UndoneEffects> AttemptEffects::make_undone_effects(
+    std::optional<UndoneEffects> earlier) const {
+  if (!is_mirrored_ && changed_lock_counts_.empty()) return earlier;
+  UndoneEffects effects = std::move(earlier).value_or(UndoneEffects{});
+  effects.log = log_.get_bytes();
+  for (const auto& [lock, changed_count] : changed_lock_counts_) {
+    const std::uint64_t* count = session_.advisory_lock_counts.find(lock);
+    effects.initial_lock_counts.try_emplace(lock, count == nullptr ? 0 : *count);
+  }
+  return effects;
+}
+
+void AttemptEffects::replay_undone_effects(const UndoneEffects& effects) {
+  const bool has_later_log = mirrored_size_ > 0;
+  unreplayed_unlock_counts_.clear();
+  released_locks_.clear();
+  has_undone_attempt_ = true;
+  changed_lock_counts_ = effects.initial_lock_counts;
+  start_replay(has_later_log ? log_.get_bytes() : effects.log);
+  if (!has_later_log) mirrored_size_ = 0;
 }
 
 EffectResult AttemptEffects::run_effect(DataAccess& access, const EffectCall& call,
@@ -243,6 +270,8 @@ void AttemptEffects::store_lock_counts() {
       session_.advisory_lock_counts.edit(lock) = count;
     }
   }
+  // That attempt may have taken locks that this one has not.
+  if (has_undone_attempt_) session_.attempt.release_uncounted_advisory_locks();
 }
 
 }  // namespace holdfast

@@ -33,6 +33,13 @@ class AttemptEffects {
 
   // Starts the replay of the earlier attempts' log. For the session's worker.
   void start_replay(std::string log_bytes);
+  // For an attempt that a routing signal ends. Returns what the next one must know of this and of
+  // the `earlier` ones, or nothing if it may repeat every call.
+  [[nodiscard]] std::optional<UndoneEffects> make_undone_effects(
+      std::optional<UndoneEffects> earlier) const;
+  // Starts the replay of those, unless a takeover has left a later log. For the session's worker.
+  void replay_undone_effects(const UndoneEffects& effects);
+  [[nodiscard]] bool has_used_advisory_locks() const { return !changed_lock_counts_.empty(); }
 
   // These six are described in sql::SessionServices.
   bool acquire_advisory_lock(DataAccess& access, const AdvisoryLock& lock,
@@ -83,6 +90,7 @@ class AttemptEffects {
   EffectLog log_;
   std::size_t mirrored_size_ = 0;  // The table of attempts has this many bytes of the log.
   bool is_mirrored_ = false;
+  bool has_undone_attempt_ = false;
   std::map<AdvisoryLock, std::uint64_t> changed_lock_counts_;
   std::map<TreeId, std::int64_t> setval_counts_;  // Of this attempt.
   std::map<TreeId, LastSetval> last_setvals_;

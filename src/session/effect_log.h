@@ -4,6 +4,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -72,6 +73,13 @@ struct Effect {
   // The call is of an attempt from which a later one has diverged, so no replay expects it.
   bool is_abandoned = false;
   friend bool operator==(const Effect&, const Effect&) = default;
+};
+
+// What the attempts of a step have done before a routing signal restarted it. The session has the
+// lock counts that they have left, which stay if the step fails before it runs again.
+struct UndoneEffects {
+  std::string log;  // See EffectLog::get_bytes().
+  std::map<AdvisoryLock, std::uint64_t> initial_lock_counts;
 };
 
 // An encoded sequence of effects, with a position at which it is read or written.

@@ -8,8 +8,11 @@
 #include <string>
 #include <vector>
 
+#include "common/sql_error.h"
 #include "distributed/shard_map.h"
 #include "distributed/wait_graph.h"
+#include "protocol/postgres_messages.h"
+#include "session/effect_log.h"
 
 namespace holdfast {
 
@@ -22,6 +25,8 @@ struct RemoteBranch {
   // The earliest savepoint that has been rolled back to since the branch last ran. Two-phase
   // locking keeps every lock, so nobody can tell that it undoes its writes only when it runs again.
   std::optional<std::uint64_t> rolled_back_serial;
+  // Likewise for the rows that it has last gathered, for a step that has been undone since.
+  bool is_last_work_undone = false;
 };
 
 enum class AwaitedCalls : std::uint8_t {
@@ -52,6 +57,15 @@ struct StatementCompletion {
   std::optional<std::uint64_t> row_count;
 };
 
+// The error of a step whose setval calls other pairs are still running.
+struct DeferredError {
+  std::string sqlstate;
+  SqlError error;  // Without its SQLSTATE, which does not own its text.
+  std::optional<postgres::FrontendType> command_type;
+  std::optional<std::string> portal_name;
+  std::optional<std::string> cursor_name;
+};
+
 // The statements of a Query that the session has; see request/script_window.h.
 struct ScriptWindow {
   std::optional<PairIndex> pair;  // It has the later ones, if there are any.
@@ -72,6 +86,9 @@ struct RoutingState {
   GlobalTransactionId lock_owner_id{};
   AwaitedCalls awaited_calls = AwaitedCalls::kNone;
   std::optional<StatementCompletion> completion;
+  std::optional<DeferredError> deferred_error;
+  std::optional<UndoneEffects> undone_effects;  // Of the unfinished step.
+  std::optional<WriteId> first_work_write_id;  // Of the OperationWork that the branch has last run.
   // In a commit: the name under which the branches are prepared. Empty if none needs that.
   std::string prepared_name;
   VoteState votes = VoteState::kNone;

@@ -9,6 +9,7 @@
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/harmless_changes.h"
 #include "sql/ddl/index_rebuild.h"
+#include "sql/distribution/distribution_context.h"
 #include "sql/executor/index_catch_up.h"
 #include "sql/executor/row_locking.h"
 #include "sql/executor/snapshot_reads.h"
@@ -140,7 +141,11 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax,
     return true;
   }
   rebuild_outdated_indexes(plan.get_outdated_table_ids(), context);
-  if (!lock_and_revalidate_plan(plan, syntax, context)) return false;
+  if (!lock_and_revalidate_plan(plan, syntax, context)) {
+    if (context.distribution != nullptr && context.caller == nullptr)
+      context.distribution->discard_route();
+    return false;
+  }
   prepare_new_indexes(plan.get_plan(), context);
   return true;
 }

@@ -56,6 +56,7 @@ void log_prepared_locks(TransactionManager& manager, SessionId session_id, Inter
       manager.versions.get_prepared_transactions().find_by_session(session_id);
   if (transaction == nullptr || transaction->state != PreparedState::kPreparing) return;
 
+  const bool is_branch = !transaction->description.coordinator.empty();
   PreparedLocksRecord record{.holder_id = transaction->holder_id};
   std::string chunk;
   const auto append_chunk = [&] {
@@ -68,7 +69,9 @@ void log_prepared_locks(TransactionManager& manager, SessionId session_id, Inter
   HeldLockCursor cursor;
   while (const auto request = manager.locks.get_state().read_next_lock(session_id, cursor)) {
     if (request->scope == LockScope::kSession) {
-      if (request->space == kAdvisoryLockSpace) session_keys.emplace(request->target.begin);
+      // The session of a branch waits for the decision, so its two locks never conflict.
+      if (request->space == kAdvisoryLockSpace && !is_branch)
+        session_keys.emplace(request->target.begin);
     } else if (request->space == kAdvisoryLockSpace &&
                session_keys.contains(request->target.begin)) {
       throw_sql_error(sqlstate::kFeatureNotSupported,

@@ -32,6 +32,26 @@ def test_copy_visits_each_pair_once(database, prefix):
     assert (len(lines), len(set(lines)), last_line) == (2 * SEAT_COUNT, 2 * SEAT_COUNT, "end")
 
 
+@pytest.mark.parametrize("pair_indexes", [[], [0], [1], [2], [0, 1, 2]], ids=str)
+@pytest.mark.parametrize("owner_size", [1, 200_000])
+def test_copy_has_one_header_and_one_trailer(database, pair_indexes, owner_size):
+    keys = [database.keys[index] for index in pair_indexes]
+    with database.open_connection() as connection:
+        connection.execute("DELETE FROM seats WHERE service_id <> ALL (%s)", [keys])
+        connection.execute(f"UPDATE seats SET owner = repeat('x', {owner_size})")
+        rows = connection.execute("SELECT * FROM seats").fetchall()
+        with connection.cursor().copy("COPY seats TO STDOUT (FORMAT csv, HEADER)") as copy:
+            header, *lines = (bytes(line).decode() for line in copy)
+        assert header == "service_id,seat,owner\n"
+        assert sorted(lines) == sorted("{},{},{}\n".format(*row) for row in rows)
+        with connection.cursor().copy("COPY seats TO STDOUT (FORMAT binary)") as copy:
+            data = b"".join(map(bytes, copy))
+        connection.execute("DELETE FROM seats")
+        with connection.cursor().copy("COPY seats FROM STDIN (FORMAT binary)") as copy:
+            copy.write(data)
+        assert sorted(connection.execute("SELECT * FROM seats")) == sorted(rows)
+
+
 def test_copy_counts_all_rows_and_may_fail_on_a_later_pair(database):
     with database.open_connection() as connection:
         cursor = connection.cursor()

@@ -1,40 +1,20 @@
 """Expected failures: each test asserts the correct behavior for an open bug."""
 
 import pytest
-from distributed_database import SEAT_COUNT
-from postgres_tools import query_column
 from psycopg import errors
 
 SCAN_COUNT = 800  # Of 100 kB, which is 76 MiB in total.
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="each pair locks its rows before the LIMIT")
-@pytest.mark.parametrize(
-    "clauses",
-    [
-        "LIMIT 1 OFFSET 1",
-        "WHERE seat IN (SELECT min(seat) FROM seats) LIMIT 1",
-        "ORDER BY random() LIMIT 1",
-        "JOIN seats other ON other.service_id = s.seat AND other.seat = 1 LIMIT 1",
-    ],
-    ids=["offset", "subquery", "volatile_order", "join"],
+GATHERS_ROWS = pytest.mark.xfail(
+    raises=errors.ProgramLimitExceeded, reason="one pair gathers all rows first"
 )
-def test_skip_locked_locks_only_the_rows_that_it_consumes(database, clauses):
-    with database.open_connection() as worker, database.open_connection() as observer:
-        worker.execute("BEGIN")
-        worker.execute(f"SELECT s.seat FROM seats s {clauses} FOR UPDATE OF s SKIP LOCKED")
-        unlocked_seats = query_column(observer, "SELECT seat FROM seats FOR UPDATE SKIP LOCKED")
-    # PostgreSQL also locks the row that OFFSET skips.
-    assert SEAT_COUNT - len(unlocked_seats) == 1 + ("OFFSET" in clauses)
 
 
-@pytest.mark.xfail(raises=errors.ProgramLimitExceeded, reason="one pair gathers all rows first")
 @pytest.mark.parametrize(
     "statement",
     [
         "COPY scans TO STDOUT (FORMAT binary)",
         "COPY scans TO STDOUT (FORMAT csv, HEADER)",
-        "DECLARE export CURSOR FOR SELECT * FROM scans",
+        pytest.param("DECLARE export CURSOR FOR SELECT * FROM scans", marks=GATHERS_ROWS),
     ],
     ids=["binary", "header", "cursor"],
 )

@@ -286,6 +286,25 @@ def test_pairs_join_and_leave_under_load(create_cluster):
         assert query_value(connection, "SELECT count(*) FROM seats") == SEAT_COUNT
 
 
+def test_closed_cursor_releases_its_pair(create_cluster):
+    database = Database(create_cluster(**make_cluster_options(2, spares=0)))
+    query = f"SELECT * FROM seats WHERE service_id = {database.keys[1]}"
+    with ExitStack() as stack:
+        connections = []
+        for ending in ["CLOSE export", "DISCARD ALL"]:
+            connection = stack.enter_context(database.open_connection())
+            connection.execute(f"DECLARE export CURSOR WITH HOLD FOR {query}")
+            sell_seat(connection, database.keys[0], "Ada")
+            assert len(connection.execute("FETCH 2 FROM export").fetchall()) == 2
+            sell_seat(connection, database.keys[0], "Bob")
+            connection.execute(ending)
+            connections.append(connection)
+        run_database_command(database.cluster, "database", "drain-pair", "--pair=pair2")
+        run_command(database.cluster, "pair", "delete", "pair2", "--force")
+        for connection in connections:
+            assert query_value(connection, "SELECT count(*) FROM seats") == SEAT_COUNT
+
+
 def test_removed_pair_has_no_later_commit_point(create_cluster):
     """A snapshot of all pairs would not pause that commit, and could show a part of it."""
     database = Database(create_cluster(**make_cluster_options(3, spares=0)))

@@ -9,6 +9,7 @@
 #include "common/large_strings.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/copy/copy_reader.h"
+#include "sql/distribution/distribution_context.h"
 #include "sql/functions/large_values.h"
 #include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
@@ -80,7 +81,10 @@ void CopyToSink::start_result(const std::shared_ptr<const StatementDescription>&
         is_array_type(column.type_id) ? get_element_type(column.type_id) : column.type_id;
     return is_record_type(type) || is_oid_alias_type(type);
   });
-  if (!is_resumed_) prepare_header();
+  // Of the pairs that copy in turn, the first one with a row sends the header, or else the last
+  // one.
+  if (!is_resumed_ && (context_.distribution == nullptr || !context_.distribution->has_copied_rows))
+    prepare_header();
 }
 
 void CopyToSink::prepare_header() {
@@ -126,6 +130,7 @@ bool CopyToSink::write_split_message() {
 }
 
 void CopyToSink::finish_copy() {
+  if (context_.distribution != nullptr && context_.distribution->next_copy_pair) return;
   if (options_.format == Format::kBinary) {
     append_integer<Int16>(message_, -1);
     move_message_to(output_row_.front());

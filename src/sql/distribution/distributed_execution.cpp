@@ -95,9 +95,7 @@ bool can_copy_in_turn(const StatementCall& call, const PreparedPlan& plan,
                       const ExecutionContext& context) {
   const auto* copy = std::get_if<ast::CopyTo>(&call.statement.get_data().shape->syntax.node);
   return copy != nullptr && plan.get_route().is_plain_scan &&
-         !plan.get_plan().effects.calls_routine && context.distribution->can_continue_copy &&
-         copy->options.format != ast::CopyOptions::Format::kBinary &&
-         copy->options.header == ast::CopyOptions::Header::kAbsent;
+         !plan.get_plan().effects.calls_routine && context.distribution->can_continue_copy;
 }
 
 void route_copy_in_turn(ExecutionContext& context) {
@@ -128,6 +126,23 @@ ExecutionResult run_and_repeat(RepeatedStatement repetition, ExecutionContext& c
   return result;
 }
 
+// Applies each SettingOverrides in place of the previous one.
+class OverrideApplier {
+ public:
+  explicit OverrideApplier(SessionServices& session) : session_(session) {}
+
+  void apply_overrides(const SettingOverrides& overrides) {
+    for (const auto& [name, value] : std::exchange(replaced_values_, {}))
+      session_.exchange_local_setting(name, value);
+    for (const auto& [name, value] : overrides.values)
+      replaced_values_[name] = session_.exchange_local_setting(name, value);
+  }
+
+ private:
+  SessionServices& session_;
+  std::map<std::string, std::optional<std::string>> replaced_values_;
+};
+
 }  // namespace
 
 ShardList route_nested_plan(const PreparedPlan& plan, std::span<const Value> parameters,
@@ -152,7 +167,8 @@ ExecutionResult repeat_nested_utility(const StatementData& statement, ExecutionC
                          .text = statement.text,
                          .search_path = std::string(context.search_path),
                          .role_id = context.role_id,
-                         .user_name = std::string(context.user_name)},
+                         .user_name = std::string(context.user_name),
+                         .is_nested = true},
                         context, run_locally);
 }
 
@@ -253,6 +269,8 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
                                        std::string_view(repetition.search_path));
     const ScopedAssignment role(context.role_id, repetition.role_id);
     const ScopedAssignment user_name(context.user_name, std::string_view(repetition.user_name));
+    const ScopedAssignment literal_settings(
+        context.literal_settings, repetition.is_nested ? nullptr : context.literal_settings);
     context.is_sole_ddl = repetition.is_sole_ddl;
     if (repetition.kind == Kind::kRead && !statement.is_ddl()) {
       for (const auto& [table_id, hash] : repetition.layout_hashes) {
@@ -282,8 +300,10 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
     if (repetition.kind == Kind::kWrite) result.row_count += execution.row_count.value_or(0);
   };
   std::optional<RowBatchApplier> applier;
+  OverrideApplier override_applier(context.session);
   const Overloaded dispatch_operation{
       repeat_statement,
+      [&](const SettingOverrides& overrides) { override_applier.apply_overrides(overrides); },
       [&](const auto& operation) {
         access.run_on_write_thread([&] { run_operation(operation, context); });
       },
@@ -320,9 +340,10 @@ OperationResult SqlProcessor::run_remote_operations(std::span<const RemoteOperat
       applier->finish_statements();
     });
   }
+  override_applier.apply_overrides({});
   if (context.distribution->is_origin()) return result;
-  for (auto& [pair, notification] : context.distribution->take_operations())
-    result.returned_operations.push_back(std::move(notification));
+  for (auto& entry : context.distribution->take_operations())
+    result.returned_operations.push_back(std::move(entry.operation));
   return result;
 }
 

@@ -85,6 +85,7 @@ void DistributionContext::start_step(bool is_redirected, std::uint64_t min_map_v
   continuation_.clear();
   operations_.clear();
   first_open_index_ = row_change_size_ = 0;
+  last_settings_.reset();
   gathered_results_.reset();
   gathered_query_.reset();
   row_quotas.clear();
@@ -100,6 +101,30 @@ std::vector<PairIndex> DistributionContext::list_other_pairs() const {
   std::vector<PairIndex> pairs = pair_list_map_->list_active_pairs();
   std::erase(pairs, own_pair_);
   return pairs;
+}
+
+void DistributionContext::keep_operation_settings(
+    absl::FunctionRef<OperationSettings()> read_settings) {
+  if (operations_.empty() || operations_.back().settings) return;
+  if (OperationSettings settings = read_settings(); !last_settings_ || *last_settings_ != settings)
+    last_settings_ = std::make_shared<const OperationSettings>(std::move(settings));
+  for (AddressedOperation& entry : operations_ | std::views::reverse) {
+    if (entry.settings) break;
+    entry.settings = last_settings_;
+  }
+  end_row_batches();
+}
+
+// A repetition is the only operation that routing adds, and nothing has run since.
+void DistributionContext::discard_route() {
+  if (!is_origin()) return;
+  if (has_operations()) {
+    const auto* repetition = std::get_if<RepeatedStatement>(&operations_.back().operation);
+    if (repetition != nullptr && repetition->kind == RepeatedStatement::Kind::kWrite)
+      roll_back_operations(operations_.size() - 1);
+  }
+  next_copy_pair.reset();
+  key_checks_.clear();
 }
 
 const ShardMapPtr& DistributionContext::read_map(const ExecutionContext& context) {
@@ -248,6 +273,13 @@ void DistributionContext::add_operation(PairIndex pair, RemoteOperation operatio
   end_row_batches();
 }
 
+void DistributionContext::add_assignment(const SequenceAssignment& assignment, TreeId counter_id,
+                                         const ExecutionContext& context) {
+  const std::size_t earlier_count = operations_.size();
+  add_operation(assignment, context);
+  if (operations_.size() > earlier_count) operations_.back().counter_id = counter_id;
+}
+
 // The changes of one statement to different tables need no order.
 void DistributionContext::add_row_change(std::optional<PairIndex> pair, const RowChange& change,
                                          const ExecutionContext& context) {
@@ -281,6 +313,28 @@ void DistributionContext::end_statement(const ExecutionContext& context) {
         {pair, RowBatch{.nesting_depth = addresses.key(), .ends_statement = true}});
   }
   end_row_batches();
+}
+
+void DistributionContext::roll_back_operations(std::size_t mark) {
+  std::set<TreeId> undone_ids;
+  std::vector<AddressedOperation> assignments;
+  for (AddressedOperation& entry : std::span(operations_).subspan(mark)) {
+    if (const auto* statement = std::get_if<RepeatedStatement>(&entry.operation)) {
+      undone_ids.insert(statement->choices.object_ids.begin(), statement->choices.object_ids.end());
+    } else if (entry.counter_id && !undone_ids.contains(*entry.counter_id)) {
+      assignments.push_back(std::move(entry));
+    }
+  }
+  operations_.resize(mark);
+  std::ranges::move(assignments, std::back_inserter(operations_));
+  end_row_batches();
+}
+
+bool DistributionContext::has_assignment(TreeId counter_id) const {
+  return std::ranges::any_of(operations_, [&](const AddressedOperation& entry) {
+    return entry.counter_id == counter_id &&
+           std::get<SequenceAssignment>(entry.operation).may_move_back;
+  });
 }
 
 void DistributionContext::set_key_check(const StatementPlan& plan, const ExecutionContext& context,

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstddef>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <span>
@@ -22,6 +24,9 @@ std::optional<ShardKeyKind> find_shard_key_kind(TypeId type);
 
 // Precondition: `key` is not NULL.
 ShardNumber hash_shard_key(const Value& key);
+
+// Values by the lowercase name of their setting.
+using OperationSettings = std::map<std::string, std::string, std::less<>>;
 
 using ShardList = absl::InlinedVector<ShardNumber, 4>;
 
@@ -46,6 +51,9 @@ class DistributionContext final : public IdSource {
   struct AddressedOperation {
     std::optional<PairIndex> pair;  // Absent: every other pair.
     RemoteOperation operation;
+    // The assigned settings when it was added. Null: no setting has changed since.
+    std::shared_ptr<const OperationSettings> settings;
+    std::optional<TreeId> counter_id;  // Of a SequenceAssignment.
   };
 
   struct Destination {
@@ -69,6 +77,7 @@ class DistributionContext final : public IdSource {
   [[nodiscard]] bool is_redirected() const { return is_redirected_; }
   // Returns whether `state` is that of throw_signal(). A routine can raise the same codes.
   [[nodiscard]] bool is_signal(SqlState state) const { return state == thrown_signal_; }
+  [[nodiscard]] bool has_thrown_signal() const { return thrown_signal_ != SqlState{}; }
   // Describes the latest kWrongPair.
   [[nodiscard]] const Destination& get_destination() const { return destination_; }
   // Returns the other active pairs, or none unless the step has called lock_pair_list().
@@ -82,7 +91,14 @@ class DistributionContext final : public IdSource {
     gathered_results_ = std::move(results);
   }
 
+  // Precedes each change of a setting. The present operations keep `read_settings()`.
+  void keep_operation_settings(absl::FunctionRef<OperationSettings()> read_settings);
+
   // For the statement.
+
+  // Takes back what the routing of the application's statement has requested, because its table
+  // locks show that its plan is outdated. The next plan is routed again.
+  void discard_route();
 
   // Returns the map of the statement's snapshot, or under two-phase locking the latest one. The
   // reference is valid until the next call of any function with a context.
@@ -122,6 +138,9 @@ class DistributionContext final : public IdSource {
   // For every other pair. Has no effect unless is_origin().
   void add_operation(RemoteOperation operation, const ExecutionContext& context);
   void add_operation(PairIndex pair, RemoteOperation operation);
+  // Like the first, for a setval of `counter_id`.
+  void add_assignment(const SequenceAssignment& assignment, TreeId counter_id,
+                      const ExecutionContext& context);
   // This pair runs `operation` in a further step of the statement, after the others have run
   // theirs. Precondition: has_operations().
   void set_continuation(const RemoteOperation& operation) {
@@ -133,8 +152,11 @@ class DistributionContext final : public IdSource {
   // Makes the other pairs check the foreign keys of the row changes of the statement of `context`.
   void end_statement(const ExecutionContext& context);
   // A subtransaction passes the first result to the second function, to take back its operations.
+  // As no rollback undoes setval, the SequenceAssignments stay, unless their counter is gone.
   [[nodiscard]] std::size_t mark_operations() { return first_open_index_ = operations_.size(); }
-  void roll_back_operations(std::size_t mark) { operations_.resize(first_open_index_ = mark); }
+  void roll_back_operations(std::size_t mark);
+  // Returns whether an operation sets the counter of every other pair, whatever its position there.
+  [[nodiscard]] bool has_assignment(TreeId counter_id) const;
   // Later row changes follow all present operations.
   void end_row_batches() { first_open_index_ = operations_.size(); }
 
@@ -165,7 +187,8 @@ class DistributionContext final : public IdSource {
   // A COPY TO that can continue on another pair runs on each in turn, from the first on.
   bool can_continue_copy = false;
   bool is_copy_continued = false;
-  std::optional<PairIndex> next_copy_pair;  // Set by the statement.
+  bool has_copied_rows = false;             // On an earlier pair.
+  std::optional<PairIndex> next_copy_pair;  // Set by the statement's first step on this pair.
   // The number of open exception blocks. They cannot catch the errors of other pairs.
   int subtransaction_depth = 0;
   // Set while DDL runs. The origin records its choices, and a participant repeats them.
@@ -201,6 +224,7 @@ class DistributionContext final : public IdSource {
   std::vector<AddressedOperation> operations_;
   std::size_t first_open_index_ = 0;  // The operations from here on are RowBatches that may grow.
   std::size_t row_change_size_ = 0;
+  std::shared_ptr<const OperationSettings> last_settings_;  // Of an operation.
   // Both are by nesting depth. The first has the pairs that have batches of the running statement.
   std::map<std::uint32_t, std::set<std::optional<PairIndex>>> batch_addresses_;
   std::map<std::uint32_t, KeyCheck> key_checks_;

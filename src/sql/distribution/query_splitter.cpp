@@ -7,9 +7,11 @@
 
 #include "common/fiber.h"
 #include "common/overloaded.h"
+#include "common/scoped_assignment.h"
 #include "sql/binder/call_builder.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/distribution/key_facts.h"
+#include "sql/distribution/row_claims.h"
 #include "sql/functions/routine_calls.h"
 #include "sql/types/storage_encoding.h"
 
@@ -114,14 +116,6 @@ const TableRelation* find_driving_table(const Relation& relation) {
   return nullptr;
 }
 
-ExpressionPtr make_literal_reference(const BinderState& binder, std::size_t index, TypeId type) {
-  return make_expression(
-      {.kind = ExpressionKind::kParameter,
-       .type_id = type,
-       .index = static_cast<std::uint32_t>(binder.parameter_types.size() + index),
-       .volatility = Volatility::kStable});
-}
-
 class QuerySplitter {
  public:
   explicit QuerySplitter(BinderState& binder) : binder_(binder), statement_(binder.statement) {}
@@ -132,40 +126,28 @@ class QuerySplitter {
     return std::move(fragments_);
   }
 
-  // Returns whether each pair applies the LIMIT of a statement with SKIP LOCKED.
-  bool needs_quotas() {
-    BoundQuery& query = *statement_.query;
-    const TableRelation* driver = find_driving_table(*query.from);
-    if (driver == nullptr || !driver->lock || query.has_write() || !statement_.ctes.empty() ||
-        !statement_.subqueries.empty() ||
-        driver->lock->wait_action != ast::LockingClause::WaitAction::kSkipLocked)
-      return false;
-    BoundQuery fragment = make_fragment(query, query.from, query.conditions);
-    return is_partitionable(fragment) && add_limit(query, fragment).limit != nullptr;
-  }
-
-  // Follows split_statement(). Adds the pair to the rows of the only `fragment`, and returns it.
-  ExpressionPtr add_pair_column(BoundQuery& fragment) {
-    const PairIndex pair = binder_.context.execution.distribution->get_own_pair();
-    fragment.outputs.push_back(make_constant(Value::from_integer(to_integer(pair)), TypeId::kInt4));
-    fragment.columns.push_back({{}, TypeId::kInt4});
-    const Slot slot = statement_.allocate_slot();
-    std::get<GenerateNode>(statement_.query->from->node).calls[0].result_slots.push_back(slot);
-    return make_slot(slot, TypeId::kInt4);
-  }
+  // These two follow split_statement().
+  [[nodiscard]] const std::vector<Claim>& get_claims() const { return claims_; }
+  [[nodiscard]] const BoundQuery* get_claiming_query() const { return claiming_query_; }
 
  private:
-  void split_query(BoundQuery& query) {
+  // `is_claimed`: each row of `query` is a part of one of the claiming query's.
+  void split_query(BoundQuery& query, bool is_claimed = false) {
     binder_.check_interrupts();
+    if (claims_.empty() && !is_claiming_ && can_claim_rows(binder_, query)) {
+      claiming_query_ = &query;
+      is_claimed = true;
+    }
+    const ScopedAssignment claiming(is_claiming_, is_claiming_ || is_claimed);
     ExpressionList conjuncts;
     for (const ExpressionPtr& condition : query.conditions) append_conjuncts(condition, conjuncts);
     query.conditions = std::move(conjuncts);
     BoundQuery fragment = make_fragment(query, query.from, query.conditions);
     if (!is_partitionable(fragment)) {
-      split_relation(query, query.from, /*is_filtered=*/true);
+      split_relation(query, query.from, /*is_filtered=*/true, is_claimed);
     } else if (!split_aggregation(query, fragment)) {
       query.conditions.clear();
-      gather_rows(query, query.from, add_limit(query, fragment));
+      gather_rows(query, query.from, add_limit(query, fragment), is_claimed);
     }
     visit_expressions(query, [this](ExpressionPtr& value) { split_subqueries(*value); });
   }
@@ -181,7 +163,7 @@ class QuerySplitter {
   }
 
   // `is_filtered`: a row of `relation` that fails a condition of `query` affects nothing.
-  void split_relation(BoundQuery& query, RelationPtr& relation, bool is_filtered) {
+  void split_relation(BoundQuery& query, RelationPtr& relation, bool is_filtered, bool is_claimed) {
     check_stack_depth();
     if (BoundQuery fragment = make_fragment(query, relation, {}); is_partitionable(fragment)) {
       std::erase_if(query.conditions, [&](const ExpressionPtr& condition) {
@@ -190,24 +172,39 @@ class QuerySplitter {
         if (is_moved) fragment.conditions.push_back(condition);
         return is_moved;
       });
-      return gather_rows(query, relation, std::move(fragment));
+      return gather_rows(query, relation, std::move(fragment), is_claimed);
     }
-    const Overloaded split_node{[&](QueryRelation& node) { split_query(*node.query); },
-                                [&](SetRelation& node) {
-                                  split_query(*node.left);
-                                  split_query(*node.right);
-                                },
-                                [&](InnerJoin& node) {
-                                  for (RelationPtr& input : node.inputs)
-                                    split_relation(query, input, is_filtered);
-                                },
-                                [&](OuterJoin& node) {
-                                  split_relation(query, node.left,
-                                                 is_filtered && node.kind != JoinKind::kFull);
-                                  split_relation(query, node.right, /*is_filtered=*/false);
-                                },
-                                [](auto&) {}};
+    const Overloaded split_node{
+        [&](QueryRelation& node) { split_derived_query(node, is_claimed); },
+        [&](SetRelation& node) {
+          split_query(*node.left);
+          split_query(*node.right);
+        },
+        [&](InnerJoin& node) {
+          for (RelationPtr& input : node.inputs)
+            split_relation(query, input, is_filtered, is_claimed);
+        },
+        [&](OuterJoin& node) {
+          split_relation(query, node.left, is_filtered && node.kind != JoinKind::kFull, is_claimed);
+          split_relation(query, node.right, /*is_filtered=*/false, /*is_claimed=*/false);
+        },
+        [](auto&) {}};
     std::visit(split_node, relation->node);
+  }
+
+  void split_derived_query(QueryRelation& node, bool is_claimed) {
+    BoundQuery& query = *node.query;
+    is_claimed &= passes_each_row(query);
+    const std::size_t earlier_count = claims_.size();
+    split_query(query, is_claimed);
+    if (!is_claimed) return;
+    for (Claim& claim : std::span(claims_).subspan(earlier_count)) {
+      for (ExpressionPtr* value : {&claim.pair, &claim.key}) {
+        query.outputs.push_back(*value);
+        query.columns.push_back({{}, (*value)->type_id});
+        *value = make_slot_like(node.slots.emplace_back(statement_.allocate_slot()), **value);
+      }
+    }
   }
 
   static BoundQuery make_fragment(const BoundQuery& query, RelationPtr from,
@@ -240,25 +237,31 @@ class QuerySplitter {
     return is_local;
   }
 
+  static bool is_skipping_locked(const BoundQuery& fragment) {
+    const std::optional<RowLock>& lock = find_driving_table(*fragment.from)->lock;
+    return lock && lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked;
+  }
+
   // No pair need send more rows than the query returns.
   BoundQuery add_limit(const BoundQuery& query, const BoundQuery& fragment) {
-    if (!query.limit || query.offset || query.is_aggregated || !query.windows.empty() ||
-        !query.generator_levels.empty() || !query.distinct_keys.empty()) {
+    const bool has_claims = &query == claiming_query_ && is_skipping_locked(fragment);
+    if (!query.limit || (query.offset && !has_claims) || query.is_aggregated ||
+        !query.windows.empty() || !query.generator_levels.empty() || !query.distinct_keys.empty()) {
       return fragment;
     }
     const auto has_subquery = [](const SortExpression& key) {
       return key.expression->has_subquery;
     };
-    if (query.limit->has_subquery || std::ranges::any_of(query.order_by, has_subquery))
-      return fragment;
+    const ExpressionPtr limit = make_consumed_row_count(binder_, query);
+    if (limit->has_subquery || std::ranges::any_of(query.order_by, has_subquery)) return fragment;
     BoundQuery limited = fragment;
     limited.order_by = query.order_by;
-    limited.limit = query.limit;
+    limited.limit = limit;
     return is_partitionable(limited) ? limited : fragment;
   }
 
   // Replaces `relation`, a part of `query`, with the rows of `fragment`.
-  void gather_rows(BoundQuery& query, RelationPtr& relation, BoundQuery fragment) {
+  void gather_rows(BoundQuery& query, RelationPtr& relation, BoundQuery fragment, bool is_claimed) {
     const SlotSet assigned_slots =
         get_assigned_slots(*std::exchange(relation, make_single_row_relation()));
     std::map<Slot, ExpressionPtr> references;
@@ -269,6 +272,18 @@ class QuerySplitter {
       if (!assigned_slots.contains(slot)) continue;
       slots.push_back(slot);
       fragment.outputs.push_back(reference);
+    }
+    if (is_claimed && is_skipping_locked(fragment)) {
+      const PairIndex pair = binder_.context.execution.distribution->get_own_pair();
+      const Slot key_slot = find_driving_table(*fragment.from)->get_key_slot();
+      const auto add_column = [&](ExpressionPtr value) {
+        return make_slot_like(slots.emplace_back(statement_.allocate_slot()),
+                              *fragment.outputs.emplace_back(std::move(value)));
+      };
+      claims_.push_back(
+          {.fragment_index = fragments_.size(),
+           .pair = add_column(make_constant(Value::from_integer(to_integer(pair)), TypeId::kInt4)),
+           .key = add_column(make_slot(key_slot, TypeId::kBytea))});
     }
     relation = add_fragment(std::move(fragment), std::move(slots));
   }
@@ -342,33 +357,28 @@ class QuerySplitter {
   bool may_change_setting_ = may_change_setting(statement_);
   std::vector<BoundQueryPtr> fragments_;
   std::set<std::uint32_t> split_subquery_indexes_;
+  const BoundQuery* claiming_query_ = nullptr;  // The latest candidate, until one has claims.
+  bool is_claiming_ = false;                    // That query is being split.
+  std::vector<Claim> claims_;
 };
 
 }  // namespace
 
 void select_query_part(BinderState& binder, QueryPart& part) {
   QuerySplitter splitter(binder);
-  part.needs_quotas = splitter.needs_quotas();
   const std::vector<BoundQueryPtr> fragments = splitter.split_statement();
+  const std::vector<Claim>& claims = splitter.get_claims();
   part.fragment_count = fragments.size();
-  if (part.needs_quotas) {
-    const ExpressionPtr pair = splitter.add_pair_column(*fragments.front());
-    if (part.is_for_quotas && part.fragment_index) {
-      fragments.front()->limit = make_literal_reference(binder, 0, TypeId::kInt8);
-      binder.literals.resize(1, {.type_id = TypeId::kInt8});
-    } else if (part.is_for_quotas) {
-      BoundQuery& query = *binder.statement.query;
-      query.outputs = {pair};
-      query.columns = {{{}, TypeId::kInt4}};
-      query.projections.clear();
-    }
-  }
+  part.claim_indexes.clear();
+  for (const Claim& claim : claims) part.claim_indexes.push_back(claim.fragment_index);
   if (part.fragment_index) {
     binder.statement.query = fragments.at(*part.fragment_index);
     binder.statement.ctes.clear();
-  } else {
-    binder.literals.resize(fragments.size(), {.type_id = TypeId::kBytea});
+    if (part.is_for_quotas) apply_quota(binder, *binder.statement.query);
+    return;
   }
+  binder.literals.resize(fragments.size(), {.type_id = TypeId::kBytea});
+  if (part.is_for_quotas) select_claimed_rows(binder, *splitter.get_claiming_query(), claims);
 }
 
 std::vector<const Function*> list_merge_functions() { return {&get_gather_function()}; }

@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <optional>
+#include <vector>
 
 #include "sql/binder/binder_state.h"
 
@@ -14,11 +15,11 @@ namespace holdfast::sql {
 struct QueryPart {
   // Absent: the rest. It has one literal for each fragment: its rows, in types/storage_encoding.h.
   std::optional<std::size_t> fragment_index;
-  // Selects instead a variant for the quotas of SplitPlan. That of the only fragment has its LIMIT
-  // as a literal. That of the rest returns the PairIndex of each row.
+  // Selects instead a variant for the quotas of SplitPlan: see apply_quota() for a fragment, and
+  // select_claimed_rows() for the rest.
   bool is_for_quotas = false;
-  std::size_t fragment_count = 0;  // These two are outputs.
-  bool needs_quotas = false;
+  std::size_t fragment_count = 0;          // These two are outputs.
+  std::vector<std::size_t> claim_indexes;  // Of the fragments that need quotas.
 };
 
 // Replaces the statement's query with `part`. Equal catalogs give equal parts. Precondition: the

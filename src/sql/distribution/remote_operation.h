@@ -44,8 +44,13 @@ struct DdlChoices {
   std::optional<std::uint64_t> catalog_hash;  // See catalog_changes.h. Absent: no comparison.
 };
 
-// By pair: how many rows it locks for a query with SKIP LOCKED. See SplitPlan.
-using RowQuotas = std::map<PairIndex, std::int64_t>;
+// The rows that a pair locks for a query with SKIP LOCKED. See SplitPlan.
+struct RowQuota {
+  std::int64_t row_count = 0;
+  std::map<std::uint64_t, std::vector<std::string>> keys;  // By the index of their Claim.
+};
+
+using RowQuotas = std::map<PairIndex, RowQuota>;
 
 // A statement that each pair runs for its own catalog or rows.
 struct RepeatedStatement {
@@ -64,9 +69,16 @@ struct RepeatedStatement {
   std::vector<TypeId> parameter_types;
   std::string parameters;  // types/storage_encoding.h
   bool is_sole_ddl = false;
+  bool is_nested = false;  // It belongs to a routine.
   DdlChoices choices;
   std::map<ObjectId, std::uint64_t> layout_hashes;  // Of a query's tables; see pair_fence.h.
   RowQuotas row_quotas;
+};
+
+// Up to the next one, the operations run with these values instead of the connection's, which are
+// those of the step's end.
+struct SettingOverrides {
+  std::map<std::string, std::string, std::less<>> values;
 };
 
 struct TableDistribution {
@@ -196,7 +208,7 @@ using RemoteOperation =
                  ForwardedNotification, ClockRead, ClockAdvance, MapReplacement, ShardReservation,
                  MovedRows, ShardTransfer, PairListLock, CopiedEntries, PairCopy, PairRemoval,
                  SequenceAdvance, ObjectIdRead, ObjectIdAdvance, RepairStart, RepairCopy,
-                 RepairedRows, LossAcceptance>;
+                 RepairedRows, LossAcceptance, SettingOverrides>;
 
 struct OperationResult {
   bool needs_prepare = false;   // See RemoteBranch. It is first, so that it can be decoded alone.

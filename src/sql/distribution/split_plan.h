@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -25,14 +26,15 @@ class EncodingSink final : public RowSink {
 // The plans of the parts of one query; see query_splitter.h.
 //
 // With SKIP LOCKED and LIMIT, a pair must not keep rows locked that the query does not return. So
-// each first sends its candidates without keeping their locks. The origin counts how many of each
-// pair it would return, and the pairs then lock rows up to these *quotas*.
+// each first sends its candidates without keeping their locks. The origin finds which of them the
+// query would consume, and the pairs then lock these *quotas*. A pair that can apply the LIMIT
+// itself locks that many of its first rows, and any other the rows with those keys.
 struct SplitPlan {
   std::string text;  // They hold its literals as constants.
   PreparedPlanPtr merge_plan;
   std::vector<PreparedPlanPtr> fragment_plans;
-  PreparedPlanPtr quota_fragment_plan;  // Both are null unless the query needs quotas.
-  PreparedPlanPtr quota_merge_plan;
+  std::map<std::size_t, PreparedPlanPtr> quota_fragment_plans;  // By the index of their fragment.
+  PreparedPlanPtr quota_merge_plan;                             // Null unless there is one.
 
   // Returns this pair's encoded rows of each fragment. Precondition: the query's tables are locked.
   [[nodiscard]] std::vector<std::string> run_fragments(std::span<const Value> parameters,

@@ -1,0 +1,97 @@
+#include "sql/distribution/row_claims.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "sql/binder/call_builder.h"
+#include "sql/binder/expression_builder.h"
+#include "sql/distribution/key_facts.h"
+
+namespace holdfast::sql {
+
+ExpressionPtr make_literal_reference(const BinderState& binder, std::size_t index, TypeId type) {
+  return make_expression(
+      {.kind = ExpressionKind::kParameter,
+       .type_id = type,
+       .index = static_cast<std::uint32_t>(binder.parameter_types.size() + index),
+       .volatility = Volatility::kStable});
+}
+
+bool passes_each_row(const BoundQuery& query) {
+  return !query.has_limit() && !query.is_aggregated && query.windows.empty() &&
+         query.generator_levels.empty() && query.distinct_keys.empty();
+}
+
+bool can_claim_rows(BinderState& binder, BoundQuery& query) {
+  BoundStatement& statement = binder.statement;
+  if (!query.has_locking_clause || !query.limit || !query.generator_levels.empty() ||
+      query.has_write() || !query.correlated_ctes.empty() || !get_outer_slots(query).empty())
+    return false;
+  // A volatile condition could reject the locked rows in the last run. Any order of them is valid.
+  BoundQuery input{.from = query.from,
+                   .conditions = query.conditions,
+                   .limit = query.limit,
+                   .offset = query.offset};
+  bool is_repeatable = true;
+  visit_expressions(input, [&](ExpressionPtr& value) { is_repeatable &= !value->is_volatile(); });
+  if (&query == statement.query.get()) {
+    return is_repeatable && std::ranges::none_of(statement.ctes, [](const BoundCtePtr& cte) {
+             return cte->query->is_volatile;
+           });
+  }
+  const KeyFactWalker::Visitor visitor{.visit_table = [](const TableRelation&, const KeyFacts&) {},
+                                       .visit_cte = [&] { is_repeatable = false; }};
+  KeyFactWalker(statement, binder.context.execution.access, visitor).walk_query(query, {});
+  return is_repeatable;
+}
+
+ExpressionPtr make_consumed_row_count(BinderState& binder, const BoundQuery& query) {
+  if (!query.offset) return query.limit;
+  const auto make_count = [](std::int64_t count) {
+    return make_constant(Value::from_integer(count), TypeId::kInt8);
+  };
+  // No sum overflows. NULL means no limit, and no offset. The query itself refuses a negative one.
+  const ExpressionPtr max_count = make_count(std::numeric_limits<std::int64_t>::max() / 2);
+  const auto clamp_count = [&](ExpressionPtr count) {
+    return make_expression(ExpressionKind::kLeast, TypeId::kInt8, {std::move(count), max_count});
+  };
+  return build_operator_call(binder, "+", clamp_count(query.limit),
+                             clamp_count(make_expression(ExpressionKind::kGreatest, TypeId::kInt8,
+                                                         {query.offset, make_count(0)})));
+}
+
+void apply_quota(BinderState& binder, BoundQuery& fragment) {
+  binder.literals.resize(1, {.type_id = TypeId::kInt8});
+  binder.literals.resize(2, {.type_id = TypeId::kByteaArray});
+  if (fragment.limit) {
+    fragment.limit = make_literal_reference(binder, 0, TypeId::kInt8);
+    return;
+  }
+  const ExpressionPtr& key = fragment.outputs.back();
+  fragment.conditions.push_back(
+      make_expression({.kind = ExpressionKind::kAny,
+                       .type_id = TypeId::kBool,
+                       .arguments = {key, make_literal_reference(binder, 1, TypeId::kByteaArray)},
+                       .function = build_operator_call(binder, "=", key, key)->function,
+                       .argument_types = {TypeId::kBytea, TypeId::kBytea}}));
+}
+
+void select_claimed_rows(BinderState& binder, const BoundQuery& query,
+                         std::span<const Claim> claims) {
+  auto selection = std::make_shared<BoundQuery>(query);
+  selection->limit = make_consumed_row_count(binder, query);
+  selection->offset = nullptr;
+  selection->outputs.clear();
+  selection->columns.clear();
+  for (const Claim& claim : claims) {
+    for (const ExpressionPtr& value : {claim.pair, claim.key}) {
+      selection->outputs.push_back(value);
+      selection->columns.push_back({{}, value->type_id});
+    }
+  }
+  // Either may own `query`.
+  if (&query != binder.statement.query.get()) binder.statement.ctes.clear();
+  binder.statement.query = std::move(selection);
+}
+
+}  // namespace holdfast::sql

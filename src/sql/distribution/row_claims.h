@@ -1,0 +1,39 @@
+#pragma once
+
+// The plans with which a query with LIMIT and SKIP LOCKED, the *claiming query* of its statement,
+// locks only the rows that it consumes. See SplitPlan.
+
+#include <cstddef>
+#include <span>
+
+#include "sql/binder/binder_state.h"
+
+namespace holdfast::sql {
+
+// A fragment of the claiming query that locks rows. Its last output is the key of such a row.
+struct Claim {
+  std::size_t fragment_index = 0;
+  ExpressionPtr pair;  // These two identify that row within the claiming query.
+  ExpressionPtr key;
+};
+
+ExpressionPtr make_literal_reference(const BinderState& binder, std::size_t index, TypeId type);
+
+// Returns whether `query` has a locking clause and a LIMIT, and can run alone and repeatedly.
+[[nodiscard]] bool can_claim_rows(BinderState& binder, BoundQuery& query);
+// Returns whether `query` returns one row for each of its input that meets its conditions.
+[[nodiscard]] bool passes_each_row(const BoundQuery& query);
+
+// Returns the sum of the LIMIT and the OFFSET. Precondition: `query` has a LIMIT.
+ExpressionPtr make_consumed_row_count(BinderState& binder, const BoundQuery& query);
+
+// Makes the `fragment` of a Claim lock only a quota, which is given by two literals: a row count,
+// for a fragment with a LIMIT, and an array of keys, for any other.
+void apply_quota(BinderState& binder, BoundQuery& fragment);
+
+// Replaces the statement's query with one that returns the pair and the key of each Claim, for each
+// row that the split `query` consumes.
+void select_claimed_rows(BinderState& binder, const BoundQuery& query,
+                         std::span<const Claim> claims);
+
+}  // namespace holdfast::sql
