@@ -51,7 +51,10 @@ void request_prepare(SessionEnvironment& environment, Session& session,
     start_prepare(handle.get_link().get_manager(), handle.get_session_id(), description);
   });
 } catch (const SqlException&) {
+  session.reply.discard_rows();
   TransactionBlock(environment, session).roll_back(/*is_chained=*/false);
+  // The output now has the call that ends the branches on other pairs.
+  session.reply.keep_output_on_error();
   throw;
 }
 

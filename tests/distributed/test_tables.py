@@ -236,3 +236,13 @@ def test_routine_runs_on_the_pair_of_its_statements(database):
             connection.execute(f"SELECT add_seat({first}, 8), add_seat({second}, 8)")
         assert query_value(connection, "SELECT sum(fare) FROM seats") == 7 * (SEAT_COUNT + 6)
     assert database.query_each_pair("SELECT count(*) FROM stations") == [6, 6, 6]
+
+
+def test_refused_prepare_releases_the_locks_of_every_pair(database):
+    with database.open_connection() as holder, database.open_connection() as rival:
+        holder.execute("BEGIN; UPDATE seats SET owner = 'Ada'")
+        with pytest.raises(errors.FeatureNotSupported):
+            holder.execute("PREPARE TRANSACTION 'sale'")
+        rival.execute("SET lock_timeout = '10s'")
+        assert rival.execute("UPDATE seats SET owner = 'Bob' WHERE owner IS NULL").rowcount == 300
+        assert holder.execute("SELECT DISTINCT owner FROM seats").fetchall() == [("Bob",)]
