@@ -183,6 +183,8 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [asyncpg could not read a composite value with a domain field](bugs/binary-record-names-base-type.md)
 - [A branch stayed in doubt behind a cut link to its coordinator](bugs/branch-cannot-reach-its-coordinator.md)
 - [Branches committed by themselves although one had writes or took locks](bugs/branch-commits-alone.md)
+- [A commit in progress delayed all statements for 2.5 s after a takeover](bugs/branch-gate-delays-takeover.md)
+- [A commit across pairs failed with a session and a transaction advisory lock on one key](bugs/branch-refuses-two-advisory-locks.md)
 - [A bulk write kept the healthy spare from being admitted, and commits were refused](bugs/bulk-writers-outrun-followers.md)
 - [One long step on a worker caused a takeover on each node in turn, and all three aborted](bugs/busy-worker-taken-for-silence.md)
 - [A committed CALL that ended without its tag was reported as rolled back](bugs/call-without-tag-reported-as-rolled-back.md)
@@ -198,6 +200,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [DROP NOT NULL on a parent dropped a child's own NOT NULL](bugs/child-loses-own-not-null.md)
 - [One second of a wrong clock made restores omit later commits, and expired the archive](bugs/clock-step-moves-commit-times.md)
 - [A clone of a disk replaced a member that still served](bugs/clone-replaces-member.md)
+- [A connection kept its session on a pair after the cursor there was closed](bugs/closed-cursor-keeps-its-branch.md)
 - [A COMMIT before Terminate was dropped](bugs/commit-before-terminate-dropped.md)
 - [COMMIT in a routine exceeded the node's memory, and took quadratic time in a loop](bugs/commit-in-routine-copies-state.md)
 - [COMMIT in a serializable CALL ended every node of a pair](bugs/commit-in-serializable-call.md)
@@ -261,6 +264,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [ALTER DOMAIN validated its tables in an order that depended on their ids' bytes](bugs/domain-validation-order.md)
 - [Domains and inherited NOT NULL were skipped, or checked on the wrong columns](bugs/domains-checked-on-stored-rows.md)
 - [No backup of a database could be restored after `drain-pair`](bugs/drained-database-cannot-be-restored.md)
+- [A promoted pair served half of a transaction whose other pair had been drained](bugs/drained-pair-hides-split-transaction.md)
 - [A site command reported a draining site as the source, and then no site served](bugs/draining-site-called-the-source.md)
 - [Stored definitions read another field after a row type had lost one](bugs/dropped-field-shifts-stored-rows.md)
 - [pg_dump failed on a distributed table of over 48 MiB](bugs/dump-exceeds-transfer-limit.md)
@@ -281,6 +285,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The planner's estimate of a tall tree aborted the primary](bugs/estimate-of-tall-tree-is-exponential.md)
 - [A local cluster whose etcd was killed in its first start never started again](bugs/etcd-killed-in-first-start.md)
 - [Adding an etcd member after a double failure stopped the promoted pair](bugs/etcd-member-after-forced-cluster.md)
+- [Open: after an eviction, registered clones can stop both originals](bugs/eviction-adopts-clone-addresses.md)
 - [The arguments of EXECUTE were evaluated outside the transaction's isolation](bugs/execute-arguments-without-locks.md)
 - [An exiting primary stored a commit in etcd that never existed](bugs/exiting-primary-witnesses-false-commit.md)
 - [A power failure brought an expired base back without its log](bugs/expiry-is-not-synced.md)
@@ -352,6 +357,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A switchover of sites, or an orderly stop, left the last commits out of the archive](bugs/last-commits-stay-unarchived.md)
 - [A late answer from etcd extended the lease, so a replaced pair acknowledged commits](bugs/late-etcd-answer-extends-lease.md)
 - [A voter that returned late lost the evidence of a missing commit](bugs/late-voter-loses-witnessed-commit.md)
+- [NOTIFY or LISTEN was lost when its transaction continued on another pair](bugs/leading-notify-is-dropped.md)
 - [With a long `failure_timeout`, the loss of etcd alone stopped a pair](bugs/lease-with-long-failure-timeout.md)
 - [LIMIT and OFFSET on two sides of a parenthesis were refused](bugs/limit-around-parenthesis-refused.md)
 - [Listeners missed notifications, got earlier ones, or got them out of commit order](bugs/listen-position-and-commit-order.md)
@@ -405,8 +411,10 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [COPY accepted parameters](bugs/open-session-differences.md)
 - [Orphans committed under a valid foreign key on partitions, or after a large serializable read](bugs/orphans-under-partitioned-foreign-key.md)
 - [The notices of other pairs never reached the client](bugs/other-pairs-drop-notices.md)
+- [Other pairs ran a routine's DDL and row changes with the settings of the statement's end](bugs/other-pairs-use-final-settings.md)
 - [An outdated directory cache made a crash or upgrade close connections](bugs/outdated-directory-cache-ends-connections.md)
 - [After a restore of etcd, a name served a deleted or another database, or the nodes exited](bugs/outdated-directory-names.md)
+- [A plan that DDL had outdated kept its work for the other pairs](bugs/outdated-plan-keeps-its-route.md)
 - [The schema owner could replace a cast between built-in types](bugs/owner-replaces-builtin-cast.md)
 - [A pair could not resume after a reboot, a new hardware id or an orderly stop](bugs/pair-cannot-resume.md)
 - [A primary that started without etcd resolved no branch and no deadlock](bugs/pair-without-etcd-knows-no-peer.md)
@@ -444,6 +452,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [`promote` reported lost commits as kept](bugs/promotion-report-overstates.md)
 - [A forced promotion or a restore left a transaction across pairs half committed](bugs/promotion-splits-a-transaction.md)
 - [After a restore of etcd, promoting one member published a refused commit](bugs/promotion-trusts-restored-record.md)
+- [A provisional table lock was never released, and the next waiter crashed the primary](bugs/provisional-table-lock-outlives-its-session.md)
 - [The purge waited behind scans of whole tables, until every write failed with 53200](bugs/purge-behind-scans.md)
 - [After a ROLLBACK on a low disk, DROP and TRUNCATE returned no space](bugs/purge-waits-before-a-drop.md)
 - [Quadratic planner steps did not yield, and the primary aborted](bugs/quadratic-planning.md)
@@ -457,6 +466,8 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A pair that was deleted or renamed during its creation left a record under the old name](bugs/record-of-released-name.md)
 - [A recursive CTE accepted another type modifier in its recursive term](bugs/recursive-cte-type-modifier.md)
 - [REFRESH SEQUENCES skipped a partitioned table without partitions](bugs/refresh-skips-table-without-partitions.md)
+- [A donor without a standby halved its share of every sequence every 5 s](bugs/refused-donation-halves-sequence-share.md)
+- [A refused PREPARE TRANSACTION kept its locks on other pairs](bugs/refused-prepare-keeps-branches.md)
 - [A regclass[] literal in a default or a CHECK did not follow a rename](bugs/regclass-array-follows-rename.md)
 - [An optional group inside a loop captured wrongly, or aborted the primary](bugs/regex-optional-iterations-in-loop.md)
 - [A regular expression of 442 bytes aborted the primary](bugs/regex-repeats-empty-groups.md)
@@ -508,6 +519,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [CREATE FUNCTION with 150,000 SET clauses aborted the primary](bugs/routine-with-many-settings.md)
 - [A routine's statement that met DDL was skipped, yet reported success](bugs/routine-write-lost-beside-ddl.md)
 - [A function that deleted the updated row crashed the primary or corrupted an index](bugs/routine-writes-row-before-its-update.md)
+- [A statement that a routing signal restarted kept effects of its first attempt](bugs/routing-restart-leftovers.md)
 - [Row filters were combined without regard to the operations that their publications publish](bugs/row-filters-ignore-operations.md)
 - [A row's identity was only its primary key](bugs/row-identity.md)
 - [A stored value whose text exceeded 64 MiB could not be read or dumped](bugs/row-text-over-value-limit.md)
@@ -522,6 +534,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Allowing lost sessions turned off checks that do not depend on them](bugs/session-loss-allowance-too-wide.md)
 - [Five small differences in a session's settings and state](bugs/session-state-differences.md)
 - [set_config was dropped, unseen or forgotten](bugs/set-config-effects.md)
+- [setval set only its own pair if its block or statement then failed](bugs/setval-before-error-sets-one-pair.md)
 - [setval on another sequence changed lastval](bugs/setval-changes-lastval.md)
 - [A statement that changed a setting was routed by its old value](bugs/shard-key-follows-old-setting.md)
 - [A shuffle of a large array stalled its thread](bugs/shuffle-never-yields.md)
