@@ -57,3 +57,23 @@ Plain builds of 38efb546 and 497692f2 ran alternately on a virtual machine with 
 
 No statement failed. In the last load, a COMMIT across pairs takes 0.55 to 1.5 ms longer, because it now waits until every pair has released its locks.
 The host disturbed three of the six runs, so they show no cost in throughput, and exclude none.
+
+## The commit ledger, replayed snapshots and parameters' domains
+
+Plain builds of 9d83aa21 and 99d74400 ran alternately on the same kind of machine. The first two loads are `holdfast bench --sessions 256 --warmup 2s --duration 8s`, one after the other on 200 services;
+the last is `bench/journeys commit --rounds 1`. Each cell has three runs.
+
+| | 9d83aa21 | 99d74400 |
+|---|---|---|
+| Wait for the host's CPUs, s | 0.8; 0.4; 1.5 | 0.7; 0.9; 6.2 |
+| SERIALIZABLE, thousand statements/s | 226; 244; 226 | 246; 228; 211 |
+| READ COMMITTED, thousand statements/s | 26.6; 28.0; 25.8 | 30.8; 25.4; 24.2 |
+| Median COMMIT on one pair, ms | 0.95; 0.89; 0.94 | 0.87; 0.89; 0.97 |
+| on two pairs | 2.98; 2.75; 3.10 | 2.87; 2.85; 3.36 |
+| on four pairs | 4.19; 3.69; 4.38 | 3.94; 3.84; 4.68 |
+
+No statement failed. The runs vary by more than the versions differ, so they show no cost. They do not cover a `nextval` without a commit, holders of advisory locks, or routines.
+In both versions, READ COMMITTED bookings ran at about a ninth of the serializable rate. That was not profiled, nor compared with 38efb546.
+
+A holder of session advisory locks in a distributed database now depends on the first pair. With that pair's replies dropped, its UPDATE on another pair no longer succeeds; at 9d83aa21 it did, and the later COMMIT got 40P02.
+An independent tester's script for a falsely successful COMMIT needs that UPDATE to succeed, and so stops before its check.

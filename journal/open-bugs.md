@@ -26,7 +26,8 @@ The README's [known issues](../README.md#known-issues) describe each open bug. `
 ## Not checked since 38efb546
 
 - No build with sanitizers. Of the mutations, only the 39 without a recorded check were run; all are detected now.
-- `bench/peak` with faults. [64 pairs on separate machines](where-the-time-goes.md) lost and refused nothing when all primaries were killed, at 9d83aa21.
+- `bench/peak --fault kill pause` ran once, for 40 s at 99d74400. It lost and refused nothing, with stalls of 83 and 282 ms; its p99 of 108 ms includes both rejoins, and was not compared with an earlier version.
+  [64 pairs on separate machines](where-the-time-goes.md) ran only at 9d83aa21.
 - Independent testers (models) tried the fixes in groups, and about 35 of their finds were regressions of those fixes. These have had no tester: the choice of a site's node and a replica's promotion without a quorum,
   the archive of a deleted pair, the repair of a differing pair, a donor's repeated offer of sequence values, the recheck of orphaned index entries, replayed `nextval` calls, and the refused `PREPARE TRANSACTION`.
 - At a load average of 130 to 155, nine fault tests exceeded the 3 s or 5 s bound, eight of them within the same 20 s. Whether anything but the overload contributed was not examined.
