@@ -73,7 +73,8 @@ the last is `bench/journeys commit --rounds 1`. Each cell has three runs.
 | on four pairs | 4.19; 3.69; 4.38 | 3.94; 3.84; 4.68 |
 
 No statement failed. The runs vary by more than the versions differ, so they show no cost. They do not cover a `nextval` without a commit, holders of advisory locks, or routines.
-In both versions, READ COMMITTED bookings ran at about a ninth of the serializable rate. That was not profiled, nor compared with 38efb546.
+In both versions, READ COMMITTED bookings ran at about a ninth of the serializable rate. It already did in 0.3.0. In three alternating runs of 5 s on an idle machine, with READ COMMITTED before and after SERIALIZABLE,
+single seconds had 20 to 31 thousand statements/s at 38efb546 and 14 to 29 thousand at f1500b82, against 221 to 246 and 219 to 264 thousand. The cause has not been profiled.
 
 A holder of session advisory locks in a distributed database now depends on the first pair. With that pair's replies dropped, its UPDATE on another pair no longer succeeds; at 9d83aa21 it did, and the later COMMIT got 40P02.
 An independent tester's script for a falsely successful COMMIT needs that UPDATE to succeed, and so stops before its check.

@@ -16,7 +16,7 @@
 #include <system_error>
 
 // glibc's other name for clone(), which ThreadSanitizer would intercept and take for a fork.
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+// NOLINTNEXTLINE(clang-diagnostic-reserved-identifier,readability-identifier-naming)
 extern "C" int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
 
 namespace holdfast {
