@@ -30,6 +30,8 @@ namespace {
 constexpr Duration kThreadStatusTimeout = std::chrono::milliseconds(250);
 // Also the time that a TCP handshake has to reach a listener which is about to close.
 constexpr Duration kSuccessorPollInterval = std::chrono::milliseconds(25);
+// After SIGTERM, a gateway without sessions listens for this long, while its successor starts.
+constexpr Duration kSuccessorStartTimeout = std::chrono::seconds(3);
 constexpr Duration kStatusRetryInterval = std::chrono::milliseconds(250);
 constexpr Duration kUpgradePollInterval = std::chrono::milliseconds(100);
 
@@ -335,6 +337,7 @@ class Gateway {
       return;
     }
     state_ = State::kSignalled;
+    successor_deadline_ = loop_.get_time() + std::min(kSuccessorStartTimeout, timeout);
     if (handlers_.on_draining) handlers_.on_draining();
     poll_successors();
   }
@@ -343,7 +346,9 @@ class Gateway {
   // reconnect to it without a delay.
   void poll_successors() {
     const bool is_yielding = listeners_->yield_to_successors();
-    if (listeners_->is_empty() || (!is_yielding && drained_count_ == threads_.size())) {
+    const bool is_awaiting_successor =
+        is_yielding || (loop_.get_time() < successor_deadline_ && !listeners_->are_all_stored());
+    if (listeners_->is_empty() || (!is_awaiting_successor && drained_count_ == threads_.size())) {
       start_shutdown(options_.drain_timeout);
       return;
     }
@@ -377,6 +382,7 @@ class Gateway {
   // Numbers of threads.
   std::size_t drained_count_ = 0;
   std::size_t stopped_count_ = 0;
+  TimePoint successor_deadline_;
   SystemEventLoop loop_;
   TerminationSignals signals_{loop_, [this](StopMode mode) { handle_signal(mode); }};
   Timer successor_timer_{loop_, [this] { poll_successors(); }};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <memory>
 #include <vector>
@@ -28,6 +29,10 @@ class ListeningSockets {
   std::vector<FileDescriptor> release_listeners();
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+  // Returns whether systemd keeps every listener open after this process has exited.
+  [[nodiscard]] bool are_all_stored() const {
+    return std::ranges::all_of(entries_, &Entry::is_stored);
+  }
 
  private:
   struct Entry {

@@ -103,6 +103,21 @@ def test_successor_starts_beside_a_draining_gateway(create_cluster, gateway_coun
             wait_until(lambda: not is_running(pid))
 
 
+def test_gateway_without_sessions_listens_while_its_successor_starts(cluster):
+    pid = get_gateway_pid(cluster)
+    start_time = time.monotonic()
+    os.kill(pid, signal.SIGTERM)
+    wait_until((cluster.directory / "run/gateway1.ready").read_text, timeout_s=5)
+    try:
+        while True:
+            socket.create_connection(("127.0.0.1", cluster.port)).close()
+            assert time.monotonic() - start_time < 20
+            time.sleep(0.05)
+    except ConnectionError:
+        assert time.monotonic() - start_time >= 3
+    wait_until(lambda: not is_running(pid))
+
+
 def test_cluster_stop_also_stops_a_replaced_gateway(cluster):
     connection, pid = open_transaction(cluster), get_gateway_pid(cluster)
     os.kill(pid, signal.SIGTERM)
