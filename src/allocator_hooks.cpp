@@ -1,9 +1,10 @@
-// Connects common/heap_limit.h to jemalloc, in the holdfast program.
+// Connects common/heap_limit.h and common/allocator_threads.h to jemalloc, in the holdfast program.
 
 #include <jemalloc/jemalloc.h>
 
 #include <cstdint>
 
+#include "common/allocator_threads.h"
 #include "common/check.h"
 #include "common/heap_limit.h"
 
@@ -25,8 +26,14 @@ std::int64_t get_thread_balance() {
 
 void release_free_memory() { mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0); }
 
+// Without its thread, jemalloc returns free memory in the threads that allocate.
+void set_background_thread_enabled(bool is_enabled) {
+  mallctl("background_thread", nullptr, nullptr, &is_enabled, sizeof(is_enabled));
+}
+
 [[gnu::constructor]] void install_allocator_hooks() {
   set_allocator_hooks({get_thread_balance, release_free_memory});
+  set_allocator_threads_enabled = set_background_thread_enabled;
 }
 
 }  // namespace

@@ -18,9 +18,10 @@
 #include <ranges>
 #include <thread>
 
+#include "common/allocator_threads.h"
 #include "io/descriptor_store.h"
 
-// NOLINTBEGIN(concurrency-mt-unsafe): the supervisor has one thread.
+// NOLINTBEGIN(concurrency-mt-unsafe): the supervisor runs on one thread.
 
 namespace holdfast {
 namespace {
@@ -282,7 +283,11 @@ bool is_upgrade_state_incompatible() {
 bool is_upgrade_check() { return std::getenv(kFormatVariable) != nullptr; }
 
 SharedGatewayState& start_serving_process(std::function<void()> reload_options) {
-  return Supervisor(std::move(reload_options)).run_until_forked();
+  // The child would inherit a lock that such a thread holds, and rely on it to return free memory.
+  if (set_allocator_threads_enabled != nullptr) set_allocator_threads_enabled(false);
+  SharedGatewayState& state = Supervisor(std::move(reload_options)).run_until_forked();
+  if (set_allocator_threads_enabled != nullptr) set_allocator_threads_enabled(true);
+  return state;
 }
 
 }  // namespace holdfast

@@ -20,7 +20,7 @@ inline constexpr int kIncompatibleStateExitStatus = 3;
 // serving processes inherit its options.
 //
 // The two share one descriptor table, so sockets outlive the serving process at no cost for each.
-// Precondition: the process has one thread.
+// Precondition: apart from the allocator's threads, which it stops, no other thread takes a lock.
 SharedGatewayState& start_serving_process(std::function<void()> reload_options);
 
 }  // namespace holdfast

@@ -7,11 +7,12 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 
 import psycopg
 import pytest
 from gateway_tools import get_supervisor, read_gateway_log, upgrade_gateway
-from holdfast_tools.cluster import kill_serving_process, wait_until
+from holdfast_tools.cluster import find_serving_process, kill_serving_process, wait_until
 from postgres_tools import query_value, start_call
 
 TRANSPORTS = ["tcp", "unix"]
@@ -175,3 +176,16 @@ def test_restarted_gateway_frees_the_locks_of_a_draining_process(create_cluster)
         wait_until(lambda: holder.execute("SELECT 1") is None)
     cluster.start_processes()
     open_connection(cluster, "unix").execute("SET lock_timeout = '3s'; SELECT pg_advisory_lock(1)")
+
+
+def test_allocator_thread_runs_in_the_serving_process_and_not_beside_the_fork(cluster):
+    def has_allocator_thread(process_id):
+        paths = Path(f"/proc/{process_id}/task").glob("*/comm")
+        return any(path.read_text().startswith("jemalloc_bg") for path in paths)
+
+    supervisor = get_supervisor(cluster)
+    assert not has_allocator_thread(supervisor)
+    # A build with a sanitizer has another allocator.
+    assert has_allocator_thread(find_serving_process(supervisor)) == has_allocator_thread(
+        cluster.find_node("primary").pid
+    )
