@@ -244,8 +244,9 @@ std::vector<PeerLatency> PeerMonitor::list_latencies() const {
 PeerActivity PeerMonitor::get_activity() const {
   PeerActivity activity;
   for (const auto& [node_name, link] : register_.get_links()) {
-    if (register_.get_record().find_voter(node_name) != nullptr)
-      activity.silences_by_peer[node_name] = link.get_silence();
+    if (register_.get_record().find_voter(node_name) == nullptr) continue;
+    activity.silences_by_peer[node_name] = link.get_silence();
+    activity.addresses_by_peer[node_name] = link.get_address();
   }
   for (const auto& [node_name, peer] : peers_) {
     activity.silences_by_peer[node_name] = peer.subscription->get_silence();

@@ -39,6 +39,8 @@ struct FollowerStatus {
 struct PeerActivity {
   // Of every other voter. A stalled disk and a loop of restarts count as silence.
   std::map<std::string, Duration> silences_by_peer;
+  // The peer address at which each other voter last answered, or else that of the record.
+  std::map<std::string, std::string> addresses_by_peer;
 };
 
 // A voter of the record, as a data node sees it.

@@ -25,6 +25,8 @@ struct PairView {
   std::optional<std::string> primary_name;
   std::optional<std::string> standby_name;
   std::map<std::string, Duration> silences_by_peer;
+  // Where this node reaches each voter, itself included.
+  std::map<std::string, std::string> addresses_by_voter;
 };
 
 // With both fields set, the node is retired only if another can take its place.

@@ -27,6 +27,22 @@ class RegistrationError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// What one of two processes with the same node name does for its pair.
+struct NamesakeState {
+  // A clone learns of a later record as soon as the original does, or sooner. So an epoch counts
+  // first only if the pair has accepted the process in it.
+  [[nodiscard]] auto get_rank() const {
+    const bool is_accepted = is_member || has_volatile_state || is_continuous;
+    return std::tuple(is_accepted ? epoch : Epoch{}, epoch, is_member, has_volatile_state,
+                      is_continuous);
+  }
+
+  Epoch epoch{};
+  bool is_member = false;
+  bool has_volatile_state = false;
+  bool is_continuous = false;
+};
+
 }  // namespace
 
 FleetAgent::FleetAgent(FleetAgentOptions options, FleetAgentHandlers handlers)
@@ -181,13 +197,16 @@ void FleetAgent::check_namesake(const DirectoryNode& namesake, const AgentInput&
       fleet_.fetch_statuses({namesake}, FleetClient::kLivenessTimeout).front();
   if (other.is_null()) return;
   const ReplicaStatus own = input.replica ? input.replica->status : ReplicaStatus{};
-  const bool is_other_member = other.at("role") == "primary" || other.at("role") == "standby";
-  if (std::tuple(own.epoch, own.role != Role::kSpare, own.has_volatile_state,
-                 input.is_continuous && !input.records.empty()) >
-      std::tuple(other.at("epoch").get<Epoch>(), is_other_member,
-                 other.at("has_volatile_state") == true, other.value("continuous", true))) {
-    return;
-  }
+  const NamesakeState own_state{.epoch = own.epoch,
+                                .is_member = own.role != Role::kSpare,
+                                .has_volatile_state = own.has_volatile_state,
+                                .is_continuous = input.is_continuous && !input.records.empty()};
+  const NamesakeState other_state{
+      .epoch = other.at("epoch").get<Epoch>(),
+      .is_member = other.at("role") == "primary" || other.at("role") == "standby",
+      .has_volatile_state = other.at("has_volatile_state") == true,
+      .is_continuous = other.value("continuous", true)};
+  if (own_state.get_rank() > other_state.get_rank()) return;
   throw RegistrationError(
       fmt::format("a node named \"{}\" is already running at {}; give this one another name",
                   namesake.name, namesake.status_address));

@@ -160,9 +160,13 @@ void PairMaintainer::repair_arbiters(const PairView& view) {
       std::ranges::none_of(present_voters, is_lost))
     return;
   VoterChange change = make_voter_change(present_voters, choose_next_voters(live_nodes));
-  // The registered address of a silent voter may be older than that in the record.
-  std::erase_if(change.added_voters,
-                [&](const Voter& voter) { return !live_nodes.contains(voter.node_name); });
+  // The registered address of a silent voter may be older than that in the record, and that of any
+  // voter may be a clone's. The link to a voter that has moved finds its new address first.
+  std::erase_if(change.added_voters, [&](const Voter& voter) {
+    const auto address = view.addresses_by_voter.find(voter.node_name);
+    return !live_nodes.contains(voter.node_name) ||
+           (address != view.addresses_by_voter.end() && address->second != voter.peer_address);
+  });
   if (change.added_voters.empty() && change.removed_node_names.empty()) return;
   change_voters(view.pair_id, change);
 }

@@ -1,6 +1,7 @@
 """Block-level clones of every voter start in another network with the same addresses."""
 
 import shutil
+import signal
 import time
 from contextlib import suppress
 
@@ -82,6 +83,50 @@ def test_copies_that_register_first_do_not_stop_the_originals(create_networked_c
     assert [process.wait(30) for process in copies] == [1, 1]
     assert cluster.fetch_pair().epoch == epoch
     connection.execute("COMMIT")
+
+
+def wait_for_registration(cluster, copy_count):
+    copy_host = cluster.network.get_address(GATEWAYS[1])
+    wait_until(
+        lambda: cluster.run_admin_command("pair", "list", "--json").stdout.count(copy_host)
+        == copy_count
+    )
+
+
+def test_copy_that_learns_of_an_eviction_first_does_not_stop_the_original(create_networked_cluster):
+    cluster = create_networked_cluster(spares=0)
+    primary, standby = (cluster.find_node(role).name for role in ("primary", "standby"))
+    epoch = cluster.fetch_pair().epoch
+    primary_links = list_two_way_links([primary], [GATEWAYS[1]])
+    with cluster.network.drop_links(
+        primary_links + list_two_way_links([standby], [primary, *ETCD_MEMBERS, GATEWAYS[1]])
+    ):
+        copy = start_copy(cluster, standby)
+        wait_for_registration(cluster, 1)
+        wait_until(lambda: cluster.fetch_node_status(primary)["epoch"] > epoch)
+        time.sleep(OBSERVATION_S)
+        # The original reaches etcd and its copy again, but no voter.
+        for name in cluster.arbiter_names:
+            cluster.processes[name].send_signal(signal.SIGSTOP)
+        cluster.network.set_dropped_links(primary_links + list_two_way_links([standby], [primary]))
+        wait_until(lambda: copy.poll() is not None or not cluster.is_running(standby))
+        for name in cluster.arbiter_names:
+            cluster.processes[name].send_signal(signal.SIGCONT)
+    assert cluster.is_running(standby)
+    cluster.open_connection().execute("CREATE TABLE sales (seat int PRIMARY KEY)")
+
+
+def test_primary_keeps_the_address_of_a_voter_whose_copy_has_registered(create_networked_cluster):
+    cluster = create_networked_cluster(spares=0, voter_count=3)
+    primary, standby = (cluster.find_node(role) for role in ("primary", "standby"))
+    log_size = len(cluster.get_log_path(primary).read_text())
+    with cluster.network.drop_links(
+        list_two_way_links([standby.name], [*ETCD_MEMBERS, GATEWAYS[1]])
+    ):
+        start_copy(cluster, standby.name)
+        wait_for_registration(cluster, 1)
+        time.sleep(5 + OBSERVATION_S)  # A primary reads the directory every 5 s.
+        assert "changing the voters" not in cluster.get_log_path(primary).read_text()[log_size:]
 
 
 def test_copy_that_registers_first_does_not_stop_an_arbiter(create_networked_cluster):
