@@ -48,8 +48,8 @@ Voters replaced etcd's records and leases, and relays replaced handovers toward 
 
 The same review read each test that a fix had changed or replaced, up to 9660f0c9. One case had no successor, and is in
 `changed_index_functions.18.sql` again: an index predicate whose function is replaced twice. One check allows more than before. The simulator's
-operator now confirms a recovery if a node reports that no other voter ran, because the members then wait instead of trusting old disks. It believes
-that report, so a needless wait of this kind passes the random scenarios.
+operator now confirms a recovery if a node reports that no other voter ran, because the members then wait instead of trusting old disks. It believed
+that report, so a needless wait of this kind passed the random scenarios. It now also needs the verdict of [`WitnessTracker`](bugs/simulator-confirms-needless-wait.md).
 
 ## Mutations without a recorded check
 

@@ -90,7 +90,7 @@ So do members on snapshots that a running spare could bring up to date, because 
 confirms in the first of these cases, and only there.
 
 **What remains** is the proof's own case: every other voter stops between 1 s before the snapshots and 2 s after them. Shorter intervals narrow it, and none closes it.
-Snapshots of both data nodes while the record of three voters has only one member are not checked either.
+[An only member](bugs/only-member-snapshots.md) has the same check.
 
 **Tests.** `test_members_on_old_disks_do_not_serve_if_no_third_voter_was_running`, `test_members_on_old_disks_do_not_serve_if_the_third_voters_stopped_later`, `AbsentWitnessTest.MembersWaitForTheOnlyVoterThatRanAsLongAsThey`, and the five
 `OldDisksTest` cases whose names end in "Confirmation" or "ConfirmationUnnecessary".

@@ -2,11 +2,13 @@
 
 // Generations show whether a third voter was a witness for as long as the members ran. A primary
 // starts one periodically, also on an idle pair. Both members sync it first, and then the other
-// voters. See journal/old-disks.md.
+// voters. See journal/old-disks.md. A primary without a standby starts them too, because it may
+// admit one without a third voter. A candidate counts as another voter.
 //
 // Invariant: unless a disk has returned to a snapshot, no other voter has a later generation than
-// either member.
+// the primary or the standby.
 
+#include <cstddef>
 #include <cstdint>
 
 #include "common/event_loop.h"
@@ -30,7 +32,14 @@ struct DiskGeneration {
   bool is_unwitnessed = false;  // At its start, the primary had lost every other voter.
 };
 
-// Decides, on a primary with a standby, when the next generation starts.
+// What the voters other than the primary and one possible standby have reported.
+struct GenerationWitnesses {
+  std::uint64_t number = 0;            // The highest that any of them has synced.
+  Duration silence = Duration::max();  // The shortest of any of them.
+  std::size_t unheard_count = 0;       // Of those that have not reported their synced state.
+};
+
+// Decides, on a primary, when the next generation starts.
 class GenerationRule {
  public:
   struct Input {

@@ -89,9 +89,10 @@ void LocalVoter::handle_request(Sender& sender, const VoterRequest& request) {
   advance_last_commit(request.last_commit, request.commit_history);
   if (request.witness_generation.is_later_than(witness_generation_, get_state().record.epoch))
     witness_generation_ = request.witness_generation;
-  store_.advance_generation(get_state().record.has_member(context_.self.node_name)
-                                ? request.member_generation
-                                : request.witness_generation);
+  const Configuration& record = get_state().record;
+  const bool is_member = record.standby ? record.has_member(context_.self.node_name)
+                                        : record.primary.node_name == context_.self.node_name;
+  store_.advance_generation(is_member ? request.member_generation : request.witness_generation);
   if (request.syncs_last_commit && has_record()) {
     sender.awaited_commit = request.last_commit;
     store_.include_last_commit();

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -42,12 +43,11 @@ struct SearchProgress {
 struct Observation {
   PeerStatus self;
   QuorumState quorum = QuorumState::kReachable;
-  std::uint64_t witness_generation_number = 0;  // See PairRegister.
-  bool has_unheard_voter = false;               // See PairRegister.
-  bool is_recovery_confirmed = false;           // See RecoveryConfirmation.
-  bool is_witness_pending = false;              // See Replica::set_witness_pending().
-  std::optional<Member> detached_member;        // See PairRegister::get_detached_member().
-  Position voter_commit;                        // See LocalVoter::get_last_commit().
+  std::map<std::string, GenerationWitnesses> generation_witnesses;  // See PairRegister.
+  bool is_recovery_confirmed = false;                               // See RecoveryConfirmation.
+  bool is_witness_pending = false;        // See Replica::set_witness_pending().
+  std::optional<Member> detached_member;  // See PairRegister::get_detached_member().
+  Position voter_commit;                  // See LocalVoter::get_last_commit().
   std::vector<PeerStatus> live_peers;
   Duration uptime{};
   Duration site_role_duration{};  // Since this node learned of the record's site role.

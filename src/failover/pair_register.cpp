@@ -50,43 +50,55 @@ void PairRegister::handle_tick() {
 
 void PairRegister::update_generation() {
   const Configuration& record = get_record();
-  if (replica_ == nullptr || record.primary != replica_->self || !record.standby ||
-      record.is_replica() || record.is_deleted) {
+  if (replica_ == nullptr || record.primary != replica_->self || record.is_replica() ||
+      record.is_deleted) {
     return generation_rule_.reset();
   }
   const TimePoint now = context_.loop.get_time();
   if (!generation_rule_ || generation_rule_->get_member_generation().epoch != record.epoch)
     generation_rule_.emplace(context_.timeouts, record.epoch, now);
   VoterStore& store = voter_.get_store();
-  GenerationRule::Input input{.witness_number = get_witness_generation_number(),
-                              .witness_silence = Duration::max()};
-  for (const auto& [node_name, link] : links_) {
-    if (!record.has_member(node_name)) {
-      input.witness_silence = std::min(input.witness_silence, link.get_silence());
-    } else if (const std::optional<VoterReply>& reply = link.get_last_reply()) {
-      input.member_number = std::min(store.get_synced().generation.get_number(record.epoch),
-                                     reply->synced_generation.get_number(record.epoch));
+  GenerationRule::Input input{
+      .member_number = store.get_synced().generation.get_number(record.epoch),
+      .witness_number = generation_rule_->get_member_generation().number};
+  if (record.standby) {
+    const auto link = links_.find(record.standby->node_name);
+    if (link == links_.end() || !link->second.get_last_reply()) {
+      input.member_number = 0;
+    } else {
+      const DiskGeneration& generation = link->second.get_last_reply()->synced_generation;
+      input.member_number = std::min(input.member_number, generation.get_number(record.epoch));
     }
+  }
+  for (const auto& [standby_name, witnesses] : list_generation_witnesses()) {
+    input.witness_number = std::min(input.witness_number, witnesses.number);
+    input.witness_silence = std::max(input.witness_silence, witnesses.silence);
   }
   if (!generation_rule_->handle_tick(input, now)) return;
   store.advance_generation(generation_rule_->get_member_generation());
   request_timer_.start_soon();
 }
 
-std::uint64_t PairRegister::get_witness_generation_number() const {
-  std::uint64_t number = 0;
-  for (const auto& [node_name, link] : links_) {
-    if (!get_record().has_member(node_name) && link.get_last_reply())
-      number = std::max(number, link.get_last_reply()->synced_generation.get_number(get_epoch()));
+std::map<std::string, GenerationWitnesses> PairRegister::list_generation_witnesses() const {
+  const Configuration& record = get_record();
+  std::map<std::string, GenerationWitnesses> witnesses_by_standby;
+  for (const Voter& standby : record.voters) {
+    if (record.standby ? standby.node_name != record.standby->node_name
+                       : standby.is_arbiter || standby.node_name == record.primary.node_name)
+      continue;
+    GenerationWitnesses& witnesses = witnesses_by_standby[standby.node_name];
+    for (const auto& [node_name, link] : links_) {
+      if (node_name == record.primary.node_name || node_name == standby.node_name) continue;
+      const std::optional<VoterReply>& reply = link.get_last_reply();
+      witnesses.silence = std::min(witnesses.silence, link.get_silence());
+      if (!reply || reply->offered_id == ContinuityId{}) ++witnesses.unheard_count;
+      if (reply) {
+        witnesses.number =
+            std::max(witnesses.number, reply->synced_generation.get_number(record.epoch));
+      }
+    }
   }
-  return number;
-}
-
-bool PairRegister::has_unheard_voter() const {
-  return std::ranges::any_of(links_, [&](const auto& entry) {
-    const std::optional<VoterReply>& reply = entry.second.get_last_reply();
-    return !get_record().has_member(entry.first) && (!reply || reply->offered_id == ContinuityId{});
-  });
+  return witnesses_by_standby;
 }
 
 void PairRegister::update_links() {

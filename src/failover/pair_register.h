@@ -55,11 +55,9 @@ class PairRegister {
   [[nodiscard]] bool has_discontinuous_voter() const;
   // Returns whether a voter has accepted a successor that names this node as a member.
   [[nodiscard]] bool is_proposed_as_member() const;
-  // Returns the highest DiskGeneration of the record's epoch that a voter other than this node and
-  // the members has reported as synced.
-  [[nodiscard]] std::uint64_t get_witness_generation_number() const;
-  // Returns whether such a voter has not reported its synced state.
-  [[nodiscard]] bool has_unheard_voter() const;
+  // Has an entry for the record's standby or, without one, for each data node but the primary. The
+  // key is that node's name, and the numbers are of the record's epoch.
+  [[nodiscard]] std::map<std::string, GenerationWitnesses> list_generation_witnesses() const;
   // Returns how long the last successful ballot of this node took, up to a bound.
   [[nodiscard]] Duration get_ballot_duration() const { return ballot_duration_; }
 
@@ -102,7 +100,7 @@ class PairRegister {
   std::function<void()> on_record_changed_;
   NodeContext* replica_ = nullptr;
   std::optional<Member> detached_member_;
-  std::optional<GenerationRule> generation_rule_;  // Only on a primary with a standby.
+  std::optional<GenerationRule> generation_rule_;  // Only on a primary.
   Proposer proposer_;
   QuorumRule rule_ = QuorumRule::kStandard;
   QuorumRule ballot_rule_ = QuorumRule::kStandard;     // Of the last ballot.

@@ -272,37 +272,71 @@ std::optional<Remain> check_other_data_nodes(const Observation& observation) {
   return std::nullopt;
 }
 
-// For a recovery after both members have rebooted. Two members commit without a witness, so their
-// disks count as current only if another voter has synced as recently as they have. After a
-// member's orderly exit, no commit has followed the record.
-std::optional<Remain> check_generations(const Observation& observation, const PeerStatus& partner) {
+// For a recovery after the primary and `standby_name` have rebooted, whose disks have `generation`.
+// Two members commit without a witness, so their disks count as current only if another voter has
+// synced as recently as they have. After a member's orderly exit, no commit has followed the
+// record.
+std::optional<Remain> check_generation(const Observation& observation,
+                                       const DiskGeneration& generation,
+                                       const std::string& standby_name) {
   const Configuration& record = observation.self.configuration;
-  if (observation.is_recovery_confirmed || record.primary.resources == ExclusiveResources{})
+  const auto entry = observation.generation_witnesses.find(standby_name);
+  if (observation.is_recovery_confirmed || record.primary.resources == ExclusiveResources{} ||
+      entry == observation.generation_witnesses.end())
     return std::nullopt;
-  const DiskGeneration& own_generation = observation.self.generation;
-  const DiskGeneration generation = partner.generation.is_later_than(own_generation, record.epoch)
-                                        ? partner.generation
-                                        : own_generation;
+  const GenerationWitnesses& witnesses = entry->second;
   const std::uint64_t number = generation.get_number(record.epoch);
-  if (number < observation.witness_generation_number) {
+  if (number < witnesses.number) {
     return wait_for_operator(
         "the members have rebooted with old disks, which may lack commits that no voter has seen",
         OperatorAction::kConfirmRecovery);
   }
   // The voters that answer had stopped earlier, so an absent one may be the only witness.
-  if (number > observation.witness_generation_number + 1 && observation.has_unheard_voter &&
-      !generation.is_unwitnessed) {
+  if (number > witnesses.number + 1 && witnesses.unheard_count > 0 && !generation.is_unwitnessed) {
     return wait_for_operator(
         "the members have rebooted; waiting for the voter that can show that their disks are "
         "current",
         OperatorAction::kConfirmRecovery);
   }
-  if (number == observation.witness_generation_number || !generation.is_unwitnessed)
-    return std::nullopt;
+  if (number == witnesses.number || !generation.is_unwitnessed) return std::nullopt;
   return wait_for_operator(
       "the members have rebooted, and no other voter ran long enough to show that their disks are "
       "current",
       OperatorAction::kConfirmRecovery);
+}
+
+std::optional<Remain> check_member_generations(const Observation& observation,
+                                               const PeerStatus& partner) {
+  const Configuration& record = observation.self.configuration;
+  const DiskGeneration& own_generation = observation.self.generation;
+  const bool is_partner_later = partner.generation.is_later_than(own_generation, record.epoch);
+  return check_generation(observation, is_partner_later ? partner.generation : own_generation,
+                          record.standby->node_name);
+}
+
+// For a recovery after the only member has rebooted. If it has an old disk, it may since have
+// admitted another data node with an old disk, by the votes of such nodes and of absent voters.
+// That node's generation proves nothing, because any voter passes one on to a node that is no
+// member.
+std::optional<Remain> check_only_member_generation(const Observation& observation) {
+  const Configuration& record = observation.self.configuration;
+  std::vector<std::string> rebooted_names;
+  std::size_t unheard_count = 0;
+  for (const auto& [node_name, witnesses] : observation.generation_witnesses) {
+    const PeerStatus* peer = find_node(observation.live_peers, node_name);
+    if (peer != nullptr &&
+        peer->member.continuity_id != record.find_voter(node_name)->continuity_id)
+      rebooted_names.push_back(node_name);
+    unheard_count = std::max(unheard_count, witnesses.unheard_count);
+  }
+  const auto vote_count = std::ranges::count_if(record.voters, &Voter::has_vote);
+  if (std::cmp_less_equal(2 * (1 + rebooted_names.size() + unheard_count), vote_count))
+    return std::nullopt;
+  for (const std::string& node_name : rebooted_names) {
+    if (auto remain = check_generation(observation, observation.self.generation, node_name))
+      return remain;
+  }
+  return std::nullopt;
 }
 
 // Returns whether this node is the former primary, and its former standby reaches a quorum under
@@ -373,6 +407,7 @@ Transition select_single_member_recovery(const Observation& observation,
       return wait_for_witnesses();
     if (has_rebooted(observation.self, configuration.primary)) {
       if (auto remain = check_other_data_nodes(observation)) return std::move(*remain);
+      if (auto remain = check_only_member_generation(observation)) return std::move(*remain);
     }
     return Recover{configuration.published_lsn};
   }
@@ -456,7 +491,7 @@ Transition select_pair_recovery(const Observation& observation, const Configurat
   if (is_awaiting_witnesses(observation, timeouts)) return wait_for_witnesses();
   if (has_rebooted(observation.self, own_member) && has_rebooted(*peer, partner)) {
     if (auto remain = check_other_data_nodes(observation)) return std::move(*remain);
-    if (auto remain = check_generations(observation, *peer)) return std::move(*remain);
+    if (auto remain = check_member_generations(observation, *peer)) return std::move(*remain);
   }
   const bool is_primary_without_quorum = peer->quorum == QuorumState::kUnreachable ||
                                          peer->quorum == QuorumState::kUnconfirmedMajority;

@@ -106,8 +106,7 @@ Observation RoleController::observe_node() const {
   };
   return {.self = make_status_(),
           .quorum = register_.get_quorum_state(),
-          .witness_generation_number = register_.get_witness_generation_number(),
-          .has_unheard_voter = register_.has_unheard_voter(),
+          .generation_witnesses = register_.list_generation_witnesses(),
           .is_recovery_confirmed =
               register_.are_disks_confirmed() && std::ranges::all_of(live_peers, was_confirmed),
           .is_witness_pending = requests_.is_witness_pending,

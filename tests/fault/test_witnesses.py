@@ -16,6 +16,7 @@ from recovery_tools import (
     commit_sale,
     erase_records,
     find_nodes,
+    get_continuity_directory,
     list_sales,
     power_off,
     restore_snapshots,
@@ -271,6 +272,42 @@ def test_members_on_old_disks_do_not_serve_if_the_third_voters_stopped_later(clu
 
     with start_without_waiting(cluster):
         assert wait_for_activity(members[0], "old disks", "serving", "mirroring")["needs_operator"]
+
+
+@pytest.mark.parametrize("is_snapshot_first", [False, True])
+def test_only_member_on_an_old_disk_does_not_forget_an_admission(create_cluster, is_snapshot_first):
+    cluster = create_cluster(spares=0)
+    cluster.restart_with_node_options(progress_interval="60m")
+    members = [cluster.find_node(role) for role in ("primary", "standby")]
+    arbiter, *other_arbiters = cluster.list_arbiters()
+    kill_nodes(cluster, other_arbiters)
+    run_command(cluster, "pool", "remove", *(node.name for node in other_arbiters))
+    wait_until(lambda: len(members[0].fetch_status()["voters"]) == 3)
+    commit_sale(cluster, 1)
+    kill_nodes(cluster, members[1:])
+    wait_for_activity(members[0], "without a standby")
+    if not is_snapshot_first:
+        power_off(cluster, [arbiter])
+    time.sleep(2)
+    take_disk_snapshots(members[:1])
+    shutil.copytree(members[1].data_directory, f"{members[1].data_directory}.snapshot")
+    take_etcd_snapshot(cluster)
+    if is_snapshot_first:
+        generation = read_generation(members[0])
+        wait_until(lambda: read_generation(arbiter) > generation)
+        power_off(cluster, [arbiter])
+    with run_nodes(cluster, members[1:]):
+        commit_sale(cluster, 2)
+        cluster.kill_gateway()
+        power_off(cluster, members[:1])
+    shutil.rmtree(get_continuity_directory(cluster, members[1]))
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+
+    with start_without_waiting(cluster):
+        cause = "old disks" if is_snapshot_first else "no other voter ran"
+        status = wait_for_activity(members[0], cause, "serving", "mirroring")
+        assert status["needs_operator"], status["activity"]
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="every disk is as after a power failure of all")

@@ -5,6 +5,35 @@
 #include <array>
 
 namespace holdfast::testing {
+namespace {
+
+// Returns the hosts whose voter traffic or disk `fault` delays while their processes run.
+std::vector<std::string> list_impaired_hosts(Fault fault, const std::string& host,
+                                             const SimulatedPair& pair) {
+  switch (fault) {
+    case Fault::kUnreliableVoters:
+    case Fault::kSlowNetwork: {
+      std::vector<std::string> hosts;
+      for (const SimulatedNode* node : pair.list_voters()) hosts.push_back(node->get_name());
+      return hosts;
+    }
+    case Fault::kPause:
+    case Fault::kSuspension:
+    case Fault::kIsolation:
+    case Fault::kPeerCut:
+    case Fault::kDiskStall:
+    case Fault::kDiskErrors:
+    case Fault::kFullDisk:
+    case Fault::kVoterCut:
+    case Fault::kSlowProcess:
+    case Fault::kSlowDisk:
+      return {host};
+    default:
+      return {};
+  }
+}
+
+}  // namespace
 
 const char* get_fault_name(Fault fault) {
   static constexpr std::array<const char*, to_integer(kLastFault) + 1> kNames = {
@@ -57,6 +86,8 @@ void FaultInjector::run_fault(Fault fault, SimulatedNode& node, Duration duratio
     if (arbiter.get() != &node) other_hosts.push_back(arbiter->get_name());
   }
   VoterFaults& voter_faults = world_.voter_faults;
+  const std::vector<std::string> impaired_hosts = list_impaired_hosts(fault, host, pair_);
+  witnesses_.begin_impairment(impaired_hosts);
 
   switch (fault) {
     case Fault::kKill:
@@ -168,6 +199,7 @@ void FaultInjector::run_fault(Fault fault, SimulatedNode& node, Duration duratio
       world_.network.set_delay(world_.network_delay);
       break;
   }
+  witnesses_.end_impairment(impaired_hosts);
 }
 
 void FaultInjector::stop_nodes(Fault fault, SimulatedNode& node, Duration duration) {
@@ -245,6 +277,7 @@ void FaultInjector::throttle_process(SimulatedNode& node, Duration duration) {
 }
 
 void FaultInjector::confirm_unwitnessed_disks() {
+  if (!witnesses_.was_primary_unwitnessed()) return;
   for (const auto& node : pair_.nodes) {
     const std::optional<ReplicaStatus> status = node->get_status();
     if (status && status->activity.find("no other voter ran") != std::string::npos)

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "simulation/simulated_operator.h"
+#include "simulation/witness_tracker.h"
 
 namespace holdfast::testing {
 
@@ -63,8 +64,8 @@ class FaultInjector {
   }
   // Restarts the nodes that have exited by themselves.
   void restart_exited_nodes();
-  // Confirms the recovery of members that have rebooted after running without any other voter. That
-  // is true, because the faults never damage two disks.
+  // Confirms the recovery of members that have rebooted, if WitnessTracker agrees with them that
+  // they ran without any other voter. Their disks are current, because the faults never damage two.
   void confirm_unwitnessed_disks();
   // Keeps a copy of each disk for kOldDisk, and notices when a lost disk has been replaced.
   void observe_pair();
@@ -91,6 +92,7 @@ class FaultInjector {
   SimulatedWorld& world_;
   SimulatedPair& pair_;
   SimulatedOperator operator_{world_, pair_};
+  WitnessTracker witnesses_{world_, pair_};
   std::vector<std::string> client_hosts_;
   std::map<std::string, DiskContent> old_disks_;
   EtcdCopy old_etcd_copy_;

@@ -630,6 +630,12 @@ MUTATIONS = {
     "deadlocks across pairs are broken": [
         ("distributed/wait_graph.cpp", "verdict.broken_indexes.push_back(index);", "")
     ],
+    "a witnessed generation needs no confirmation": [
+        (RECOVERY, "number == witnesses.number || !generation.is_unwitnessed", "false")
+    ],
+    "an only member checks its generation": [
+        (RECOVERY, "rebooted_names.push_back(node_name);", ";")
+    ],
 }
 
 
