@@ -5,6 +5,7 @@
 
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
+#include "sql/types/datetime_fields.h"
 #include "sql/types/format_settings.h"
 #include "sql/types/quoted_input.h"
 #include "sql/types/time_zone_database.h"
@@ -48,8 +49,12 @@ class DateTimeParser {
       parse_token();
       skip_field_separators(input_);
     }
+    require_syntax(rules_ != InputRules::kCurrent || has_valid_datetime_fields(type_, text_));
     if (type_ == TypeId::kTime) {
       if (!time_) throw_invalid_input(type_, text_);
+      // Its date must be one field.
+      require_syntax_since(InputRules::kCurrent,
+                           date_numbers_.empty() || date_separator_.value_or(' ') != ' ');
       // Only a date determines the offset of a region.
       absl::TimeZone::CivilTransition transition;
       require_syntax_since(

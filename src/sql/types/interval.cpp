@@ -6,6 +6,7 @@
 
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
+#include "sql/types/datetime_fields.h"
 #include "sql/types/quoted_input.h"
 #include "sql/types/time_unit.h"
 #include "sql/types/value_errors.h"
@@ -82,9 +83,11 @@ class IntervalParser {
       : text_(text),
         input_(trim_field_separators(text)),
         range_(get_field_range(modifier)),
+        checks_fields_(rules == InputRules::kCurrent),
         has_strict_numbers_(rules >= InputRules::kThirdRelease) {}
 
   Interval parse_value() {
+    require_syntax(!checks_fields_ || has_valid_interval_fields(text_));
     if (ascii::consume_character(input_, 'P')) {
       parse_iso_duration();
     } else {
@@ -257,6 +260,7 @@ class IntervalParser {
   std::string_view text_;
   std::string_view input_;
   FieldRange range_;
+  bool checks_fields_;
   bool has_strict_numbers_;  // Early releases ignored a decimal point without a fraction.
   Int128 months_ = 0;
   Int128 days_ = 0;
