@@ -12,4 +12,7 @@ granted by an administrator. A change of the own password locks only that role, 
 that same role still waits. At first it held the shared lock meanwhile, and so blocked the others again; it now waits before it takes that lock.
 A tester found that `DROP ROLE` of a group and `CREATE ROLE ... ROLE` did not do so for the members that they change. They now do.
 
+`GRANT`, `REVOKE` and `NOLOGIN` for that role still waited, so an application could delay its own revocation. A password that a role chooses now has its own catalog entry, which overrides the
+stored verifier. Only `DROP ROLE` and another change of the password wait for it, as in PostgreSQL. `test_privilege_escalation.py` tests both groups.
+
 **Test.** `tests/sql/scripts/granted_memberships.18.sql` and `tests/sql/test_privilege_escalation.py`.

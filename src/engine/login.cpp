@@ -10,6 +10,7 @@
 #include "session/setting_definitions.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/mock_salt_key.h"
+#include "sql/catalog/own_passwords.h"
 #include "sql/subscription_host.h"
 #include "sql/types/utf8.h"
 
@@ -76,6 +77,7 @@ LoginRole read_login_role(const EngineOptions& options, TransactionManager& tran
   if (user.size() <= sql::kMaxNameSize) {
     sql::CatalogReader catalog(access, ReadMode::kLatest);
     role = authorizer.find_role(catalog, user).value_or(role);
+    role.verifier = sql::read_verifier(role, access, ReadMode::kLatest);
   }
   // A pair has no stored key before its first CREATE ROLE or ALTER ROLE.
   const std::string salt_key =

@@ -2,7 +2,7 @@
 
 import pytest
 from postgres_tools import query_column, query_value, start_call
-from psycopg.errors import InsufficientPrivilege, LockNotAvailable
+from psycopg.errors import InsufficientPrivilege
 
 SCHEMA = """
 CREATE USER app PASSWORD 'app';
@@ -110,18 +110,7 @@ def test_open_password_change_blocks_only_its_own_role(cluster, administrator):
         assert query_column(app, "TABLE seats") == [1]
 
 
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "ALTER ROLE app NOLOGIN",
-        "GRANT staff TO app",
-        "GRANT SELECT ON seats TO app",
-        "DROP ROLE app",
-        "DROP ROLE team",
-        "CREATE ROLE crew ROLE app",
-        "CREATE ROLE crew ADMIN app",
-    ],
-)
+@pytest.mark.parametrize("statement", ["ALTER ROLE app PASSWORD 'reset'", "DROP ROLE app"])
 def test_wait_for_a_password_change_blocks_no_other_role(cluster, administrator, statement):
     administrator.execute("CREATE ROLE team ROLE app")
     with log_in(cluster, "app") as app:
@@ -131,11 +120,30 @@ def test_wait_for_a_password_change_blocks_no_other_role(cluster, administrator,
         administrator.execute("SET lock_timeout = '5s'; CREATE ROLE other")
         app.execute("COMMIT")
         change.result(timeout=30)
+    if statement.startswith("DROP"):
+        administrator.execute("CREATE USER app PASSWORD 'reset'")
+    cluster.open_connection(user="app", password="reset").close()
 
 
-@pytest.mark.xfail(raises=LockNotAvailable, reason="a role's entry has its password and its grants")
-def test_revoke_does_not_wait_for_a_password_change(cluster, administrator):
-    administrator.execute("GRANT SELECT ON seats TO app")
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "REVOKE SELECT ON seats FROM app",
+        "GRANT INSERT ON seats TO app",
+        "ALTER ROLE app NOINHERIT",
+        "GRANT staff TO app",
+        "DROP ROLE team",
+        "CREATE ROLE crew ROLE app",
+        "CREATE ROLE crew ADMIN app",
+    ],
+)
+def test_role_change_does_not_wait_for_a_password_change(cluster, administrator, statement):
+    administrator.execute("CREATE ROLE team ROLE app; GRANT SELECT ON seats TO app")
+    read_verifier = "SELECT passwd FROM pg_shadow WHERE usename = 'app'"
+    old_verifiers = query_column(administrator, read_verifier)
     with log_in(cluster, "app") as app:
         app.execute("BEGIN; ALTER ROLE app PASSWORD 'changed'")
-        administrator.execute("SET lock_timeout = 200; REVOKE SELECT ON seats FROM app")
+        administrator.execute(f"SET lock_timeout = '5s'; {statement}")
+        app.execute("COMMIT")
+    assert query_column(administrator, read_verifier) != old_verifiers
+    cluster.open_connection(user="app", password="changed").close()

@@ -28,6 +28,7 @@ enum class CatalogKeyKind : char {
   kRoutine = 'u',            // Id: RoutineDefinition.
   kEventTrigger = 'E',       // Name: EventTriggerDefinition (event_triggers.h).
   kRole = 'r',               // Name: RoleDefinition.
+  kOwnPassword = 'w',        // Name of a role: a verifier, as text (own_passwords.h).
   kSessionDefaults = 'g',    // SessionDefaults (role_defaults.h).
   kDefaultPrivileges = 'p',  // DefaultPrivileges (role_defaults.h).
   kPublications = 'P',       // Publications (publications.h).

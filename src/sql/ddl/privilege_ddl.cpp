@@ -252,7 +252,7 @@ void grant_privileges(CatalogEditor& editor, const ast::RoleName& grantee_name, 
 }
 
 void change_privileges(CatalogEditor& editor, const ast::Grant& statement) {
-  lock_roles(editor, statement.grantees);
+  lock_roles(editor);
   check_containers(statement, editor);
   std::vector<PrivilegeGrant> changes = authorize_changes(editor, list_changes(editor, statement));
   PrivilegeSet revoked_privileges = 0;

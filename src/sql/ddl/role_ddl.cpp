@@ -9,6 +9,7 @@
 #include "protocol/scram.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/mock_salt_key.h"
+#include "sql/catalog/own_passwords.h"
 #include "sql/ddl/defaults_ddl.h"
 #include "sql/ddl/privilege_ddl.h"
 #include "sql/ddl/routine_ddl.h"
@@ -27,16 +28,6 @@ std::string choose_salt(const ExecutionContext& context) {
 
 constexpr std::size_t kMaxPasswordSize = 1024;
 constexpr std::size_t kMd5HashSize = 35;
-
-// A role changes its own password under this lock alone, so that it blocks no change of others.
-void lock_role(CatalogEditor& editor, std::string_view name) {
-  editor.get_access().get_locks().lock_key(kCatalogTree, make_role_key(name), LockMode::kForUpdate);
-}
-
-void write_role(CatalogEditor& editor, const RoleDefinition& role) {
-  editor.get_access().get_writer().put_entry(kCatalogTree, make_role_key(role.name),
-                                             encode_catalog_entry(role));
-}
 
 // A distributed database derives the salts of unknown roles from its own secret.
 void prepare_mock_salts(CatalogEditor& editor) {
@@ -200,22 +191,15 @@ void remove_role_references(CatalogEditor& editor, const RoleDefinition& role) {
   }
 }
 
-// Returns the names of the roles that `statement` drops, and those of their direct members.
-std::vector<ast::RoleName> list_changed_roles(CatalogEditor& editor,
-                                              const ast::DropRole& statement) {
-  std::vector<ast::RoleName> names = statement.names;
-  std::set<RoleId> dropped_ids;
-  for (const ast::RoleName& name : statement.names) {
-    if (const auto role =
-            editor.open_reader().find_role(resolve_role_name(editor.get_context(), name)))
-      dropped_ids.insert(role->id);
-  }
-  const auto is_dropped = [&](RoleId role_id) { return dropped_ids.contains(role_id); };
-  for (const RoleDefinition& role : editor.open_reader().list_roles()) {
-    if (std::ranges::any_of(role.memberships, is_dropped, &RoleMembership::role_id))
-      names.emplace_back(role.name);
-  }
-  return names;
+void change_own_password(CatalogEditor& editor, const ast::AlterRole& statement) {
+  const ExecutionContext& context = editor.get_context();
+  // During a wait, the name may have passed to another role.
+  if (!is_own_password_change(statement, context)) throw_concurrent_change("a role");
+  RoleDefinition role = get_role(editor, statement.name);
+  reject_initial_role(role);
+  apply_attributes(role, statement.attributes, context);
+  if (statement.attributes.password)
+    write_own_password(role.name, role.verifier, editor.get_access());
 }
 
 }  // namespace
@@ -225,25 +209,14 @@ std::string_view resolve_role_name(const ExecutionContext& context, const ast::R
   return *name == ast::kSessionUserName ? context.session_user_name : *name;
 }
 
-void store_role(CatalogEditor& editor, RoleDefinition role) {
-  lock_role(editor, role.name);
-  // The role may have changed its password since the caller's read.
-  if (const auto latest = editor.open_reader().find_role(role.name))
-    role.verifier = latest->verifier;
-  write_role(editor, role);
+void store_role(CatalogEditor& editor, const RoleDefinition& role) {
+  editor.get_access().get_writer().put_entry(kCatalogTree, make_role_key(role.name),
+                                             encode_catalog_entry(role));
 }
 
 void lock_roles(CatalogEditor& editor) {
   editor.get_access().get_locks().lock_key(kCatalogTree, make_schema_owner_key(),
                                            LockMode::kForUpdate);
-}
-
-void lock_roles(CatalogEditor& editor, std::span<const ast::RoleName> changed_names) {
-  for (const ast::RoleName& name : changed_names) {
-    const std::string key = make_role_key(resolve_role_name(editor.get_context(), name));
-    editor.get_access().get_reader().read_entry(kCatalogTree, key, ReadMode::kLocking);
-  }
-  lock_roles(editor);
 }
 
 RoleDefinition get_role(CatalogEditor& editor, const ast::RoleName& name) {
@@ -274,10 +247,7 @@ void create_role(CatalogEditor& editor, const ast::CreateRole& statement) {
     throw_sql_error(sqlstate::kReservedName,
                     fmt::format("role name \"{}\" is reserved", statement.name));
   }
-  std::vector<ast::RoleName> member_names;
-  for (const ast::GrantRole& grant : statement.grants)
-    member_names.insert(member_names.end(), grant.members.begin(), grant.members.end());
-  lock_roles(editor, member_names);
+  lock_roles(editor);
   if (editor.get_context().authorizer.find_role(editor.open_reader(), statement.name)) {
     throw_sql_error(sqlstate::kDuplicateObject,
                     fmt::format("role \"{}\" already exists", statement.name));
@@ -293,23 +263,25 @@ void create_role(CatalogEditor& editor, const ast::CreateRole& statement) {
 
 void alter_role(CatalogEditor& editor, const ast::AlterRole& statement) {
   const ExecutionContext& context = editor.get_context();
-  if (!is_own_password_change(statement, context)) {
-    lock_roles(editor, {&statement.name, 1});
-    prepare_mock_salts(editor);
-  }
-  lock_role(editor, resolve_role_name(context, statement.name));
-  // Meanwhile the name may have passed to another role.
-  if (!is_own_password_change(statement, context) && !is_administrator(context))
-    throw_concurrent_change("a role");
+  const bool is_own_change = is_own_password_change(statement, context);
+  if (statement.attributes.password)
+    lock_own_password(resolve_role_name(context, statement.name), editor.get_access());
+  if (is_own_change) return change_own_password(editor, statement);
+  lock_roles(editor);
+  prepare_mock_salts(editor);
+  if (!is_administrator(context)) throw_concurrent_change("a role");
   RoleDefinition role = get_role(editor, statement.name);
   reject_initial_role(role);
   apply_attributes(role, statement.attributes, context);
-  write_role(editor, role);
+  if (statement.attributes.password) erase_own_password(role.name, editor.get_access());
+  store_role(editor, role);
 }
 
 void drop_roles(CatalogEditor& editor, const ast::DropRole& statement) {
-  lock_roles(editor, list_changed_roles(editor, statement));
   const ExecutionContext& context = editor.get_context();
+  for (const ast::RoleName& name : statement.names)
+    lock_own_password(resolve_role_name(context, name), editor.get_access());
+  lock_roles(editor);
   for (const ast::RoleName& name : statement.names) {
     if (statement.if_exists && name && !context.authorizer.find_role(editor.open_reader(), *name)) {
       editor.send_notice(fmt::format("role \"{}\" does not exist, skipping", *name));
@@ -330,6 +302,7 @@ void drop_roles(CatalogEditor& editor, const ast::DropRole& statement) {
     check_no_policy_names_role(editor, role);
     remove_role_references(editor, role);
     drop_role_defaults(editor, role);
+    erase_own_password(role.name, editor.get_access());
     editor.get_access().get_writer().erase_entry(kCatalogTree, make_role_key(role.name));
   }
 }
@@ -340,7 +313,7 @@ void change_memberships(CatalogEditor& editor, const ast::GrantRole& statement) 
         name != kMonitorRoleName)
       throw_unsupported("the predefined role " + *name);
     select_grantor(editor, get_role(editor, name));  // A refused statement takes no lock.
-    lock_roles(editor, statement.members);
+    lock_roles(editor);
     const RoleDefinition role = get_role(editor, name);
     const RoleId grantor_id = select_grantor(editor, role);
     for (const ast::RoleName& member_name : statement.members) {

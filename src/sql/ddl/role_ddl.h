@@ -1,22 +1,22 @@
 #pragma once
 
 // The statements about roles. The caller has checked that the role may run them, except for GRANT.
-// They share one lock, so one transaction at a time changes roles.
+// They share one lock, so one transaction at a time changes roles. A role changes its own password
+// without it. The statements that conflict with such a change wait for it before they take the
+// lock.
 
 #include "sql/ddl/catalog_editor.h"
 
 namespace holdfast::sql {
 
 void lock_roles(CatalogEditor& editor);
-// Also waits for the open password changes of `changed_names`, and does that without the lock.
-void lock_roles(CatalogEditor& editor, std::span<const ast::RoleName> changed_names);
 // These two throw 42704. A grantee can also be PUBLIC.
 RoleDefinition get_role(CatalogEditor& editor, const ast::RoleName& name);
 RoleDefinition get_grantee(CatalogEditor& editor, const ast::RoleName& name);
 // Throws 3D000 unless `name` is that of the pair.
 void check_database_name(const ExecutionContext& context, std::string_view name);
 // Precondition: lock_roles() has been called.
-void store_role(CatalogEditor& editor, RoleDefinition role);
+void store_role(CatalogEditor& editor, const RoleDefinition& role);
 // Replaces CURRENT_USER and SESSION_USER.
 std::string_view resolve_role_name(const ExecutionContext& context, const ast::RoleName& name);
 // Returns whether `statement` changes only the password of the statement's role.

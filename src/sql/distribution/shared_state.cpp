@@ -28,6 +28,7 @@ std::string describe_entry(std::string_view key, std::string_view value) {
     case kRoutine:
       return describe_named_object("routine", decode_catalog_entry<RoutineDefinition>(value));
     case kRole:
+    case kOwnPassword:
       return fmt::format("role {}", get_key_suffix(key));
     case kSchema:
       return fmt::format("schema {}", get_key_suffix(key));

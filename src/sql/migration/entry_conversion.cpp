@@ -159,6 +159,7 @@ std::string convert_entry_value(CatalogKeyKind kind, std::string_view released_v
     case kRoutineName:
     case kEventTrigger:
     case kRoutine:
+    case kOwnPassword:
     case kMembership:
     case kShardMap:
     case kPublications:

@@ -1,6 +1,7 @@
 // The virtual tables about roles.
 
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/own_passwords.h"
 #include "sql/catalog/role_defaults.h"
 #include "sql/system_catalog/virtual_scan.h"
 
@@ -20,18 +21,20 @@ std::vector<RoleRow> list_role_rows(VirtualScan& scan, Passwords passwords) {
   if (passwords == Passwords::kVisible && !is_administrator(scan.context))
     throw_sql_error(sqlstate::kInsufficientPrivilege,
                     "permission denied for pg_authid and pg_shadow");
+  const ReadMode mode = get_catalog_read_mode(scan.context.concurrency_mode);
   std::map<RoleId, Value> settings_by_role;
-  for (const SessionDefaults& defaults : list_session_defaults(
-           scan.context.access, get_catalog_read_mode(scan.context.concurrency_mode))) {
+  for (const SessionDefaults& defaults : list_session_defaults(scan.context.access, mode)) {
     if (!defaults.is_in_database)
       settings_by_role[defaults.role_id] = make_option_array(defaults.values);
   }
   std::vector<RoleRow> rows;
   for (const RoleDefinition& role : scan.context.authorizer.list_roles(scan.catalog)) {
-    rows.push_back(
-        {role, make_nullable_text(passwords == Passwords::kVisible ? role.verifier : "********"),
-         role.valid_until ? Value::from_integer(*role.valid_until) : Value(),
-         settings_by_role[role.id]});
+    rows.push_back({role,
+                    make_nullable_text(passwords == Passwords::kVisible
+                                           ? read_verifier(role, scan.context.access, mode)
+                                           : "********"),
+                    role.valid_until ? Value::from_integer(*role.valid_until) : Value(),
+                    settings_by_role[role.id]});
   }
   return rows;
 }
