@@ -14,7 +14,10 @@ because an old snapshot cannot read a newer index or a rewritten table.
 
 Dropping or renaming a column of a table that the write only reads or references still gave 40001. An attempt accepted every change that kept the table's tree, its column types and the
 columns that the statement reads. It passed its tests, but was dropped: it replaces a list of harmless changes by a list of harmful ones, and an omission there would turn an error that can be retried into a wrong write.
-The list of harmless changes was extended instead, by dropped and renamed columns, defaults, NOT NULL, dropped indexes, foreign keys and triggers. A rewrite or a rename of the table still gives 40001.
+The list of harmless changes was extended instead, by dropped and renamed columns, defaults, NOT NULL, dropped indexes, foreign keys and triggers.
+
+A rewrite, a rename, a truncation or a new partition of a table that the write only scans still gave 40001, although a query reads that table from the snapshot after any DDL. Such a table is
+now exempt from the comparison, unless a foreign key or a partitioning links it to a written table. Those links read the latest rows by the snapshot's definition, so they keep the list.
 
 **Cost.** Each write of such a transaction repeats the comparison.
 

@@ -93,7 +93,12 @@ bool lock_and_revalidate_plan(const PreparedPlan& plan, const ast::Statement& sy
         return lock.table_id == table_id && lock.mode != LockMode::kAccessShare;
       });
     };
-    if (!has_only_harmless_changes(plan.get_read_set(), context, is_written))
+    std::vector<ObjectId> scanned_table_ids;
+    if (context.concurrency_mode == ConcurrencyMode::kTransactionSnapshot) {
+      std::ranges::transform(plan.get_plan().table_locks, std::back_inserter(scanned_table_ids),
+                             &TableLock::table_id);
+    }
+    if (!has_only_harmless_changes(plan.get_read_set(), context, is_written, scanned_table_ids))
       throw_concurrent_definition_change();
     check_all_privileges(context, plan.get_plan().required_privileges);
     reject_outdated_policies(plan, context);

@@ -142,6 +142,36 @@ def test_write_continues_after_a_column_of_a_referenced_table_is_dropped(session
     assert app.execute(INSERT_BOOKING).rowcount == 1
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ALTER TABLE rail.fares ALTER price TYPE bigint USING price + 1",
+        "ALTER TABLE rail.fares RENAME TO old_fares; CREATE TABLE rail.fares (price text)",
+        "CREATE TABLE rail.high_fares PARTITION OF rail.fares DEFAULT",
+        "ALTER TABLE rail.fares DETACH PARTITION rail.low_fares",
+        "TRUNCATE rail.fares",
+    ],
+)
+def test_write_reads_its_snapshot_of_a_changed_table(sessions, statement):
+    admin, app = sessions
+    admin.execute(
+        """CREATE TABLE rail.fares (code int, price int) PARTITION BY LIST (code);
+        CREATE TABLE rail.low_fares PARTITION OF rail.fares FOR VALUES IN (1);
+        INSERT INTO rail.fares VALUES (1, 7); GRANT SELECT ON rail.fares TO app"""
+    )
+    app.execute("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    admin.execute(statement)
+    app.execute("INSERT INTO bookings (seat) SELECT price FROM fares; COMMIT")
+    assert admin.execute("SELECT seat FROM rail.bookings").fetchall() == [(7,)]
+
+
+def test_write_fails_after_a_rewrite_of_a_table_that_it_reads_and_references(sessions):
+    admin, app = sessions
+    admin.execute("ALTER TABLE rail.trips ALTER id TYPE bigint")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        app.execute("INSERT INTO bookings SELECT 7, id FROM trips")
+
+
 def test_write_reads_its_snapshot_through_an_index_that_has_been_dropped(sessions):
     admin, app = sessions
     admin.execute(

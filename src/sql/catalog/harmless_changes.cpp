@@ -102,6 +102,42 @@ bool is_table_change_harmless(std::string_view old_value, std::string_view lates
   return encode_catalog_entry(old_definition) == encode_catalog_entry(latest_definition);
 }
 
+// Returns whether a foreign key or a partitioning links `table`, or a table above it, to a written
+// one.
+bool affects_written_table(const TableDefinition& table, CatalogReader& catalog, DataAccess& access,
+                           absl::FunctionRef<bool(ObjectId)> is_written) {
+  const auto has_written_rows = [&](ObjectId id) {
+    const TablePtr other = catalog.find_table(id);
+    return !other || is_written(id) || has_written_partition(*other, access, is_written);
+  };
+  return has_written_rows(table.id) ||
+         std::ranges::any_of(table.foreign_keys, has_written_rows,
+                             &ForeignKeyDefinition::referenced_table_id) ||
+         std::ranges::any_of(table.referencing_foreign_keys, has_written_rows,
+                             &ForeignKeyReference::table_id) ||
+         std::ranges::any_of(table.parent_ids, [&](ObjectId id) {
+           const TablePtr parent = catalog.find_table(id);
+           return !parent || affects_written_table(*parent, catalog, access, is_written);
+         });
+}
+
+// Returns whether the entry, which has `old_value` in the snapshot, describes a scanned table that
+// affects no written one.
+bool is_only_scanned(std::string_view key, std::string_view old_value, DataAccess& access,
+                     absl::FunctionRef<bool(ObjectId)> is_written,
+                     std::span<const ObjectId> scanned_table_ids) {
+  const CatalogKeyKind kind = get_key_kind(key);
+  ObjectId id = kNoObject;
+  if (kind == CatalogKeyKind::kDefinition) id = decode_value<ObjectId>(get_key_suffix(key));
+  if (kind == CatalogKeyKind::kRelationName || kind == CatalogKeyKind::kRelationId)
+    id = decode_catalog_entry<RelationEntry>(old_value).id;
+  if (std::ranges::count(scanned_table_ids, id) == 0) return false;
+  CatalogReader catalog(access, ReadMode::kSnapshot);
+  const TablePtr table = catalog.find_table(id);
+  return table && table->kind == RelationKind::kTable &&
+         !affects_written_table(*table, catalog, access, is_written);
+}
+
 bool has_all_labels(const EnumDefinition& latest, const EnumDefinition& old) {
   return std::ranges::includes(latest.labels, old.labels, {}, &EnumLabel::value, &EnumLabel::value);
 }
@@ -109,7 +145,8 @@ bool has_all_labels(const EnumDefinition& latest, const EnumDefinition& old) {
 }  // namespace
 
 bool has_only_harmless_changes(const CatalogReadSet& read_set, const ExecutionContext& context,
-                               absl::FunctionRef<bool(ObjectId)> is_written) {
+                               absl::FunctionRef<bool(ObjectId)> is_written,
+                               std::span<const ObjectId> scanned_table_ids) {
   CatalogStore latest_store(context.access, ReadMode::kLatest);
   const auto is_harmless = [&](const CatalogEntries::value_type& entry) {
     const auto& [key, old_value] = entry;
@@ -121,6 +158,9 @@ bool has_only_harmless_changes(const CatalogReadSet& read_set, const ExecutionCo
       return !latest_store.read_value(make_schema_key(context.user_name));
     if (key == make_schema_key(kPublicSchema))
       return !decode_catalog_entry<SchemaDefinition>(*value).is_usage_revoked;
+    if (old_value &&
+        is_only_scanned(key, *old_value, context.access, is_written, scanned_table_ids))
+      return true;
     if (!value || !old_value) return false;
     if (kind == CatalogKeyKind::kEnum) {
       return has_all_labels(decode_catalog_entry<EnumDefinition>(*value),
