@@ -290,12 +290,19 @@ void ForeignKeyEnforcer::record_write(const WritePlan& plan, std::span<const Val
       record_removed_key(foreign_key, old_row, new_row);
     }
   }
+  // Only a trigger can observe the turn, and a cascade may still change the row.
+  const bool is_checked_in_turn =
+      plan.has_triggers && !triggers_.is_in_action() &&
+      std::ranges::all_of(plan.referencing_foreign_keys, [](const BoundForeignKey& key) {
+        return key.definition->on_update == ReferentialAction::kNoAction ||
+               key.definition->on_update == ReferentialAction::kRestrict;
+      });
   for (const BoundForeignKey& foreign_key : plan.foreign_keys) {
     if (new_row.empty()) break;
     if (old_row.empty() || checks_all_references ||
         !are_columns_equal(*plan.table, foreign_key.definition->columns, old_row, new_row)) {
       record_reference(foreign_key, new_key, new_row,
-                       old_row.empty() ? pending_actions_ : pending_checks_);
+                       old_row.empty() || is_checked_in_turn ? pending_actions_ : pending_checks_);
     }
   }
   triggers_.record_actions(previous_action_count, pending_actions_.get_row_count());

@@ -100,7 +100,7 @@ class ForeignKeyEnforcer {
   StatementRuntime& runtime_;
   // Both hold encoded ForeignKeyChecks. As in PostgreSQL, actions and checks run in the order of
   // the writes, and for one write in that of the constraints' creation. Only the references of
-  // updated rows are checked last, because a cascade may still change them.
+  // updated rows can be checked last, because a cascade may still change them.
   RowBuffer pending_actions_;
   RowBuffer pending_checks_;
   std::map<ObjectId, std::shared_ptr<OpenTable>> open_tables_;

@@ -58,6 +58,7 @@ class TriggerQueue {
     is_in_action_ = false;
     action_role_.reset();
   }
+  [[nodiscard]] bool is_in_action() const { return is_in_action_; }
   // Follows the writes of the statement, and those of each action.
   void queue_statement_events();
   // Fires the events that follow at most `action_count` actions. Returns whether there were any.
