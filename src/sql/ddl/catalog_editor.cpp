@@ -1,5 +1,6 @@
 #include "sql/ddl/catalog_editor.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "sql/binder/definition_binder.h"
@@ -202,6 +203,20 @@ StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
 
 TableDefinition& CatalogEditor::edit_table(ObjectId id, LockMode mode) {
   return std::get<TableDefinition>(edit_definition(id, mode));
+}
+
+void CatalogEditor::edit_children(const TableDefinition& parent,
+                                  absl::FunctionRef<void(TableDefinition&)> edit) {
+  if (parent.children.empty()) return;
+  bool& is_referenced = definitions_by_id_.at(parent.id).is_referenced;
+  const absl::Cleanup restore_reference = [&, old_value = std::exchange(is_referenced, false)] {
+    is_referenced = old_value;
+    unflushed_ids_.insert(parent.id);
+  };
+  for (const ChildTable& link : std::vector(parent.children)) {
+    const ReferenceScope references(*this);
+    edit(edit_child(parent, link.id));
+  }
 }
 
 SequenceDefinition& CatalogEditor::edit_sequence(ObjectId id, LockMode mode) {

@@ -93,6 +93,9 @@ class CatalogEditor {
   TableDefinition& edit_child(const TableDefinition& parent, ObjectId id) {
     return edit_table(id, definitions_by_id_.at(parent.id).lock_mode);
   }
+  // Passes each such child to `edit`, under a ReferenceScope. `edit` must not write through an
+  // earlier reference to `parent`, whose encoding is long, and which no flush encodes meanwhile.
+  void edit_children(const TableDefinition& parent, absl::FunctionRef<void(TableDefinition&)> edit);
   SequenceDefinition& edit_sequence(ObjectId id, LockMode mode = LockMode::kAccessExclusive);
   // These throw 42P01 or 42809 unless `name` is a stored table. The second also accepts a
   // materialized view.

@@ -391,9 +391,7 @@ void alter_descendants(CatalogEditor& editor, TableDefinition& table,
   if (std::vector<ColumnNumber> numbers = run_table_actions(editor, table, actions);
       !numbers.empty())
     converted_columns[table.id] = std::move(numbers);
-  for (const ChildTable& link : old_table.children) {
-    const CatalogEditor::ReferenceScope references(editor);
-    TableDefinition& child = editor.edit_child(table, link.id);
+  editor.edit_children(table, [&](TableDefinition& child) {
     const std::vector<ast::AlterTableAction> child_actions =
         ChildActionBuilder(editor, old_table, table, child).build_actions(actions);
     const TableDefinition old_child{.columns = child.columns};
@@ -410,7 +408,7 @@ void alter_descendants(CatalogEditor& editor, TableDefinition& table,
     }
     check_child_columns(table, child, old_table.columns.size());
     record_not_null_origins(old_table, table, old_child, child, editor.open_reader());
-  }
+  });
   propagate_constraints(editor, old_table, table, is_only);
 }
 
@@ -431,8 +429,9 @@ void release_identity_sequence(CatalogEditor& editor, const TableDefinition& tab
   if (!table.is_partitioned() || table.get_column(column_name).identity == IdentityKind::kNone)
     return;
   const ast::AlterTableAction action = ast::SetColumnDefault{column_name};
-  for (const ChildTable& link : table.children)
-    run_actions_recursively(editor, editor.edit_table(link.id), {&action, 1}, /*is_only=*/false);
+  editor.edit_children(table, [&](TableDefinition& child) {
+    run_actions_recursively(editor, child, {&action, 1}, /*is_only=*/false);
+  });
 }
 
 // Drops the defaults through which `partition` calls the identity sequences of `parent`.
@@ -554,11 +553,9 @@ void propagate_constraints(CatalogEditor& editor, const TableDefinition& old_tab
                            const TableDefinition& table, bool is_only) {
   if (table.children.empty()) return;
   if (!is_only) {
-    for (const ChildTable& link : table.children) {
-      const CatalogEditor::ReferenceScope references(editor);
-      update_child_constraints(editor, old_table, table, editor.edit_child(table, link.id),
-                               MissingChecks::kAdded);
-    }
+    editor.edit_children(table, [&](TableDefinition& child) {
+      update_child_constraints(editor, old_table, table, child, MissingChecks::kAdded);
+    });
     return;
   }
   for (const CheckDefinition& check : table.checks) {
