@@ -17,7 +17,12 @@ An independent tester (a model) found that changing a column from a domain to it
 A tester also found a regression: calls that were stored before the fix lack the domains, so `ON CONFLICT` missed their index (42P10), and `CREATE OR REPLACE VIEW` refused the unchanged
 view (42P16). A conflict target that matches no index is now tried without the domains. A view whose query is repeated keeps the base types of its columns.
 
-**Remaining.** Queries do not use such an earlier index, because its routine can give another result for the base type. Replacing such an earlier view still gets 42P16 if its query changes,
-or if the domain is in a column definition list. A call in a view, a default, a constraint or an index that was defined before this fix keeps the base type. A record that a function returns without `OUT` parameters has only base types, and so do the elements of an array.
+Later, the type of an expression got the domain of its elements, which constructors, subscripts, polymorphic built-in functions and `anyarray` pass on. A returned `record` names
+the modifiers and domains of its fields beside their names, because its caller knows them only at run time. Doing that for every record was rejected: stored rows would hold the ids of domains.
+A replaced view now keeps a base type whenever its stored query, resolved again, would have the domain.
 
-**Test.** `tests/sql/scripts/polymorphic_domains.18.sql` and `tests/compatibility/test_released_definitions.py`.
+**Remaining.** Queries do not use such an earlier index, because its routine can give another result for the base type. Resolving the index again at its rebuild was rejected: that changes which rows a unique
+index admits, and each pair of a distributed database would change the definition at its own time. Replacing an earlier view still gets 42P16 if the domain is in a column definition list, of which it has stored no trace.
+A call in a definition from before these fixes keeps the base type. An array of a domain is no type of its own, so a column cannot have it, nor can `anyelement` stand for it.
+
+**Test.** `polymorphic_domains.18.sql` and `element_domains.18.sql` in `tests/sql/scripts`, and `tests/compatibility/test_released_definitions.py`.

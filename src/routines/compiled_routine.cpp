@@ -26,7 +26,8 @@ ResolvedType resolve_reference(const TypeReference& reference, const CompiledRou
   if (const auto match = routine.program.find_variable(reference.scope, names)) {
     const VariableType& type = routine.variable_types[match->variable];
     collation = type.collation;
-    if (match->name_count == names.size()) return {type.id, type.modifier, type.domain_id};
+    if (match->name_count == names.size())
+      return {type.id, type.modifier, type.domain_id, type.element_domain_id};
     if (const auto index = type.layout ? type.layout->find_field(names.back()) : std::nullopt) {
       const sql::RecordField& field = type.layout->fields[*index];
       collation = field.collation;
@@ -65,13 +66,16 @@ ResolvedType resolve_declared_type(const VariableDeclaration& declaration,
                      return {sql::make_row_type(routine.trigger_table_id)};
                    if (!type.parameter_index)
                      return {.type_id = routine.result_type.id,
-                             .domain_id = routine.result_type.domain_id};
+                             .domain_id = routine.result_type.domain_id,
+                             .element_domain_id = routine.result_type.element_domain_id};
                    const sql::RoutineParameter& parameter =
                        routine.definition->parameters[*type.parameter_index];
                    return {.type_id = sql::instantiate_type(parameter.type_id, *routine.definition,
                                                             routine.input_types),
                            .domain_id = sql::get_parameter_domain(parameter, *routine.definition,
-                                                                  routine.input_domain_ids)};
+                                                                  routine.input_domain_ids),
+                           .element_domain_id = sql::instantiate_element_domain(
+                               parameter.type_id, *routine.definition, routine.input_domain_ids)};
                  }},
       declaration.type);
 }
@@ -79,9 +83,21 @@ ResolvedType resolve_declared_type(const VariableDeclaration& declaration,
 // Adds the row type to `layouts`.
 VariableType describe_type(ResolvedType type, RowLayoutSet& layouts, sql::CatalogReader& catalog) {
   layouts.add_type(type.type_id, catalog);
-  return {type.type_id,
-          sql::find_domain_modifier(type.domain_id, catalog).value_or(type.type_modifier),
-          layouts.find_layout(type.type_id), type.domain_id};
+  const sql::ObjectId domain_id =
+      type.domain_id != sql::kNoObject ? type.domain_id : type.element_domain_id;
+  return {.id = type.type_id,
+          .modifier = sql::find_domain_modifier(domain_id, catalog).value_or(type.type_modifier),
+          .layout = layouts.find_layout(type.type_id),
+          .domain_id = type.domain_id,
+          .element_domain_id = type.element_domain_id};
+}
+
+// For an array of a domain, the result's domain is that of the elements.
+ResolvedType resolve_argument_type(TypeId type, sql::CatalogReader& catalog) {
+  if (!sql::is_user_array_type(type)) return sql::resolve_declared_type(type, catalog);
+  ResolvedType result = sql::resolve_declared_type(sql::get_element_type(type), catalog);
+  result.type_id = sql::get_array_type(result.type_id);
+  return result;
 }
 
 std::string describe_routine(const sql::RoutineDefinition& definition,
@@ -106,22 +122,25 @@ CompiledPtr compile_routine(sql::RoutinePtr definition, const CallSignature& sig
   routine->program = parse_program(source, [&] { context.access.check_interrupts(); });
   routine->description = describe_routine(source, catalog);
   for (const TypeId declared_type : routine->argument_types) {
-    const ResolvedType type = sql::resolve_declared_type(declared_type, catalog);
+    const ResolvedType type = resolve_argument_type(declared_type, catalog);
     routine->input_types.push_back(type.type_id);
     routine->input_domain_ids.push_back(type.domain_id);
   }
   const auto layouts = std::make_shared<RowLayoutSet>();
   routine->result_type = describe_type(
       {.type_id = sql::instantiate_type(source.result_type, source, routine->input_types),
-       .domain_id = sql::get_result_domain(source, routine->input_domain_ids)},
+       .domain_id = sql::get_result_domain(source, routine->input_domain_ids),
+       .element_domain_id =
+           sql::instantiate_element_domain(source.result_type, source, routine->input_domain_ids)},
       *layouts, catalog);
   if (source.result_type == TypeId::kRecord && source.has_output_parameter()) {
     std::vector<sql::RecordField> fields =
         sql::list_output_fields(source, routine->input_types, routine->input_domain_ids);
     for (sql::RecordField& field : fields) {
-      field.type_modifier =
-          describe_type({field.type_id, field.type_modifier, field.domain_id}, *layouts, catalog)
-              .modifier;
+      field.type_modifier = describe_type({field.type_id, field.type_modifier, field.domain_id,
+                                           field.element_domain_id},
+                                          *layouts, catalog)
+                                .modifier;
     }
     routine->result_type.layout =
         std::make_shared<const RowLayout>(TypeId::kRecord, std::move(fields));

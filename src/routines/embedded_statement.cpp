@@ -124,13 +124,15 @@ class ScopeResolver final : public sql::VariableSource {
     const VariableType declared = scope_.program != nullptr
                                       ? scope_.declared_types[variable]
                                       : VariableType{.domain_id = current.domain_id};
-    sql::ValueType type = make_variable_type({current.type, declared.modifier, declared.domain_id},
-                                             declared.collation);
+    sql::ValueType type = make_variable_type(
+        {current.type, declared.modifier, declared.domain_id, declared.element_domain_id},
+        declared.collation);
     if (name_count < names.size()) {
       use.field_index = get_field_index(current, names[name_count - 1], names[name_count]);
       const sql::RecordField& field = current.layout->fields[*use.field_index];
-      type = make_variable_type({field.type_id, field.type_modifier, field.domain_id},
-                                field.collation);
+      type = make_variable_type(
+          {field.type_id, field.type_modifier, field.domain_id, field.element_domain_id},
+          field.collation);
       ++name_count;
     } else if (current.type == TypeId::kRecord && current.layout) {
       type.row_type =
@@ -158,15 +160,19 @@ class ScopeResolver final : public sql::VariableSource {
                    sql::CatalogReader& catalog) override {
     const auto apply_domain_modifiers = [&](std::vector<sql::RecordField> fields) {
       for (sql::RecordField& field : fields) {
-        field.type_modifier =
-            sql::find_domain_modifier(field.domain_id, catalog).value_or(field.type_modifier);
+        for (const sql::ObjectId domain_id : {field.domain_id, field.element_domain_id}) {
+          field.type_modifier =
+              sql::find_domain_modifier(domain_id, catalog).value_or(field.type_modifier);
+        }
       }
       return fields;
     };
     output_fields_.clear();
     for (const sql::resolved::OutputColumn& output : outputs) {
       const sql::ValueType& type = output.value->type;
-      output_fields_.push_back({.type_modifier = type.modifier, .domain_id = type.domain_id});
+      output_fields_.push_back({.type_modifier = type.modifier,
+                                .domain_id = type.domain_id,
+                                .element_domain_id = type.element_domain_id});
     }
     output_fields_ = apply_domain_modifiers(std::move(output_fields_));
     first_column_layout_ = nullptr;
@@ -184,11 +190,13 @@ class ScopeResolver final : public sql::VariableSource {
       const std::size_t index = fields.size();
       fields.push_back({column.name, static_cast<sql::ColumnNumber>(index + 1), column.type_id,
                         column.type_modifier, column.collation});
-      if (output_fields_.size() != columns.size() ||
-          output_fields_[index].domain_id == sql::kNoObject)
+      if (output_fields_.size() != columns.size()) continue;
+      const sql::RecordField& output = output_fields_[index];
+      if (output.domain_id == sql::kNoObject && output.element_domain_id == sql::kNoObject)
         continue;
-      fields.back().type_modifier = output_fields_[index].type_modifier;
-      fields.back().domain_id = output_fields_[index].domain_id;
+      fields.back().type_modifier = output.type_modifier;
+      fields.back().domain_id = output.domain_id;
+      fields.back().element_domain_id = output.element_domain_id;
     }
     plan.layout = std::make_shared<const RowLayout>(TypeId::kRecord, std::move(fields));
     plan.first_column_layout = first_column_layout_;
@@ -266,6 +274,29 @@ bool is_one_expression(const sql::ast::Statement& syntax, const sql::StatementPl
     return false;
   return plan.root.outputs.size() == 1 && !plan.root.outputs[0]->has_slot &&
          plan.subqueries.empty() && !plan.effects.uses_shared_state;
+}
+
+const sql::Expression& strip_cache(const sql::Expression& expression) {
+  return expression.kind == sql::ExpressionKind::kCached ? *expression.arguments[0] : expression;
+}
+
+// `expression` is part of `plan`, which is simple.
+Value evaluate_in_plan(EmbeddedStatement::Plan& plan, const sql::Expression& expression,
+                       const VariableScope& scope, ExecutionContext& context) {
+  auto& pool = plan.idle_evaluators;
+  if (pool.empty())
+    pool.push_back(std::make_unique<SimpleEvaluator>(plan.prepared->get_plan(), context));
+  std::unique_ptr<SimpleEvaluator> state = std::move(pool.back());
+  pool.pop_back();
+  state->runtime.replace_context(context);
+  const std::span<Value> parameters = state->evaluator.get_parameters();
+  for (std::size_t index = 0; index < parameters.size(); ++index)
+    parameters[index] = plan.uses[index].get_value(scope);
+  Value result = state->evaluator.evaluate_expression(expression);
+  state->evaluator.clear_values();
+  state->runtime.release_all_memory();
+  if (pool.size() < kMaxIdleEvaluatorCount) pool.push_back(std::move(state));
+  return result;
 }
 
 }  // namespace
@@ -356,32 +387,42 @@ bool EmbeddedStatement::calls_routine(const Plan& plan) {
   return plan.prepared->get_plan().effects.calls_routine;
 }
 
-TypedValue EmbeddedStatement::describe_value(const Plan& plan, const RowLayout& columns,
-                                             Value value) {
+TypedValue EmbeddedStatement::describe_value(const RowLayout& columns,
+                                             const LayoutPtr& first_column_layout, Value value) {
   const sql::RecordField& column = columns.fields[0];
-  const LayoutPtr& layout = plan.first_column_layout;
+  const LayoutPtr& layout = first_column_layout;
   const bool has_layout =
       layout && layout->type == column.type_id && !value.is_null() && layout->matches_record(value);
-  return {std::move(value), column.type_id, has_layout ? layout : nullptr, column.domain_id};
+  return {std::move(value), column.type_id, has_layout ? layout : nullptr, column.domain_id,
+          column.element_domain_id};
 }
 
 TypedValue EmbeddedStatement::evaluate_simple_plan(Plan& plan, const VariableScope& scope,
                                                    ExecutionContext& context) {
-  const sql::StatementPlan& planned = plan.prepared->get_plan();
-  auto& pool = plan.idle_evaluators;
-  if (pool.empty()) pool.push_back(std::make_unique<SimpleEvaluator>(planned, context));
-  std::unique_ptr<SimpleEvaluator> state = std::move(pool.back());
-  pool.pop_back();
-  state->runtime.replace_context(context);
-  const std::span<Value> parameters = state->evaluator.get_parameters();
-  for (std::size_t index = 0; index < parameters.size(); ++index)
-    parameters[index] = plan.uses[index].get_value(scope);
-  TypedValue result = describe_value(
-      plan, *plan.layout, state->evaluator.evaluate_expression(*planned.root.outputs[0]));
-  state->evaluator.clear_values();
-  state->runtime.release_all_memory();
-  if (pool.size() < kMaxIdleEvaluatorCount) pool.push_back(std::move(state));
-  return result;
+  return describe_value(
+      *plan.layout, plan.first_column_layout,
+      evaluate_in_plan(plan, *plan.prepared->get_plan().root.outputs[0], scope, context));
+}
+
+std::optional<TypedValue> EmbeddedStatement::evaluate_appended_elements(Plan& plan,
+                                                                        VariableIndex variable,
+                                                                        const VariableScope& scope,
+                                                                        ExecutionContext& context) {
+  if (!plan.is_simple) return std::nullopt;
+  const sql::Expression& call = strip_cache(*plan.prepared->get_plan().root.outputs[0]);
+  if (call.kind != sql::ExpressionKind::kCall) return std::nullopt;
+  const sql::Function& function = *call.function;
+  if ((function.name != "||" && function.name != "array_append" && function.name != "array_cat") ||
+      function.parameter_types[0] != TypeId::kAnyCompatibleArray)
+    return std::nullopt;
+  const sql::Expression& array = *call.arguments[0];
+  if (array.kind != sql::ExpressionKind::kParameter ||
+      plan.uses[array.index].variable != variable || call.type_id != scope.values[variable].type)
+    return std::nullopt;
+  Value elements = evaluate_in_plan(plan, *call.arguments[1], scope, context);
+  if (function.parameter_types[1] != TypeId::kAnyCompatibleArray)
+    elements = Value::from_array({elements});
+  return describe_value(*plan.layout, nullptr, std::move(elements));
 }
 
 QueryResult EmbeddedStatement::run_query(const VariableScope& scope, RowLimits limits,
@@ -393,7 +434,7 @@ QueryResult EmbeddedStatement::run_query(const VariableScope& scope, RowLimits l
       plan = make_plan(scope, context, VariableBinding::kConstants);
     absl::InlinedVector<Value, 8> parameters;
     for (const VariableUse& use : plan->uses) parameters.push_back(use.get_value(scope));
-    QueryResult result{plan->layout};
+    QueryResult result{.layout = plan->layout, .first_column_layout = plan->first_column_layout};
     CollectingSink sink(result.values, limits.max_kept_count, context);
     const auto execution = sql::run_nested_plan(*plan->prepared, get_syntax(), parameters,
                                                 limits.max_read_count, context, sink);

@@ -26,7 +26,8 @@ struct QueryResult {
   ValueBuffer values;           // Row after row.
   std::uint64_t row_count = 0;  // Returned or affected. It includes the rows that were not kept.
   bool has_row_count = false;
-  bool is_write = false;  // INSERT, UPDATE, DELETE or MERGE.
+  bool is_write = false;          // INSERT, UPDATE, DELETE or MERGE.
+  LayoutPtr first_column_layout;  // Null unless the only column is a record of known fields.
 
   [[nodiscard]] std::span<const Value> get_row(std::uint64_t index) const {
     return values.get_values().subspan(index * layout->fields.size(), layout->fields.size());
@@ -94,11 +95,17 @@ class EmbeddedStatement {
   static bool is_simple(const Plan& plan);
   static bool calls_routine(const Plan& plan);
 
-  // Describes `value`, which is from the first of the `columns` of a result of the statement.
-  static TypedValue describe_value(const Plan& plan, const RowLayout& columns, Value value);
+  // Describes `value`, which is from the first of the `columns` of a result.
+  static TypedValue describe_value(const RowLayout& columns, const LayoutPtr& first_column_layout,
+                                   Value value);
   // Precondition: is_simple(plan).
   static TypedValue evaluate_simple_plan(Plan& plan, const VariableScope& scope,
                                          ExecutionContext& context);
+  // If `plan` is simple, and appends to the array in `variable`, returns the array of the elements
+  // that it appends.
+  static std::optional<TypedValue> evaluate_appended_elements(Plan& plan, VariableIndex variable,
+                                                              const VariableScope& scope,
+                                                              ExecutionContext& context);
   QueryResult run_query(const VariableScope& scope, RowLimits limits, ExecutionContext& context);
 
  private:

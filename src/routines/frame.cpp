@@ -25,6 +25,7 @@ struct StoredType {
   StoredLayout layout;
   sql::ObjectId domain_id;
   sql::Collation collation;
+  sql::ObjectId element_domain_id;
 };
 
 struct StoredLoop {
@@ -142,8 +143,8 @@ void encode_suspended_call(const SuspendedCall& call, sql::TransactionEnd& end,
                     store_layouts(*frame.layouts),
                     store_layouts(*frame.caller_layouts)};
   for (const VariableType& type : call.variable_types)
-    stored.variable_types.push_back(
-        {type.id, type.modifier, store_layout(type.layout), type.domain_id, type.collation});
+    stored.variable_types.push_back({type.id, type.modifier, store_layout(type.layout),
+                                     type.domain_id, type.collation, type.element_domain_id});
   for (const TypedValue& variable : frame.variables) {
     stored.variables.push_back({.type = variable.type, .layout = store_layout(variable.layout)});
     sql::append_stored_value(stored.variables.back().value, variable.value);
@@ -165,8 +166,8 @@ SuspendedCall decode_suspended_call(std::string_view bytes, sql::LoopRowsFinder 
   std::vector<VariableType> variable_types;
   variable_types.reserve(stored.variable_types.size());
   for (const StoredType& type : stored.variable_types)
-    variable_types.push_back(
-        {type.id, type.modifier, load_layout(type.layout), type.domain_id, type.collation});
+    variable_types.push_back({type.id, type.modifier, load_layout(type.layout), type.domain_id,
+                              type.collation, type.element_domain_id});
   for (const StoredVariable& variable : stored.variables) {
     if (!variable.outdated_layouts.empty()) {
       frame.outdated_layouts[static_cast<VariableIndex>(frame.variables.size())] =

@@ -72,7 +72,7 @@ void Interpreter::set_arguments(sql::Arguments arguments) {
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     assign_target({routine_->input_variables[index]},
                   {arguments[index], routine_->input_types[index], nullptr,
-                   routine_->input_domain_ids[index]});
+                   routine_->input_domain_ids[index], routine_->input_domain_ids[index]});
   }
 }
 
@@ -133,6 +133,7 @@ void Interpreter::run_instructions() {
 
 void Interpreter::execute_operation(const Assign& assign) {
   if (assign.value) {
+    if (try_append_elements(assign)) return;
     TypedValue value = evaluate_expression(*assign.value);
     if (assign.is_string_literal) value.type = TypeId::kUnknown;
     assign_target(assign.target, std::move(value));
@@ -263,9 +264,13 @@ void Interpreter::assign_target(const Target& target, TypedValue source) {
                          : evaluate_expression(std::get<SqlIndex>(step), TypeId::kInt4));
     }
     prepare_partial_assignment(target);
-    Value value = replace_part(variable, type.modifier, path, source, declaration.name, context_);
-    sql::check_domain_value(type.domain_id, value, context_);
-    variable.value = std::move(value);
+    // The copy keeps the variable unchanged if its domain rejects the result.
+    if (type.domain_id == sql::kNoObject)
+      return replace_part(variable, type, path, source, declaration.name, context_);
+    TypedValue result = variable;
+    replace_part(result, type, path, source, declaration.name, context_);
+    sql::check_domain_value(type.domain_id, result.value, context_);
+    variable = std::move(result);
   } else if (declaration.is_not_null && source.value.is_null()) {
     throw_formatted_error(sqlstate::kNullValueNotAllowed,
                           "null value cannot be assigned to variable \"{}\" declared NOT NULL",
@@ -294,7 +299,8 @@ void Interpreter::assign_row(std::span<const Target> targets, std::span<const Va
   for (std::size_t index = 0; index < targets.size(); ++index) {
     assign_target(targets[index], index < row.size()
                                       ? TypedValue{row[index], layout->field_types[index], nullptr,
-                                                   layout->fields[index].domain_id}
+                                                   layout->fields[index].domain_id,
+                                                   layout->fields[index].element_domain_id}
                                       : TypedValue{.type = TypeId::kUnknown});
   }
 }
@@ -309,7 +315,8 @@ Value Interpreter::convert_result(TypedValue source) {
                       "cannot return non-composite value from function returning composite type");
     }
     // The caller of a trigger function checks the result if it uses it.
-    if (is_trigger || !type.layout) return std::move(source.value);
+    if (is_trigger) return std::move(source.value);
+    if (!type.layout) return make_anonymous_record(std::move(source), context_);
     if (source.value.get_elements().size() != type.layout->fields.size()) {
       throw_sql_error(sqlstate::kDatatypeMismatch,
                       "returned record type does not match expected record type");

@@ -84,6 +84,8 @@ class Interpreter final : private sql::RunningRoutine, private StatementOwner {
   EmbeddedStatement& start_statement(SqlIndex index);
   TypedValue evaluate_expression(SqlIndex index);
   Value evaluate_expression(SqlIndex index, TypeId type);
+  // Runs `assign` if it appends to its target, as `a := a || x` does, without copying the array.
+  bool try_append_elements(const Assign& assign);
   QueryResult run_query(const Query& query, RowLimits limits);
   QueryResult read_all_rows(const Query& query);
   QueryResult run_statement(EmbeddedStatement& statement, const VariableScope& scope,

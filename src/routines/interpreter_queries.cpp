@@ -49,8 +49,28 @@ TypedValue Interpreter::evaluate_expression(SqlIndex index) {
     throw_formatted_error(sqlstate::kSyntaxError, "query returned {} columns", count);
   if (rows.row_count > 1)
     throw_sql_error(sqlstate::kCardinalityViolation, "query returned more than one row");
-  return EmbeddedStatement::describe_value(*plan, *rows.layout,
+  return EmbeddedStatement::describe_value(*rows.layout, rows.first_column_layout,
                                            rows.row_count == 0 ? Value() : rows.get_row(0)[0]);
+}
+
+bool Interpreter::try_append_elements(const Assign& assign) {
+  const VariableIndex variable = assign.target.variable;
+  const VariableType& type = routine_->variable_types[variable];
+  Value& array = frame_.variables[variable].value;
+  if (!assign.target.path.empty() || array.get_kind() != Value::Kind::kList ||
+      !sql::is_array_type(type.id) || array.get_elements().empty() ||
+      type.domain_id != sql::kNoObject)
+    return false;
+  const auto plan = start_statement(*assign.value).get_plan(get_scope(), context_);
+  if (frame_.outdated_layouts.contains(variable)) return false;
+  if (EmbeddedStatement::calls_routine(*plan)) view_.start_statement();
+  auto appended =
+      EmbeddedStatement::evaluate_appended_elements(*plan, variable, get_scope(), context_);
+  if (!appended) return false;
+  const Value elements = convert_to_type(std::move(*appended), type, context_).value;
+  if (!elements.is_null())
+    array.replace_elements(array.get_elements().size(), elements.get_elements());
+  return true;
 }
 
 Value Interpreter::evaluate_expression(SqlIndex index, TypeId type) {
@@ -184,8 +204,8 @@ void Interpreter::return_rows(const QueryResult& rows) {
   const bool has_fields = check_result_columns(rows.layout.get());
   const auto make_result = [&](std::uint64_t index) {
     if (!has_fields) {
-      const sql::RecordField& field = rows.layout->fields[0];
-      return convert_result({rows.get_row(index)[0], field.type_id, nullptr, field.domain_id});
+      return convert_result(EmbeddedStatement::describe_value(
+          *rows.layout, rows.first_column_layout, rows.get_row(index)[0]));
     }
     Value record = (type.layout ? type.layout : rows.layout)
                        ->convert_row(rows.get_row(index), *rows.layout, context_);

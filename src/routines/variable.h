@@ -37,6 +37,7 @@ struct RowLayout {
   TypeId type;
   std::vector<sql::RecordField> fields;
   std::vector<TypeId> field_types;
+  // For the type `record`, its own field names hold the modifiers and domains, if there are any.
   Value field_names;
 };
 using LayoutPtr = std::shared_ptr<const RowLayout>;
@@ -49,6 +50,7 @@ struct VariableType {
   LayoutPtr layout;  // Set for a row type.
   sql::ObjectId domain_id = sql::kNoObject;
   sql::Collation collation = sql::Collation::kDefault;
+  sql::ObjectId element_domain_id = sql::kNoObject;  // Of a polymorphic array.
 };
 
 // The value of a variable or an expression.
@@ -61,6 +63,7 @@ struct TypedValue {
   // Of an expression. As in PostgreSQL, an assignment to the same domain does not check the value,
   // which may be the NULL of an outer join.
   sql::ObjectId domain_id = sql::kNoObject;
+  sql::ObjectId element_domain_id = sql::kNoObject;  // Likewise.
 };
 
 // Applies PL/pgSQL's rules of assignment. May suspend.
@@ -70,11 +73,15 @@ TypedValue convert_to_type(TypedValue source, const VariableType& target,
 // A field name, or the value of a subscript.
 using PathStep = std::variant<std::string_view, Value>;
 
-// Returns `container` with `part` at `path`. A NULL container counts as empty. `name` is that of
-// the variable, and `modifier` that of the container's type. May suspend.
-Value replace_part(const TypedValue& container, sql::TypeModifier modifier,
-                   std::span<const PathStep> path, const TypedValue& part, std::string_view name,
-                   ExecutionContext& context);
+// Puts `part` at `path`, which is not empty, in `container`. A NULL container counts as empty, and
+// is unchanged after an error like any other. `name` is that of the variable, and `type` has the
+// container's modifier and element domain. May suspend.
+void replace_part(TypedValue& container, const VariableType& type, std::span<const PathStep> path,
+                  const TypedValue& part, std::string_view name, ExecutionContext& context);
+
+// Returns the value of `record`, which is not NULL, as a result of type `record`. It names the
+// modifiers and the domains of its fields, which a variable that receives it then has. May suspend.
+Value make_anonymous_record(TypedValue record, ExecutionContext& context);
 
 // Returns the index of `field_name` in the variable `name`. Throws 55000 or 42703.
 std::size_t get_field_index(const TypedValue& record, std::string_view name,

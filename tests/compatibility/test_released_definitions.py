@@ -367,11 +367,14 @@ def test_unchanged_view_with_a_polymorphic_call_is_replaced(restore_backup):
         )
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the stored view has only the base type")
 @pytest.mark.parametrize(
     "definition",
     [
-        """parsed_price AS SELECT price FROM jsonb_to_record('{"price": 1}') r(price quantity)""",
+        pytest.param(
+            """parsed_price AS
+                SELECT price FROM jsonb_to_record('{"price": 1}') r(price quantity)""",
+            marks=pytest.mark.xfail(raises=AssertionError, reason="it has stored the base type"),
+        ),
         "prices AS SELECT get_first(price, discount) AS price FROM fares WHERE id > 0",
     ],
     ids=["column_definition_list", "changed_query"],
@@ -380,3 +383,11 @@ def test_view_that_lost_a_domain_is_replaced(restore_backup, definition):
     statement = f"CREATE OR REPLACE VIEW {definition}"
     connection = restore_backup("polymorphic_calls/9d83aa21").open_connection()
     assert get_outcome(connection, statement) == "CREATE VIEW"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the stored call has only the base type")
+def test_query_uses_an_index_on_a_polymorphic_call(restore_backup):
+    connection = restore_backup("polymorphic_calls/9d83aa21").open_connection()
+    connection.execute("DELETE FROM fares WHERE false")  # Rebuilds the index.
+    plan = connection.execute("EXPLAIN SELECT * FROM fares WHERE get_last_digit(price) = 1")
+    assert "fares_get_last_digit_idx" in str(plan.fetchall())

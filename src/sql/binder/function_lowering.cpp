@@ -8,25 +8,42 @@
 #include "sql/functions/routine_calls.h"
 #include "sql/resolved/row_types.h"
 #include "sql/resolver/collation_derivation.h"
+#include "sql/types/type_info.h"
 
 namespace holdfast::sql {
 namespace {
 
+// Returns the type with which RoutineRunner::call_routine() gets a value of `base_type`.
+TypeId get_passed_type(TypeId parameter_type, TypeId base_type, ObjectId domain_id) {
+  const TypeId type = get_declared_type(base_type, domain_id);
+  return domain_id != kNoObject && is_polymorphic_array(parameter_type) ? get_array_type(type)
+                                                                        : type;
+}
+
+// Returns the domain of the state of `aggregate`, or of its elements.
+ObjectId find_state_domain(const RoutineDefinition& aggregate,
+                           std::span<const ObjectId> domain_ids) {
+  return (is_polymorphic_array(aggregate.state_type)
+              ? instantiate_element_domain
+              : instantiate_domain)(aggregate.state_type, aggregate, domain_ids);
+}
+
 // Unlike build_call(), this never evaluates `function`. `domain_ids` are those of the last
-// arguments. See RoutineRunner::call_routine().
+// arguments, which have `parameter_types`.
 ExpressionPtr make_call(const Function& function, TypeId type, ExpressionList arguments,
-                        std::span<const ObjectId> domain_ids = {}) {
+                        std::span<const ObjectId> domain_ids = {},
+                        std::span<const TypeId> parameter_types = {}) {
   Expression call{.kind = ExpressionKind::kCall,
                   .type_id = type,
                   .arguments = std::move(arguments),
                   .function = &function};
   for (const ExpressionPtr& argument : call.arguments)
     call.argument_types.push_back(argument->type_id);
-  if (domain_ids.size() <= call.argument_types.size()) {
+  if (domain_ids.size() <= call.argument_types.size() &&
+      domain_ids.size() == parameter_types.size()) {
     const std::span<TypeId> types = std::span(call.argument_types).last(domain_ids.size());
-    std::ranges::transform(types, domain_ids, types.begin(), [](TypeId base_type, ObjectId id) {
-      return get_declared_type(base_type, id);
-    });
+    for (std::size_t index = 0; index < types.size(); ++index)
+      types[index] = get_passed_type(parameter_types[index], types[index], domain_ids[index]);
   }
   return make_expression(std::move(call));
 }
@@ -112,10 +129,11 @@ ExpressionPtr build_resolved_call(BinderState& state, const ResolvedExpression& 
     return build_call(state, function, call.type.id, std::move(inputs));
   }
   const auto domain_ids = routine ? std::span(node->input_domain_ids) : std::span<const ObjectId>();
+  const auto types = routine ? routine->list_input_types() : std::vector<TypeId>();
   if (!is_set_returning_call(call))
-    return make_call(function, call.type.id, std::move(inputs), domain_ids);
+    return make_call(function, call.type.id, std::move(inputs), domain_ids, types);
   return make_call(get_element_generator(), call.type.id,
-                   {make_call(function, TypeId::kAnyArray, std::move(inputs), domain_ids)});
+                   {make_call(function, TypeId::kAnyArray, std::move(inputs), domain_ids, types)});
 }
 
 ExpressionPtr build_accumulation(BinderState& state, const RoutineDefinition& aggregate,
@@ -128,21 +146,22 @@ ExpressionPtr build_accumulation(BinderState& state, const RoutineDefinition& ag
   const ExpressionPtr initial_text = make_constant(
       aggregate.initial_state ? Value::from_string(*aggregate.initial_state) : Value(),
       TypeId::kText);
-  const ObjectId state_domain_id = instantiate_domain(aggregate.state_type, aggregate, domain_ids);
+  const ObjectId state_domain_id = find_state_domain(aggregate, domain_ids);
   const TypeId state_type = instantiate_type(aggregate.state_type, aggregate, input_types);
   ExpressionPtr initial_state = build_cast(
       state, initial_text,
       {state_type,
        find_domain_modifier(state_domain_id, state.context.catalog).value_or(kNoTypeModifier)});
-  if (aggregate.initial_state)
+  if (aggregate.initial_state && !is_polymorphic_array(aggregate.state_type))
     initial_state = bind_domain_checks(state, state_domain_id, std::move(initial_state));
   Value declared_types;
   if (domain_ids.size() == inputs.size() && transition->language != RoutineLanguage::kInternal) {
-    std::vector<Value> types = {
-        Value::from_integer(to_integer(get_declared_type(state_type, state_domain_id)))};
+    std::vector<Value> types = {Value::from_integer(
+        to_integer(get_passed_type(aggregate.state_type, state_type, state_domain_id)))};
+    const std::vector<TypeId> parameter_types = aggregate.list_input_types();
     for (std::size_t index = 0; index < inputs.size(); ++index)
-      types.push_back(Value::from_integer(
-          to_integer(get_declared_type(input_types[index], domain_ids[index]))));
+      types.push_back(Value::from_integer(to_integer(
+          get_passed_type(parameter_types[index], input_types[index], domain_ids[index]))));
     declared_types = Value::from_array(std::move(types));
   }
   inputs.insert(inputs.begin(),
@@ -167,9 +186,8 @@ ExpressionPtr build_final_value(BinderState& state, const RoutineDefinition& agg
   if (function->language == RoutineLanguage::kInternal)
     return build_call(state, get_function(FunctionId{to_integer(function->id)}), result_type,
                       {last_state});
-  const resolved::RoutineCall call{
-      .routine_id = function->id,
-      .input_domain_ids = {instantiate_domain(aggregate.state_type, aggregate, domain_ids)}};
+  const resolved::RoutineCall call{.routine_id = function->id,
+                                   .input_domain_ids = {find_state_domain(aggregate, domain_ids)}};
   return build_resolved_call(state, {call, {result_type}}, {last_state});
 }
 

@@ -236,6 +236,10 @@ bool are_in_one_family(TypeId left, TypeId right) {
          is_compatible(left) == is_compatible(right);
 }
 
+bool is_polymorphic_array(TypeId type) {
+  return type == TypeId::kAnyArray || type == TypeId::kAnyCompatibleArray;
+}
+
 ObjectId instantiate_domain(TypeId type, const RoutineDefinition& routine,
                             std::span<const ObjectId> input_domain_ids) {
   if (input_domain_ids.empty() || !can_stand_for_domain(type)) return kNoObject;
@@ -245,6 +249,14 @@ ObjectId instantiate_domain(TypeId type, const RoutineDefinition& routine,
     if (are_in_one_family(declared_types[index], type)) return input_domain_ids[index];
   }
   return kNoObject;
+}
+
+ObjectId instantiate_element_domain(TypeId type, const RoutineDefinition& routine,
+                                    std::span<const ObjectId> input_domain_ids) {
+  if (!is_polymorphic_array(type)) return kNoObject;
+  return instantiate_domain(
+      type == TypeId::kAnyArray ? TypeId::kAnyElement : TypeId::kAnyCompatible, routine,
+      input_domain_ids);
 }
 
 ObjectId get_parameter_domain(const RoutineParameter& parameter, const RoutineDefinition& routine,
@@ -271,6 +283,8 @@ std::vector<RecordField> list_output_fields(const RoutineDefinition& routine,
     fields.push_back({parameter.name.empty() ? fmt::format("column{}", number) : parameter.name,
                       number, instantiate_type(parameter.type_id, routine, input_types)});
     fields.back().domain_id = get_parameter_domain(parameter, routine, input_domain_ids);
+    fields.back().element_domain_id =
+        instantiate_element_domain(parameter.type_id, routine, input_domain_ids);
   }
   return fields;
 }

@@ -35,12 +35,18 @@ TypeId instantiate_type(TypeId type, const RoutineDefinition& routine,
                         std::span<const TypeId> input_types);
 // Returns whether `type` is polymorphic, and can stand for a domain.
 bool can_stand_for_domain(TypeId type);
+// Returns whether `type` is a polymorphic array, whose elements can have a domain.
+bool is_polymorphic_array(TypeId type);
 // Returns whether both types are polymorphic, and one determines the other in a call.
 bool are_in_one_family(TypeId left, TypeId right);
 // Returns the domain that `type` stands for, or kNoObject. See RoutineCall::input_domain_ids.
 ObjectId instantiate_domain(TypeId type, const RoutineDefinition& routine,
                             std::span<const ObjectId> input_domain_ids);
-// Likewise, but also returns the declared domain of `parameter` or of the result.
+// The same for the elements of `type`.
+ObjectId instantiate_element_domain(TypeId type, const RoutineDefinition& routine,
+                                    std::span<const ObjectId> input_domain_ids);
+// Like instantiate_domain(), but these also return the declared domain of `parameter` or of the
+// result.
 ObjectId get_parameter_domain(const RoutineParameter& parameter, const RoutineDefinition& routine,
                               std::span<const ObjectId> input_domain_ids);
 ObjectId get_result_domain(const RoutineDefinition& routine,

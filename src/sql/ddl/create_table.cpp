@@ -68,20 +68,24 @@ void append_query_columns(TableDefinition& table, const std::vector<QueryColumn>
   }
 }
 
-// An earlier release gave the result of a polymorphic call the base type of its domain. If `query`
-// repeats the stored query of `view`, such a column keeps that type, on which other views rely.
+// An earlier release gave polymorphic results and array elements the base type of their domain. If
+// the stored query of `view` would now have that domain, a column keeps the base type, on which
+// other views rely.
 void keep_base_type_columns(CatalogEditor& editor, const std::vector<ColumnDefinition>& old_columns,
-                            const StoredQuery& query, TableDefinition& view) {
-  if (old_columns.size() != view.columns.size() || view.view_query.refusal) return;
-  const auto format_query = [&](const StoredQuery& stored_query) {
-    return format_resolved_query(stored_query, view, {editor.open_reader(), editor.get_context()});
-  };
+                            TableDefinition& view) {
+  if (old_columns.size() > view.columns.size() || view.view_query.refusal) return;
+  std::vector<QueryColumn> present_columns;
   for (const ColumnDefinition& old_column : old_columns) {
     ColumnDefinition& column = view.get_column(old_column.number);
     if (column.type_id != old_column.type_id || old_column.domain_id != kNoObject ||
         column.domain_id == kNoObject)
       continue;
-    if (format_query(query) != format_query(view.view_query)) return;
+    if (present_columns.empty()) {
+      const ast::QueryPtr query = parse_query(format_resolved_query(
+          view.view_query, view, {editor.open_reader(), editor.get_context()}));
+      present_columns = define_view_query(*query, editor.open_binding_context()).columns;
+    }
+    if (present_columns.at(old_column.number - 1).type.domain_id != column.domain_id) continue;
     column.domain_id = kNoObject;
     column.type_modifier = old_column.type_modifier;
   }
@@ -315,7 +319,7 @@ void create_view(CatalogEditor& editor, const ast::CreateView& statement) {
       old_view ? editor.edit_table(old_view->id) : editor.create_table(name, RelationKind::kView);
   const std::vector<ColumnDefinition> old_columns = std::exchange(view.columns, {});
   append_query_columns(view, definition.columns, statement.column_names);
-  keep_base_type_columns(editor, old_columns, definition.query, view);
+  keep_base_type_columns(editor, old_columns, view);
   check_view_columns_kept(old_columns, view);
   for (const ColumnDefinition& column : old_columns) {
     view.get_column(column.number) = column;

@@ -93,7 +93,7 @@ class DependencyCollector {
     for (const std::uint32_t index : functions.defined_call_indexes) {
       if (index >= functions.expansions.size()) continue;
       for (const RecordField& field : functions.expansions[index].fields)
-        add_domain(field.domain_id);
+        add_domain(field.domain_id != kNoObject ? field.domain_id : field.element_domain_id);
     }
   }
 

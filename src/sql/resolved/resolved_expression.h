@@ -48,6 +48,7 @@ struct RecordField {
   TypeModifier type_modifier = kNoTypeModifier;
   Collation collation = Collation::kDefault;
   ObjectId domain_id = kNoObject;
+  ObjectId element_domain_id = kNoObject;  // As in ValueType.
 };
 
 // The fields of a value of type `record`.
@@ -62,6 +63,8 @@ struct ValueType {
   DerivedCollation collation;
   std::shared_ptr<const RowType> row_type;  // Null unless the value is a record of known fields.
   ObjectId domain_id = kNoObject;  // Not stored. If set, `id` is the base type of this domain.
+  // Not stored. If set, `id` is an array of the base type of this domain.
+  ObjectId element_domain_id = kNoObject;
 };
 
 // Each comment describes ResolvedExpression::arguments, unless the node has none.
@@ -272,7 +275,8 @@ struct RoutineCall {
   std::vector<std::uint32_t>
       parameter_indexes;                      // Of each argument, in RoutineDefinition::parameters.
   CallSyntax syntax = CallSyntax::kFunction;  // kSpecial for a cast.
-  // For each input parameter, the domain that its polymorphic type stands for. Empty if none does.
+  // For each input parameter, the domain that its polymorphic type stands for, or that of its
+  // elements if that type is an array. Empty if there is none.
   std::vector<ObjectId> input_domain_ids;
 };
 

@@ -46,7 +46,7 @@ template <>
 struct StoredForm<ResolvedExpression> {
   static StoredNode convert_to_stored(const ResolvedExpression& expression) {
     StoredNode stored{expression.node, expression.type, expression.arguments};
-    stored.type.domain_id = kNoObject;
+    stored.type.domain_id = stored.type.element_domain_id = kNoObject;
     const auto* constant = expression.find_node<resolved::Constant>();
     if (constant != nullptr && !constant->value.is_null()) {
       append_binary_value(stored.constant.emplace(), get_representation_type(expression.type.id),
@@ -112,17 +112,21 @@ inline constexpr std::tuple kNumberedFields<DerivedCollation>{
     Field{1, &DerivedCollation::collation}, Field{2, &DerivedCollation::is_explicit},
     Field{3, &DerivedCollation::conflicting_collation}};
 template <>
-inline constexpr std::tuple kNumberedFields<RecordField>{
-    Field{1, &RecordField::name},      Field{2, &RecordField::number},
-    Field{3, &RecordField::type_id},   Field{4, &RecordField::type_modifier},
-    Field{5, &RecordField::collation}, Field{6, &RecordField::domain_id}};
+inline constexpr std::tuple kNumberedFields<RecordField>{Field{1, &RecordField::name},
+                                                         Field{2, &RecordField::number},
+                                                         Field{3, &RecordField::type_id},
+                                                         Field{4, &RecordField::type_modifier},
+                                                         Field{5, &RecordField::collation},
+                                                         Field{6, &RecordField::domain_id},
+                                                         Field{7, &RecordField::element_domain_id}};
 template <>
 inline constexpr std::tuple kNumberedFields<RowType>{Field{1, &RowType::table_id},
                                                      Field{2, &RowType::fields}};
 template <>
 inline constexpr std::tuple kNumberedFields<ValueType>{
-    Field{1, &ValueType::id}, Field{2, &ValueType::modifier}, Field{3, &ValueType::collation},
-    Field{4, &ValueType::row_type}, Field{5, &ValueType::domain_id}};
+    Field{1, &ValueType::id},        Field{2, &ValueType::modifier},
+    Field{3, &ValueType::collation}, Field{4, &ValueType::row_type},
+    Field{5, &ValueType::domain_id}, Field{6, &ValueType::element_domain_id}};
 template <>
 inline constexpr std::tuple kNumberedFields<resolved::SortKey>{
     Field{1, &resolved::SortKey::value}, Field{2, &resolved::SortKey::is_descending},

@@ -29,7 +29,8 @@ struct BindingContext {
 struct ResolvedType {
   TypeId type_id = TypeId::kUnspecified;
   TypeModifier type_modifier = kNoTypeModifier;
-  ObjectId domain_id = kNoObject;  // If set, the other members describe its base type.
+  ObjectId domain_id = kNoObject;          // If set, the other members describe its base type.
+  ObjectId element_domain_id = kNoObject;  // If set, they describe an array of its base type.
 };
 
 // Replaces a domain with its base type. Throws 0A000 if that would lose a constraint.

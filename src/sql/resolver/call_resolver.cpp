@@ -100,10 +100,12 @@ class CallResolver {
     std::erase_if(arguments, [](const ResolvedPtr& argument) {
       return argument->has_node<resolved::Parameter>() && argument->type.id == TypeId::kVoid;
     });
-    if (node_.name == "pg_typeof" && arguments.size() == 1 &&
-        arguments[0]->type.domain_id != kNoObject) {
-      const Value type =
-          Value::from_integer(to_integer(make_row_type(arguments[0]->type.domain_id)));
+    if (const ValueType actual = arguments.size() == 1 ? arguments[0]->type : ValueType();
+        node_.name == "pg_typeof" &&
+        (actual.domain_id != kNoObject || actual.element_domain_id != kNoObject)) {
+      const Value type = Value::from_integer(to_integer(
+          actual.domain_id != kNoObject ? make_row_type(actual.domain_id)
+                                        : get_array_type(make_row_type(actual.element_domain_id))));
       return check_plain_call(
           make_resolved(resolved::Constant{type}, {TypeId::kRegtype}, {}, location_));
     }

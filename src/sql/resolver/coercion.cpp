@@ -10,6 +10,7 @@
 #include "sql/catalog/routines.h"
 #include "sql/resolver/collation_derivation.h"
 #include "sql/resolver/literals.h"
+#include "sql/resolver/polymorphic_domains.h"
 #include "sql/resolver/record_types.h"
 #include "sql/resolver/routine_resolver.h"
 #include "sql/types/type_info.h"
@@ -172,6 +173,7 @@ ResolvedPtr coerce_to_column(ResolverState& state, const ResolvedPtr& expression
 ResolvedPtr make_domain_cast(const ResolvedPtr& value, ObjectId domain_id, ast::Location location) {
   ValueType type = value->type;
   type.domain_id = domain_id;
+  type.element_domain_id = kNoObject;
   return make_resolved(resolved::Cast{.is_explicit = true, .domain_id = domain_id}, std::move(type),
                        {value}, location);
 }
@@ -196,11 +198,13 @@ ValueType coerce_to_common_type(ResolverState& state, ResolvedList& expressions,
   });
   ValueType type = make_value_type({type_id, is_shared ? modifier : kNoTypeModifier},
                                    derive_collation(expressions));
-  const ObjectId domain_id = expressions.front()->type.domain_id;
-  if (std::ranges::all_of(expressions, [&](const ResolvedPtr& value) {
-        return value->type.domain_id == domain_id;
-      }))
-    type.domain_id = domain_id;
+  for (const auto member : {&ValueType::domain_id, &ValueType::element_domain_id}) {
+    const ObjectId domain_id = expressions.front()->type.*member;
+    if (std::ranges::all_of(expressions, [&](const ResolvedPtr& value) {
+          return value->type.*member == domain_id;
+        }))
+      type.*member = domain_id;
+  }
   if (type_id == TypeId::kRecord) type.row_type = unify_row_types(state, expressions);
   return type;
 }
@@ -214,13 +218,10 @@ std::vector<TypeId> get_types(const ResolvedList& expressions) {
 
 ResolvedPtr make_call(ResolverState& state, const ResolvedCall& call, resolved::CallSyntax syntax,
                       ResolvedList arguments, ast::Location location) {
-  for (std::size_t index = 0; index < arguments.size(); ++index) {
-    arguments[index] = coerce_implicitly(state, arguments[index], call.argument_types[index]);
-  }
+  const ResolvedType result_type = coerce_builtin_arguments(state, call, arguments);
   const InputCollation collation = derive_collation(arguments);
   return make_resolved(resolved::Call{select_locale_variant(*call.function, collation), syntax},
-                       make_value_type({call.result_type}, collation), std::move(arguments),
-                       location);
+                       make_value_type(result_type, collation), std::move(arguments), location);
 }
 
 ResolvedCall select_function(const ResolverState& state, std::string_view name,

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include "sql/types/type_info.h"
 #include "sql/types/user_type.h"
 
 namespace holdfast::sql {
@@ -46,7 +47,10 @@ InputCollation derive_collation(const ResolvedList& operands) {
 }
 
 ValueType make_value_type(ResolvedType type, InputCollation input_collation) {
-  ValueType result{.id = type.type_id, .modifier = type.type_modifier, .domain_id = type.domain_id};
+  ValueType result{.id = type.type_id,
+                   .modifier = type.type_modifier,
+                   .domain_id = type.domain_id,
+                   .element_domain_id = type.element_domain_id};
   if (is_row_type(type.type_id)) {
     result.row_type = std::make_shared<const RowType>(RowType{get_definition_id(type.type_id)});
   }
@@ -56,6 +60,13 @@ ValueType make_value_type(ResolvedType type, InputCollation input_collation) {
     result.collation = *input_collation;
   }
   return result;
+}
+
+ValueType make_array_type(const ValueType& element_type) {
+  return {.id = get_array_type(element_type.id),
+          .modifier = element_type.modifier,
+          .collation = element_type.collation,
+          .element_domain_id = element_type.domain_id};
 }
 
 ValueType make_reference_type(ValueType type) {

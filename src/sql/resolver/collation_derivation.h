@@ -15,6 +15,7 @@ InputCollation derive_collation(const ResolvedList& operands);
 
 // Returns the type of a value that is computed from operands with `input_collation`.
 ValueType make_value_type(ResolvedType type, InputCollation input_collation = {});
+ValueType make_array_type(const ValueType& element_type);
 
 // Returns the type of a reference to a value of `type`, such as a column of a derived table. Its
 // collation is implicit.

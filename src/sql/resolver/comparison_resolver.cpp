@@ -198,7 +198,7 @@ ValueType get_subquery_type(ast::Subquery::Kind kind, const ResolvedQuery& query
   }
   ValueType type = make_reference_type(query.outputs[0].value->type);
   if (kind == Kind::kScalar) return type;
-  return {get_array_type(type.id), type.modifier, type.collation};
+  return make_array_type(type);
 }
 
 }  // namespace

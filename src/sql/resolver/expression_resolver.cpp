@@ -141,10 +141,11 @@ class NodeResolver {
   ResolvedPtr operator()(const ast::Cast& node) {
     const ResolvedType target = resolve_type_or_domain(node.type, state_.context.catalog);
     ResolvedPtr value = resolve_cast(node, target);
-    if (target.domain_id == value->type.domain_id) return value;
+    if (target.domain_id == value->type.domain_id && value->type.element_domain_id == kNoObject)
+      return value;
     if (target.domain_id != kNoObject) return make_domain_cast(value, target.domain_id, location_);
     ValueType type = value->type;
-    type.domain_id = kNoObject;
+    type.domain_id = type.element_domain_id = kNoObject;
     return make_resolved(value->node, type, value->arguments, value->location);
   }
 
@@ -277,8 +278,7 @@ class NodeResolver {
 
   ResolvedPtr make_array(ResolvedList elements) {
     const ValueType type = coerce_to_common_type(state_, elements, "ARRAY", location_);
-    return make_node(resolved::ArrayConstructor{},
-                     {get_array_type(type.id), type.modifier, type.collation}, std::move(elements));
+    return make_node(resolved::ArrayConstructor{}, make_array_type(type), std::move(elements));
   }
 
   ResolvedPtr resolve_array_cast(const ast::ArrayConstructor& node, ResolvedType target) {
@@ -310,13 +310,14 @@ class NodeResolver {
       node.dimensions.push_back({dimension->is_slice, resolve_array_index(dimension->lower),
                                  resolve_array_index(dimension->upper)});
     }
-    TypeId type = get_element_type(array->type.id);
+    const ObjectId domain_id = array->type.element_domain_id;
+    ResolvedType type{get_element_type(array->type.id), array->type.modifier, domain_id};
     if (std::ranges::any_of(dimensions, &ast::Subscript::is_slice)) {
-      type = get_array_type(type);  // The slice of a vector is an array.
-      array = coerce_implicitly(state_, array, type);
+      // The slice of a vector is an array.
+      type = {get_array_type(type.type_id), type.type_modifier, kNoObject, domain_id};
+      array = coerce_implicitly(state_, array, type.type_id);
     }
-    return make_node(std::move(node),
-                     make_value_type({type, array->type.modifier}, array->type.collation), {array});
+    return make_node(std::move(node), make_value_type(type, array->type.collation), {array});
   }
 
   ResolvedPtr resolve_subscript(const ResolvedPtr& operand, const ast::Subscript& node) {

@@ -114,15 +114,17 @@ FromEntry resolve_function_table(NameScope& scope, const ast::FunctionTable& nod
         name = table.calls.size() == 1 ? entry.name : call_names[table.expansions.size() - 1];
       add_column(name, {.id = call->type.id,
                         .collation = call->type.collation,
-                        .domain_id = call->type.domain_id});
+                        .domain_id = call->type.domain_id,
+                        .element_domain_id = call->type.element_domain_id});
       continue;
     }
     expansion.fields = list_row_fields(*call->type.row_type, catalog);
     if (expansion.fields.empty()) throw_unsupported("a function in FROM without columns");
     for (const RecordField& field : expansion.fields)
-      add_column(field.name,
-                 make_value_type({.type_id = field.type_id, .domain_id = field.domain_id},
-                                 DerivedCollation{field.collation}));
+      add_column(field.name, make_value_type({.type_id = field.type_id,
+                                              .domain_id = field.domain_id,
+                                              .element_domain_id = field.element_domain_id},
+                                             DerivedCollation{field.collation}));
   }
   if (node.has_ordinality) add_column("ordinality", {TypeId::kInt8});
   entry.is_scalar = entry.columns.size() == 1 && table.expansions[0].fields.empty();

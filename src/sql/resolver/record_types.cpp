@@ -56,6 +56,8 @@ bool generalize_fields(std::span<RecordField> fields, std::span<const RecordFiel
       has_changed |= std::exchange(field.type_modifier, kNoTypeModifier) != kNoTypeModifier;
     if (field.domain_id != other_fields[index].domain_id)
       has_changed |= std::exchange(field.domain_id, kNoObject) != kNoObject;
+    if (field.element_domain_id != other_fields[index].element_domain_id)
+      has_changed |= std::exchange(field.element_domain_id, kNoObject) != kNoObject;
   }
   return has_changed;
 }
@@ -68,7 +70,9 @@ std::vector<RecordField> list_known_fields(const ResolverState& state, const Val
 ResolvedPtr make_field_selection(const ResolvedPtr& record, const RecordField& field,
                                  ast::Location location) {
   return make_resolved(resolved::FieldSelection{field.number},
-                       make_value_type({.type_id = field.type_id, .domain_id = field.domain_id},
+                       make_value_type({.type_id = field.type_id,
+                                        .domain_id = field.domain_id,
+                                        .element_domain_id = field.element_domain_id},
                                        DerivedCollation{field.collation}),
                        {record}, location);
 }
@@ -79,7 +83,8 @@ void append_field(RowType& row_type, std::string name, const ValueType& type) {
   check_output_count(row_type.fields.size() + 1);
   const auto number = static_cast<ColumnNumber>(row_type.fields.size() + 1);
   row_type.fields.push_back({name.empty() ? fmt::format("f{}", number) : std::move(name), number,
-                             type.id, type.modifier, type.collation.collation, type.domain_id});
+                             type.id, type.modifier, type.collation.collation, type.domain_id,
+                             type.element_domain_id});
 }
 
 ValueType make_record_type(RowType row_type) {

@@ -9,6 +9,7 @@
 #include "sql/resolver/coercion.h"
 #include "sql/resolver/collation_derivation.h"
 #include "sql/resolver/expression_resolver.h"
+#include "sql/resolver/polymorphic_domains.h"
 #include "sql/resolver/record_types.h"
 #include "sql/resolver/variable_source.h"
 #include "sql/types/type_info.h"
@@ -141,41 +142,21 @@ ResolvedPtr make_variadic_call(ResolverState& state, std::string_view name, Reso
   return make_call(state, call, resolved::CallSyntax::kVariadic, std::move(arguments), location);
 }
 
-// Returns the domain that all typed arguments in the family of `type` have, or kNoObject.
-ObjectId deduce_domain(TypeId type, const Candidate& candidate, const ResolvedList& arguments) {
-  if (!can_stand_for_domain(type)) return kNoObject;
-  std::optional<ObjectId> domain_id;
-  for (std::size_t index = 0; index < arguments.size(); ++index) {
-    const TypeId declared =
-        candidate.routine->parameters[candidate.parameter_indexes[index]].type_id;
-    const ValueType& actual = arguments[index]->type;
-    if (!are_in_one_family(declared, type) || actual.id == TypeId::kUnknown) continue;
-    if (!can_stand_for_domain(declared) || domain_id.value_or(actual.domain_id) != actual.domain_id)
-      return kNoObject;
-    domain_id = actual.domain_id;
-  }
-  return domain_id.value_or(kNoObject);
-}
-
 // See resolved::RoutineCall::input_domain_ids.
 std::vector<ObjectId> deduce_input_domains(const Candidate& candidate,
                                            const ResolvedList& arguments) {
+  std::vector<TypeId> declared_types;
+  for (const std::uint32_t index : candidate.parameter_indexes) {
+    const RoutineParameter& parameter = candidate.routine->parameters[index];
+    const bool is_packed = candidate.packs_arguments && parameter.mode == ParameterMode::kVariadic;
+    declared_types.push_back(is_packed ? get_variadic_element_type(parameter.type_id)
+                                       : parameter.type_id);
+  }
   std::vector<ObjectId> domain_ids;
   for (const TypeId type : candidate.routine->list_input_types())
-    domain_ids.push_back(deduce_domain(type, candidate, arguments));
+    domain_ids.push_back(deduce_domain(type, declared_types, arguments));
   if (std::ranges::count(domain_ids, kNoObject) == std::ssize(domain_ids)) domain_ids.clear();
   return domain_ids;
-}
-
-// An untyped literal or parameter is read as a value of the domain, if there is one.
-ResolvedPtr coerce_to_parameter(ResolverState& state, const ResolvedPtr& argument, TypeId type,
-                                ObjectId domain_id) {
-  if (argument->type.id != TypeId::kUnknown || domain_id == kNoObject)
-    return coerce_implicitly(state, argument, type);
-  ResolvedType target = resolve_declared_type(make_row_type(domain_id), state.context.catalog);
-  // The cast to the domain applies any other modifier.
-  if (type != TypeId::kInterval) target.type_modifier = kNoTypeModifier;
-  return try_coerce(state, argument, target, CastContext::kImplicit);
 }
 
 ResolvedPtr make_routine_call(ResolverState& state, Candidate candidate, ResolvedList arguments,
@@ -185,9 +166,12 @@ ResolvedPtr make_routine_call(ResolverState& state, Candidate candidate, Resolve
   const std::vector<ObjectId> domain_ids = deduce_input_domains(candidate, arguments);
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     const RoutineParameter& parameter = routine.parameters[indexes[index]];
-    const ObjectId domain_id = parameter.mode == ParameterMode::kVariadic
-                                   ? kNoObject
-                                   : get_parameter_domain(parameter, routine, domain_ids);
+    ObjectId domain_id = kNoObject;
+    if (parameter.mode != ParameterMode::kVariadic) {
+      domain_id = get_parameter_domain(parameter, routine, domain_ids);
+    } else if (candidate.packs_arguments) {
+      domain_id = instantiate_element_domain(parameter.type_id, routine, domain_ids);
+    }
     ResolvedPtr& argument = arguments[index];
     argument = coerce_to_parameter(state, argument, candidate.parameter_types[index], domain_id);
     // list_routine_inputs() adds the cast to a declared domain.
@@ -213,7 +197,9 @@ ResolvedPtr make_routine_call(ResolverState& state, Candidate candidate, Resolve
       routine.result_type == TypeId::kRecord && routine.has_output_parameter()
           ? make_record_type({.fields = list_output_fields(routine, input_types, domain_ids)})
           : make_value_type({.type_id = instantiate_type(routine.result_type, routine, input_types),
-                             .domain_id = get_result_domain(routine, domain_ids)});
+                             .domain_id = get_result_domain(routine, domain_ids),
+                             .element_domain_id = instantiate_element_domain(routine.result_type,
+                                                                             routine, domain_ids)});
   return make_resolved(node, type, std::move(arguments), location);
 }
 

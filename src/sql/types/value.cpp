@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <atomic>
 #include <new>
 
@@ -86,6 +87,22 @@ Value Value::from_array(std::vector<Value> elements, bool is_zero_based) {
   auto* list = static_cast<HeapList*>(array.get_header());
   list->is_zero_based = is_zero_based && !list->elements.empty();
   return array;
+}
+
+void Value::replace_elements(std::size_t index, std::span<const Value> elements) {
+  if (is_shared())
+    *this = from_array({get_elements().begin(), get_elements().end()}, is_zero_based());
+  auto& list = *static_cast<HeapList*>(get_header());
+  const Value addition = from_array({elements.begin(), elements.end()});
+  const std::size_t end_index = index + elements.size();
+  std::size_t size = list.size + addition.get_heap_size();
+  for (std::size_t old = index; old < std::min(end_index, list.elements.size()); ++old)
+    size -= sizeof(Value) + list.elements[old].get_heap_size();
+  check_value_size(size);
+  list.elements.resize(std::max(list.elements.size(), end_index));
+  std::ranges::copy(elements, std::span(list.elements).subspan(index).begin());
+  list.size = size;
+  list.depth = std::max(list.depth, static_cast<const HeapList*>(addition.get_header())->depth);
 }
 
 bool Value::is_zero_based() const {

@@ -39,7 +39,7 @@ struct SmallNumeric {
 };
 
 // One SQL value or NULL, in 24 bytes. It owns its data and does not record its SQL type, which the
-// plan knows. Large payloads are immutable and shared by an atomic reference count.
+// plan knows. Large payloads are shared by an atomic reference count, and then immutable.
 //
 // Representation by type:
 //   integer   bool (0 or 1), int2, int4, int8, oid and the reg* types; date (days since
@@ -165,6 +165,10 @@ class Value {
   }
   // Returns whether another Value has the same payload. Precondition: get_heap_size() > 0.
   [[nodiscard]] bool is_shared() const;
+
+  // Overwrites or appends the elements of an array from `index` on, which is at most its length.
+  // Copies the others only if it is shared. After 54000 the array is unchanged.
+  void replace_elements(std::size_t index, std::span<const Value> elements);
 
   // Equivalent to assigning Value(), without a temporary.
   void assign_null() {
