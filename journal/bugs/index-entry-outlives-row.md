@@ -22,12 +22,14 @@ The same tester found that an orphaned entry returned, updated and deleted a lat
 A scan of such an index now tests its key conditions on the row. It also needs one value for each key, since a range could find the row twice or out of order. A writer erases
 a unique entry whose row has its computed entry under another key.
 
-**Remaining.** If both a key and the predicate call a changed routine, an orphaned entry counts for an exclusion constraint. It also counts for a unique index if a later row with
-the same primary key fails the predicate: `ON CONFLICT` then updates that row. The writer cannot distinguish this entry from a live one whose predicate has become false.
-`holdfast_check_table` reports it, and so it does a token that an inverted index's function no longer yields, which changes no result. `REINDEX` removes both.
-A map from rows to their entries would end this, but needs a second tree in each such index, its builds and the moves of shards.
+Two cases remained, which reading found: an orphaned entry counted for an exclusion constraint, and for a unique index if a later row with the same primary key failed the predicate.
+`ON CONFLICT` then updated that row. No test at the conflict can tell such an entry from a live one whose key and predicate have both changed. So these indexes now
+have a reverse entry for each entry, from which a writer reads the old one, and the erasure of orphans is gone. I had thought that this needs a second tree. A key prefix
+that no value has does it in the same tree, so builds, rollbacks and the moves of shards need nothing new. A new revision rebuilds the stored indexes, which removes their orphans.
+
+**Remaining.** An inverted index can keep a token that its function no longer yields, which changes no result. `holdfast_check_table` reports it, and `REINDEX` removes it.
 
 **Cost.** One more read for each old entry of such an index, and a scan of the index for each row whose key has changed. If both a key and the predicate call a routine,
-ranges, lists and `ORDER BY` do not use the index, and each conflict evaluates both for the existing row.
+the index has twice the entries instead of that scan, and ranges, lists and `ORDER BY` do not use it.
 
 **Test.** `tests/sql/scripts/changed_index_functions.18.sql`.

@@ -149,3 +149,26 @@ def test_definitions_with_rows_floats_and_arrays_of_names(tools, holdfast_uri, t
                 )
             )
     assert results == [results[0]] * 3
+
+
+@pytest.mark.xfail(raises=psycopg.errors.ProgramLimitExceeded, reason="a row is one message")
+def test_row_with_a_long_text_is_dumped(holdfast_uri):
+    with psycopg.connect(holdfast_uri, autocommit=True) as connection:
+        # Each of the seven levels doubles the 3 MiB of quotes.
+        value, type_name = "repeat('\"', 3 << 20)", "text"
+        for level in range(7):
+            connection.execute(f"CREATE TYPE level_{level} AS (content {type_name})")
+            type_name = f"level_{level}"
+            value = f"ROW({value})::{type_name}"
+        connection.execute(f"CREATE TABLE scans AS SELECT {value} AS content")
+        with connection.cursor().copy("COPY scans TO STDOUT") as copy:
+            assert len(list(copy)) == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a spreadsheet's file has the same bytes")
+def test_csv_of_postgres_keeps_a_leading_byte_order_mark(holdfast_uri):
+    with psycopg.connect(holdfast_uri) as connection:
+        connection.execute("CREATE TABLE stations (code text)")
+        with connection.cursor().copy("COPY stations FROM STDIN (FORMAT csv)") as copy:
+            copy.write("\ufeffBER\n")
+        assert query_column(connection, "SELECT code FROM stations") == ["\ufeffBER"]

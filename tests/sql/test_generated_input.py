@@ -127,20 +127,20 @@ def test_abbreviations_of_the_session_zone_match_postgres(servers_18):
     assert not servers_18.differences, "\n".join(servers_18.differences)
 
 
-def test_index_on_a_zone_does_not_depend_on_the_session(server_uris):
+def test_lookup_by_a_zone_does_not_depend_on_the_writer(server_uris):
     with psycopg.connect(server_uris[1]) as connection, connection.transaction(force_rollback=True):
         connection.execute(
             """CREATE TABLE arrivals (instant timestamptz);
             CREATE UNIQUE INDEX by_abbreviation ON arrivals ((instant AT TIME ZONE 'CST'));
             CREATE INDEX by_name ON arrivals ((instant AT TIME ZONE 'Asia/Tokyo'));
-            INSERT INTO arrivals VALUES ('2030-01-01 12:00Z');
-            SET LOCAL TimeZone = 'Asia/Shanghai'"""
+            INSERT INTO arrivals VALUES ('2030-01-01 12:00Z')"""
         )
         upsert = connection.execute(
             "INSERT INTO arrivals VALUES ('2030-01-01 12:00Z')"
             " ON CONFLICT ((instant AT TIME ZONE 'CST')) DO NOTHING"
         )
         assert upsert.rowcount == 0
+        connection.execute("SET LOCAL TimeZone = 'Asia/Shanghai'")
         lookup = (
             "SELECT count(*) FROM arrivals WHERE instant AT TIME ZONE '{}' = '2030-01-01 {}:00'"
         )
@@ -148,3 +148,20 @@ def test_index_on_a_zone_does_not_depend_on_the_session(server_uris):
         assert connection.execute(lookup.format("Asia/Tokyo", 21)).fetchall() == [(1,)]
         plan = connection.execute("EXPLAIN " + lookup.format("Asia/Tokyo", 21)).fetchall()
         assert "by_name" in str(plan)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_accepted_punctuation_matches_postgres(servers, seed):
+    generator = random.Random(seed)
+    separators = ["/", "-", " ", ",", "_", "(", ")", '"', "@", "T", "//", "/ ", " /", "", ""]
+    edges = [""] * 20 + separators
+    for _ in range(CASES_PER_SEED):
+        prefix, suffix = generator.choices(edges, k=2)
+        separator = generator.choice(separators)
+        timestamp = generator.choice(DATES) + separator + generator.choice(["10:00", "10:00:01.5"])
+        compare_accepted_input(servers, f"SELECT timestamp '{prefix}{timestamp}{suffix}'")
+        interval = generator.choice(["P1D", "1 day", "1h"]) + separator
+        interval += generator.choice(["", "2 min", "03:00"])
+        compare_accepted_input(servers, f"SELECT interval '{prefix}{interval}{suffix}'")
+    assert servers.counts["with rows"] > CASES_PER_SEED / 5
+    assert not servers.differences, "\n".join(servers.differences)

@@ -4,33 +4,29 @@ import pytest
 
 pytestmark = pytest.mark.xfail(raises=AssertionError, reason="a known issue in README.md")
 
-THIRD = """CREATE DOMAIN amount AS numeric(6, 2);
-    CREATE FUNCTION third(anyarray) RETURNS anyelement LANGUAGE sql AS 'SELECT $1[1] / 3'"""
-RECORD = """CREATE DOMAIN amount AS numeric(6, 2);
-    CREATE FUNCTION make_fare() RETURNS record LANGUAGE sql AS 'SELECT 1::amount';
-    CREATE FUNCTION change_fare() RETURNS text LANGUAGE plpgsql
-        AS 'DECLARE fare record := make_fare(); BEGIN fare.amount := 1.234; RETURN fare; END'"""
-GENERATED = """SET TIME ZONE 'Asia/Shanghai';
-    CREATE TABLE trips (departure timestamptz,
-        local_time timestamp GENERATED ALWAYS AS (departure AT TIME ZONE 'CST') STORED)"""
-ORPHAN = """CREATE SCHEMA orphaned; SET search_path = orphaned; SET TIME ZONE 'UTC';
-    CREATE FUNCTION get_day(timestamptz) RETURNS int LANGUAGE plpgsql IMMUTABLE
-        AS 'BEGIN RETURN extract(day FROM $1); END';
-    CREATE TABLE runs (id int PRIMARY KEY, departure timestamptz);
-    CREATE UNIQUE INDEX ON runs (get_day(departure)) WHERE get_day(departure) = 1;
-    INSERT INTO runs VALUES (1, '2020-01-01 23:30');
-    SET TIME ZONE 'Europe/Berlin'; DELETE FROM runs; SET TIME ZONE 'UTC';
-    INSERT INTO runs VALUES (1, '2020-01-05')"""
+COLUMN = """CREATE DOMAIN amount AS numeric(6, 2);
+    CREATE TABLE fares AS SELECT ARRAY[1::amount] AS prices"""
+ELEMENT = """CREATE DOMAIN amount AS numeric(6, 2);
+    CREATE FUNCTION set_first(prices anyelement) RETURNS text LANGUAGE plpgsql
+        AS 'BEGIN prices[1] := 1.234; RETURN prices; END'"""
+ZONE_COLUMN = """SET TIME ZONE 'Asia/Shanghai';
+    CREATE TABLE runs (departure timestamptz, zone text);
+    CREATE UNIQUE INDEX ON runs (date_trunc('day', departure, zone));
+    INSERT INTO runs VALUES ('2027-01-06 01:00', 'CST')"""
+DOCUMENTS = """CREATE TABLE documents (words tsvector) PARTITION BY RANGE (words);
+    CREATE TABLE low PARTITION OF documents FOR VALUES FROM (MINVALUE) TO ('b');
+    CREATE TABLE high PARTITION OF documents DEFAULT; INSERT INTO documents VALUES ('aa')"""
 
 CASES = {
-    "domain_of_an_element": (THIRD, "SELECT third(ARRAY[10::amount])"),
-    "domain_in_a_returned_record": (RECORD, "SELECT change_fare()"),
-    "order_of_documents": ("SELECT", "SELECT 'aaaaaaaa'::tsvector < 'b'"),
-    "abbreviation_in_a_generated_column": (
-        GENERATED,
-        "INSERT INTO trips VALUES ('2027-01-06') RETURNING local_time",
+    "domain_in_a_created_column": (COLUMN, "INSERT INTO fares VALUES ('{1.234}')", "TABLE fares"),
+    "domain_in_an_element_argument": (ELEMENT, "SELECT set_first(ARRAY[1::amount])"),
+    "abbreviation_in_a_column": (
+        ZONE_COLUMN,
+        "INSERT INTO runs VALUES ('2027-01-05 23:00', 'CST')",
     ),
-    "orphaned_entry_of_a_reused_key": (ORPHAN, "INSERT INTO runs VALUES (2, '2020-01-01')"),
+    "range_partitions_of_documents": (DOCUMENTS, "TABLE high"),
+    "equality_of_queries": ("SELECT 'a:A'::tsquery = 'a'",),
+    "stem_of_a_doubled_consonant": ("SELECT to_tsvector('english', 'added')",),
 }
 
 

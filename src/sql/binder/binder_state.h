@@ -36,9 +36,10 @@ struct BinderState {
   std::vector<ObjectId> open_policy_table_ids;  // The tables whose policies are.
   bool expands_views = true;                    // False if the query is only being validated.
   bool reads_rows = true;  // False if the query is only being defined or described.
-  // For an index or a generated column: a float's cast to text ignores extra_float_digits, and
+  // For an index or a partition key: a float's cast to text ignores extra_float_digits, and
   // AT TIME ZONE ignores the abbreviations of the session's zone.
   bool ignores_session_settings = false;
+  bool reads_session_abbreviations = false;  // An exception to that: see IndexDefinition.
   // For a conflict target: a literal that depends on the session's settings becomes a constant.
   bool folds_session_literals = false;
   // For the predicate of a conflict target: a parameter becomes one of `parameter_values`.

@@ -91,12 +91,19 @@ bool depends_on_session_zone(BinderState& state, const Function& function) {
 
 const Function* select_zone_variant(BinderState& state, const Function& function,
                                     const ExpressionList& arguments) {
+  if (state.ignores_session_settings && !state.reads_session_abbreviations) return &function;
   for (const SessionZoneVariant& variant : get_session_zone_variants()) {
     if (variant.function.name != function.name ||
         variant.function.parameter_types != function.parameter_types)
       continue;
     // Only a call of `function` itself can match an index.
     const Expression& zone = *arguments[variant.zone_argument_index];
+    if (state.ignores_session_settings) {
+      const bool is_abbreviation = zone.kind == ExpressionKind::kConstant &&
+                                   !zone.constant.is_null() &&
+                                   is_local_abbreviation(zone.constant.get_string());
+      return is_abbreviation ? &variant.function : &function;
+    }
     if (!get_slots(zone).empty())
       return depends_on_session_zone(state, function) ? &variant.function : &function;
     const bool is_literal = zone.kind == ExpressionKind::kConstant || zone.literal_usage != nullptr;
@@ -190,8 +197,7 @@ ExpressionPtr build_call(BinderState& state, const Function& function, TypeId re
     return build_function_call(state, function.name,
                                {build_cast(state, arguments[0], {TypeId::kText})});
   }
-  const Function& variant =
-      state.ignores_session_settings ? function : *select_zone_variant(state, function, arguments);
+  const Function& variant = *select_zone_variant(state, function, arguments);
   return fold_call(state, variant, {result_type}, std::move(arguments));
 }
 

@@ -69,6 +69,15 @@ ExpressionPtr lower_key(Scope& scope, const TableDefinition& table, const IndexK
              : make_slot(first_slot + static_cast<Slot>(key.column_number - 1), key.type_id);
 }
 
+void lower_index(Scope& scope, const TableDefinition& table, Slot first_slot, BoundIndex& index) {
+  index.keys.clear();
+  for (const IndexKey& key : index.definition->keys)
+    index.keys.push_back(lower_key(scope, table, key, first_slot));
+  if (index.definition->predicate.is_empty()) return;
+  index.predicate = lower_stored_expression(scope, index.definition->predicate,
+                                            {.table = &table, .target_type = TypeId::kBool});
+}
+
 }  // namespace
 
 const Function& get_refusal_function() {
@@ -93,15 +102,20 @@ ResolvedPtr decode_with_cast(const StoredExpression& expression, const Expressio
 StandaloneExpression lower_standalone_expression(const ResolvedPtr& expression,
                                                  const ExpressionOptions& options,
                                                  const BindingContext& context) {
+  const bool is_generation = options.construct == "column generation expressions";
   BinderState state{
       .context = context,
-      .ignores_session_settings = options.construct.starts_with("index") ||
-                                  options.construct == "column generation expressions"};
+      .ignores_session_settings = is_generation || options.construct.starts_with("index")};
   if (options.table != nullptr) allocate_row_slots(state.statement, *options.table, {});
   Scope scope = make_row_scope(state, 0);
   StandaloneExpression result{.expression = lower_expression(scope, expression)};
-  result.slot_count = static_cast<Slot>(state.statement.slots.size());
   result.volatility = result.expression->volatility;
+  // As in PostgreSQL, a generated value follows settings that do not count for its volatility.
+  if (is_generation) {
+    state.ignores_session_settings = false;
+    result.expression = lower_expression(scope, expression);
+  }
+  result.slot_count = static_cast<Slot>(state.statement.slots.size());
   for (const Slot slot : get_slots(*result.expression)) {
     result.referenced_columns.push_back(static_cast<ColumnNumber>(slot + 1));
   }
@@ -133,19 +147,29 @@ std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& 
   for (const IndexDefinition& definition : table.indexes) {
     BoundIndex& index = indexes.emplace_back(BoundIndex{.definition = &definition});
     index.is_outdated = is_index_outdated(definition);
-    for (const IndexKey& key : definition.keys) {
-      index.keys.push_back(lower_key(scope, table, key, first_slot));
-    }
-    if (!definition.predicate.is_empty()) {
-      index.predicate = lower_stored_expression(scope, definition.predicate,
-                                                {.table = &table, .target_type = TypeId::kBool});
-    }
+    lower_index(scope, table, first_slot, index);
     const auto is_stable = [](const ExpressionPtr& expression) {
       return expression && expression->volatility == Volatility::kStable;
     };
     index.depends_on_interval_style =
         is_stable(index.predicate) || std::ranges::any_of(index.keys, is_stable);
     index.is_outdated |= index.depends_on_interval_style;
+    // The session of each writer has decided which rows such an index has.
+    index.is_outdated |=
+        definition.reads_session_abbreviations && has_zone_abbreviation(definition.predicate);
+  }
+  return indexes;
+}
+
+std::vector<BoundIndex> bind_written_indexes(BinderState& state, const TableDefinition& table,
+                                             Slot first_slot) {
+  std::vector<BoundIndex> indexes = bind_indexes(state, table, first_slot);
+  const ScopedAssignment settings_guard(state.ignores_session_settings, true);
+  const ScopedAssignment abbreviation_guard(state.reads_session_abbreviations, true);
+  Scope scope = make_row_scope(state, first_slot);
+  for (BoundIndex& index : indexes) {
+    index.has_reverse_entries = has_reverse_entries(*index.definition);
+    if (index.definition->reads_session_abbreviations) lower_index(scope, table, first_slot, index);
   }
   return indexes;
 }
@@ -172,7 +196,6 @@ ExpressionList bind_checks(BinderState& state, const TableDefinition& table, Slo
 
 std::vector<BoundGeneration> bind_generations(BinderState& state, const TableDefinition& table,
                                               Slot first_slot) {
-  const ScopedAssignment guard(state.ignores_session_settings, true);
   Scope scope = make_row_scope(state, first_slot);
   std::vector<BoundGeneration> generations;
   for (const ColumnDefinition& column : table.columns) {

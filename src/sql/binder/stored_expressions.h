@@ -23,6 +23,9 @@ StandaloneExpression lower_standalone_expression(const ResolvedPtr& expression,
 ExpressionPtr bind_column_default(BinderState& state, const ColumnDefinition& column);
 std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& table,
                                      Slot first_slot);
+// Like bind_indexes(), with the expressions from which a writer computes the entries.
+std::vector<BoundIndex> bind_written_indexes(BinderState& state, const TableDefinition& table,
+                                             Slot first_slot);
 std::vector<BoundGeneration> bind_generations(BinderState& state, const TableDefinition& table,
                                               Slot first_slot);
 ExpressionList bind_partition_keys(BinderState& state, const TableDefinition& table,

@@ -61,7 +61,7 @@ WritePlan bind_single_table(TablePtr table, const BindingContext& context) {
   const Slot first_slot = allocate_row_slots(state.statement, *table, {});
   WritePlan plan{.generations = bind_generations(state, *table, first_slot),
                  .checks = bind_checks(state, *table, first_slot),
-                 .indexes = bind_indexes(state, *table, first_slot)};
+                 .indexes = bind_written_indexes(state, *table, first_slot)};
   for (const ColumnDefinition& column : table->columns) {
     const TablePtr owner = find_identity_owner(*table, column, context.catalog);
     plan.defaults.push_back(

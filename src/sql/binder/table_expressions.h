@@ -35,6 +35,7 @@ struct BoundIndex {
   bool is_outdated = false;  // Its entries must not be read (catalog/index_versions.h).
   // It casts an interval to text, which was immutable before IntervalStyle could be set.
   bool depends_on_interval_style = false;
+  bool has_reverse_entries = false;  // See index/reverse_entries.h. Set only in a WritePlan.
 };
 
 // A foreign key and both of its tables, which may be the same.

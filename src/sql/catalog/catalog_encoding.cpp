@@ -104,6 +104,7 @@ constexpr std::tuple kNumberedFields<IndexDefinition>{
     Field{19, &IndexDefinition::is_initially_deferred},
     Field{20, &IndexDefinition::is_deferrable_key},
     Field{21, &IndexDefinition::parent_index_id},
+    Field{22, &IndexDefinition::reads_session_abbreviations},
 };
 
 template <>

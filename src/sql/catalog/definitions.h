@@ -142,6 +142,8 @@ struct IndexDefinition {
   std::string constraint_comment;
   ObjectId parent_index_id =
       kNoObject;  // The index of the partitioned table, if it is part of one.
+  // A writer looks a constant zone abbreviation of a key or the predicate up in its session's zone.
+  bool reads_session_abbreviations = false;
 
   // Returns whether the entries are in the order of the keys.
   [[nodiscard]] bool is_ordered() const { return std::ranges::all_of(keys, &IndexKey::is_ordered); }

@@ -8,6 +8,7 @@
 
 #include "sql/resolved/tree_encoding.h"
 #include "sql/resolved/tree_walk.h"
+#include "sql/types/key_encoding.h"
 #include "sql/types/time_zone_database.h"
 #include "sql/types/type_info.h"
 #include "sql/types/unicode.h"
@@ -26,13 +27,16 @@ constexpr auto kSecondRevisionNames = std::to_array<std::string_view>(
 
 constexpr int kPowerRevision = 4;
 // Stored routines apply the collation of their arguments, and the modifiers of domains (5), also to
-// polymorphic parameters and the fields of a record (6).
-constexpr int kRoutineRevision = 6;
+// polymorphic parameters and the fields of a record (6), and to array elements and returned
+// records. That revision has also added reverse entries.
+constexpr int kRoutineRevision = 8;
+// The order of tsvector and tsquery values, and words with combining marks.
+constexpr int kSearchRevision = 8;
 
 constexpr int kSeventhRevision = 7;
 
 // That revision changed the text of some large floats, the tests of existence in a lax jsonpath,
-// the position in an empty bit string, and the lexemes of some punctuation.
+// and the position in an empty bit string.
 bool is_in_seventh_revision(const ResolvedExpression& expression) {
   const auto has_argument = [&](TypeId type) {
     return std::ranges::any_of(expression.arguments,
@@ -46,10 +50,19 @@ bool is_in_seventh_revision(const ResolvedExpression& expression) {
           get_callee(expression).name == "position");
 }
 
+// Returns whether the result of `expression` can depend on the order of tsvector or tsquery values.
+bool has_search_order(const ResolvedExpression& expression) {
+  if (expression.arguments.empty() || has_key_ranges(expression.arguments[0]->type.id))
+    return false;
+  if (expression.has_node<resolved::Call>())
+    return get_callee(expression).comparison_kind != ComparisonKind::kNone;
+  return expression.has_node<resolved::ArrayComparison, resolved::ConditionalFunction>();
+}
+
 int get_name_revision(std::string_view name) {
   if (name == "^" || name == "pow" || name == "power") return kPowerRevision;
   if (name == "to_tsvector" || name.ends_with("_to_tsvector") || name.ends_with("to_tsquery"))
-    return kSeventhRevision;
+    return kSearchRevision;
   if (std::ranges::count(kSecondRevisionNames, name) > 0) return 2;
   return std::ranges::count(kFirstRevisionNames, name) > 0 ? 1 : 0;
 }
@@ -84,6 +97,7 @@ int get_node_revision(const ResolvedExpression& expression) {
     if (!name || has_changing_offset(*name)) return 3;
   }
   if (expression.has_node<resolved::RoutineCall>()) return kRoutineRevision;
+  if (has_search_order(expression)) return kSearchRevision;
   if (is_in_seventh_revision(expression)) return kSeventhRevision;
   if (expression.has_node<resolved::Call>()) return get_name_revision(get_callee(expression).name);
   if (const auto* comparison = expression.find_node<resolved::ArrayComparison>()) {
@@ -165,6 +179,34 @@ bool has_routine_in_keys(const IndexDefinition& index) {
 
 bool has_routine_in_predicate(const IndexDefinition& index) {
   return has_routine_call(index.predicate);
+}
+
+bool has_zone_abbreviation(const StoredExpression& expression) {
+  bool has_abbreviation = false;
+  const auto check_node = [&](const ResolvedExpression& node, EnclosingQueries /*queries*/) {
+    const ResolvedExpression* zone = find_zone_argument(node);
+    const std::string_view name = zone != nullptr ? find_zone_name(*zone).value_or("") : "";
+    has_abbreviation |= !name.empty() && is_local_abbreviation(name);
+  };
+  if (!expression.bytes.empty()) visit_nodes(*decode_expression(expression), {check_node});
+  return has_abbreviation;
+}
+
+// No query uses such a key or predicate, so only a constraint can show what it means.
+void choose_abbreviation_source(IndexDefinition& index) {
+  index.reads_session_abbreviations =
+      (index.is_unique || index.has_exclusion()) &&
+      (has_zone_abbreviation(index.predicate) ||
+       std::ranges::any_of(index.keys, has_zone_abbreviation, &IndexKey::expression));
+}
+
+bool has_reverse_entries(const IndexDefinition& index) {
+  const auto can_change = [&](const StoredExpression& expression) {
+    return has_routine_call(expression) ||
+           (index.reads_session_abbreviations && has_zone_abbreviation(expression));
+  };
+  return !index.is_inverted() && can_change(index.predicate) &&
+         std::ranges::any_of(index.keys, can_change, &IndexKey::expression);
 }
 
 bool has_outdated_object(const TableDefinition& table) {

@@ -19,11 +19,13 @@ bool is_index_outdated(const IndexDefinition& index);
 // A routine that is declared IMMUTABLE can change its results.
 bool has_routine_in_keys(const IndexDefinition& index);
 bool has_routine_in_predicate(const IndexDefinition& index);
-// Returns whether `index` can keep the entry of a deleted row after such a change, because the
-// writer can tell neither whether the row has an entry, nor where.
-inline bool may_have_orphaned_entries(const IndexDefinition& index) {
-  return has_routine_in_predicate(index) && has_routine_in_keys(index);
-}
+// Returns whether `expression` passes a constant that can be an abbreviation as a time zone.
+bool has_zone_abbreviation(const StoredExpression& expression);
+// Sets IndexDefinition::reads_session_abbreviations for a new index.
+void choose_abbreviation_source(IndexDefinition& index);
+// Returns whether a writer may get other results than before from both the keys and the predicate,
+// as from a routine that is wrongly declared IMMUTABLE. See index/reverse_entries.h.
+bool has_reverse_entries(const IndexDefinition& index);
 // Also considers CheckDefinition::needs_revalidation.
 bool has_outdated_object(const TableDefinition& table);
 

@@ -20,7 +20,8 @@ std::vector<TypeId> list_key_types(const TableDefinition& table) {
 std::string encode_key(std::span<const TypeId> types, std::span<const Value> values) {
   std::string key;
   for (std::size_t index = 0; index < values.size(); ++index)
-    append_key_value(key, types[index], values[index], {.is_sort_key = true});
+    append_key_value(key, types[index], values[index],
+                     {.is_sort_key = true, .is_partition_key = true});
   return key;
 }
 

@@ -165,6 +165,7 @@ void add_index(CatalogEditor& editor, TableDefinition& table, IndexDefinition in
     rewrite_table(editor, old_table, table);
   } else {
     index.tree_id = editor.get_access().get_writer().allocate_id();
+    choose_abbreviation_source(index);
     record_function_version(index);
     const ObjectId index_id = table.indexes.emplace_back(std::move(index)).id;
     (is_concurrent ? build_index_concurrently : build_index)(editor, table, index_id);

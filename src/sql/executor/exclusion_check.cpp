@@ -6,6 +6,7 @@
 
 #include "sql/executor/constraint_errors.h"
 #include "sql/index/entry_keys.h"
+#include "sql/index/reverse_entries.h"
 #include "sql/types/comparison.h"
 #include "sql/types/range.h"
 #include "txn/stored_key_cursor.h"
@@ -95,7 +96,8 @@ std::optional<std::string> ExclusionSearch::find_conflicting_key(KeyTest is_acce
   KeyRange range =
       positions ? make_overlap_range(prefix, length_class, *positions) : KeyRange{prefix};
   StoredKeyCursor cursor(access_, index_.tree_id, prefix);
-  for (auto key = cursor.seek_key(range.begin); key && key->starts_with(prefix);) {
+  for (auto key = cursor.seek_key(range.begin);
+       key && key->starts_with(prefix) && !is_reverse_key(*key);) {
     if (range.end && *key >= *range.end) {
       // The classes between this one and that of `key` have no entry.
       length_class = std::max(length_class + 1, get_length_class(*key, prefix.size()));

@@ -6,9 +6,12 @@
 #include <set>
 #include <utility>
 
+#include "sql/catalog/index_versions.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/executor/row_locking.h"
+#include "sql/executor/stored_index_entries.h"
 #include "sql/executor/table_writer.h"
+#include "sql/index/reverse_entries.h"
 #include "sql/planner/plan.h"
 
 namespace holdfast::sql {
@@ -48,7 +51,7 @@ class IndexCatchUp {
     visit_own_writes([this](const std::string& key, const std::optional<std::string>& old_row) {
       if (!old_row) return;
       const EntrySet current_entries = make_current_entries(key);
-      for (const auto& entry : make_entries(key, *old_row)) {
+      for (const auto& entry : find_old_entries(key, *old_row)) {
         if (!current_entries.contains(entry) && has_entry(entry))
           access_.get_writer().erase_entry(index_tree_id_, entry.first);
       }
@@ -71,6 +74,13 @@ class IndexCatchUp {
     writer_.visit_index_entries(index_, key, row_,
                                 [&](KeyValue entry) { entries.emplace(entry.key, entry.value); });
     return entries;
+  }
+
+  EntrySet find_old_entries(const std::string& key, std::string_view old_row) {
+    if (!has_reverse_entries_) return make_entries(key, old_row);
+    const auto entry = read_stored_entry(writer_.get_table().indexes[index_], key, access_);
+    if (!entry.is_present) return {};
+    return {{entry.key, entry.value}, {make_reverse_key(key), entry.key}};
   }
 
   EntrySet make_current_entries(const std::string& key) {
@@ -122,6 +132,7 @@ class IndexCatchUp {
   const WriteSetList write_sets_;
   const TreeId table_tree_id_ = writer_.get_table().tree_id;
   const TreeId index_tree_id_ = writer_.get_table().indexes[index_].tree_id;
+  const bool has_reverse_entries_ = has_reverse_entries(writer_.get_table().indexes[index_]);
   Row row_ = Row(writer_.get_table().columns.size());
 };
 

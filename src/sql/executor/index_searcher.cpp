@@ -5,6 +5,7 @@
 #include "sql/executor/row_format.h"
 #include "sql/executor/snapshot_reads.h"
 #include "sql/index/entry_keys.h"
+#include "sql/index/reverse_entries.h"
 
 namespace holdfast::sql {
 namespace {
@@ -90,10 +91,12 @@ SearchTerm IndexSearcher::make_interval_term(std::span<const Value> values) cons
     if (key.is_ordered()) append_key_value(prefix, key.type_id, values[index]);
   }
   const IndexKey& last_key = index_.keys[conditions.back().key_index];
-  if (last_key.is_ordered()) return {make_prefix_range(prefix)};
+  KeyRange prefix_range = make_prefix_range(prefix);
+  if (prefix.empty()) prefix_range.end = kReverseEntryPrefix;
+  if (last_key.is_ordered()) return {prefix_range};
   const SearchOperator search_operator = conditions.back().search_operator;
   const bool is_empty = search_operator != kContainsElement && values.back().get_string().empty();
-  if (is_empty && search_operator == kContains) return {make_prefix_range(prefix)};
+  if (is_empty && search_operator == kContains) return {prefix_range};
   SearchTerm term;
   if (search_operator == kContainedBy || (is_empty && search_operator == kEquals)) {
     term.push_back(make_overlap_range(prefix, kFirstLengthClass - 1, {}));
@@ -105,8 +108,8 @@ SearchTerm IndexSearcher::make_interval_term(std::span<const Value> values) cons
   // A snapshot needs only the classes from its first to its last entry, whereas a lock needs all.
   const auto find_class = [&](ScanDirection direction, int limit) {
     if (reads_latest_entries(scan_, runtime_)) return limit;
-    Scanner scanner(runtime_.get_access().get_reader(), index_.tree_id, make_prefix_range(prefix),
-                    direction, ReadMode::kSnapshot);
+    Scanner scanner(runtime_.get_access().get_reader(), index_.tree_id, prefix_range, direction,
+                    ReadMode::kSnapshot);
     const Entry* entry = scanner.read_next();
     return std::max(entry != nullptr ? get_length_class(entry->key, prefix.size()) : 0,
                     kFirstLengthClass);

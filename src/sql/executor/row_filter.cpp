@@ -5,6 +5,7 @@
 #include "common/fiber.h"
 #include "sql/binder/expression_analysis.h"
 #include "sql/executor/row_locking.h"
+#include "sql/types/search_order.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -45,7 +46,7 @@ void RowFilter::add_conjunct(const Expression& conjunct, const TableDefinition& 
                         .left = left,
                         .right = right,
                         .type = type,
-                        .is_byte_string = family == TypeFamily::kString,
+                        .is_byte_string = family == TypeFamily::kString && !is_search_type(type),
                         .mask = get_comparison_mask(conjunct.function->comparison_kind)};
   const bool is_left_slot = conjunct.arguments[0]->kind == ExpressionKind::kSlot;
   if (conjunct.function->comparison_kind == ComparisonKind::kEqual &&

@@ -103,7 +103,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         slots, evaluator_);
   }
 
-  // A snapshot that has an index entry also has its row, but see may_have_orphaned_entries().
+  // A snapshot that has an index entry also has its row.
   bool skip_row() override {
     if (scanner_ && read_mode_ == ReadMode::kSnapshot && !node_.filter && !node_.lock &&
         (!is_secondary_ || node_.is_index_only || node_.index->predicate.is_empty())) {

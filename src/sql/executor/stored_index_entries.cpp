@@ -2,26 +2,30 @@
 
 #include <algorithm>
 
+#include "sql/index/reverse_entries.h"
 #include "sql/planner/call_effects.h"
 
 namespace holdfast::sql {
 
-bool has_routine_predicate(const BoundIndex& index) {
+namespace {
+
+bool has_routine_call(const ExpressionPtr& expression) {
   PlanEffects effects;
-  if (index.predicate != nullptr) add_call_effects(*index.predicate, effects);
+  if (expression != nullptr) add_call_effects(*expression, effects);
   return effects.calls_routine;
 }
 
-bool has_routine_key(const BoundIndex& index) {
-  PlanEffects effects;
-  for (const ExpressionPtr& key : index.keys) {
-    if (key != nullptr) add_call_effects(*key, effects);
-  }
-  return effects.calls_routine;
-}
+}  // namespace
 
 bool calls_routine(const BoundIndex& index) {
-  return has_routine_predicate(index) || has_routine_key(index);
+  return has_routine_call(index.predicate) || std::ranges::any_of(index.keys, has_routine_call);
+}
+
+bool has_changeable_key(const BoundIndex& index) {
+  return std::ranges::any_of(index.keys, [&](const ExpressionPtr& key) {
+    return has_routine_call(key) || (index.definition->reads_session_abbreviations &&
+                                     key->volatility == Volatility::kStable);
+  });
 }
 
 bool has_stored_entry(const IndexDefinition& index, std::string_view entry_key,
@@ -56,21 +60,16 @@ void correct_computed_entry(const IndexDefinition& index, std::string_view row_k
   }
 }
 
-void erase_orphaned_entry(const TableDefinition& table, const IndexDefinition& index,
-                          std::string_view entry_key, std::optional<std::string_view> new_row_key,
-                          DataAccess& access) {
-  const auto is_orphaned = [&](ReadMode mode) {
-    SnapshotReader& reader = access.get_reader();
-    const auto entry = reader.read_entry(index.tree_id, entry_key, mode);
-    if (!entry) return false;
-    const std::string row_key(get_indexed_row_key(index, entry_key, entry->value));
-    return row_key == new_row_key || !reader.read_entry(table.tree_id, row_key, mode);
+TableWriter::IndexEntry read_stored_entry(const IndexDefinition& index, std::string_view row_key,
+                                          DataAccess& access) {
+  const auto read_value = [&](std::string_view key) -> std::optional<std::string> {
+    const auto entry = access.get_reader().read_entry(index.tree_id, key, ReadMode::kCurrent);
+    return entry ? std::optional<std::string>(entry->value) : std::nullopt;
   };
-  if (!is_orphaned(ReadMode::kLatest)) return;
-  // Those reads miss the writes of this command, and a commit between them may have deleted both.
-  access.abandon_write_list();
-  access.get_locks().lock_key(index.tree_id, entry_key, LockMode::kForUpdate);
-  if (is_orphaned(ReadMode::kCurrent)) access.get_writer().erase_entry(index.tree_id, entry_key);
+  const std::optional<std::string> key = read_value(make_reverse_key(row_key));
+  const std::optional<std::string> value = key ? read_value(*key) : std::nullopt;
+  if (!value || get_indexed_row_key(index, *key, *value) != row_key) return {};
+  return {.is_present = true, .is_unique = !value->empty(), .key = *key, .value = *value};
 }
 
 }  // namespace holdfast::sql

@@ -7,10 +7,10 @@
 
 namespace holdfast::sql {
 
-// These return whether the predicate of `index` calls a routine, a key does, or either.
-bool has_routine_predicate(const BoundIndex& index);
-bool has_routine_key(const BoundIndex& index);
+// Returns whether a key or the predicate of `index` calls a routine.
 bool calls_routine(const BoundIndex& index);
+// Returns whether a key calls a routine, or reads an abbreviation of the session's zone.
+bool has_changeable_key(const BoundIndex& index);
 
 // Returns whether `index` has the entry `entry_key` for the row `row_key`.
 bool has_stored_entry(const IndexDefinition& index, std::string_view entry_key,
@@ -21,10 +21,8 @@ bool has_stored_entry(const IndexDefinition& index, std::string_view entry_key,
 void correct_computed_entry(const IndexDefinition& index, std::string_view row_key,
                             TableWriter::IndexEntry& entry, DataAccess& access);
 
-// Erases the unique entry `entry_key` if its row does not exist, or is `new_row_key`, which the
-// statement has just written. See may_have_orphaned_entries().
-void erase_orphaned_entry(const TableDefinition& table, const IndexDefinition& index,
-                          std::string_view entry_key, std::optional<std::string_view> new_row_key,
-                          DataAccess& access);
+// Returns the entry of the row `row_key`. Precondition: has_reverse_entries(index).
+TableWriter::IndexEntry read_stored_entry(const IndexDefinition& index, std::string_view row_key,
+                                          DataAccess& access);
 
 }  // namespace holdfast::sql

@@ -16,6 +16,7 @@
 #include "sql/executor/row_logger.h"
 #include "sql/executor/stored_index_entries.h"
 #include "sql/index/entry_keys.h"
+#include "sql/index/reverse_entries.h"
 #include "sql/index/tokens.h"
 #include "sql/planner/call_effects.h"
 #include "sql/types/format_settings.h"
@@ -74,8 +75,12 @@ TableWriter::TableWriter(WritePlanPtr plan, StatementRuntime& runtime,
   for (const BoundGeneration& generation : plan_->generations) {
     generation_inputs_.push_back(get_slots(*generation.value));
   }
-  for (const BoundIndex& index : plan_->indexes)
-    index_calls_routine_.push_back(calls_routine(index));
+  for (const BoundIndex& index : plan_->indexes) {
+    if (index.has_reverse_entries)
+      reversed_tree_indexes_.push_back(get_tree_index(can_entry_change_.size()));
+    can_entry_change_.push_back(calls_routine(index) ||
+                                index.definition->reads_session_abbreviations);
+  }
   new_entries_.resize(tree_ids_.size());
   old_entries_.resize(tree_ids_.size());
   new_entries_[0] = {.is_present = true, .is_unique = true};
@@ -168,6 +173,7 @@ void TableWriter::insert_new_entries(std::span<const Value> row) {
   for (std::size_t tree_index = 0; tree_index < tree_ids_.size(); ++tree_index) {
     insert_new_entry(tree_index, row);
   }
+  write_reverse_entries(std::nullopt, new_entries_[0].key);
   if (logger_) logger_->log_insert({new_entries_[0].key, new_entries_[0].value});
   if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, {}, new_entries_[0].key, row);
 }
@@ -192,18 +198,14 @@ std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
   if (context.distribution != nullptr)
     forward_change(get_table(), row, describe_change(std::nullopt), context);
 
-  for (const std::size_t index : arbiter_indexes) {
-    IndexEntry& entry = new_entries_[get_tree_index(index)];
-    if (get_tree_index(index) != 0 &&
-        (entry.is_unique || get_table().indexes[index].has_exclusion()))
-      entry.is_present = false;
+  for (std::size_t tree_index = 0; tree_index < tree_ids_.size(); ++tree_index) {
+    const bool is_inserted = std::ranges::any_of(arbiter_indexes, [&](std::size_t index) {
+      return get_tree_index(index) == tree_index &&
+             (new_entries_[tree_index].is_unique || get_table().indexes[index].has_exclusion());
+    });
+    if (!is_inserted) insert_new_entry(tree_index, row);
   }
-  const bool is_row_inserted = std::ranges::any_of(
-      arbiter_indexes, [this](std::size_t index) { return get_tree_index(index) == 0; });
-  for (std::size_t tree_index = is_row_inserted ? 1 : 0; tree_index < tree_ids_.size();
-       ++tree_index) {
-    insert_new_entry(tree_index, row);
-  }
+  write_reverse_entries(std::nullopt, new_entries_[0].key);
   if (logger_) logger_->log_insert({new_entries_[0].key, new_entries_[0].value});
   if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, {}, new_entries_[0].key, row);
   queue_after_triggers({}, {}, row);
@@ -225,7 +227,6 @@ std::optional<TableWriter::Conflict> TableWriter::find_conflict(
       }
     }
     if (!entry.is_present || !entry.is_unique) continue;
-    erase_orphan(tree_index, std::nullopt);
     if (const std::optional<Entry> existing_entry =
             runtime_.get_access().get_reader().read_conflict(tree_ids_[tree_index], entry.key,
                                                              use)) {
@@ -324,6 +325,7 @@ void TableWriter::update_completed_row(std::string_view key, std::span<const Val
     }
     insert_new_entry(tree_index, new_row);
   }
+  write_reverse_entries(key, row_entry.key);
   if (foreign_keys_ != nullptr) {
     foreign_keys_->record_write(*plan_, old_row, row_entry.key, new_row, may_lose_check);
   }
@@ -351,6 +353,7 @@ void TableWriter::delete_row(std::string_view key, std::span<const Value> old_ro
     std::ranges::for_each(old_entry.token_keys, erase_entry);
     if (old_entry.is_present) erase_entry(old_entry.key);
   }
+  write_reverse_entries(key, std::nullopt);
   if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, old_row, {}, {});
   queue_after_triggers(key, old_row, {});
 }
@@ -362,6 +365,8 @@ void TableWriter::visit_index_entries(std::size_t index, std::string_view key,
   load_row_if_needed(row);
   encode_index_entry(index, key, row, entry);
   if (entry.is_present) visit({entry.key, entry.value});
+  if (entry.is_present && plan_->indexes[index].has_reverse_entries)
+    visit({make_reverse_key(key), entry.key});
   for (const std::string& token_key : entry.token_keys) visit({token_key, {}});
 }
 
@@ -382,6 +387,8 @@ void TableWriter::insert_index_entry(std::size_t index, std::string_view entry_k
                                      std::string_view entry_value) {
   DataAccess& access = runtime_.get_access();
   const IndexDefinition& definition = get_table().indexes[index];
+  if (is_reverse_key(entry_key))
+    return access.get_writer().put_entry(definition.tree_id, entry_key, entry_value);
   if (definition.has_exclusion())
     check_exclusion(get_table(), definition, entry_key, runtime_.get_context(), EntryState::kBuilt);
   if (access.get_writer().insert_entry(definition.tree_id, entry_key, entry_value)) return;
@@ -551,11 +558,15 @@ void TableWriter::encode_index_entry(std::size_t index, std::string_view row_key
 // Precondition: load_row_if_needed(row) was called.
 void TableWriter::find_old_entry(std::size_t index, std::string_view row_key,
                                  std::span<const Value> row, IndexEntry& entry) {
-  if (!index_calls_routine_[index]) return encode_index_entry(index, row_key, row, entry);
+  if (!can_entry_change_[index]) return encode_index_entry(index, row_key, row, entry);
   const IndexDefinition& definition = get_table().indexes[index];
   DataAccess& access = runtime_.get_access();
+  if (plan_->indexes[index].has_reverse_entries) {
+    entry = read_stored_entry(definition, row_key, access);
+    return;
+  }
   // The predicate may keep a routine from running forever, so only other keys can do without it.
-  if (has_routine_key(plan_->indexes[index])) {
+  if (has_changeable_key(plan_->indexes[index])) {
     encode_index_entry(index, row_key, row, entry);
     return correct_computed_entry(definition, row_key, entry, access);
   }
@@ -575,37 +586,19 @@ void TableWriter::find_old_entry(std::size_t index, std::string_view row_key,
   if (!entry.token_keys.empty() && !is_stored(entry.token_keys.front())) entry.token_keys.clear();
 }
 
-void TableWriter::erase_orphan(std::size_t tree_index,
-                               std::optional<std::string_view> new_row_key) {
-  if (tree_index == 0 || !index_calls_routine_[get_index_of_tree(tree_index)]) return;
-  const BoundIndex& index = plan_->indexes[get_index_of_tree(tree_index)];
-  if (!has_routine_predicate(index) || !has_routine_key(index)) return;
-  const IndexDefinition& definition = *index.definition;
-  const std::string& entry_key = new_entries_[tree_index].key;
-  DataAccess& access = runtime_.get_access();
-  erase_orphaned_entry(get_table(), definition, entry_key, new_row_key, access);
-
-  // A row has one entry. If that has another key, `entry_key` is left from an earlier row.
-  const auto has_row_other_entry = [&](ReadMode mode) {
-    const auto entry = access.get_reader().read_entry(definition.tree_id, entry_key, mode);
-    if (!entry) return false;
-    const std::string row_key(get_indexed_row_key(definition, entry_key, entry->value));
-    const auto stored_row = access.get_reader().read_entry(tree_ids_[0], row_key, mode);
-    if (!stored_row) return false;
-    Row row(get_table().columns.size());
-    format_.decode_row(row_key, stored_row->value, row);
-    load_row_if_needed(row);
-    IndexEntry own_entry;
-    encode_index_entry(get_index_of_tree(tree_index), row_key, row, own_entry);
-    return own_entry.is_present && own_entry.key != entry_key &&
-           has_stored_entry(definition, own_entry.key, row_key, access);
-  };
-  if (!has_row_other_entry(ReadMode::kLatest)) return;
-  // As in erase_orphaned_entry(), only the reads under the lock decide.
-  access.abandon_write_list();
-  access.get_locks().lock_key(definition.tree_id, entry_key, LockMode::kForUpdate);
-  if (has_row_other_entry(ReadMode::kCurrent))
-    access.get_writer().erase_entry(definition.tree_id, entry_key);
+void TableWriter::write_reverse_entries(std::optional<std::string_view> old_key,
+                                        std::optional<std::string_view> new_key) {
+  for (const std::size_t tree_index : reversed_tree_indexes_) {
+    RowWriter& writer = runtime_.get_access().get_writer();
+    const IndexEntry& old_entry = old_entries_[tree_index];
+    const IndexEntry& new_entry = new_entries_[tree_index];
+    const bool had_entry = old_key && old_entry.is_present;
+    const bool has_entry = new_key && new_entry.is_present;
+    if (had_entry && has_entry && old_key == new_key && old_entry.key == new_entry.key) continue;
+    if (had_entry) writer.erase_entry(tree_ids_[tree_index], make_reverse_key(*old_key));
+    if (has_entry)
+      writer.put_entry(tree_ids_[tree_index], make_reverse_key(*new_key), new_entry.key);
+  }
 }
 
 void TableWriter::encode_index_keys(std::size_t index, std::string_view row_key,
@@ -704,7 +697,6 @@ void TableWriter::insert_new_entry(std::size_t tree_index, std::span<const Value
   if (tree_index > 0 && get_table().indexes[get_index_of_tree(tree_index)].has_exclusion()) {
     return insert_excluding_entry(get_table().indexes[get_index_of_tree(tree_index)], entry);
   }
-  if (entry.is_unique) erase_orphan(tree_index, new_entries_[0].key);
   // The error tells the transaction that the key exists, and a savepoint lets it act on that.
   const bool locks_conflict = runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking;
   do {

@@ -116,7 +116,7 @@ class TableWriter {
 
   // For CREATE INDEX. `index` is the position of a secondary index in TableDefinition::indexes.
 
-  // Visits the entries of the stored row `key`.
+  // Visits the entries of the stored row `key`, and any reverse entry.
   void visit_index_entries(std::size_t index, std::string_view key, std::span<const Value> row,
                            absl::FunctionRef<void(KeyValue)> visit);
   // For an inverted index: see visit_token_prefixes().
@@ -153,7 +153,10 @@ class TableWriter {
                          IndexEntry& entry);
   void find_old_entry(std::size_t index, std::string_view row_key, std::span<const Value> row,
                       IndexEntry& entry);
-  void erase_orphan(std::size_t tree_index, std::optional<std::string_view> new_row_key);
+  // For the write that leads from `old_entries_` to `new_entries_`. The key of a row that the write
+  // lacks is absent.
+  void write_reverse_entries(std::optional<std::string_view> old_key,
+                             std::optional<std::string_view> new_key);
   void evaluate_keys(const BoundIndex& index, std::span<const Value> row);
   void load_row_if_needed(std::span<const Value> row);
   [[nodiscard]] bool try_insert_entry(std::size_t tree_index, ConflictUse use = ConflictUse::kLock);
@@ -181,8 +184,10 @@ class TableWriter {
   std::vector<std::size_t> not_null_column_indexes_;
   std::vector<SlotSet> generation_inputs_;  // Parallel to WritePlan::generations.
   bool has_index_expressions_ = false;
-  std::vector<bool> index_calls_routine_;  // Parallel to WritePlan::indexes.
-  bool calls_routine_ = false;             // Between the caller's read of a row and its write.
+  std::vector<bool>
+      can_entry_change_;  // Parallel to WritePlan::indexes. See stored_index_entries.h.
+  std::vector<std::size_t> reversed_tree_indexes_;  // Of the indexes with reverse entries.
+  bool calls_routine_ = false;  // Between the caller's read of a row and its write.
   // These three are indexed by tree index: the table's tree is 0, and the secondary indexes follow.
   std::vector<TreeId> tree_ids_;
   std::vector<IndexEntry> new_entries_;

@@ -41,10 +41,10 @@ void add_comparison(FunctionBuilder& builder, std::string_view name, ComparisonK
     add_pairs({type}, compare_integers);
   }
   for (const TypeId type : {kChar, kBytea, kUuid, kPgLsn, kAnyEnum, kInet, kMacAddress, kRowId,
-                            kBit, kVarbit, kTimeTz, kTsVector, kTsQuery, kRegconfig})
+                            kBit, kVarbit, kTimeTz, kRegconfig})
     add_pairs({type}, compare_strings);
-  for (const TypeId type :
-       {kBpchar, kInterval, kJsonb, kRecord, kAnyArray, kAnyRange, kAnyMultirange, kCitext}) {
+  for (const TypeId type : {kBpchar, kInterval, kJsonb, kRecord, kAnyArray, kAnyRange,
+                            kAnyMultirange, kCitext, kTsVector, kTsQuery}) {
     add_pairs({type}, compare_others);
   }
 }

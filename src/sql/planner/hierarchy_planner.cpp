@@ -7,6 +7,7 @@
 #include "sql/catalog/partitions.h"
 #include "sql/planner/key_conditions.h"
 #include "sql/planner/path_builder.h"
+#include "sql/types/key_encoding.h"
 
 namespace holdfast::sql {
 namespace {
@@ -25,7 +26,8 @@ class AppendBuilder {
       node_.merge_keys.push_back(
           {key.expression->index, key.expression->type_id, key.is_descending, key.is_nulls_first});
     }
-    if (table.first_partition_key == nullptr) return;
+    if (table.first_partition_key == nullptr || !has_key_ranges(table.first_partition_key->type_id))
+      return;
     for (const KeyCondition& condition : find_key_conditions(conditions, column_slots)) {
       const KeyComparison& comparison = condition.comparison;
       if (comparison.value != nullptr && condition.later_comparisons.empty() &&

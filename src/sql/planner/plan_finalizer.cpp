@@ -24,7 +24,7 @@ namespace {
 
 bool is_index_only(const ScanNode& scan) {
   if (scan.index == nullptr || scan.index->is_primary || scan.lock || scan.later_lock) return false;
-  if (may_have_orphaned_entries(*scan.index)) return false;
+  if (has_reverse_entries(*scan.index)) return false;
   const IndexDefinition* primary_key = scan.target.table->find_primary_key();
   return std::ranges::all_of(scan.target.columns, [&](const ColumnSlot& column) {
     const auto has_column = [&](const IndexDefinition* index) {

@@ -79,14 +79,14 @@ class ScanBuilder {
     add_key_columns(*index);
     if (is_secondary() && has_primary_key()) add_key_columns(request.table.indexes.front());
     match_key_conditions(first_key);
-    may_have_orphans_ = may_have_orphaned_entries(*index->definition);
-    // An orphaned entry can refer to a later row with the same primary key but other index keys.
-    if (may_have_orphans_) is_consumed_.assign(is_consumed_.size(), false);
+    has_reverse_entries_ = has_reverse_entries(*index->definition);
+    // The routines of the keys may give other results for a row than its entry has.
+    if (has_reverse_entries_) is_consumed_.assign(is_consumed_.size(), false);
   }
 
-  // Returns whether the scan could find a row under both its own entry and an orphaned one.
-  [[nodiscard]] bool may_repeat_rows() const {
-    return may_have_orphans_ && (has_list_ || node_.equalities.size() < index_->keys.size());
+  // Returns false if the scan could reach a reverse entry, or rely on the order of such results.
+  [[nodiscard]] bool is_usable() const {
+    return !has_reverse_entries_ || (!has_list_ && node_.equalities.size() >= index_->keys.size());
   }
 
   [[nodiscard]] bool is_unique_lookup() const { return node_.is_unique_lookup && !has_list_; }
@@ -315,6 +315,7 @@ class ScanBuilder {
   void add_bounds(const KeyColumn& column, std::span<const KeyColumn> later_columns,
                   const std::vector<KeyCondition>& conditions) {
     using enum ComparisonKind;
+    if (!has_key_ranges(column.definition->type_id)) return;
     for (KeyCondition condition : conditions) {
       const ComparisonKind kind = condition.comparison.kind;
       if (kind == kEqual) continue;
@@ -445,7 +446,7 @@ class ScanBuilder {
   std::optional<double> measured_rows_;
   double seek_count_ = 1;
   bool has_list_ = false;
-  bool may_have_orphans_ = false;
+  bool has_reverse_entries_ = false;
 };
 
 // Returns the scan of the rows that `index` finds, if it is unordered and a condition can use it.
@@ -515,7 +516,7 @@ std::deque<ScanBuilder> make_scan_builders(const ScanRequest& request) {
     if (index.is_outdated || !index.definition->is_ordered() ||
         (index.predicate != nullptr && !is_predicate_implied(index.predicate, request.conditions)))
       continue;
-    if (builders.emplace_back(request, &index).may_repeat_rows()) builders.pop_back();
+    if (!builders.emplace_back(request, &index).is_usable()) builders.pop_back();
   }
   return builders;
 }

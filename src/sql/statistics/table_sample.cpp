@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "sql/executor/row_format.h"
+#include "sql/index/reverse_entries.h"
 
 namespace holdfast::sql {
 namespace {
@@ -36,7 +37,7 @@ std::vector<double> count_distinct_prefixes(const IndexDefinition& index, DataAc
   double pair_count = 0;
   for (std::size_t position = 1; position < entries.size(); ++position) {
     access.check_interrupts();
-    if (!entries[position].follows_previous) continue;
+    if (!entries[position].follows_previous || is_reverse_key(entries[position].key)) continue;
     ++pair_count;
     const std::string_view key = entries[position].key;
     std::string_view suffix = key;

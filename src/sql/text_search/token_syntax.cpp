@@ -108,7 +108,7 @@ std::size_t measure_word(string_view text) {
   std::size_t size = 0;
   for (string_view rest = text; !rest.empty(); size = text.size() - rest.size()) {
     const char32_t character = read_code_point(rest);
-    const bool is_diacritic = size > 0 && character >= 0x300 && character < 0x370;
+    const bool is_diacritic = size > 0 && is_mark_or_format(character);
     if (!is_diacritic && !is_in_class(character, CharacterClass::kAlphanumeric, Locale::kUnicode))
       break;
   }

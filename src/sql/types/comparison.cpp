@@ -7,6 +7,7 @@
 #include "sql/types/interval.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/numeric.h"
+#include "sql/types/search_order.h"
 #include "sql/types/type_info.h"
 #include "sql/types/unicode.h"
 #include "sql/types/value_errors.h"
@@ -81,6 +82,10 @@ int compare_values_by_family(TypeId type, const Value& left, const Value& right)
       return compare_numerics(left, right);
     case TypeFamily::kString:
       if (type == TypeId::kJson) throw_missing_equality(type);
+      if (is_search_type(type)) {
+        return make_search_sort_key(type, left.get_string())
+            .compare(make_search_sort_key(type, right.get_string()));
+      }
       return left.get_string().compare(right.get_string());
     case TypeFamily::kCaselessString:
       return map_to_lowercase(left.get_string(), Locale::kUnicode)

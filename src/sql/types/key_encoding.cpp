@@ -15,6 +15,7 @@
 #include "sql/types/json.h"
 #include "sql/types/numeric.h"
 #include "sql/types/range.h"
+#include "sql/types/search_order.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/type_info.h"
 #include "sql/types/unicode.h"
@@ -147,8 +148,9 @@ void append_range_key(std::string& output, TypeId subtype, const Value& value) {
                   "could not identify a comparison function for type " + name);
 }
 
-void append_ascending_value(std::string& output, TypeId type, const Value& value,
-                            bool is_sort_key) {
+void append_ascending_value(std::string& output, TypeId type, const Value& value, KeyOrder order) {
+  const KeyOrder part_order{.is_sort_key = order.is_sort_key,
+                            .is_partition_key = order.is_partition_key};
   const TypeInfo& info = get_type_info(type);
   if (info.family == TypeFamily::kNumeric) return append_numeric_key(output, value);
   append_byte(output, kValueTag);
@@ -156,6 +158,8 @@ void append_ascending_value(std::string& output, TypeId type, const Value& value
     case TypeFamily::kFloat:
       return append_float(output, value.get_float());
     case TypeFamily::kString:
+      if (is_search_type(type) && order.is_sort_key && !order.is_partition_key)
+        return append_string(output, make_search_sort_key(type, value.get_string()));
       return append_string(output, value.get_string());
     case TypeFamily::kCaselessString:
       return append_string(output, map_to_lowercase(value.get_string(), Locale::kUnicode));
@@ -174,18 +178,17 @@ void append_ascending_value(std::string& output, TypeId type, const Value& value
       return append_range_key(output, find_range_type(type)->subtype, value);
     case TypeFamily::kArray:
       for (const Value& element : value.get_elements()) {
-        append_key_value(output, info.element_type, element, {.is_sort_key = is_sort_key});
+        append_key_value(output, info.element_type, element, part_order);
       }
       // A sort key swaps the two terminators.
-      return append_byte(output,
-                         value.is_zero_based() != is_sort_key ? kZeroBasedTerminator : kTerminator);
+      return append_byte(
+          output, value.is_zero_based() != order.is_sort_key ? kZeroBasedTerminator : kTerminator);
     case TypeFamily::kRecord:
       for (std::size_t index = 0; index < value.get_elements().size(); ++index) {
         const TypeId field_type = value.get_field_types()[index];
         if (!is_comparable_type(field_type)) throw_incomparable_field(field_type, index);
         append_integer(output, static_cast<std::int64_t>(field_type));
-        append_key_value(output, field_type, value.get_elements()[index],
-                         {.is_sort_key = is_sort_key});
+        append_key_value(output, field_type, value.get_elements()[index], part_order);
       }
       return append_byte(output, kTerminator);
     case TypeFamily::kInteger:
@@ -360,7 +363,7 @@ void key_detail::append_general_value(std::string& output, TypeId type, const Va
   if (value.get_kind() == Value::Kind::kInteger) {
     append_integer(output, value.get_integer());
   } else {
-    append_ascending_value(output, type, value, order.is_sort_key);
+    append_ascending_value(output, type, value, order);
   }
   if (order.is_descending) invert_suffix(output, offset);
 }
@@ -391,6 +394,13 @@ bool is_key_decoding_exact(TypeId type) {
   return info.family == TypeFamily::kInteger || info.family == TypeFamily::kString;
 }
 
-bool is_stored_key_order_exact(TypeId type) { return !is_array_type(type) || is_vector_type(type); }
+bool is_stored_key_order_exact(TypeId type) {
+  return has_key_ranges(type) && (!is_array_type(type) || is_vector_type(type));
+}
+
+bool has_key_ranges(TypeId type) {
+  if (is_array_type(type)) type = get_element_type(type);
+  return !is_search_type(type) && !is_record_type(type);
+}
 
 }  // namespace holdfast::sql

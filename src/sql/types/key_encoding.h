@@ -12,15 +12,18 @@
 // is kKeyNullFirst or kKeyNullLast for NULL, and strictly between them otherwise. Types of one
 // TypeFamily, such as int2, int4 and int8, encode identically.
 //
-// Stored keys have one exception: a zero-based array directly follows the one-based array of its
-// elements, instead of preceding it, because the released encoding leaves no key in that position.
+// Stored keys have two exceptions, which the released encoding fixes. A zero-based array directly
+// follows the one-based array of its elements, instead of preceding it. A tsvector or a tsquery has
+// the order of its binary format.
 namespace holdfast::sql {
 
 struct KeyOrder {
   bool is_descending = false;
   bool is_nulls_first = false;  // The position in byte order, whatever is_descending says.
-  // Removes the exception for zero-based arrays. Such a key must not be stored or decoded.
+  // Removes both exceptions. Such a key must not be stored or decoded.
   bool is_sort_key = false;
+  // Keeps the second exception in a sort key, because it has assigned stored rows to partitions.
+  bool is_partition_key = false;
 
   friend bool operator==(const KeyOrder&, const KeyOrder&) = default;
 };
@@ -99,5 +102,8 @@ bool is_key_decoding_exact(TypeId type);
 
 // Returns whether the stored keys of `type` have the order of compare_values without exception.
 bool is_stored_key_order_exact(TypeId type);
+// Returns false if a value of `type` can contain a tsvector or a tsquery. The values between two
+// bounds then have neither a range of stored keys nor one of partition keys.
+bool has_key_ranges(TypeId type);
 
 }  // namespace holdfast::sql

@@ -75,6 +75,11 @@ bool is_in_class(char32_t code_point, CharacterClass character_class, Locale loc
   HOLDFAST_UNREACHABLE();
 }
 
+bool is_mark_or_format(char32_t code_point) {
+  return code_point >= kAsciiEnd &&
+         (U_GET_GC_MASK(static_cast<UChar32>(code_point)) & (U_GC_M_MASK | U_GC_CF_MASK)) != 0;
+}
+
 char32_t map_to_lowercase(char32_t code_point, Locale locale) {
   if (!has_properties(code_point, locale)) return code_point;
   return static_cast<char32_t>(u_tolower(static_cast<UChar32>(code_point)));

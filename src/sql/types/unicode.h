@@ -31,6 +31,8 @@ enum class CharacterClass : std::uint8_t {
 };
 
 bool is_in_class(char32_t code_point, CharacterClass character_class, Locale locale);
+// Returns whether `code_point` is a combining mark, or a format character such as a joiner.
+bool is_mark_or_format(char32_t code_point);
 char32_t map_to_lowercase(char32_t code_point, Locale locale);
 char32_t map_to_uppercase(char32_t code_point, Locale locale);
 

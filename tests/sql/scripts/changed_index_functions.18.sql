@@ -24,7 +24,7 @@ DELETE FROM trips WHERE id <> 2
 UPDATE trips SET seat = 3, stops = '{4}', departure = '2020-03-01'
 SET timezone = 'UTC'
 INSERT INTO trips VALUES (4, '2020-01-01', 1, '{1}'), (5, '2020-01-01', 2, '{2}')
--- So has a key. The entry then stays, and neither a reader nor a writer heeds it.
+-- So has a key.
 CREATE SCHEMA orphaned
 CREATE TABLE orphaned.runs (id int PRIMARY KEY, departure timestamptz)
 CREATE UNIQUE INDEX ON orphaned.runs (get_day(departure)) WHERE extract(day FROM get_day(departure))::int % 2 = 1
@@ -40,7 +40,7 @@ UPDATE orphaned.runs SET departure = '2020-01-07' WHERE id = 10
 INSERT INTO orphaned.runs VALUES (13, '2020-01-09')
 INSERT INTO orphaned.runs VALUES (4, '2020-01-09') ON CONFLICT DO NOTHING
 SELECT id FROM orphaned.runs WHERE extract(day FROM get_day(departure))::int % 2 = 1 ORDER BY get_day(departure)
--- An entry that the same command has written is no orphan.
+-- A command conflicts with its own entries.
 CREATE TABLE moved_runs (id int PRIMARY KEY, departure timestamptz)
 CREATE UNIQUE INDEX ON moved_runs (get_day(departure)) WHERE get_day(departure) > '2000-01-01'
 INSERT INTO moved_runs VALUES (3, '2020-01-03'), (4, '2020-01-04')
@@ -65,7 +65,7 @@ CREATE OR REPLACE FUNCTION is_open(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE 
 DELETE FROM open_seats
 CREATE OR REPLACE FUNCTION is_open(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN true; END'
 INSERT INTO open_seats VALUES (1) ON CONFLICT DO NOTHING
--- A later row has the primary key to which an orphaned entry refers.
+-- A later row has the primary key of a deleted one.
 CREATE TABLE orphaned.rides (id int PRIMARY KEY, departure timestamptz, fare int)
 CREATE UNIQUE INDEX ON orphaned.rides (get_day(departure)) WHERE get_day(departure) <> '2020-01-02'
 CREATE TABLE orphaned.stops (id int PRIMARY KEY, departure timestamptz)
@@ -88,3 +88,24 @@ INSERT INTO orphaned.rides VALUES (-1, '2020-01-01') ON CONFLICT (get_day(depart
 INSERT INTO orphaned.rides VALUES (-2, '2020-01-01')
 INSERT INTO orphaned.rides VALUES (-2, '2020-01-04')
 SELECT id FROM orphaned.rides WHERE get_day(departure) = '2020-01-04' AND get_day(departure) <> '2020-01-02'
+-- That later row fails the predicate.
+CREATE TABLE reused_runs (id int PRIMARY KEY, departure timestamptz, fare int)
+CREATE UNIQUE INDEX ON reused_runs (get_day(departure)) WHERE get_day(departure) = '2020-01-01'
+CREATE TABLE tracks (id int PRIMARY KEY, departure timestamptz, EXCLUDE USING gist (daterange(get_day(departure), get_day(departure), '[]') WITH &&) WHERE (get_day(departure) < '2020-01-02'))
+INSERT INTO reused_runs VALUES (1, '2020-01-01 23:30+00')
+INSERT INTO tracks VALUES (1, '2020-01-01 23:30+00'), (2, '2019-12-30 23:30+00') ON CONFLICT DO NOTHING
+SET timezone = 'Europe/Berlin'
+DELETE FROM reused_runs
+UPDATE tracks SET id = 3, departure = '2020-03-01' WHERE id = 1
+SET timezone = 'UTC'
+INSERT INTO reused_runs VALUES (1, '2020-01-05')
+INSERT INTO reused_runs VALUES (2, '2020-01-01') ON CONFLICT (get_day(departure)) WHERE get_day(departure) = '2020-01-01' DO UPDATE SET fare = 1 RETURNING id, fare
+INSERT INTO reused_runs VALUES (3, '2020-01-01') ON CONFLICT (get_day(departure)) WHERE get_day(departure) = '2020-01-01' DO UPDATE SET id = 4 RETURNING id, fare
+INSERT INTO tracks VALUES (4, '2020-01-01')
+INSERT INTO tracks VALUES (5, '2020-01-01')
+REINDEX TABLE tracks
+SELECT id FROM tracks WHERE daterange(get_day(departure), get_day(departure), '[]') @> 'empty'::daterange AND get_day(departure) < '2020-01-02' ORDER BY id
+SELECT id FROM tracks WHERE daterange(get_day(departure), get_day(departure), '[]') && '[2020-01-01,)' AND get_day(departure) < '2020-01-02'
+ALTER TABLE tracks ALTER id TYPE bigint
+DELETE FROM tracks WHERE id = 4
+INSERT INTO tracks VALUES (5, '2020-01-01')
